@@ -174,3 +174,9 @@ def test_the_folders_of_an_export_still_rule_out_its_files(lake, tmp_path):
     [file] = (tmp_path / "out/k=101").iterdir()
     os.utime(write(file, "not Parquet"), (0, 0))
     assert lake.value(f"SELECT n FROM '{tmp_path}/out' WHERE k = 102") == 102
+
+
+def test_a_local_file_whose_name_ends_in_a_hash_and_a_number_is_not_passed_over(lake, tmp_path):
+    write(tmp_path / "in/batch", "id\n1\n")
+    write(tmp_path / "in/batch#2", "id\n2\n")
+    assert answer(lake, f"SELECT id FROM read_csv('{tmp_path}/in') ORDER BY id") in (REFUSED, [(1,), (2,)])

@@ -1,12 +1,14 @@
 """What `INSERT`, `COPY`, a parameter or an ingestion writes is stored as it was given, or refused."""
 import datetime
+import struct
+import uuid
 from decimal import Decimal
 
 import psycopg
 import pyarrow as pa
 import pytest
 from adbc_driver_manager import Error as FlightError
-from harness.clients import flight
+from harness.clients import Wire, flight, message
 from lake.files import table  # noqa: F401
 from psycopg.errors import NumericValueOutOfRange
 
@@ -19,6 +21,18 @@ def ingest(cluster, table, **columns):
 def copy(cluster, statement, data):
     with cluster.connect() as connection, connection.cursor().copy(statement) as rows:
         rows.write(data)
+
+
+def binary_copy(*values):
+    rows = b"".join(struct.pack("!hi", 1, len(value)) + value for value in values)
+    return b"PGCOPY\n\xff\r\n\0" + bytes(8) + rows + b"\xff\xff"
+
+
+def with_parameter(statement, value=None, oid=0, binary=False):
+    """The messages that run a statement, both of which are bytes, by the extended protocol."""
+    types, values = (b"\0\0", b"\0\0") if value is None else (struct.pack("!HI", 1, oid), struct.pack("!Hi", 1, len(value)) + value)
+    return (message(b"P", "", statement + b"\0", types) + message(b"B", "", "", struct.pack("!HH", 1, binary), values, b"\0\0")
+            + message(b"E", "", bytes(4)) + message(b"S"))
 
 
 def test_a_plain_numeric_column_refuses_a_value_that_it_would_round(cluster, table):
@@ -94,3 +108,83 @@ def test_each_inserted_value_takes_its_columns_type_by_itself(cluster, table, fo
     cluster.query(f"CREATE TABLE {table} (n bigint, note text)")
     cluster.query(form.format(table, "(9007199254740993, 1), (2::float8, 2.5)"))
     assert cluster.query(f"SELECT * FROM {table} ORDER BY n") == [(2, "2.5"), (9007199254740993, "1")]
+
+
+def test_a_statement_that_is_not_utf8_or_holds_a_zero_byte_is_refused(cluster, table):
+    cluster.query(f"CREATE TABLE {table} AS SELECT 'kept' AS name")
+    with Wire(cluster) as wire:
+        for statement in f"UPDATE {table} SET name = 'café'".encode("latin-1"), f"DELETE FROM {table} \0 WHERE false".encode():
+            for request in message(b"Q", statement + b"\0"), with_parameter(statement):
+                wire.send(request)
+                assert wire.tags() in ("[22P02]", "[08P01]")
+    assert cluster.query(f"SELECT name FROM {table}") == [("kept",)]
+
+
+@pytest.mark.parametrize("zone, summer", [("CET", "10:00"), ("EET", "09:00"), ("WET", "11:00"), ("MET", "10:00")])
+def test_a_session_in_cet_has_summer_time(cluster, zone, summer):
+    with cluster.connect(options=f"-c TimeZone={zone}") as connection:
+        assert connection.execute("SELECT to_char(timestamptz '2024-07-01 12:00' AT TIME ZONE 'UTC', 'HH24:MI')").fetchone() == (summer,)
+        assert connection.execute("SELECT timestamptz '2024-07-01 12:00 CET' = '2024-07-01 11:00+00'").fetchone() == (True,)
+        with pytest.raises(psycopg.errors.InvalidParameterValue):
+            connection.execute("SET TimeZone = 'IST'")
+
+
+@pytest.mark.parametrize("options, data, rows", [
+    ("(FORMAT csv, HEADER)", b"name\rada\rbob\r", ["ada", "bob"]), ("", b"ada\rbob", ["ada", "bob"]),
+    ("", b"ada\nbob\\\r\n", ["ada", "bob\r"]), ("", b"ada\nb\rob\n", []), ("(FORMAT csv)", b"ada\n\\.\nbob\n", []),
+    ("(FORMAT binary)", binary_copy(b"ada") + binary_copy(b"bob"), [])], ids=range(6))
+def test_copy_reads_every_line_or_none(cluster, table, options, data, rows):
+    cluster.query(f"CREATE TABLE {table} (name text)")
+    if rows:
+        copy(cluster, f"COPY {table} FROM STDIN {options}", data)
+    else:
+        with pytest.raises(psycopg.errors.BadCopyFileFormat):
+            copy(cluster, f"COPY {table} FROM STDIN {options}", data)
+    assert [name for name, in cluster.query(f"SELECT name FROM {table} ORDER BY name")] == rows
+
+
+def test_binary_copy_reads_an_array_of_uuids(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (keys uuid[])")
+    key = uuid.uuid4()
+    copy(cluster, f"COPY {table} FROM STDIN (FORMAT binary)", binary_copy(struct.pack("!6i16si", 1, 1, 2950, 2, 1, 16, key.bytes, -1)))
+    assert cluster.value(f"SELECT keys FROM {table}") == [key, None]
+
+
+def test_a_date_parameter_is_read_to_its_end(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (day date)")
+    with Wire(cluster) as wire:
+        for text in b"0044-03-15 BC", b"2024-01-02 -05:30":
+            wire.send(with_parameter(f"INSERT INTO {table} VALUES ($1)".encode(), text, 1082))
+            assert wire.tags() == "12C"
+    assert cluster.query(f"SELECT day::text FROM {table} ORDER BY {table}.day") == [("0044-03-15 BC",), ("2024-01-02",)]
+
+
+@pytest.mark.parametrize("oid, value", [
+    (1082, struct.pack("!i", -2**31)), (1114, struct.pack("!q", -2**63)), (1083, struct.pack("!q", -5_000_000)),
+    (869, bytes([2, 32, 1, 4, 10, 1, 1, 1])), (1007, struct.pack("!9i", 1, 0, 23, 2, 0, 4, 70, 4, 80)),
+], ids=["an infinite date", "an infinite timestamp", "a negative time", "an inet", "an array that counts from 0"])
+def test_a_binary_parameter_that_would_become_another_value_is_refused(cluster, oid, value):
+    with Wire(cluster) as wire:
+        wire.send(with_parameter(b"SELECT $1", value, oid, binary=True))
+        assert wire.tags() in ("1[22003]", "1[22P02]")
+
+
+def test_text_is_never_given_a_zero_byte(cluster, table):
+    """Clients in C, such as psql, show only the part before it."""
+    cluster.query(f"CREATE TABLE {table} (name text)")
+    for value in "chr(0)", "convert_from('\\x00', 'UTF8')":
+        with pytest.raises(psycopg.DataError):
+            cluster.query(f"INSERT INTO {table} VALUES ({value})")
+    with pytest.raises(psycopg.DataError):
+        copy(cluster, f"COPY {table} FROM STDIN", b"a\\000b\n")
+    with Wire(cluster) as wire:
+        wire.send(with_parameter(f"INSERT INTO {table} VALUES ($1)".encode(), b"a\0b"))
+        assert wire.tags() == "1[22P02]"
+    with flight(cluster) as connection, connection.cursor() as cursor, pytest.raises(FlightError, match="zero byte"):
+        cursor.execute("SELECT $1::text", ["a\0b"])
+
+
+def test_flight_leaves_a_question_mark_in_a_string_alone(cluster):
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        cursor.execute(r"SELECT ? AS id, $t$why?$t$ AS a, E'it\'s so?' AS b", [1])
+        assert cursor.fetchall() == [(1, "why?", "it's so?")]

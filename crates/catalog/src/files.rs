@@ -203,7 +203,11 @@ impl Files {
     }
 
     pub async fn manifest_list(&self, snapshot: &Snapshot) -> Result<Vec<ManifestFile>> {
-        self.decode(snapshot.manifest_list(), manifest_list::decode).await
+        let manifests = self.decode(snapshot.manifest_list(), manifest_list::decode).await?;
+        if manifest_list::is_cut_short(&manifests, snapshot) {
+            return Err(damaged(snapshot.manifest_list(), "it names fewer files than its snapshot has"));
+        }
+        Ok(manifests)
     }
 
     /// The same, for a list that is to be written again. Version 1 may leave out the counts of files and

@@ -215,7 +215,7 @@ fn column_of(entries: &[RawEntry], index: usize, field: &NestedField) -> Option<
         may_have_values: entries.iter().map(|entry| entry.columns[index].nulls != entry.rows).collect(),
     };
     Some(ManifestColumn {
-        bounds: bounds.allowing_for_nans(&each().map(|metrics| metrics.nans != Some(0)).collect()),
+        bounds: bounds.believable(&each().map(|metrics| metrics.nans != Some(0)).collect()),
         nulls: each().try_fold(0u64, |sum, metrics| sum.checked_add(metrics.nulls?)),
         bytes: each().filter_map(|metrics| metrics.bytes).fold(0, u64::saturating_add),
     })

@@ -4,7 +4,7 @@
 //! its own Avro schema and not by the table's version.
 
 use crossdock_protocol::Result;
-use iceberg::spec::{FieldSummary, ManifestContentType, ManifestFile};
+use iceberg::spec::{FieldSummary, ManifestContentType, ManifestFile, Snapshot};
 
 use crate::avro::{Container, Input, Shape, damaged};
 
@@ -100,4 +100,30 @@ fn read_summary(input: &mut Input, shape: &Shape) -> Result<FieldSummary> {
         }
     }
     Ok(FieldSummary { contains_null: contains_null.ok_or_else(damaged)?, ..summary })
+}
+
+/// Avro that is cut at the end of a block is still Avro, and would look like a smaller table. Some writers count
+/// their totals loosely, so both the files and their rows must fall short.
+pub(crate) fn is_cut_short(manifests: &[ManifestFile], snapshot: &Snapshot) -> bool {
+    let total = |name: &str| snapshot.summary().additional_properties.get(name)?.parse::<u64>().ok();
+    let falls_short = |content, files: u64, rows: u64| {
+        let mut listed = manifests.iter().filter(|manifest| manifest.content == content);
+        let counts = listed.try_fold((0u64, 0u64), |(files, rows), manifest| {
+            let more_files =
+                u64::from(manifest.added_files_count?) + u64::from(manifest.existing_files_count?);
+            let more_rows = manifest.added_rows_count?.saturating_add(manifest.existing_rows_count?);
+            Some((files + more_files, rows.saturating_add(more_rows)))
+        });
+        counts.is_some_and(|(listed_files, listed_rows)| listed_files < files && listed_rows < rows)
+    };
+    let [files, rows, delete_files, positions, equalities] = [
+        "total-data-files",
+        "total-records",
+        "total-delete-files",
+        "total-position-deletes",
+        "total-equality-deletes",
+    ]
+    .map(|name| total(name).unwrap_or(0));
+    falls_short(ManifestContentType::Data, files, rows)
+        || falls_short(ManifestContentType::Deletes, delete_files, positions.saturating_add(equalities))
 }

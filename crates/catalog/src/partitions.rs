@@ -60,7 +60,7 @@ pub(crate) fn of_manifests(manifests: &[ManifestFile], metadata: &TableMetadata)
         };
         let may_have_nans =
             summaries().map(|summary| summary.is_none_or(|summary| summary.contains_nan != Some(false)));
-        let bounds = bounds.allowing_for_nans(&may_have_nans.collect());
+        let bounds = bounds.believable(&may_have_nans.collect());
         Some(PartitionBounds { source_id: field.source_id, transform, bounds })
     });
     bounded.collect()

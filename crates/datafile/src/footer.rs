@@ -28,7 +28,7 @@ use crate::calendar::LegacyCalendar;
 use crate::checksums::BlockChecksums;
 use crate::decode::{defaults, fits};
 use crate::fetch::tail_of;
-use crate::limits::check_footer_limits;
+use crate::limits::{check_chunk_paths, check_footer_limits};
 use crate::prune::Bounds;
 
 const LARGEST_FOOTER_BYTES: u64 = 64 << 20;
@@ -136,6 +136,9 @@ impl Footer {
         let damaged = |error| ErrorKind::Corrupt.with(format!("its footer is damaged: {error}"));
         let metadata = ParquetMetaDataReader::decode_metadata(bytes).map(with_row_count).map_err(damaged)?;
         check_layout(&metadata, file.bytes)?;
+        if checksums.is_none() {
+            check_chunk_paths(bytes, metadata.file_metadata().schema_descr().columns())?;
+        }
         // A writer's Arrow schema would bring dictionaries and other spellings that we only undo.
         let options = ArrowReaderOptions::new()
             .with_skip_arrow_metadata(true)
@@ -298,7 +301,7 @@ impl Footer {
         };
         let may_have_nans =
             each(&|chunk| chunk.statistics().and_then(|found| found.nan_count_opt()) != Some(0));
-        (bounds.min.len() == groups.len()).then(|| bounds.allowing_for_nans(&may_have_nans))
+        (bounds.min.len() == groups.len()).then(|| bounds.believable(&may_have_nans))
     }
 
     pub(crate) fn legacy_calendar(&self, field: usize) -> Option<LegacyCalendar> {

@@ -5,6 +5,7 @@
 
 use crossdock_protocol::{Error, ErrorKind, Result};
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
+use parquet::schema::types::ColumnDescPtr;
 
 /// A list or a map takes two levels, and a struct one.
 const DEEPEST_SCHEMA: usize = 32;
@@ -34,6 +35,8 @@ const STRUCT: u8 = 12;
 const FILE_SCHEMA: i64 = 2;
 const FILE_ROW_GROUPS: i64 = 4;
 const GROUP_COLUMNS: i64 = 1;
+const CHUNK_METADATA: i64 = 3;
+const METADATA_PATH: i64 = 3;
 const ELEMENT_NAME: i64 = 4;
 const ELEMENT_CHILDREN: i64 = 5;
 
@@ -78,6 +81,34 @@ fn check_row_groups(input: &mut Input) -> Result<usize> {
         })?;
     }
     Ok(groups * size_of::<RowGroupMetaData>() + chunks * size_of::<ColumnChunkMetaData>())
+}
+
+/// A footer names each of its `leaves` in its schema, and again in each column chunk, where the `parquet` crate does
+/// not look. If the name in the schema were damaged, the column would seem to be missing.
+pub(crate) fn check_chunk_paths(footer: &[u8], leaves: &[ColumnDescPtr]) -> Result<()> {
+    Input { bytes: footer, structs: 0 }.field(FILE_ROW_GROUPS, LIST, |input| {
+        (0..input.list_header()?.0).try_for_each(|_| {
+            input.field(GROUP_COLUMNS, LIST, |input| {
+                let (count, _) = input.list_header()?;
+                (0..count)
+                    .try_for_each(|leaf| check_chunk_path(input, leaves.get(leaf).ok_or_else(malformed)?))
+            })
+        })
+    })
+}
+
+fn check_chunk_path(input: &mut Input, leaf: &ColumnDescPtr) -> Result<()> {
+    input.field(CHUNK_METADATA, STRUCT, |input| {
+        input.field(METADATA_PATH, LIST, |input| {
+            for depth in 0..input.list_header()?.0 {
+                if leaf.path().parts().get(depth).map(String::as_bytes) != Some(input.binary()?) {
+                    let message = format!("its footer has two names for the column {}", leaf.path());
+                    return Err(ErrorKind::Corrupt.with(message));
+                }
+            }
+            Ok(())
+        })
+    })
 }
 
 /// A group of the schema whose children are still being read.
@@ -145,6 +176,14 @@ impl<'a> Input<'a> {
             i16::try_from(id).map_err(|_| malformed())?;
             read(self, id, tag & 0xf)?;
         }
+    }
+
+    /// Reads a struct, of whose fields only one is wanted.
+    fn field(&mut self, id: i64, kind: u8, mut read: impl FnMut(&mut Self) -> Result<()>) -> Result<()> {
+        self.fields(|input, found_id, found_kind| match (found_id, found_kind) == (id, kind) {
+            true => read(input),
+            false => input.skip(found_kind, 0),
+        })
     }
 
     fn skip(&mut self, kind: u8, depth: usize) -> Result<()> {

@@ -37,7 +37,7 @@ pub use canceller::Canceller;
 pub use copy::{BadRow, CopyFormat, LineFormat};
 pub use crossdock_resources::blocking;
 pub use crossdock_sql::DATABASE_NAME;
-pub use crossdock_sql::{ast::Ident, in_zone, parse_name};
+pub use crossdock_sql::{ast::Ident, in_zone, parse_name, with_numbered_parameters};
 pub use database::Database;
 pub use query::Description;
 pub use relations::{Relation, RelationKind};

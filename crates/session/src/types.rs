@@ -88,6 +88,10 @@ pub(crate) fn listed_types() -> Vec<&'static Definition> {
     listed
 }
 
+fn definition_of(oid: u32) -> Option<&'static Definition> {
+    DEFINITIONS.iter().find(|definition| [definition.oid, definition.array_oid].contains(&oid))
+}
+
 impl PostgresType {
     /// A parameter of this type is taken as its text, so it can be compared with a column of `uuid` or of `text`.
     pub const UUID_OID: u32 = 2950;
@@ -107,9 +111,12 @@ impl PostgresType {
 
     /// A type that we do not know is taken as text.
     pub fn from_oid(oid: u32) -> Self {
-        let definition =
-            DEFINITIONS.iter().find(|definition| [definition.oid, definition.array_oid].contains(&oid));
-        definition.map_or(Self::TEXT, |found| Self { scalar: found.scalar, is_array: oid == found.array_oid })
+        definition_of(oid)
+            .map_or(Self::TEXT, |found| Self { scalar: found.scalar, is_array: oid == found.array_oid })
+    }
+
+    pub fn is_known(oid: u32) -> bool {
+        definition_of(oid).is_some()
     }
 
     pub fn oid(self) -> u32 {

@@ -29,7 +29,7 @@ pub use files::READ_FILES;
 pub use references::{DATABASE_NAME, any_table_name, identifier, table_name, table_references};
 pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, RightsChange};
 pub use syntax::{Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within};
-pub use syntax::{Script, parse_name, split};
+pub use syntax::{Script, parse_name, split, with_numbered_parameters};
 pub use syntax::{default_placeholder, position_of_default, written_text};
 pub use typing::names::{char_length, data_type, second_digits};
 pub use typing::zone::in_zone;

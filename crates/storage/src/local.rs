@@ -1,5 +1,6 @@
 //! This node's own file system as a bucket. It serves where every node sees the same files, as on one machine.
 
+use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path as FilePath, PathBuf};
 
@@ -35,6 +36,36 @@ pub(crate) fn is_within(path: &str, grant: &Grant) -> bool {
     !exceptions.any(|closed| closed.starts_with(&granted) && real.starts_with(closed))
         && !real.starts_with(PROCESSES_FOLDER)
         && !real.ancestors().any(|folder| folder.join(FOLDER_MARK).is_file())
+}
+
+/// The files in `folder`, or with `is_deep` at any depth below it, whose names end in `#` and a number.
+/// `object_store` takes them for its unfinished uploads, and neither lists nor reads them.
+pub(crate) fn unreadable_files(folder: PathBuf, is_deep: bool) -> Vec<PathBuf> {
+    let mut folders = vec![folder];
+    let mut seen = HashSet::new();
+    let mut found = Vec::new();
+    while let Some(folder) = folders.pop() {
+        // Symbolic links may form a loop.
+        if !seen.insert(without_links(&folder)) {
+            continue;
+        }
+        for entry in std::fs::read_dir(folder).into_iter().flatten().flatten() {
+            let is_folder = entry
+                .file_type()
+                .is_ok_and(|kind| kind.is_dir() || kind.is_symlink() && entry.path().is_dir());
+            if is_folder {
+                folders.extend(is_deep.then(|| entry.path()));
+            } else if has_unreadable_name(&entry.file_name().to_string_lossy()) {
+                found.push(entry.path());
+            }
+        }
+    }
+    found
+}
+
+fn has_unreadable_name(name: &str) -> bool {
+    name.split_once('#')
+        .is_some_and(|(_, end)| !end.is_empty() && end.bytes().all(|byte| byte.is_ascii_digit()))
 }
 
 /// The last parts of `path` need not exist yet.

@@ -182,6 +182,20 @@ impl Storage {
         found.into_iter().map(|found| listed(&shard.root_url, service, found)).collect()
     }
 
+    /// The local files that listings leave out because of their names. They cannot be read, so their sizes are
+    /// made up. A query that ought to read one then fails, and does not go without its rows.
+    pub async fn unreadable_files(&self, url: &str, is_deep: bool) -> Result<Vec<ListedFile>> {
+        let (store, path) = self.resolve(url)?;
+        if store.shards[0].root_url != local::BUCKET {
+            return Ok(Vec::new());
+        }
+        let folder = format!("/{path}").into();
+        let found = tokio::task::spawn_blocking(move || local::unreadable_files(folder, is_deep)).await;
+        let found = found.map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
+        let urls = found.iter().map(|path| format!("{}{}", local::BUCKET, path.display()));
+        Ok(urls.map(|url| ListedFile { id: FileId::unique(url, 1), modified: i64::MAX }).collect())
+    }
+
     /// Has the store copy a file within its bucket, so that none of it passes through this node.
     pub async fn copy_file(&self, from: &str, to: &str) -> Result<()> {
         let (store, path) = self.resolve(from)?;

@@ -183,6 +183,7 @@ impl RowGroups for OneRowGroup<'_> {
             chunk_start: range_of(chunk).start,
             source: self.source.clone(),
             column: chunk.column_descr_ptr(),
+            values_left: chunk.num_values(),
             batch_rows: self.batch_rows,
             held: self.source.keeping_failure(self.fetcher.memory.hold(0))?,
             batch: 0,
@@ -222,6 +223,8 @@ struct ReservingPages {
     chunk_start: u64,
     source: Source,
     column: ColumnDescPtr,
+    /// How many values the footer promises in the pages that have not been read.
+    values_left: i64,
     batch_rows: usize,
     held: Held,
     /// The number of the batch that took the latest page, and what all of that batch's pages take.
@@ -253,13 +256,28 @@ impl ReservingPages {
         self.pinned_bytes = if has_strings { page.buffer().len() } else { 0 };
         self.held.grow_to(self.batch_bytes.min(isize::MAX as usize))
     }
+
+    /// A page's header has no checksum, and with too low a count of values it would shorten a list unnoticed.
+    fn count_values(&mut self, page: &Page) -> Result<(), ParquetError> {
+        if page.is_dictionary_page() || self.column.max_rep_level() == 0 {
+            return Ok(());
+        }
+        self.values_left -= i64::from(page.num_values());
+        if self.values_left != 0 && self.pages.peek_next_page()?.is_none() {
+            return Err(ParquetError::General(
+                "a column has fewer or more values than its footer says".into(),
+            ));
+        }
+        Ok(())
+    }
 }
 
 impl PageReader for ReservingPages {
     fn get_next_page(&mut self) -> Result<Option<Page>, ParquetError> {
         let Some(mut page) = self.pages.get_next_page()? else { return Ok(None) };
         let reserved = self.inflate(&mut page).and_then(|()| self.reserve_for(&page));
-        self.source.keeping_failure(reserved).map(|()| Some(page))
+        self.source.keeping_failure(reserved)?;
+        self.count_values(&page).map(|()| Some(page))
     }
 
     fn peek_next_page(&mut self) -> Result<Option<PageMetadata>, ParquetError> {

@@ -40,8 +40,24 @@ impl Bounds {
         Self { min: values.clone(), max: values, may_have_nulls: !&valid, may_have_values: valid }
     }
 
+    /// Keeps what can be believed of bounds that were read from a file.
+    pub fn believable(self, may_have_nans: &BooleanBuffer) -> Self {
+        self.allowing_for_nans(may_have_nans).without_crossed()
+    }
+
+    /// A lower bound above the upper one shows damage, or a writer that sorts in another order.
+    fn without_crossed(self) -> Self {
+        let Ok(order) = make_comparator(&self.min, &self.max, SortOptions::default()) else { return self };
+        let is_crossed = |at: usize| self.min.is_valid(at) && self.max.is_valid(at) && order(at, at).is_gt();
+        let crossed = BooleanBuffer::collect_bool(self.min.len(), is_crossed);
+        if crossed.count_set_bits() == 0 {
+            return self;
+        }
+        Self { min: without(&self.min, &crossed), max: without(&self.max, &crossed), ..self }
+    }
+
     /// Writers leave NaN out of their bounds, or let it spoil them. To us it is the greatest number.
-    pub fn allowing_for_nans(self, may_have_nans: &BooleanBuffer) -> Self {
+    fn allowing_for_nans(self, may_have_nans: &BooleanBuffer) -> Self {
         let is_nan = |values: &ArrayRef| match values.data_type() {
             DataType::Float32 => {
                 Some(BooleanArray::from_unary(values.as_primitive::<Float32Type>(), f32::is_nan))

@@ -296,7 +296,7 @@ impl<'a> Probe<'a> {
             may_have_nulls: BooleanBuffer::new_set(count),
             may_have_values: BooleanBuffer::new_set(count),
         };
-        Some(bounds.allowing_for_nans(&BooleanBuffer::new_set(count)))
+        Some(bounds.believable(&BooleanBuffer::new_set(count)))
     }
 }
 

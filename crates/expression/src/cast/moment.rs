@@ -2,6 +2,7 @@
 
 use arrow::datatypes::IntervalMonthDayNano;
 use chrono::{NaiveDate, NaiveDateTime, TimeDelta};
+use itertools::Itertools;
 
 use super::Zone;
 use crate::kernels::temporal::DAY_MICROSECONDS;
@@ -12,9 +13,30 @@ const ONE: i128 = 10_i128.pow(15);
 /// The calendar's library ends a little later.
 const MAX_YEAR: u32 = 250_000;
 const MAX_YEAR_BC: u32 = 4714;
-const MONTHS: [&str; 12] =
-    ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
-const WEEKDAYS: [&str; 7] = ["sun", "mon", "tue", "wed", "thu", "fri", "sat"];
+/// Each may also be cut to its first three letters.
+const MONTHS: [&str; 12] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september sept",
+    "october",
+    "november",
+    "december",
+];
+const WEEKDAYS: [&str; 7] = [
+    "sunday",
+    "monday",
+    "tuesday tues",
+    "wednesday wednes weds",
+    "thursday thur thurs",
+    "friday",
+    "saturday",
+];
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Failure {
@@ -54,6 +76,16 @@ impl<'a> Scanner<'a> {
         found
     }
 
+    /// Takes the next word if it is one of `names`, and gives its place among them.
+    fn name(&mut self, names: &[&str]) -> Option<usize> {
+        let word = Scanner(self.0).take(|byte| byte.is_ascii_alphabetic());
+        let is_spelt =
+            |name: &&str| name.split(' ').chain([&name[..3]]).any(|name| name.eq_ignore_ascii_case(word));
+        let place = names.iter().position(is_spelt)?;
+        self.0 = &self.0[word.len()..];
+        Some(place)
+    }
+
     fn sign(&mut self) -> Option<i64> {
         if self.eat("-") { Some(-1) } else { self.eat("+").then_some(1) }
     }
@@ -64,9 +96,9 @@ impl<'a> Scanner<'a> {
         digits.bytes().chain([b'0'; 15]).take(15).fold(0, |sum, digit| sum * 10 + i128::from(digit - b'0'))
     }
 
-    /// The same in millionths.
+    /// The same in millionths, rounded by way of a double as in PostgreSQL.
     fn fraction(&mut self) -> i64 {
-        ((self.fine_fraction() * i128::from(SECOND) + ONE / 2) / ONE) as i64
+        (self.fine_fraction() as f64 / ONE as f64 * SECOND as f64).round_ties_even() as i64
     }
 
     /// What follows the hours: `:05`, `:05:06` or `:05:06.7`.
@@ -113,8 +145,7 @@ impl<'a> Scanner<'a> {
 
     /// The year comes first if it is written in full, and otherwise last. A time may come before it.
     fn date(&mut self, time: &mut Option<i64>, is_bc: bool) -> Result<NaiveDate, Failure> {
-        if self.0.starts_with(char::is_alphabetic) && WEEKDAYS.iter().any(|weekday| self.eat(weekday)) {
-            self.take(|byte| byte.is_ascii_alphabetic());
+        if self.0.starts_with(char::is_alphabetic) && self.name(&WEEKDAYS).is_some() {
             self.take(|byte| b", ".contains(&byte));
         }
         let (mut numbers, mut count, mut named_month) = ([""; 3], 0, None);
@@ -126,9 +157,7 @@ impl<'a> Scanner<'a> {
             }
             match self.digits() {
                 "" if named_month.is_none() => {
-                    named_month =
-                        Some(MONTHS.iter().position(|month| self.eat(month)).ok_or(Malformed)? as u32 + 1);
-                    self.take(|byte| byte.is_ascii_alphabetic());
+                    named_month = Some(self.name(&MONTHS).ok_or(Malformed)? as u32 + 1)
                 }
                 packed if count == 0 && packed.len() == 8 => {
                     (numbers, count) = ([&packed[..4], &packed[4..6], &packed[6..]], 3)
@@ -169,10 +198,13 @@ impl<'a> Scanner<'a> {
         }
         let Some(sign) = self.sign() else {
             let unknown = || if Zone::is_refused(self.0) { Unsupported } else { Malformed };
-            return Ok(Zone::named(self.0).ok_or_else(unknown)?.offset_of_local_time(local));
+            let zone = Zone::named(self.0).filter(|_| self.0.starts_with(char::is_alphabetic));
+            return Ok(zone.ok_or_else(unknown)?.offset_of_local_time(local));
         };
+        let is_packed = Scanner(self.0).digits().len() > 2;
         let seconds = match self.number()? {
-            packed @ 100.. => packed / 100 * 3600 + packed % 100 * 60,
+            packed if is_packed && packed % 100 > 59 => return Err(OutOfRange),
+            packed if is_packed => packed / 100 * 3600 + packed % 100 * 60,
             hours if self.0.is_empty() => hours * 3600,
             _ if self.0.ends_with(':') => return Err(Unsupported),
             hours => hours * 3600 + self.within_the_hour()? / SECOND,
@@ -260,9 +292,13 @@ pub(super) fn parse_time(text: &str) -> Result<i64, Failure> {
     }
 }
 
-/// Months, days and microseconds, each in parts of [`ONE`].
 #[derive(Default)]
-struct Span([i128; 3]);
+struct Span {
+    /// Months, days and microseconds, each in parts of [`ONE`].
+    parts: [i128; 3],
+    /// The units that have been given, by their parts and their sizes in them.
+    units: Vec<(usize, i64)>,
+}
 
 impl Span {
     const MONTHS: usize = 0;
@@ -289,21 +325,29 @@ impl Span {
             "microsecond" | "usec" | "us" => (Self::TIME, 1),
             _ => return Err(Malformed),
         };
+        self.units.push((part, size));
         let mut amount =
             count.checked_mul(size.into()).filter(|amount| amount.abs() < ONE << 64).ok_or(OutOfRange)?;
         if part == Self::MONTHS && size > 1 {
             amount = (amount + amount.signum() * ONE / 2) / ONE * ONE;
         }
         for (part, smaller_units) in [30, i128::from(DAY_MICROSECONDS)].into_iter().enumerate().skip(part) {
-            self.0[part] += amount - amount % ONE;
+            self.parts[part] += amount - amount % ONE;
             amount = amount % ONE * smaller_units;
         }
-        self.0[Self::TIME] += amount;
+        self.parts[Self::TIME] += amount;
         Ok(())
     }
 
+    /// A time such as `04:05:06` gives every unit from hours down.
+    fn add_time(&mut self, microseconds: i128) -> Result<(), Failure> {
+        self.units.extend([3600 * SECOND, 60 * SECOND, SECOND, 1000].map(|size| (Self::TIME, size)));
+        self.add(microseconds, "microseconds")
+    }
+
     fn finish(self, sign: i128) -> Result<IntervalMonthDayNano, Failure> {
-        let [months, days, microseconds] = self.0.map(|part| sign * (part + part.signum() * ONE / 2) / ONE);
+        let [months, days, microseconds] =
+            self.parts.map(|part| sign * (part + part.signum() * ONE / 2) / ONE);
         match (months.try_into(), days.try_into(), (microseconds * 1000).try_into()) {
             (Ok(months), Ok(days), Ok(nanoseconds)) => {
                 Ok(IntervalMonthDayNano::new(months, days, nanoseconds))
@@ -339,12 +383,17 @@ pub(super) fn parse_interval(text: &str) -> Result<IntervalMonthDayNano, Failure
             scanner.eat(":");
             let seconds =
                 Some(scanner.number()?).filter(|&seconds| seconds <= 60 && whole < 60).ok_or(OutOfRange)?;
-            span.add(amount * 60 + sign * (i128::from(seconds) * ONE + scanner.fine_fraction()), "seconds")?;
+            let seconds = amount * 60 + sign * (i128::from(seconds) * ONE + scanner.fine_fraction());
+            span.add_time(seconds * i128::from(SECOND))?;
         } else if scanner.0.starts_with(':') {
-            span.add(amount, "hours")?;
-            span.add(sign * i128::from(scanner.within_the_hour()?) * ONE, "microseconds")?;
+            let hours = amount.checked_mul((3600 * SECOND).into()).ok_or(OutOfRange)?;
+            span.add_time(hours.saturating_add(sign * i128::from(scanner.within_the_hour()?) * ONE))?;
         } else if scanner.eat("-") {
-            span.add(amount * 12 + sign * i128::from(scanner.number()?) * ONE, "months")?;
+            let months = Some(scanner.number()?).filter(|&months| months < 12).ok_or(OutOfRange)?;
+            if !scanner.0.is_empty() && !scanner.0.starts_with([' ', ',']) {
+                return Err(Malformed);
+            }
+            span.add(amount * 12 + sign * i128::from(months) * ONE, "months")?;
         } else if is_iso {
             let unit =
                 ["Y", "M", "W", "D", "H", "S"].into_iter().find(|unit| scanner.eat(unit)).ok_or(Malformed)?;
@@ -358,6 +407,9 @@ pub(super) fn parse_interval(text: &str) -> Result<IntervalMonthDayNano, Failure
                 return Err(Malformed);
             }
             span.add(amount, if is_days { "days" } else { unit })?;
+        }
+        if !is_iso && !span.units.iter().all_unique() {
+            return Err(Malformed);
         }
         scanner.take(|byte| b" ,@".contains(&byte));
         if scanner.0.is_empty() {

@@ -177,30 +177,42 @@ pub(crate) fn parse_escaped_bytes(mut text: &str) -> Option<Vec<u8>> {
 
 /// One dimension: `{a,"b c",NULL}`.
 fn parse_list(text: &str) -> Option<Vec<Option<String>>> {
-    let mut rest = text.strip_prefix('{')?.strip_suffix('}')?.trim_ascii();
+    let mut rest = text.strip_prefix('{')?.strip_suffix('}')?.trim_ascii_start();
     let mut elements = Vec::new();
-    while !rest.is_empty() {
-        let end = if let Some(quoted) = rest.strip_prefix('"') {
-            let (mut element, mut letters) = (String::new(), quoted.char_indices());
-            let end = loop {
-                match letters.next()? {
-                    (_, '\\') => element.push(letters.next()?.1),
-                    (position, '"') => break position + 2,
-                    (_, letter) => element.push(letter),
-                }
-            };
-            elements.push(Some(element));
-            end
-        } else {
-            let end = rest.find([',', '{', '}']).unwrap_or(rest.len());
-            let element = rest[..end].trim_ascii();
-            elements.push((!element.eq_ignore_ascii_case("null")).then(|| element.to_owned()));
-            end
-        };
-        rest = rest[end..].trim_ascii();
-        if !rest.is_empty() {
-            rest = rest.strip_prefix(',')?.trim_ascii();
+    if rest.is_empty() {
+        return Some(elements);
+    }
+    loop {
+        let (element, after) = parse_element(rest.trim_ascii_start())?;
+        elements.push(element);
+        match after.trim_ascii_start() {
+            "" => return Some(elements),
+            after => rest = after.strip_prefix(',')?,
         }
     }
-    Some(elements)
+}
+
+/// The first element of an array's text, and what follows it. A backslash escapes, in quotes or not.
+fn parse_element(text: &str) -> Option<(Option<String>, &str)> {
+    let is_quoted = text.starts_with('"');
+    let mut letters = text[usize::from(is_quoted)..].chars();
+    let mut element = String::new();
+    // Spaces at the end are dropped, but not if they are escaped.
+    let mut escaped_length = 0;
+    let after = loop {
+        let rest = letters.as_str();
+        match (letters.next(), is_quoted) {
+            (Some('\\'), _) => {
+                element.push(letters.next()?);
+                escaped_length = element.len();
+            }
+            (Some('"'), true) => return Some((Some(element), letters.as_str())),
+            (None, true) | (Some('"' | '{' | '}'), false) => return None,
+            (None | Some(','), false) => break rest,
+            (Some(letter), _) => element.push(letter),
+        }
+    };
+    element.truncate(element.trim_ascii_end().len().max(escaped_length));
+    let is_null = escaped_length == 0 && element.eq_ignore_ascii_case("null");
+    (!element.is_empty()).then(|| ((!is_null).then_some(element), after))
 }

@@ -51,9 +51,13 @@ pub(crate) enum Zone {
 }
 
 /// The spelling of a zone in a timestamp's type, which is Arrow's: a place, or an offset east of Greenwich.
+///
+/// `name` is that of a session's zone, which is never an abbreviation. So `CET` is the place, and has summer time.
 pub fn zone_label(name: &str) -> Option<String> {
-    Some(match Zone::named(name)? {
-        Zone::Fixed(0) | Zone::Place(Tz::UTC | Tz::Etc__UTC | Tz::Etc__GMT) => "UTC".to_owned(),
+    Some(match Zone::place_or_offset(name)? {
+        Zone::Fixed(0) | Zone::Place(Tz::UTC | Tz::GMT | Tz::Zulu | Tz::Etc__UTC | Tz::Etc__GMT) => {
+            "UTC".to_owned()
+        }
         Zone::Fixed(seconds) if seconds.abs() >= 24 * 3600 => return None,
         Zone::Fixed(seconds) => {
             let minutes = seconds.abs() / 60;
@@ -69,7 +73,7 @@ impl Zone {
     /// The zone in which values of a type are read, shown and taken apart. It is UTC if the type has none.
     pub fn of(data_type: &DataType) -> Self {
         match data_type {
-            DataType::Timestamp(_, Some(label)) if &**label != "UTC" => match Self::named(label) {
+            DataType::Timestamp(_, Some(label)) if &**label != "UTC" => match Self::place_or_offset(label) {
                 Some(Self::Fixed(seconds)) if label.starts_with(['+', '-']) => Self::Fixed(-seconds),
                 zone => zone.unwrap_or(Self::UTC),
             },
@@ -109,12 +113,17 @@ impl Zone {
         }
     }
 
-    /// As in POSIX, `UTC+2` and `+02` are two hours west of Greenwich.
+    /// The zone in a timestamp's text or after `AT TIME ZONE`, where `CET` is a fixed offset.
     pub fn named(name: &str) -> Option<Self> {
         let is_named = |names: &str| names.split(' ').any(|known| known.eq_ignore_ascii_case(name));
-        if let Some((minutes, _)) = ABBREVIATIONS.iter().find(|(_, names)| is_named(names)) {
-            return Some(Self::Fixed(minutes * 60));
+        match ABBREVIATIONS.iter().find(|(_, names)| is_named(names)) {
+            Some((minutes, _)) => Some(Self::Fixed(minutes * 60)),
+            None => Self::place_or_offset(name),
         }
+    }
+
+    /// As in POSIX, `UTC+2` and `+02` are two hours west of Greenwich.
+    fn place_or_offset(name: &str) -> Option<Self> {
         let in_any_case =
             || TZ_VARIANTS.iter().copied().find(|place| place.name().eq_ignore_ascii_case(name));
         if let Some(place) = name.parse().ok().or_else(in_any_case) {
@@ -122,8 +131,8 @@ impl Zone {
         }
         let offset = name.trim_start_matches(|letter: char| letter.is_ascii_alphabetic());
         let (hours, minutes) = offset.split_once(':').unwrap_or((offset, "0"));
-        let minutes =
-            i64::from(hours.parse::<i8>().ok()?).abs() * 60 + i64::from(minutes.parse::<u8>().ok()?);
+        let minutes = minutes.parse::<u8>().ok().filter(|&minutes| minutes < 60)?;
+        let minutes = i64::from(hours.parse::<i8>().ok()?).abs() * 60 + i64::from(minutes);
         Some(Self::Fixed(minutes * if hours.starts_with('-') { 60 } else { -60 }))
     }
 

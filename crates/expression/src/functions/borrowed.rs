@@ -16,7 +16,6 @@ const SIGNATURES: &[(&str, &[&[Parameter]], DataType)] = &[
     ("isnan", &[&[Float]], Boolean),
     ("gcd lcm", &[&[Integer, Integer]], Int64),
     ("ascii", &[&[Text]], Int32),
-    ("chr", &[&[Integer]], Utf8View),
     ("btrim ltrim rtrim", &[&[Text], &[Text, Text]], Utf8View),
     ("contains ends_with starts_with", &[&[Text, Text]], Boolean),
     ("reverse", &[&[Text]], Utf8View),

@@ -79,10 +79,11 @@ fn check_is_unicode(encoding: &str) -> Result<()> {
 
 fn convert_from(arguments: &Arguments) -> Result<ArrayRef> {
     let (encoding, invalid) =
-        (arguments.text(1), |_| ErrorKind::InvalidText.with("invalid byte sequence for UTF8"));
+        (arguments.text(1), || ErrorKind::InvalidText.with("invalid byte sequence for UTF8"));
     arguments.map_text(|row, text| {
         check_is_unicode(encoding(row))?;
-        text.push_str(str::from_utf8(bytes(arguments, row)).map_err(invalid)?);
+        let decoded = str::from_utf8(bytes(arguments, row)).ok().filter(|decoded| !decoded.contains('\0'));
+        text.push_str(decoded.ok_or_else(invalid)?);
         Ok(true)
     })
 }

@@ -68,6 +68,7 @@ pub(super) fn all() -> Vec<Function> {
             [overload(&[Text, Integer, Text], TEXT, |arguments| pad(arguments, false)).optional(1)],
         ),
         builtin("strpos position instr", [overload(&[Text, Text], COUNT, position)]),
+        builtin("chr", [overload(&[Integer], TEXT, character)]),
         builtin("to_hex", [overload(&[SizedInteger], TEXT, to_hex)]),
         builtin("concat", [overload(&[Rest], TEXT, |arguments| join(arguments, 0))]),
         builtin("concat_ws", [overload(&[Text, Rest], TEXT, |arguments| join(arguments, 1))]),
@@ -216,6 +217,18 @@ fn pad(arguments: &Arguments, is_before: bool) -> Result<ArrayRef> {
         result.push_str(before);
         result.extend(fill.chars().cycle().take(width - kept.chars().count()));
         result.push_str(after);
+        Ok(true)
+    })
+}
+
+/// Text never holds a zero byte, which clients in C would take for its end.
+fn character(arguments: &Arguments) -> Result<ArrayRef> {
+    let code = arguments.read::<Int64Type>(0);
+    arguments.map_text(|row, text| {
+        let character = u32::try_from(code(row)).ok().filter(|&code| code != 0).and_then(char::from_u32);
+        let invalid =
+            || ErrorKind::InvalidArgument.with(format!("text cannot hold the character {}", code(row)));
+        text.push(character.ok_or_else(invalid)?);
         Ok(true)
     })
 }

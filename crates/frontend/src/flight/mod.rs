@@ -13,7 +13,6 @@ mod ingest;
 mod keys;
 mod metadata;
 mod options;
-mod placeholders;
 mod results;
 mod service;
 

@@ -34,7 +34,7 @@ use super::handle::Handle;
 use super::ingest::{decoder_of, ingest, next_payload};
 use super::options::Options;
 use super::results::{Messages, schema_of, send_batch, send_rows};
-use super::{metadata, placeholders, status};
+use super::{metadata, status};
 
 type Reply<T> = Result<Response<T>, Status>;
 type Submission = Request<FlightDescriptor>;
@@ -349,7 +349,11 @@ fn ticket_for(command: Any) -> FlightInfo {
 async fn parse(session: &Session, handle: &Handle) -> Result<Statement> {
     // A question mark that makes sense as an operator is one.
     let has_placeholders = handle.sql.contains('?') && session.parse(handle.sql.clone()).await.is_err();
-    let text = if has_placeholders { placeholders::numbered(&handle.sql) } else { handle.sql.clone() };
+    let text = if has_placeholders {
+        crossdock_session::with_numbered_parameters(&handle.sql)
+    } else {
+        handle.sql.clone()
+    };
     let statements = session.parse_request(text).await?;
     let [statement]: [Statement; 1] =
         statements.try_into().map_err(|_| ErrorKind::Syntax.with("expected exactly one statement"))?;

@@ -128,6 +128,9 @@ impl Connection {
         input: &mut Input,
         cancels: &mut Cancels<'_>,
     ) -> Result<Result<()>> {
+        if let Some(flaw) = input.flaw.take() {
+            return Ok(Err(flaw));
+        }
         let is_simple = !request.is_extended_query();
         let canceller = self.session.canceller();
         let mut outcome = under_watch(self.answer(request), canceller.clone(), input, cancels).await?;

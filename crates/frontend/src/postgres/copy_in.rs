@@ -13,7 +13,7 @@ use crossdock_coordinator::{Allowance, Charge};
 use crossdock_plan::{batch_of, schema_of};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::AbortOnDropHandle;
-use crossdock_session::{BadRow, CopyFormat, LineFormat, Load, LoadColumn, PostgresType};
+use crossdock_session::{BadRow, CopyFormat, Load, LoadColumn, PostgresType};
 use datafusion_common::ScalarValue;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::copy::CopyInResponse;
@@ -43,8 +43,10 @@ pub struct CopyIn {
     /// How many are gathered before they are cut. It grows while one row is longer.
     wanted_bytes: usize,
     awaits_header: bool,
-    /// Whether the data has marked its own end. What follows is ignored.
+    /// Whether the data has marked its own end.
     has_ended: bool,
+    /// Whether lines end in a carriage return alone, as the first one shows. If they differ, one is cut in two.
+    ends_lines_in_return: Option<bool>,
     parsing: VecDeque<(Parsing, Charge)>,
     /// Those before the first run in `parsing`, with the header.
     lines: usize,
@@ -88,6 +90,7 @@ impl CopyIn {
             wanted_bytes: RUN_BYTES,
             awaits_header,
             has_ended: false,
+            ends_lines_in_return: None,
             parsing: VecDeque::new(),
             lines: 0,
         })
@@ -118,12 +121,12 @@ impl CopyIn {
 
     async fn take(&mut self, bytes: &[u8]) -> Result<()> {
         if self.has_ended {
-            return Ok(());
+            return self.check_rest(bytes);
         }
         self.received.extend_from_slice(bytes);
         while self.received.len() >= self.wanted_bytes {
             self.received_charge.resize(2 * self.received.len())?;
-            let run = self.cut_run()?;
+            let run = self.cut_run(false)?;
             self.wanted_bytes =
                 if run.is_empty() { RUN_BYTES.max(2 * self.received.len()) } else { RUN_BYTES };
             if self.wanted_bytes > 2 * MAX_ROW_BYTES {
@@ -137,12 +140,7 @@ impl CopyIn {
     }
 
     async fn finish(&mut self) -> Result<()> {
-        if matches!(*self.format, CopyFormat::Lines(_))
-            && self.received.last().is_some_and(|&last| last != b'\n')
-        {
-            self.received.extend_from_slice(b"\n");
-        }
-        while let run = self.cut_run()?
+        while let run = self.cut_run(true)?
             && !run.is_empty()
         {
             self.parse(run).await?;
@@ -156,37 +154,62 @@ impl CopyIn {
         Ok(())
     }
 
-    /// Takes about a run's worth of whole rows from what has been received. There may be none yet.
-    fn cut_run(&mut self) -> Result<Bytes> {
+    /// Takes about a run's worth of whole rows from what has been received. There may be none yet, unless this is
+    /// the `last` of the data.
+    fn cut_run(&mut self, last: bool) -> Result<Bytes> {
         if self.awaits_header {
-            let Some(length) = self.header_length()? else { return Ok(Bytes::new()) };
+            let Some(length) = self.header_length(last)? else { return Ok(Bytes::new()) };
             self.received.advance(length);
             self.awaits_header = false;
             self.lines += usize::from(matches!(*self.format, CopyFormat::Lines(_)));
         }
         let mut end = 0;
-        while end < RUN_BYTES {
-            let rest = &self.received[end..];
-            let (length, is_last) = match &*self.format {
-                CopyFormat::Binary => (binary_row_length(rest), rest.starts_with(&(-1i16).to_be_bytes())),
-                CopyFormat::Lines(format) => {
-                    let length = format.line_length(rest);
-                    (length, length.is_some_and(|length| LineFormat::is_end_marker(&rest[..length])))
-                }
-            };
-            if is_last {
+        while end < RUN_BYTES
+            && let Some((length, is_end_marker)) = self.row_at(end, last)?
+        {
+            if is_end_marker {
+                self.check_rest(&self.received[end + length..])?;
                 self.has_ended = true;
                 self.received.truncate(end);
+                break;
             }
-            let Some(length) = length.filter(|_| !is_last) else { break };
             end += length;
         }
         Ok(self.received.split_to(end).freeze())
     }
 
-    fn header_length(&self) -> Result<Option<usize>> {
-        if let CopyFormat::Lines(format) = &*self.format {
-            return Ok(format.line_length(&self.received));
+    /// The length of the row at `start` if all of it has come, and whether it marks the end of the data.
+    fn row_at(&mut self, start: usize, last: bool) -> Result<Option<(usize, bool)>> {
+        let rest = &self.received[start..];
+        let CopyFormat::Lines(format) = &*self.format else {
+            return Ok(
+                binary_row_length(rest).map(|length| (length, rest.starts_with(&(-1i16).to_be_bytes())))
+            );
+        };
+        let Some(line) = format.first_line(rest, last) else { return Ok(None) };
+        let is_return = line.ending == b"\r";
+        if !line.ending.is_empty() && *self.ends_lines_in_return.get_or_insert(is_return) != is_return {
+            let found = if is_return { "carriage return" } else { "newline" };
+            let text = String::from_utf8_lossy(line.text);
+            let error = ErrorKind::BadFile
+                .with(format!("COPY: literal {found} found in data, after \"{text:.100}\""));
+            return Err(error.with_hint("Escape it with a backslash, or in CSV put its field in quotes."));
+        }
+        Ok(Some((line.length(), line.is_end_marker())))
+    }
+
+    /// PostgreSQL's text format ignores what follows the end marker. In CSV, that marker may have been meant as a row.
+    fn check_rest(&self, rest: &[u8]) -> Result<()> {
+        let is_ignored = match &*self.format {
+            CopyFormat::Lines(format) => !format.is_csv() || rest.trim_ascii().is_empty(),
+            CopyFormat::Binary => rest.is_empty(),
+        };
+        if is_ignored { Ok(()) } else { Err(ErrorKind::BadFile.with("received copy data after EOF marker")) }
+    }
+
+    fn header_length(&mut self, last: bool) -> Result<Option<usize>> {
+        if matches!(*self.format, CopyFormat::Lines(_)) {
+            return Ok(self.row_at(0, last)?.map(|(length, _)| length));
         }
         // The signature and the flags are followed by the length of an extension, which is skipped.
         let (expected, _) = BINARY_COPY_HEADER.split_at(BINARY_COPY_HEADER.len() - 4);

@@ -1,6 +1,7 @@
 //! Reads the values that a client binds to `$1`, `$2` and so on. The bytes may be anything.
 
 use std::fmt::Write;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray, new_empty_array};
@@ -17,6 +18,12 @@ use uuid::Uuid;
 use super::binary::{EPOCH_DAYS, EPOCH_MICROSECONDS, JSONB_VERSION, NUMERIC_NEGATIVE, NUMERIC_POSITIVE};
 use super::results::Format;
 
+const DAY_MICROSECONDS: i64 = 86_400_000_000;
+/// From 4714 BC to about the year 250,000, as in a date's text. PostgreSQL's infinities lie outside.
+const DAYS_FROM_2000: Range<i64> = -2_451_545..90_580_000;
+/// The types of a parameter that the client leaves to us.
+const UNKNOWN_OIDS: [u32; 2] = [0, 705];
+
 /// A timestamp's text that names no zone is read in `zone`.
 pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format, zone: Option<&str>) -> Result<ScalarValue> {
     let postgres_type = PostgresType::from_oid(oid);
@@ -29,7 +36,8 @@ pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format, zone: Option<&str>
             Ok(ScalarValue::Utf8View(Some(uuid.map_err(|_| invalid("uuid"))?.to_string())))
         }
         (Format::Text, _) => from_text(utf8(bytes)?, postgres_type, zone),
-
+        _ if !PostgresType::is_known(oid) && !UNKNOWN_OIDS.contains(&oid) => Err(ErrorKind::InvalidText
+            .with(format!("a binary value of the type with OID {oid} is not supported"))),
         (Format::Binary, false) => from_binary(bytes, element.scalar),
         (Format::Binary, true) => {
             let (element_oid, items) = binary_array_elements(bytes).ok_or_else(|| invalid("array"))?;
@@ -50,22 +58,19 @@ pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format, zone: Option<&str>
 fn from_text(text: &str, postgres_type: PostgresType, zone: Option<&str>) -> Result<ScalarValue> {
     let parse =
         |text: &str, data_type| cast(&(Arc::new(StringViewArray::from(vec![text])) as ArrayRef), &data_type);
-    let text = match (postgres_type.scalar, postgres_type.is_array) {
-        (ScalarType::Numeric, false) => return numeric(text.trim()),
+    match (postgres_type.scalar, postgres_type.is_array) {
+        (ScalarType::Numeric, false) => numeric(text.trim()),
         (ScalarType::Numeric, true) => {
             let texts = parse(text, DataType::new_list(DataType::Utf8View, true))?;
             let texts = texts.as_list::<i32>().values().as_string_view().iter();
             let values = texts.map(|text| text.map_or(Ok(ScalarValue::Null), numeric));
-            return list(values.collect::<Result<_>>()?, PostgresType { is_array: false, ..postgres_type });
+            list(values.collect::<Result<_>>()?, PostgresType { is_array: false, ..postgres_type })
         }
-        // JDBC adds its time zone even to a date.
-        (ScalarType::Date, false) => text.trim().split(' ').next().unwrap_or_default(),
-        _ => text,
-    };
-    Ok(ScalarValue::try_from_array(
-        &parse(text, crossdock_session::in_zone(&postgres_type.data_type(), zone))?,
-        0,
-    )?)
+        _ => {
+            let value = parse(text, crossdock_session::in_zone(&postgres_type.data_type(), zone))?;
+            Ok(ScalarValue::try_from_array(&value, 0)?)
+        }
+    }
 }
 
 /// Keeps every digit that was written, or fails: a rounded parameter would match the wrong rows.
@@ -83,6 +88,8 @@ fn numeric(text: &str) -> Result<ScalarValue> {
 
 fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
     let out_of_range = || ErrorKind::OutOfRange.with("the value is out of range");
+    let within =
+        |value: i64, range: Range<i64>| range.contains(&value).then_some(value).ok_or_else(out_of_range);
     Ok(match scalar {
         ScalarType::Boolean => ScalarValue::Boolean(Some(exactly::<1>(bytes)? != [0])),
         ScalarType::Int2 => ScalarValue::Int16(Some(i16::from_be_bytes(exactly(bytes)?))),
@@ -104,13 +111,17 @@ fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
         }
         ScalarType::Bytes => ScalarValue::BinaryView(Some(bytes.to_vec())),
         ScalarType::Date => {
-            let days = i32::from_be_bytes(exactly(bytes)?).checked_add(EPOCH_DAYS);
-            ScalarValue::Date32(Some(days.ok_or_else(out_of_range)?))
+            let days = within(i32::from_be_bytes(exactly(bytes)?).into(), DAYS_FROM_2000)?;
+            ScalarValue::Date32(Some(days as i32 + EPOCH_DAYS))
         }
-        ScalarType::Time => ScalarValue::Time64Microsecond(Some(i64::from_be_bytes(exactly(bytes)?))),
+        ScalarType::Time => ScalarValue::Time64Microsecond(Some(within(
+            i64::from_be_bytes(exactly(bytes)?),
+            0..DAY_MICROSECONDS + 1,
+        )?)),
         ScalarType::Timestamp | ScalarType::TimestampTz => {
-            let microseconds = i64::from_be_bytes(exactly(bytes)?).checked_add(EPOCH_MICROSECONDS);
-            let plain = ScalarValue::TimestampMicrosecond(Some(microseconds.ok_or_else(out_of_range)?), None);
+            let microseconds = i64::from_be_bytes(exactly(bytes)?);
+            within(microseconds.div_euclid(DAY_MICROSECONDS), DAYS_FROM_2000)?;
+            let plain = ScalarValue::TimestampMicrosecond(Some(microseconds + EPOCH_MICROSECONDS), None);
             plain.cast_to(&PostgresType { scalar, is_array: false }.data_type())?
         }
         ScalarType::Interval => {
@@ -148,11 +159,12 @@ fn numeric_text(mut bytes: &[u8]) -> Option<String> {
     Some(text)
 }
 
-/// The type of an array's elements, and their bytes. `None` unless it has one dimension or is empty.
+/// The type of an array's elements, and their bytes. `None` unless it is empty, or has one dimension that
+/// counts from 1.
 fn binary_array_elements(mut bytes: &[u8]) -> Option<(u32, Vec<Option<&[u8]>>)> {
     let mut word = || bytes.try_get_u32().ok();
     let (dimensions, _has_nulls, element_oid) = (word()?, word()?, word()?);
-    let (length, _first_index) = match dimensions {
+    let (length, first_index) = match dimensions {
         0 => (0, 1),
         1 => (word()?, word()?),
         _ => return None,
@@ -161,7 +173,8 @@ fn binary_array_elements(mut bytes: &[u8]) -> Option<(u32, Vec<Option<&[u8]>>)> 
         Ok(size) => bytes.split_off(..size).map(Some),
         Err(_null) => Some(None),
     });
-    Some((element_oid, elements.collect::<Option<_>>()?))
+    let elements = elements.collect::<Option<_>>()?;
+    ((first_index == 1 || length == 0) && bytes.is_empty()).then_some((element_oid, elements))
 }
 
 fn list(values: Vec<ScalarValue>, element: PostgresType) -> Result<ScalarValue> {
@@ -170,7 +183,9 @@ fn list(values: Vec<ScalarValue>, element: PostgresType) -> Result<ScalarValue> 
         _ => None,
     });
     let data_type = scales.max().map_or_else(|| element.data_type(), |scale| DataType::Decimal128(38, scale));
-    let values = values.iter().map(|value| value.cast_to(&data_type)).collect::<Result<Vec<_>, _>>()?;
+    let convert =
+        |value: &ScalarValue| Ok(ScalarValue::try_from_array(&cast(&value.to_array()?, &data_type)?, 0)?);
+    let values = values.iter().map(convert).collect::<Result<Vec<_>>>()?;
     let offsets = OffsetBuffer::from_lengths([values.len()]);
     let array =
         if values.is_empty() { new_empty_array(&data_type) } else { ScalarValue::iter_to_array(values)? };
@@ -182,8 +197,9 @@ fn exactly<const BYTES: usize>(bytes: &[u8]) -> Result<[u8; BYTES]> {
     bytes.try_into().map_err(|_| invalid("binary"))
 }
 
+/// Text never holds a zero byte, which clients in C would take for its end.
 fn utf8(bytes: &[u8]) -> Result<&str> {
-    str::from_utf8(bytes).map_err(|_| invalid("UTF-8"))
+    str::from_utf8(bytes).ok().filter(|text| !text.contains('\0')).ok_or_else(|| invalid("UTF-8"))
 }
 
 fn invalid(what: &str) -> Error {

@@ -1,6 +1,7 @@
 //! The two directions of a connection. Any wait here may be abandoned without losing a byte.
 
 use std::collections::VecDeque;
+use std::ffi::CStr;
 
 use bytes::{Buf, Bytes, BytesMut};
 use crossdock_coordinator::Charge;
@@ -30,7 +31,7 @@ impl Wire {
         let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
         context.authentication_in_progress = true;
         Self {
-            input: Input { reader, buffer: BytesMut::new(), charge: None, context },
+            input: Input { reader, buffer: BytesMut::new(), charge: None, context, flaw: None },
             output: Output { writer, queue: VecDeque::new(), tail: BytesMut::new() },
         }
     }
@@ -50,6 +51,8 @@ pub struct Input {
     /// For a buffer that has outgrown the usual size. Without a login it cannot.
     pub charge: Option<Charge>,
     pub context: DecodeContext,
+    /// What is wrong with the latest message, which must then be answered with this error and not obeyed.
+    pub flaw: Option<Error>,
 }
 
 impl Input {
@@ -62,6 +65,7 @@ impl Input {
                 let limit = MAX_MESSAGE_BYTES >> 20;
                 return Err(ErrorKind::Protocol.with(format!("a message may not be larger than {limit} MiB")));
             }
+            self.flaw = flaw_of_statement(&self.buffer).filter(|_| !self.context.awaiting_frontend_startup);
             match PgWireFrontendMessage::decode(&mut self.buffer, &self.context).map_err(malformed)? {
                 Some(message) => return Ok(message),
                 None => self.read().await?,
@@ -106,6 +110,27 @@ impl Input {
             _ => Ok(()),
         }
     }
+}
+
+/// Checks the first message of `buffer`, if it is whole and brings a statement. The library would replace bytes that
+/// are not UTF-8, and would drop whatever follows a zero byte, such as a `WHERE` clause.
+fn flaw_of_statement(buffer: &[u8]) -> Option<Error> {
+    let (&[kind @ (b'Q' | b'P'), a, b, c, d], rest) = buffer.split_first_chunk()? else { return None };
+    let mut body = rest.get(..(u32::from_be_bytes([a, b, c, d]) as usize).checked_sub(4)?)?;
+    let malformed = || Some(ErrorKind::Protocol.with("invalid message format"));
+    // `Parse` has a name before its statement, and the types of its parameters after it.
+    for _ in 0..if kind == b'P' { 2 } else { 1 } {
+        let Ok(text) = CStr::from_bytes_until_nul(body) else { return malformed() };
+        if text.to_str().is_err() {
+            return Some(ErrorKind::InvalidText.with("invalid byte sequence for encoding \"UTF8\""));
+        }
+        body = &body[text.count_bytes() + 1..];
+    }
+    let expected_bytes = match (kind, body.first_chunk()) {
+        (b'Q', _) => 0,
+        (_, count) => 2 + 4 * usize::from(count.copied().map_or(0, u16::from_be_bytes)),
+    };
+    if body.len() == expected_bytes { None } else { malformed() }
 }
 
 /// Holds whole messages only, so an error can always follow whatever has been queued.

@@ -24,20 +24,48 @@ pub struct BadRow {
     pub error: Error,
 }
 
+/// One line of the data. A quoted or escaped line break is a part of it.
+pub struct Line<'a> {
+    pub text: &'a [u8],
+    /// A line feed, a carriage return or both. The last line may have none.
+    pub ending: &'a [u8],
+}
+
+impl Line<'_> {
+    pub fn length(&self) -> usize {
+        self.text.len() + self.ending.len()
+    }
+
+    pub fn is_end_marker(&self) -> bool {
+        self.text == END_MARKER
+    }
+}
+
 impl LineFormat {
     pub fn has_header(&self) -> bool {
         self.header
     }
 
-    /// The length of the first line with its line break, if it has ended.
-    pub fn line_length(&self, bytes: &[u8]) -> Option<usize> {
+    pub fn is_csv(&self) -> bool {
+        self.csv
+    }
+
+    /// `None` if there is no line, or if more of it may follow because `bytes` are not the `last`.
+    pub fn first_line<'a>(&self, bytes: &'a [u8], last: bool) -> Option<Line<'a>> {
         let (quote, escape) = (self.quote() as u8, self.escape() as u8);
         let mut is_quoted = false;
         let mut index = 0;
         while let Some(&byte) = bytes.get(index) {
             index += 1;
             match byte {
-                b'\n' if !is_quoted => return Some(index),
+                b'\r' if index == bytes.len() && !last => return None,
+                b'\n' | b'\r' if !is_quoted => {
+                    let (text, rest) = bytes.split_at(index - 1);
+                    return Some(Line {
+                        text,
+                        ending: &rest[..if rest.starts_with(b"\r\n") { 2 } else { 1 }],
+                    });
+                }
                 b'\\' if !self.csv => index += 1,
                 _ if !self.csv => {}
                 _ if byte == quote => is_quoted = !is_quoted,
@@ -45,11 +73,7 @@ impl LineFormat {
                 _ => {}
             }
         }
-        None
-    }
-
-    pub fn is_end_marker(line: &[u8]) -> bool {
-        without_line_break(line) == END_MARKER
+        (last && !bytes.is_empty()).then_some(Line { text: bytes, ending: &[] })
     }
 
     /// `bytes` are whole lines, of which the last may lack its line break.
@@ -57,11 +81,10 @@ impl LineFormat {
         let mut builders: Vec<_> = columns.iter().map(|_| StringViewBuilder::new()).collect();
         let mut unescaped = Vec::new();
         let mut row = 0;
-        while !bytes.is_empty() {
-            let (line, rest) = bytes.split_at(self.line_length(bytes).unwrap_or(bytes.len()));
-            let read = self.read_line(without_line_break(line), columns, &mut builders, &mut unescaped);
+        while let Some(line) = self.first_line(bytes, true) {
+            let read = self.read_line(line.text, columns, &mut builders, &mut unescaped);
             read.map_err(|error| BadRow { row, error })?;
-            bytes = rest;
+            bytes = &bytes[line.length()..];
             row += 1;
         }
         let texts = builders.iter_mut().map(|builder| Arc::new(builder.finish()) as ArrayRef);
@@ -94,13 +117,15 @@ impl LineFormat {
             if is_null {
                 builder.append_null();
             } else {
-                let invalid = |_| {
+                let invalid = || {
                     ErrorKind::InvalidText.with(format!(
                         "column \"{}\": invalid byte sequence for encoding \"UTF8\"",
                         column.name
                     ))
                 };
-                builder.append_value(str::from_utf8(value).map_err(invalid)?);
+                builder.append_value(
+                    str::from_utf8(value).ok().filter(|text| !text.contains('\0')).ok_or_else(invalid)?,
+                );
             }
         }
         rest.map_or(Ok(()), |_| Err(ErrorKind::BadFile.with("extra data after last expected column")))
@@ -153,10 +178,6 @@ impl LineFormat {
             Ok((index, false))
         }
     }
-}
-
-fn without_line_break(line: &[u8]) -> &[u8] {
-    line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or(line)
 }
 
 /// The byte that a backslash followed by `bytes` stands for, and how many of `bytes` that takes.

@@ -192,6 +192,9 @@ impl<'a> Binder<'a> {
                 let column = *untyped.entry(index).or_insert_with(|| self.tree.columns.add(DataType::Null));
                 Ok(self.tree.columns.value(column))
             }
+            (Some(value), _) if typing::untyped_text(value).is_some_and(|text| text.contains('\0')) => {
+                Err(ErrorKind::InvalidText.with(format!("parameter {name} holds a zero byte")))
+            }
             (value, _) => value.cloned().ok_or_else(missing),
         }
     }

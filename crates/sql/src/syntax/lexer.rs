@@ -102,6 +102,32 @@ pub fn parse_name(text: &str) -> Result<ObjectName> {
     })
 }
 
+/// `text`, with `$1`, `$2` and so on for the question marks that JDBC writes for parameters. What does not tokenize
+/// is left as it is, for the parser to report.
+pub fn with_numbered_parameters(text: &str) -> String {
+    let mut lexer = Lexer { rest: text, column: 1 };
+    let mut numbered = String::new();
+    let mut copied = 0;
+    let mut count = 0;
+    while lexer.skip_blanks().is_ok()
+        && let Some(first) = lexer.rest.chars().next()
+    {
+        let position = text.len() - lexer.rest.len();
+        if first == '?' {
+            count += 1;
+            numbered += &format!("{} ${count} ", &text[copied..position]);
+            copied = position + 1;
+        }
+        // A question mark may stand right after an operator, as in `a>?`.
+        if OPERATOR_CHARACTERS.contains(first) {
+            lexer.take(1);
+        } else if lexer.token(first).is_err() {
+            break;
+        }
+    }
+    numbered + &text[copied..]
+}
+
 struct Lexer<'a> {
     rest: &'a str,
     column: u64,
@@ -408,5 +434,17 @@ fn name(text: &str, quote: Option<char>) -> Result<Token> {
         0 => Err(invalid("zero-length delimited identifier")),
         1..=MAX_NAME_BYTES => Ok(Token::make_word(text, quote)),
         _ => Err(ErrorKind::TooComplex.with(format!("a name may have at most {MAX_NAME_BYTES} bytes"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_bare_question_marks_are_numbered() {
+        let quoted = r#"SELECT 'é?''?', "?", $t$why?$t$, E'it\'s so?' /* /* */ ? */ FROM t"#;
+        assert_eq!(
+            super::with_numbered_parameters(&format!("{quoted} WHERE a>? -- ?\nAND b=?")),
+            format!("{quoted} WHERE a> $1  -- ?\nAND b= $2 ")
+        );
     }
 }

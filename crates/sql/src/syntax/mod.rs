@@ -30,7 +30,7 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 use crate::limits::too_deep;
 use grammar::{Grammar, MAX_NESTING, is};
 pub use lake::{ConnectionChange, ConnectionStatement, Export};
-pub use lexer::{Script, parse_name, split};
+pub use lexer::{Script, parse_name, split, with_numbered_parameters};
 pub(crate) use modifiers::Modifier;
 pub use rights::{ObjectKind, RightsChange};
 pub use users::UserChange;

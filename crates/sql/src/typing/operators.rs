@@ -291,8 +291,12 @@ fn temporal(left: Expression, operator: BinaryOperator, right: Expression) -> Re
         left = convert(left, &right.data_type)?;
     }
     if is_untyped(&right) {
+        // A bare number would be read as seconds, which nobody means who counts from a date.
+        let is_number = super::untyped_text(&right).is_some_and(|text| text.trim().parse::<f64>().is_ok());
         right = match operator {
             Multiply | Divide => convert(right, &Float64)?,
+            Subtract if is_number => convert(right, &left.data_type)?,
+            Add if is_number && left.data_type == Date32 => return Err(mismatch()),
             Subtract => convert(right.clone(), &left.data_type).or_else(|_| convert(right, &INTERVAL))?,
             _ => convert(right, &INTERVAL)?,
         };

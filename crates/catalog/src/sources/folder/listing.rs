@@ -4,7 +4,7 @@
 
 use std::path::{Component, PathBuf};
 
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::{ListedFile, Storage, canonical_url};
 use futures::{StreamExt, TryStreamExt, stream};
 use regex_automata::meta::Regex;
@@ -97,8 +97,11 @@ async fn candidates(storage: &Storage, base: &str, wanted: &str) -> Result<Vec<L
         files.clear();
         let parents = stream::iter(std::mem::take(&mut folders));
         if name.contains("**") {
-            let listings =
-                parents.map(|folder| async move { storage.list_files(&folder, MAX_FILES + 1).await });
+            let listings = parents.map(|folder| async move {
+                let mut files = storage.list_files(&folder, MAX_FILES + 1).await?;
+                files.extend(storage.unreadable_files(&folder, true).await?);
+                Ok::<_, Error>(files)
+            });
             let mut listings = listings.buffer_unordered(CONCURRENT_READS);
             while files.len() <= MAX_FILES
                 && let Some(found) = listings.try_next().await?
@@ -109,7 +112,11 @@ async fn candidates(storage: &Storage, base: &str, wanted: &str) -> Result<Vec<L
         }
         let matcher = matcher_of(name)?;
         let matches = |url: &str| url.rsplit('/').next().is_some_and(|name| matcher.is_match(name));
-        let listings = parents.map(|folder| async move { storage.list_folder(&folder).await });
+        let listings = parents.map(|folder| async move {
+            let mut listing = storage.list_folder(&folder).await?;
+            listing.files.extend(storage.unreadable_files(&folder, false).await?);
+            Ok::<_, Error>(listing)
+        });
         let mut listings = listings.buffer_unordered(CONCURRENT_READS);
         while let Some(listing) = listings.try_next().await? {
             files.extend(listing.files.into_iter().filter(|file| matches(&file.id.url)));
@@ -141,7 +148,7 @@ fn matcher_of(pattern: &str) -> Result<Regex> {
         .map_err(|_| ErrorKind::InvalidPattern.with(format!("the wildcards in {pattern} are not valid")))
 }
 
-pub(super) fn too_many(pattern: &str) -> crossdock_protocol::Error {
+pub(super) fn too_many(pattern: &str) -> Error {
     ErrorKind::TooComplex
         .with(format!("{pattern} has more than {MAX_FILES} files"))
         .with_hint("Name fewer of its folders.")

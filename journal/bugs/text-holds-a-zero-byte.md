@@ -1,0 +1,11 @@
+# Text may hold a zero byte
+
+Lost data. Fixed.
+
+**How it showed.** `chr(0)`, `COPY` and parameters stored one, and clients in C showed only what came before it.
+
+**Cause.** Only literals were checked.
+
+**Fix.** Those refuse it, and so does `convert_from`. Files and Arrow data that hold one are still taken whole.
+
+**Test.** `tests/test_stored_values.py::test_text_is_never_given_a_zero_byte`
