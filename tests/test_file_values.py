@@ -180,3 +180,11 @@ def test_a_local_file_whose_name_ends_in_a_hash_and_a_number_is_not_passed_over(
     write(tmp_path / "in/batch", "id\n1\n")
     write(tmp_path / "in/batch#2", "id\n2\n")
     assert answer(lake, f"SELECT id FROM read_csv('{tmp_path}/in') ORDER BY id") in (REFUSED, [(1,), (2,)])
+
+
+def test_nanoseconds_are_dropped_only_from_a_column_whose_type_is_declared(lake, tmp_path):
+    fine, whole = (pa.array([nanoseconds, None], pa.timestamp("ns")) for nanoseconds in (1001, 1000))
+    file = write(tmp_path / "a.parquet", {"fine": fine, "whole": whole, "nested": pa.StructArray.from_arrays([fine], ["at"])})
+    assert answer(lake, f"SELECT fine FROM '{file}'") == answer(lake, f"SELECT nested.at FROM '{file}'") == REFUSED
+    for query in f"SELECT max(whole)::text FROM '{file}'", f"SELECT max(fine)::text FROM read_parquet('{file}', columns => 'fine timestamp')":
+        assert lake.value(query) == "1970-01-01 00:00:00.000001"

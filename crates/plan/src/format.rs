@@ -15,8 +15,6 @@ pub struct TextFormat {
     pub csv: Option<CsvDialect>,
     /// `None` if each file's name tells.
     pub codec: Option<Codec>,
-    /// Whether the columns' types are a guess from a sample, which a later value may prove wrong.
-    pub has_inferred_types: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +57,7 @@ impl TextFormat {
 impl FileFormat {
     /// How the name of a new file ends.
     pub fn extension(&self) -> String {
-        let Self::Text(TextFormat { csv, codec, .. }) = self else { return ".parquet".to_owned() };
+        let Self::Text(TextFormat { csv, codec }) = self else { return ".parquet".to_owned() };
         let compression = match codec {
             Some(Codec::Gzip) => ".gz",
             Some(Codec::Zstd) => ".zst",

@@ -100,6 +100,9 @@ pub struct TableColumn {
     /// Whether a file that lacks its name may have it in another case.
     #[serde(default)]
     pub ignores_case: bool,
+    /// Whether its type is our guess from a sample of files, which a later value may prove wrong.
+    #[serde(default)]
+    pub is_inferred: bool,
     /// The names to look for in a file that carries no ids. A rename adds one.
     pub stored_names: Vec<String>,
     /// The members of a struct, the element of a list, or the key and the value of a map.
@@ -152,6 +155,7 @@ impl TableColumn {
             fixed_bytes: None,
             is_required: false,
             ignores_case: false,
+            is_inferred: false,
             stored_names,
             children: Vec::new(),
             initial_default: None,
@@ -168,6 +172,10 @@ impl TableColumn {
         };
         let children = fields.iter().map(|field| Self::by_name(0, field.name(), field.data_type())).collect();
         Self { children, ..Self::new(-1 - place as i32, name, data_type.clone()) }
+    }
+
+    pub fn inferred(self) -> Self {
+        Self { is_inferred: true, children: self.children.into_iter().map(Self::inferred).collect(), ..self }
     }
 
     /// Lets each of `columns` and of their members ignore case, unless a sibling differs from it in nothing else.

@@ -51,7 +51,7 @@ pub(crate) fn evolved(
                 *sorted,
             )?)
         }
-        _ => converted(stored, &column.data_type, calendar)?,
+        _ => converted(stored, column, calendar)?,
     })
 }
 

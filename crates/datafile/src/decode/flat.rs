@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array, UInt32Builder, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::{concat, filter, take};
-use arrow::datatypes::DataType;
+use crossdock_plan::TableColumn;
 use crossdock_protocol::Result;
 use parquet::basic::Encoding;
 
@@ -27,7 +27,7 @@ const SPARSE: usize = 8;
 pub(crate) struct Decoder {
     pages: Pages,
     plain: Plain,
-    data_type: DataType,
+    column: TableColumn,
     calendar: Option<LegacyCalendar>,
     has_flags: bool,
     rows: usize,
@@ -52,7 +52,7 @@ struct Page {
 
 impl Decoder {
     /// `None` if the column is of a kind that is left to the `parquet` crate.
-    pub fn open(fetcher: &Fetcher, field: usize, data_type: &DataType) -> Result<Option<Self>> {
+    pub fn open(fetcher: &Fetcher, field: usize, column: &TableColumn) -> Result<Option<Self>> {
         let (footer, group) = (fetcher.footer, fetcher.group);
         let (Some(_), [chunk]) = (footer.plain_leaf(field), footer.chunks(group, field)) else {
             return Ok(None);
@@ -80,7 +80,7 @@ impl Decoder {
         Ok(Some(Self {
             pages,
             plain,
-            data_type: data_type.clone(),
+            column: column.clone(),
             calendar: footer.legacy_calendar(field),
             has_flags,
             rows: footer.row_groups()[group].num_rows() as usize,
@@ -108,7 +108,7 @@ impl Decoder {
             let count = end.min(self.page.end_row) - row;
             let wanted = rows.wanted.as_ref().map(|wanted| wanted.slice(row - rows.first, count));
             let part = self.read_from_page(count, wanted)?;
-            parts.push(converted(self.plain.widened(part), &self.data_type, self.calendar)?);
+            parts.push(converted(self.plain.widened(part), &self.column, self.calendar)?);
             row += count;
         }
         match <[_; 1]>::try_from(parts) {
@@ -222,7 +222,7 @@ impl Decoder {
             if indices.null_count() < indices.len() {
                 return Err(stray_index());
             }
-            return only_wanted(new_null_array(&self.data_type, indices.len()), wanted);
+            return only_wanted(new_null_array(&self.column.data_type, indices.len()), wanted);
         };
         // A page has fewer than 2^31 values, and baseline x86 compares only signed numbers in bulk.
         let last = dictionary.len() as u32 - 1;

@@ -19,9 +19,9 @@ mod stream;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array};
+use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{Time64NanosecondType, TimestampNanosecondType};
 use crossdock_expression::cast;
 use crossdock_plan::TableColumn;
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -73,7 +73,7 @@ impl Column {
             );
             return Err(ErrorKind::TypeMismatch.with(message));
         }
-        Ok(match flat::Decoder::open(fetcher, field, &column.data_type)? {
+        Ok(match flat::Decoder::open(fetcher, field, column)? {
             Some(decoder) => Self::Flat(Box::new(decoder)),
             None => Self::Library(Box::new(library::Decoder::open(fetcher, field, column, piece_rows)?)),
         })
@@ -104,12 +104,24 @@ impl Column {
     }
 }
 
-fn converted(array: ArrayRef, data_type: &DataType, calendar: Option<LegacyCalendar>) -> Result<ArrayRef> {
-    let array = if array.data_type() == data_type { array } else { cast(&array, data_type)? };
+fn converted(array: ArrayRef, column: &TableColumn, calendar: Option<LegacyCalendar>) -> Result<ArrayRef> {
+    if column.is_inferred && has_nanoseconds(&array) {
+        let message = format!("column \"{}\" has times that are finer than a microsecond", column.name);
+        let hint =
+            "To read them without their nanoseconds, give columns => 'name type, ...', or load the files.";
+        return Err(ErrorKind::DatetimeOverflow.with(message).with_hint(hint));
+    }
+    let array = if *array.data_type() == column.data_type { array } else { cast(&array, &column.data_type)? };
     match calendar {
         Some(calendar) => calendar.rebase(array),
         None => Ok(array),
     }
+}
+
+fn has_nanoseconds(array: &ArrayRef) -> bool {
+    let is_fine = |value: Option<i64>| value.is_some_and(|nanoseconds| nanoseconds % 1000 != 0);
+    array.as_primitive_opt::<TimestampNanosecondType>().is_some_and(|moments| moments.iter().any(is_fine))
+        || array.as_primitive_opt::<Time64NanosecondType>().is_some_and(|times| times.iter().any(is_fine))
 }
 
 fn damaged(reason: impl Into<String>) -> Error {

@@ -128,11 +128,10 @@ impl Scanner {
     }
 
     fn typed(&self, parsed: Parsed, split: &FileSplit) -> Result<RecordBatch> {
-        let conversion =
-            if self.format.has_inferred_types { Conversion::Inferred } else { Conversion::Declared };
         let typed = |(column, texts): (&TableColumn, Option<StringViewArray>)| {
             let column = split.in_file(column);
             let Some(texts) = texts else { return defaults(&column, parsed.rows) };
+            let conversion = if column.is_inferred { Conversion::Inferred } else { Conversion::Declared };
             let values = match self.format.csv {
                 Some(_) => conversion.of_text(&texts, &column.data_type),
                 None => conversion.of_json(&texts, &column),

@@ -179,15 +179,11 @@ impl Folder {
             if is_by_place && !is_field(name) {
                 column.stored_names.clear();
             }
-            columns.push(column);
+            columns.push(if is_declared { column } else { column.inferred() });
         }
         TableColumn::ignore_case(&mut columns);
-        if let FileFormat::Text(format) = &mut shape.format {
-            format.has_inferred_types = !is_declared;
-            format
-                .csv
-                .iter_mut()
-                .for_each(|dialect| dialect.field_count = is_by_place.then_some(field_count));
+        if let FileFormat::Text(TextFormat { csv: Some(dialect), .. }) = &mut shape.format {
+            dialect.field_count = is_by_place.then_some(field_count);
         }
         Ok(columns)
     }

@@ -54,7 +54,7 @@ impl Given {
             Some("zstd") => Some(Codec::Zstd),
             Some(_) => return Err(invalid("compression", "none, gzip or zstd")),
         };
-        Ok(FileFormat::Text(TextFormat { csv, codec, has_inferred_types: false }))
+        Ok(FileFormat::Text(TextFormat { csv, codec }))
     }
 
     fn dialect(&self, url: &str) -> Result<CsvDialect> {

@@ -1,0 +1,14 @@
+# Files that are read in place lose their nanoseconds
+
+Wrong answer. Fixed.
+
+**How it showed.** Two different times in a Parquet file read as one, though a value in place is never to be rounded.
+
+**Cause.** Our timestamps have microseconds, and the decoder dropped the rest.
+
+**Fix.** Such a value is an error, unless the query declares the column's type. A load still drops nanoseconds, as tables.md
+says.
+
+**Cost.** Such files need `columns`. Spark's 96-bit timestamps, which it fills only to the microsecond, are not checked.
+
+**Test.** `tests/test_file_values.py::test_nanoseconds_are_dropped_only_from_a_column_whose_type_is_declared`
