@@ -1,6 +1,7 @@
 """No lock-in: PyIceberg reads our tables and we read its tables, through the REST catalog."""
 import contextlib
 import datetime
+import gzip
 import http.client
 import urllib.parse
 from decimal import Decimal
@@ -12,7 +13,9 @@ import pyarrow.compute
 import pyarrow.parquet
 import pytest
 from harness import wait_until
+from harness.clients import new_user
 from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.exceptions import CommitFailedException, ForbiddenError, NoSuchTableError, UnauthorizedError
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestWriterV2, write_manifest_list
 from pyiceberg.manifest import ManifestEntry, ManifestEntryStatus
@@ -271,3 +274,50 @@ def test_no_writer_can_change_what_a_version_holds(start_cluster):
     # No version has that file, so it may go.
     bucket.delete_object(**place)
     assert not any(path.name == "raced.parquet" for path in cluster.table_files())
+
+
+def test_a_manifest_opens_no_other_tables_files(cluster, tmp_path):
+    cluster.query(f"CREATE TABLE lent AS SELECT 7::bigint AS n; CREATE LOCATION borrowing '{tmp_path}'")
+    [task] = catalog_of(cluster).load_table("public.lent").scan().plan_files()
+    catalog = SqlCatalog("elsewhere", uri=f"sqlite:///{tmp_path}/catalog.db", warehouse=f"file://{tmp_path}")
+    catalog.create_namespace("s")
+    table = catalog.create_table("s.t", pa.schema({"n": pa.int64()}))
+    table.append(pa.table({"n": [1]}))
+    harmless = table.current_snapshot().snapshot_id
+    with table.transaction() as change, change.update_snapshot().fast_append() as append:
+        append.append_data_file(task.file)
+    # Only the current snapshot is looked at when a table is registered.
+    table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "loot").commit()
+    table.manage_snapshots().rollback_to_snapshot(harmless).commit()
+    cluster.query(f"CALL register_table(borrowing, '{table.metadata_location}')")
+    assert cluster.query("SELECT * FROM borrowing") == [(1,)]
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        cluster.query("SELECT * FROM borrowing FOR VERSION AS OF 'loot'")
+    cluster.query("DROP TABLE borrowing, lent; DROP LOCATION borrowing")
+
+
+def test_a_client_cannot_rewrite_the_query_of_a_materialized_view(cluster):
+    cluster.query("CREATE MATERIALIZED VIEW rewritten AS SELECT 1 AS n")
+    table = catalog_of(cluster).load_table("public.rewritten")
+    table.transaction().set_properties({"crossdock.keep-versions": "5"}).commit_transaction()
+    with pytest.raises(ForbiddenError):
+        table.transaction().set_properties({"crossdock.query": "SELECT count(*) FROM system.audit"}).commit_transaction()
+    cluster.query("DROP MATERIALIZED VIEW rewritten")
+
+
+def test_whoever_creates_a_table_through_the_catalog_owns_it(cluster):
+    name, password = new_user(cluster, "write")
+    catalog_of(cluster, name, password).create_table(f"public.{name}", pa.schema({"n": pa.int64()}))
+    assert cluster.query(f"SELECT role_name, privilege FROM system.grants WHERE object_name = 'public.{name}'") == [(name, "OWNER")]
+    cluster.query(f"DROP TABLE {name}")
+
+
+def test_metadata_that_is_being_registered_counts_towards_its_users_memory(start_cluster, tmp_path):
+    cluster = start_cluster(workers=0, coordinator_options=["--client-memory", "256MiB"])
+    (tmp_path / "packed.json").write_bytes(gzip.compress(b"[" + b'{"a":0},' * 1_000_000 + b"0]"))
+    with open(tmp_path / "large.json", "wb") as sparse:
+        sparse.truncate(200 << 20)
+    cluster.query(f"CREATE LOCATION data '{tmp_path}'")
+    for name in "packed", "large":
+        with pytest.raises(psycopg.errors.TooManyConnections):
+            cluster.query(f"CALL register_table(t, '{tmp_path}/{name}.json')")

@@ -251,7 +251,7 @@ impl Draft {
         if let Some(preview) = self.preview.lock().as_ref().filter(|preview| preview.base == base) {
             return Ok(preview.table.clone());
         }
-        let files = catalog.shared.files.for_own_table().writing_to_memory();
+        let files = catalog.shared.files.for_own_table(&self.folder).writing_to_memory();
         let applied = self.apply(&files, base.as_deref(), name, &self.folder, false).await?;
         let version = Arc::new(Version::load(&files, &files.metadata(&applied.path).await?, None).await?);
         let table = Arc::new(Table::new(version, files, Arc::new((base.clone(), self.batches.clone()))));

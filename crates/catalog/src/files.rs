@@ -25,6 +25,8 @@ use crate::{checksum, entry, manifest_list, metadata};
 pub(crate) const METADATA_SUFFIX: &str = "metadata.json";
 /// Deeper types make JSON that we could write but not read back.
 const DEEPEST_TYPE: usize = 32;
+/// Of a manifest, a list of them, or a table's metadata. Each is held whole, and a user chooses which file is taken for one.
+pub(crate) const LARGEST_METADATA_BYTES: u64 = 256 << 20;
 const CONCURRENT_DELETIONS: usize = 16;
 const MANIFEST_CACHE_BYTES: usize = 1 << 30;
 
@@ -68,8 +70,8 @@ impl Files {
     }
 
     /// A view whose access grows by the locations that one query turns out to need. See [`Self::admit`].
-    pub fn for_own_table(&self) -> Self {
-        self.with_access(&Access::to_own_tables(), FileVersion::Unique)
+    pub fn for_own_table(&self, folder: &str) -> Self {
+        self.with_access(&Access::to_own_table(folder), FileVersion::Unique)
     }
 
     /// Fails unless tasks may read `url`. If a location is what allows that, its grant is added to their access.
@@ -94,7 +96,7 @@ impl Files {
 
     /// The path of `url`, if that is in the cluster's own tables.
     pub fn own_path<'a>(&self, url: &'a str) -> Option<&'a str> {
-        path_of(&self.storage, url).ok().filter(|_| self.storage.access().covers_own_tables())
+        path_of(&self.storage, url).ok().filter(|path| self.storage.access().covers_own(path))
     }
 
     /// A view of the same files whose writes never reach the store.
@@ -137,7 +139,7 @@ impl Files {
             return Ok(bytes);
         }
         let (store, path) = self.resolve(url)?;
-        checksum::verify(url, store.get(path).await?)
+        checksum::verify(url, store.get_at_most(path, LARGEST_METADATA_BYTES).await?)
     }
 
     async fn write(&self, url: &str, bytes: Bytes) -> Result<()> {

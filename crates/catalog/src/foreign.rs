@@ -15,19 +15,21 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::append::new_table_folder;
-use crate::files::loose_metadata_path;
+use crate::files::{Files, LARGEST_METADATA_BYTES, loose_metadata_path};
 use crate::history::Update;
 use crate::layout::built;
 use crate::names::check_name;
 use crate::root::Root;
 use crate::sweep::Chore;
 use crate::version::Version;
-use crate::{Acl, Catalog, Object, checksum, metadata};
+use crate::{Acl, Catalog, KEEP_SECONDS, KEEP_VERSIONS, Object, checksum, metadata};
 
 /// Spark reads the versions that it has expired after its commit, to find their files. So we leave them for a while.
 const EXPIRY_GRACE: Duration = Duration::from_secs(60 * 60);
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
-const LARGEST_METADATA_BYTES: u64 = 256 << 20;
+const INFLATION_STEP_BYTES: u64 = 1 << 20;
+/// Properties that SQL checks before it sets them. Some are SQL that runs with the rights of the table's owner.
+const OWN_PROPERTIES: &str = "crossdock.";
 
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -104,16 +106,16 @@ impl Catalog {
 
     /// Takes over a table whose metadata is at `url`, in some location. Its files stay where they are, and are
     /// never deleted from there. A table of our own that was dropped without its files gets its folder back.
-    pub async fn register_foreign(&self, name: &TableRef, url: &str) -> Result<ForeignTable> {
+    /// `make_room` is told, before each step, the most bytes that the metadata may then take.
+    pub async fn register_foreign(
+        &self,
+        name: &TableRef,
+        url: &str,
+        make_room: impl FnMut(usize) -> Result<()>,
+    ) -> Result<ForeignTable> {
         check_name(&name.name)?;
         let files = &self.shared.files;
-        let mut bytes = files.read(url).await?.to_vec();
-        if bytes.starts_with(&GZIP_MAGIC) {
-            let compressed = std::mem::take(&mut bytes);
-            flate2::read::GzDecoder::new(&compressed[..])
-                .take(LARGEST_METADATA_BYTES)
-                .read_to_end(&mut bytes)?;
-        }
+        let bytes = read_json(files, url, make_room).await?;
         let json = checksum::parse_json(&bytes)
             .map_err(|_| ErrorKind::BadFile.with(format!("{url} is not the metadata of an Iceberg table")))?;
         let metadata = metadata::parse(&json)?;
@@ -259,6 +261,7 @@ impl Catalog {
         if after.location() != update.before.location() {
             return Err(ErrorKind::Unsupported.with("a table cannot be moved"));
         }
+        check_own_properties(&update.before, &after)?;
         Ok(after)
     }
 
@@ -285,4 +288,51 @@ fn check_free(root: &Root, folder: &str) -> Result<()> {
         return Err(ErrorKind::Unsupported.with("that location belongs to another table"));
     }
     Ok(())
+}
+
+/// The text of a JSON file that may be compressed, once there is room to parse it.
+async fn read_json(
+    files: &Files,
+    url: &str,
+    mut make_room: impl FnMut(usize) -> Result<()>,
+) -> Result<Vec<u8>> {
+    let (store, path) = files.resolve(url)?;
+    let stored_bytes = store.find(path).await?.map_or(0, |file| file.bytes as usize);
+    make_room(stored_bytes)?;
+    let stored = files.read(url).await?;
+    let mut source: Box<dyn Read + Send> = match stored.starts_with(&GZIP_MAGIC) {
+        true => Box::new(flate2::read::GzDecoder::new(&stored[..])),
+        false => Box::new(&stored[..]),
+    };
+    let (mut text, mut held_bytes) = (Vec::new(), stored.len());
+    while let added @ 1.. = source.by_ref().take(INFLATION_STEP_BYTES).read_to_end(&mut text)? {
+        if text.len() as u64 > LARGEST_METADATA_BYTES {
+            return Err(
+                ErrorKind::TooComplex.with(format!("{url} has more than {LARGEST_METADATA_BYTES} bytes"))
+            );
+        }
+        held_bytes += text[text.len() - added..].iter().copied().map(parsed_bytes).sum::<usize>();
+        make_room(held_bytes)?;
+        tokio::task::yield_now().await;
+    }
+    Ok(text)
+}
+
+/// About what a byte of JSON takes as text, as a tree of values, and as a table's metadata.
+fn parsed_bytes(byte: u8) -> usize {
+    match byte {
+        b'{' => 768,
+        b'[' | b',' | b':' => 128,
+        _ => 4,
+    }
+}
+
+fn check_own_properties(before: &TableMetadata, after: &TableMetadata) -> Result<()> {
+    let (before, after) = (before.properties(), after.properties());
+    let is_own =
+        |key: &&String| key.starts_with(OWN_PROPERTIES) && *key != KEEP_VERSIONS && *key != KEEP_SECONDS;
+    match before.keys().chain(after.keys()).filter(is_own).find(|&key| before.get(key) != after.get(key)) {
+        Some(key) => Err(ErrorKind::Forbidden.with(format!("the property {key} can be changed only by SQL"))),
+        None => Ok(()),
+    }
 }

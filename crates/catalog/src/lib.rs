@@ -238,15 +238,15 @@ impl Catalog {
     }
 
     async fn pin_pointer(&self, pointer: Arc<Pointer>, name: &TableRef) -> Result<Arc<Table>> {
-        let files = &self.shared.files;
+        let files = self.shared.files.for_own_table(&pointer.folder);
         let load = async {
             let metadata = files.metadata(&pointer.metadata).await?;
-            Version::load(files, &metadata, name.version.as_ref()).await.map(Arc::new)
+            Version::load(&files, &metadata, name.version.as_ref()).await.map(Arc::new)
         };
         let version =
             self.shared.versions.get_or_load((pointer.metadata.clone(), name.version.clone()), load).await;
         let version =
             version.map_err(|error| error.context(format_args!("table {}", names::quoted(name))))?;
-        Ok(Arc::new(Table::new(version, files.for_own_table(), pointer)))
+        Ok(Arc::new(Table::new(version, files, pointer)))
     }
 }

@@ -80,6 +80,8 @@ impl Version {
             None => Vec::new(),
         };
         manifests.retain(|manifest| manifest.has_added_files() || manifest.has_existing_files());
+        // Manifests and their outlines are cached, so reading one is no proof that it may be read.
+        manifests.iter().try_for_each(|manifest| files.resolve(&manifest.manifest_path).map(drop))?;
         let (data, deletes): (Vec<_>, Vec<_>) =
             manifests.into_iter().partition(|manifest| manifest.content == ManifestContentType::Data);
         let outlines = match snapshot {

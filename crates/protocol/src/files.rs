@@ -69,9 +69,10 @@ impl fmt::Debug for Grant {
 #[derive(Clone, Debug, Default)]
 pub struct Access(Option<Arc<RwLock<Grants>>>);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Grants {
-    covers_own_tables: bool,
+    /// The folder of one of the cluster's own tables, such as `tables/ID`.
+    table_folder: Option<String>,
     covers_history: bool,
     grants: Vec<Arc<Grant>>,
 }
@@ -79,26 +80,21 @@ struct Grants {
 impl Access {
     /// Covers only `grants`.
     pub fn to(grants: Vec<Grant>) -> Self {
-        Self::new(false, grants)
+        Self::new(Grants { grants: grants.into_iter().map(Arc::new).collect(), ..Grants::default() })
     }
 
-    /// Like the default, but grants can be added to it.
-    pub fn to_own_tables() -> Self {
-        Self::new(true, Vec::new())
+    /// Covers the folder of one of the cluster's own tables. A manifest that names another's files opens nothing.
+    pub fn to_own_table(folder: &str) -> Self {
+        Self::new(Grants { table_folder: Some(folder.to_owned()), ..Grants::default() })
     }
 
     /// Covers only the cluster's audit trail.
     pub fn to_history() -> Self {
-        Self(Some(Arc::new(RwLock::new(Grants {
-            covers_own_tables: false,
-            covers_history: true,
-            grants: Vec::new(),
-        }))))
+        Self::new(Grants { covers_history: true, ..Grants::default() })
     }
 
-    fn new(covers_own_tables: bool, grants: Vec<Grant>) -> Self {
-        let grants = grants.into_iter().map(Arc::new).collect();
-        Self(Some(Arc::new(RwLock::new(Grants { covers_own_tables, covers_history: false, grants }))))
+    fn new(grants: Grants) -> Self {
+        Self(Some(Arc::new(RwLock::new(grants))))
     }
 
     /// Gives a grant to this value and all its clones, in place of any with the same prefix. The default
@@ -111,8 +107,12 @@ impl Access {
         }
     }
 
-    pub fn covers_own_tables(&self) -> bool {
-        self.read(|current| current.covers_own_tables).unwrap_or(true)
+    /// `path` is in the folder of the cluster's own tables.
+    pub fn covers_own(&self, path: &str) -> bool {
+        let is_in = |folder: &str| {
+            path.strip_prefix(folder).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+        };
+        self.read(|current| current.table_folder.as_deref().is_some_and(is_in)).unwrap_or(true)
     }
 
     pub fn covers_history(&self) -> bool {

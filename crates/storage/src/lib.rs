@@ -167,6 +167,21 @@ impl Storage {
         Err(missing(path))
     }
 
+    /// Refuses a larger object before it is read.
+    pub async fn get_at_most(&self, path: &str, most_bytes: u64) -> Result<Bytes> {
+        let (shard, location) = self.locate(path)?;
+        let read = || async {
+            match shard.objects.get(&location).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(Err(missing(path))),
+                Ok(object) if object.meta.size > most_bytes => {
+                    Ok(Err(ErrorKind::TooComplex.with(format!("{path} has more than {most_bytes} bytes"))))
+                }
+                found => found?.bytes().await.map(Ok),
+            }
+        };
+        shard.retry(self.read(0), path, read).await?
+    }
+
     /// `None` if there is no such object.
     pub async fn find(&self, path: &str) -> Result<Option<Object>> {
         let location = parse(path)?;

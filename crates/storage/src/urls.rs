@@ -91,7 +91,7 @@ impl Storage {
     /// The grant that covers `url`, unless that is in the cluster's own tables, and the path in its store.
     fn authorize<'a>(&self, url: &'a str) -> Result<(Option<Arc<Grant>>, &'a str)> {
         let is_covered = |path: &&str| match path.split('/').next() {
-            Some(TABLES_FOLDER) => self.access.covers_own_tables(),
+            Some(TABLES_FOLDER) => self.access.covers_own(path),
             Some(HISTORY_FOLDER) => self.access.covers_history(),
             _ => false,
         };

@@ -16,11 +16,19 @@ const BYTES_PER_VALUE: u128 = 16;
 pub fn check_escapes(arrays: &[ArrayRef]) -> Result<()> {
     let mut size = TextSize::default();
     arrays.iter().filter(|array| array.data_type().is_nested()).for_each(|array| size.add(array, 0, false));
-    if size.escapes > FREE_ESCAPE_BYTES + ESCAPE_BYTES_PER_BYTE * size.values {
+    if !size.is_in_proportion() {
         let error = ErrorKind::TooComplex.with("the text of a deeply nested row or array would be too long");
         return Err(error.with_hint("Each level doubles the quotes inside it. to_json does not."));
     }
     Ok(())
+}
+
+/// Roughly what quotes and escapes add to the text of `array`.
+pub(super) fn escape_bytes(array: &ArrayRef) -> usize {
+    let mut size = TextSize::default();
+    size.add(array, 0, false);
+    // More is refused by `check_escapes`, which says why.
+    usize::try_from(size.escapes).ok().filter(|_| size.is_in_proportion()).unwrap_or(0)
 }
 
 /// In bytes, and roughly.
@@ -31,6 +39,10 @@ struct TextSize {
 }
 
 impl TextSize {
+    fn is_in_proportion(&self) -> bool {
+        self.escapes <= FREE_ESCAPE_BYTES + ESCAPE_BYTES_PER_BYTE * self.values
+    }
+
     /// The text of `array` is quoted `levels` times over. Inside JSON, nesting adds no level.
     fn add(&mut self, array: &ArrayRef, levels: u32, is_in_json: bool) {
         let copies = 1_u128 << levels.min(64);

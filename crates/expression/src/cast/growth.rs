@@ -31,6 +31,10 @@ fn bytes(array: &ArrayRef, target: &DataType) -> usize {
             texts.map(|text| elements(text) * PARSED_ELEMENT_BYTES + text.len()).sum::<usize>()
                 + bytes(array, element.data_type())
         }
+        // The text is made member by member, then value by value, and then copied into its column.
+        (source, DataType::Utf8View) if source.is_nested() => {
+            super::escapes::escape_bytes(array).saturating_mul(4)
+        }
         // Rows may share a dictionary's strings, and each gets a copy.
         (DataType::Utf8View, _) if !target.is_primitive() => of_texts(str::len),
         (DataType::List(_), DataType::List(element)) => {

@@ -272,7 +272,8 @@ impl Session {
         let url =
             text_of(url).ok_or_else(|| ErrorKind::InvalidArgument.with("the URL goes in single quotes"))?;
         self.catalog.require_trust_with_files()?;
-        self.catalog.outside().register_foreign(name, &url).await?;
+        let mut charge = self.allowance().nothing();
+        self.catalog.outside().register_foreign(name, &url, |bytes| charge.resize(bytes)).await?;
         self.changed("CALL")
     }
 }

@@ -263,8 +263,10 @@ async fn register_table(
     Json(request): Json<Registration>,
 ) -> Answer<Json<ForeignTable>> {
     let name = TableRef::current(schema, request.name);
-    let register =
-        async |catalog: &Catalog| catalog.register_foreign(&name, &request.metadata_location).await;
+    let mut charge = database.allowance(&user).nothing();
+    let register = async |catalog: &Catalog| {
+        catalog.register_foreign(&name, &request.metadata_location, |bytes| charge.resize(bytes)).await
+    };
     Ok(Json(write(&database, &user, "register table", &name, register).await?))
 }
 
