@@ -184,6 +184,8 @@ def test_elements_keep_their_order_through_subqueries_and_windows(connection):
     for sql in [
         f"SELECT bool_and(e = list[place]) FROM {lists}, LATERAL (SELECT e, (row_number() OVER ())::int AS place FROM unnest(list) e) s",
         f"SELECT bool_and(ARRAY(SELECT {same} FROM unnest(list) e) = list) FROM {lists}",
+        *(f"SELECT bool_and(is_same) FROM (SELECT array_agg({value}) = list AS is_same FROM (SELECT DISTINCT * FROM {lists}) unsorted,"
+          " unnest(list) e GROUP BY n, list) s" for value in ("e", same)),
         f"SELECT (array_agg({same}))[1:9] = '{{-1,7,1,3,1,1,9,-2,7}}' FROM (SELECT unnest(list) AS e FROM {lists} ORDER BY n) s",
     ]:
         assert connection.execute(sql).fetchall() == [(True,)], sql

@@ -15,6 +15,8 @@ before the set-returning functions of a select list multiply them.
 
 **Cost.** A sort after a subquery or a whole-table window over a series, an array or `VALUES`, where the order can be seen.
 `SELECT unnest(..) .. ORDER BY .. LIMIT` sorts all its input.
+Where a subquery or a `LEFT JOIN` stands between the elements of a table's arrays and something that can see their order, one task
+numbers the table's rows.
 
 **Test.** `crates/sql/tests/logic/order.slt`, and
 `tests/test_one_meaning.py::test_elements_keep_their_order_through_subqueries_and_windows`

@@ -156,6 +156,10 @@ class Generator:
             lambda: f"SELECT count(*) FROM (SELECT {kind} FROM {table} {self.random.choice(['UNION', 'INTERSECT', 'EXCEPT ALL'])}"
                     f" SELECT {kind} FROM ({self.relation([], 1)}) others) both_sides",
             lambda: f"SELECT {t}.n, beside.n, beside.{kind}::text FROM {table} LEFT JOIN LATERAL ({self.relation([t], 1)}) beside ON true",
+            # PostgreSQL may sort to group, which mixes the elements up, so it is told their order.
+            lambda: f"SELECT {t}.n, string_agg(e::text || {text()}, ';' /*PostgreSQL ORDER BY u.place*/)"
+                    f" FROM (SELECT * FROM {table} UNION ALL SELECT * FROM {table} WHERE false) {t} {self.random.choice(['', 'LEFT'])} JOIN"
+                    f" unnest({t}.{self.random.choice(list(ARRAYS))}) /*PostgreSQL WITH ORDINALITY*/ u(e /*PostgreSQL , place*/) ON true GROUP BY {t}.n",
             lambda: f"SELECT n FROM {table} WHERE EXISTS (SELECT FROM ({self.relation([], 1)}) o"
                     f" WHERE o.{kind}{cast} = {t}.{kind}{cast} AND o.n > {t}.n)",
             # However ties and random numbers fall, the parts make up the whole, and the calls over one window agree.

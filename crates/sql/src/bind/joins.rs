@@ -10,7 +10,7 @@ use super::{Binder, refuse, unsupported};
 use crate::references::name_parts;
 use crate::sugar::{as_of, pending::Pending};
 use crate::syntax::Modifier;
-use crate::tree::{Columns, Node, scalar};
+use crate::tree::{Columns, Node, Operator, scalar};
 use crate::typing::{self, operators};
 
 impl Binder<'_> {
@@ -40,6 +40,12 @@ impl Binder<'_> {
             self.in_level(Level::new(left.fields, Clause::Plain("JOIN conditions")), |binder| {
                 written.map(|condition| binder.condition(condition, "JOIN/ON")).collect::<Result<Vec<_>>>()
             })?;
+        // The elements of a row's array stay together, and in their order.
+        let mut order = Vec::new();
+        if gives_elements(&right.node) && is_lateral(&left.node, &right.node) {
+            order = self.tree.columns.total_order(&mut left.node);
+            order.extend(right.node.order());
+        }
         let mut node = if nearest.is_some() {
             refuse([(
                 !pending.is_empty() || is_lateral(&left.node, &right.node),
@@ -73,7 +79,7 @@ impl Binder<'_> {
             fields.extend(aliased);
         }
         merged.append(&mut fields);
-        Ok(FromItem { node, fields: merged })
+        Ok(FromItem { node: node.sort(order), fields: merged })
     }
 }
 
@@ -92,6 +98,13 @@ fn parts_of(operator: &JoinOperator) -> Result<(JoinKind, &JoinConstraint, Optio
         },
         _ => return Err(unsupported("this kind of join")),
     })
+}
+
+/// Whether `node` is a set-returning function.
+fn gives_elements(node: &Node) -> bool {
+    let is_part =
+        |node: &Node| matches!(node.operator, Operator::Map(_) | Operator::Sort(_) | Operator::Unnest(_));
+    !node.order().is_empty() && node.nodes().all(|node| is_part(node) || *node == Node::default())
 }
 
 fn is_lateral(left: &Node, right: &Node) -> bool {
@@ -175,13 +188,13 @@ fn join_on(
 ) -> Result<Node> {
     match kind {
         _ if pending.is_empty() => Ok(left.join(kind, right, vec![condition])),
-        JoinKind::Inner => Ok(pending.filter(left.join(kind, right, Vec::new()), condition)),
+        JoinKind::Inner => Ok(pending.filter(columns, left.join(kind, right, Vec::new()), condition)),
         JoinKind::Right => join_on(columns, right, JoinKind::Left, left, condition, pending),
         JoinKind::Left if pending.draws_for_each_row() => {
             // Each pair needs a draw of its own, so the right side is made lateral even if it reads nothing else.
             let is_there = columns.compute(&mut left, [scalar::boolean(true)])[0];
             let right = right.filter(vec![columns.value(is_there)]);
-            Ok(left.join(kind, pending.filter(right, condition), Vec::new()))
+            Ok(left.join(kind, pending.filter(columns, right, condition), Vec::new()))
         }
         _ if pending.draws_for_each_row() => {
             Err(unsupported("this use of a random value in the condition of a FULL JOIN"))
@@ -191,7 +204,7 @@ fn join_on(
             let right = pending.apply_without(right, left.defined());
             match kind {
                 _ if pending.is_empty() => Ok(left.join(kind, right, vec![condition])),
-                JoinKind::Left => Ok(left.join(kind, pending.filter(right, condition), Vec::new())),
+                JoinKind::Left => Ok(left.join(kind, pending.filter(columns, right, condition), Vec::new())),
                 _ => Err(unsupported("a subquery that reads both sides of a FULL JOIN")),
             }
         }

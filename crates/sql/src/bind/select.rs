@@ -80,7 +80,8 @@ impl Binder<'_> {
             if let Some(condition) = &select.selection {
                 let condition = binder
                     .in_clause(Clause::Plain("WHERE"), |binder| binder.condition(condition, "WHERE"))?;
-                node = binder.level().pending.filter(node.take(), condition);
+                let (tree, pending) = binder.tree_and_pending();
+                node = pending.filter(&tree.columns, node.take(), condition);
             }
             binder.clauses(select, order)
         })?;
@@ -267,7 +268,7 @@ impl Binder<'_> {
             node = self.group(node, clauses.group_by.take().unwrap_or_default(), &mut level, items)?;
         }
         if let Some(having) = clauses.having.take() {
-            node = level.pending.filter(node, having.value);
+            node = level.pending.filter(&self.tree.columns, node, having.value);
         }
         if let Distinct::On(keys) = &clauses.distinct {
             // PostgreSQL would expand it after choosing rows.
@@ -278,7 +279,7 @@ impl Binder<'_> {
         }
         node = self.stack_windows(node, &mut level);
         if let Some(qualify) = clauses.qualify.take() {
-            node = level.pending.filter(node, qualify.value);
+            node = level.pending.filter(&self.tree.columns, node, qualify.value);
         }
         if !level.lists.is_empty() {
             node = self.sort_before_unnesting(node, &mut clauses, &mut level);

@@ -36,7 +36,7 @@ fn decorrelated(mut node: Node, tree: &mut Tree) -> Result<Node> {
         node = node.rewrite(&mut |mut node| {
             if let Operator::Filter(conditions) = &mut node.operator {
                 conditions.retain(|condition| {
-                    condition.is_volatile() || !filter_outer_rows(&mut node.inputs[0], condition)
+                    condition.is_volatile() || !filter_early(&mut node.inputs[0], condition)
                 });
                 return node.inputs.remove(0).filter(std::mem::take(conditions));
             }
@@ -60,20 +60,25 @@ fn is_risky_subquery(node: &Node) -> bool {
     is_dependent(node) && node.inputs[1].nodes().any(|node| is_risky(&node.operator))
 }
 
-/// Applies `condition` below the lowest risky subquery in `node` that it can do without. Returns whether there is one.
-fn filter_outer_rows(node: &mut Node, condition: &Expression) -> bool {
+/// Applies `condition` below the lowest risky subquery in `node` that it can do without. One that reads an
+/// enclosing query also goes below a risky expression. Returns whether there was such a place.
+fn filter_early(node: &mut Node, condition: &Expression) -> bool {
     let passes = match node.operator {
         Operator::Join { kind, .. } => kind != JoinKind::Full,
         Operator::Filter(_) | Operator::Map(_) | Operator::Sort(_) | Operator::Unnest(_) => true,
         _ => false,
     };
-    if !passes || !condition.reads_only(&node.inputs[0].defined()) {
+    if !passes {
         return false;
     }
-    if filter_outer_rows(&mut node.inputs[0], condition) {
+    let own = node.defined();
+    if condition.reads_some_of(&(&own - &node.inputs[0].defined())) {
+        return false;
+    }
+    if filter_early(&mut node.inputs[0], condition) {
         return true;
     }
-    let is_place = is_risky_subquery(node);
+    let is_place = is_risky_subquery(node) || (is_risky(&node.operator) && !condition.reads_only(&own));
     if is_place {
         node.inputs[0] = node.inputs[0].take().filter(vec![condition.clone()]);
     }

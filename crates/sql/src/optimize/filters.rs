@@ -124,6 +124,10 @@ fn push(mut node: Node, mut conditions: Vec<Expression>, columns: &Columns) -> N
             passing
         }
         Operator::Sort(_) => std::mem::take(&mut conditions),
+        // Gaps in such numbers change no order.
+        Operator::Window { calls, .. } if calls.iter().all(|(number, _)| columns.is_ordinal(*number)) => {
+            std::mem::take(&mut conditions)
+        }
         Operator::Barrier => conditions.extract_if(.., |condition| cannot_fail(condition)).collect(),
         Operator::Expand(_) | Operator::Unnest(_) => {
             let added = node.operator.defines().into_iter().collect();

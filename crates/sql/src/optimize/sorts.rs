@@ -6,9 +6,11 @@
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
-use crossdock_plan::{SortKey, WindowFunction};
+use crossdock_plan::{SortKey, WindowCall};
 
-use crate::tree::{Column, Columns, Node, Operator, Scalar, Source, ascending, follows_arrival};
+use crate::tree::{
+    Column, Columns, Node, Operator, Scalar, Source, ascending, depends_on_order, follows_arrival, ranking,
+};
 
 pub fn drop_needless_sorts(node: Node, columns: &mut Columns) -> Node {
     node.rewrite(&mut |mut node| match &node.operator {
@@ -17,17 +19,17 @@ pub fn drop_needless_sorts(node: Node, columns: &mut Columns) -> Node {
     })
 }
 
-/// An aggregation without keys collects its rows as they arrive, so it need not keep their places to sort by.
-/// No rewrite may follow this, since nothing then says that the order matters.
+/// An aggregation takes each group's rows as they arrive, and an exchange keeps the order of each producer's rows. So
+/// rows that were never sorted need not be numbered. No rewrite may follow this, since nothing then states the order.
 pub fn collect_in_arrival_order(node: Node, columns: &mut Columns) -> Node {
     node.rewrite(&mut |mut node| {
         if let Node { operator: Operator::Aggregate { keys, calls }, inputs } = &mut node
-            && keys.is_empty()
             && !inputs[0].nodes().any(|node| matches!(node.operator, Operator::Sort(_)))
         {
             for (_, call) in calls.iter_mut().filter(|(_, call)| !call.distinct) {
-                let collects = ["array_agg", "string_agg"].contains(&call.function.as_str());
-                if collects && arrives_sorted(&inputs[0], &call.order, columns) {
+                // A group may get rows from several producers, but the elements of one row come from one.
+                let is_kept = keys.is_empty() || call.order.len() > 1;
+                if is_kept && depends_on_order(call) && arrives_sorted(&inputs[0], &call.order, columns) {
                     call.order.clear();
                 }
             }
@@ -64,10 +66,8 @@ fn arrives_sorted(node: &Node, keys: &[SortKey], columns: &Columns) -> bool {
             Some((last, earlier))
                 if lists.iter().any(|&(list, _)| columns.is_ordinal(list) && *last == ascending(list)) =>
             {
-                let input = &node.inputs[0];
-                input.has_exactly_one_row()
-                    || matches!(earlier, [number] if is_numbered_by(input, *number))
-                        && input_is_sorted(earlier)
+                let has_no_ties = earlier.last().is_some_and(|key| columns.is_ordinal(Column(key.column)));
+                node.inputs[0].has_exactly_one_row() || (has_no_ties && input_is_sorted(earlier))
             }
             _ => input_is_sorted(keys),
         },
@@ -77,7 +77,8 @@ fn arrives_sorted(node: &Node, keys: &[SortKey], columns: &Columns) -> bool {
                 && order.is_empty()
                 && calls.iter().all(|(_, call)| follows_arrival(call)) =>
         {
-            matches!(keys, [number] if is_numbered_by(node, *number)) || input_is_sorted(keys)
+            matches!(keys, [number] if calls.iter().any(|call| is_row_number(call, *number)))
+                || input_is_sorted(keys)
         }
         _ => false,
     }
@@ -97,16 +98,6 @@ fn is_descending(source: &Source, position: usize) -> Option<bool> {
     }
 }
 
-/// Whether `key` ascends by the result of `row_number() OVER ()` in `node`.
-fn is_numbered_by(node: &Node, key: SortKey) -> bool {
-    match &node.operator {
-        Operator::Window { partition, calls, .. } => {
-            let call = calls.iter().find(|(column, _)| *column == Column(key.column));
-            let function =
-                call.filter(|_| partition.is_empty() && !key.descending).map(|(_, call)| &call.function);
-            matches!(function, Some(WindowFunction::Positional { function, .. }) if function == "row_number")
-        }
-        Operator::Map(_) | Operator::Filter(_) => is_numbered_by(&node.inputs[0], key),
-        _ => false,
-    }
+fn is_row_number((column, call): &(Column, WindowCall), key: SortKey) -> bool {
+    key == ascending(*column) && call.function == ranking("row_number")
 }

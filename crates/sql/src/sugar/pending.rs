@@ -185,21 +185,28 @@ impl Pending {
         let longest = scalar_call("greatest", lists.iter().map(length).try_collect()?)?;
         let ordinal = columns.add_ordinal();
         lists.push((ordinal, arrays::count_to(longest, DataType::Int64)?));
-        let order = match input.order() {
-            _ if input.has_exactly_one_row() => vec![ordinal],
-            [] => Vec::new(),
-            // Rows may tie, and their elements must not mix.
-            _ => vec![columns.number_rows(&mut input, Vec::new(), Vec::new()), ordinal],
-        };
-        Ok((input.under(Operator::Unnest(lists)).sort(order.into_iter().map(ascending).collect()), ordinal))
+        let mut order = columns.total_order(&mut input);
+        order.push(ascending(ordinal));
+        // The query gets a copy, which it may sort by even where that has ties.
+        let copy = columns.add(DataType::Int64);
+        Ok((input.under(Operator::Unnest(lists)).sort(order).map(vec![(copy, columns.value(ordinal))]), copy))
     }
 
     /// Each subquery sees only the rows that have passed the conditions before it.
-    pub fn filter(&mut self, input: Node, condition: Expression) -> Node {
+    pub fn filter(&mut self, columns: &Columns, mut input: Node, condition: Expression) -> Node {
         let waiting = self.defined();
         let conditions = condition.into_terms(BinaryOperator::And).into_iter();
         let (later, plain): (Vec<_>, Vec<_>) =
             conditions.partition(|condition| condition.reads_some_of(&waiting));
+        // As in PostgreSQL, `IN` and `EXISTS` are joins here. Only an order that was asked for is worth restoring.
+        let is_mark = |column| {
+            self.steps.iter().any(
+                |step| matches!(step.operator, Operator::Join { mark: Some(mark), .. } if mark == column),
+            )
+        };
+        if later.iter().any(|condition| condition.reads_any(&is_mark)) {
+            forget_order_of_unsorted_rows(&mut input, columns);
+        }
         later.into_iter().fold(input.filter(plain), |input, condition| {
             self.apply_for(input, condition.reads()).filter(vec![condition])
         })
@@ -242,6 +249,23 @@ fn spare_uncorrelated(
         *value = scalar::when(is_reached(), value.clone(), scalar::null(&value.data_type));
     } else if !is_risky {
         value.operands.iter_mut().for_each(|operand| spare_uncorrelated(operand, outer, is_reached));
+    }
+}
+
+/// Removes an order that merely keeps together the elements of each row.
+fn forget_order_of_unsorted_rows(node: &mut Node, columns: &Columns) {
+    match &node.operator {
+        Operator::Map(_) | Operator::Filter(_) => forget_order_of_unsorted_rows(&mut node.inputs[0], columns),
+        Operator::Sort(keys) if columns.is_ordinal(Column(keys[0].column)) => {
+            let numbers_unsorted_rows = |node: &Node| {
+                matches!(&node.operator, Operator::Window { order, calls, .. } if order.is_empty() && calls[0].0 == Column(keys[0].column))
+                    && node.inputs[0].order().is_empty()
+            };
+            if node.nodes().any(numbers_unsorted_rows) {
+                *node = node.inputs.remove(0);
+            }
+        }
+        _ => {}
     }
 }
 

@@ -173,6 +173,21 @@ impl Columns {
         self.rank_rows("row_number", node, partition, order)
     }
 
+    /// An order of `node` without ties, which follows the order that it has. If it has none, any will do, but each
+    /// row must have a place of its own, so that the elements of two rows do not mix.
+    pub fn total_order(&mut self, node: &mut Node) -> Vec<SortKey> {
+        if node.has_exactly_one_row() {
+            return Vec::new();
+        }
+        if node.order().last().is_some_and(|key| self.is_ordinal(Column(key.column))) {
+            return node.order().to_vec();
+        }
+        let number = self.add_ordinal();
+        let calls = vec![(number, numbering("row_number"))];
+        *node = node.take().under(Operator::Window { partition: Vec::new(), order: Vec::new(), calls });
+        vec![ascending(number)]
+    }
+
     pub fn rank_rows(
         &mut self,
         function: &str,

@@ -36,14 +36,14 @@ impl Columns {
         like
     }
 
-    /// For an `Unnest` to count its elements in, from 1. That list is as long as the longest of the others.
+    /// A hidden column that only puts rows in order: the place of an element in its `Unnest`, or the number of a row.
+    /// An order that ends in one has no ties.
     pub fn add_ordinal(&mut self) -> Column {
         let column = self.add(DataType::Int64);
         self.ordinals.insert(column);
         column
     }
 
-    /// Whether a column of an `Unnest` came from [`Self::add_ordinal`].
     pub fn is_ordinal(&self, column: Column) -> bool {
         self.ordinals.contains(&column)
     }
