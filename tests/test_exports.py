@@ -75,13 +75,13 @@ def test_a_query_that_names_a_file_twice_reads_one_version_of_it(place):
 
 def test_a_listing_that_says_it_was_cut_short_is_not_taken_for_the_whole(flat_place):
     """A service that has only the first version of ListObjects ignores `list-type`, and gives no continuation token."""
-    for number in range(1001):
+    for number in range(3):
         flat_place.put(f"many/{number}.csv", b"n\n1\n")
     count = f"SELECT count(*) FROM '{flat_place.url}/many'"
-    assert flat_place.cluster.value(count) == 1001
+    assert flat_place.cluster.value(count) == 3
 
     def as_version_1(request):
-        request.path = request.path.replace("list-type=2", "old=1")
+        request.path = request.path.replace("list-type=2", "max-keys=2")
 
     flat_place.proxy.always(lambda request: "list-type" in request.path, as_version_1)
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="ListObjectsV2"):

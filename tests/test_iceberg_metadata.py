@@ -12,7 +12,8 @@ import pyarrow.parquet as pq
 import pytest
 from lake.metadata import check_kept, state_of
 from pyiceberg.catalog.sql import SqlCatalog
-from pyiceberg.manifest import DataFileContent, ManifestFile, write_manifest_list
+from pyiceberg.manifest import DataFile, DataFileContent, ManifestFile, write_manifest_list
+from pyiceberg.partitioning import PartitionSpec
 from pyiceberg.schema import Schema
 from pyiceberg.table.sorting import SortField, SortOrder
 from pyiceberg.transforms import IdentityTransform
@@ -127,6 +128,19 @@ def test_a_value_whose_partition_is_out_of_range_is_refused_and_a_far_bound_rule
             cluster.query(f"INSERT INTO {t} {rows}")
     cluster.query(f"INSERT INTO {t} VALUES ('2024-01-01', 1)")
     assert cluster.value(f"SELECT count(*) FROM {t} WHERE at < '250000-01-01' AND v > -1") == 1
+
+
+def test_a_file_whose_hour_another_writer_wrapped_around_is_not_skipped(cluster, t, monkeypatch):
+    monkeypatch.setattr(PartitionSpec, "partition_to_path", lambda *_: "an hour that Python cannot print")
+    cluster.query(f"CREATE TABLE {t} (at timestamp) PARTITION BY (hour(at))")
+    table, far = catalog_of(cluster).load_table(f"public.{t}"), 2**63 - 1
+    file = write_parquet(table, "far", {("at", 1): pa.array([far], pa.timestamp("us"))}) | {"partition": Record(far // 3_600_000_000 - 2**32)}
+    bounds = {1: far.to_bytes(8, "little")}
+    added = DataFile.from_args(content=DataFileContent.DATA, lower_bounds=bounds, upper_bounds=bounds, **file)
+    added.spec_id = table.spec().spec_id
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        append.append_data_file(added)
+    assert cluster.value(f"SELECT count(*) FROM {t} WHERE at > '2030-01-01'") == 1
 
 
 def test_a_list_whose_counts_were_erased_is_read_and_then_mended(cluster, folder, t):

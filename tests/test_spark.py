@@ -102,6 +102,13 @@ def test_what_we_do_not_mean_to_change_comes_out_as_spark_wrote_it(spark, start_
         cluster.query(change)
         check_kept(before, before := state())
     spark.sql(f"REFRESH TABLE {table}")
+    if version == 1:
+        spark.sql(f"ALTER TABLE {table} SET TBLPROPERTIES ('format-version'='2')")
+        before = state()
+        cluster.query("DELETE FROM t WHERE id = 0")
+        check_kept(before, state())
+        spark.sql(f"REFRESH TABLE {table}")
+        spark.sql(f"DELETE FROM {table} WHERE id = 1")
     found = spark.sql(f"SELECT id FROM {table} WHERE `sales region` = 'north' AND price = -0.5 AND at > timestamp '2026-01-01 00:00:00'")
     assert [row.id for row in found.collect()] == [2, 2]
     assert spark.sql(f"SELECT * FROM {table} VERSION AS OF 'audited'").count() == 4

@@ -227,18 +227,19 @@ impl Catalog {
         }
         let (turn, pointers) = self.turn_at(&names).await?;
         let mut checked = Vec::new();
+        let mut paths = Vec::new();
         for ((name, commit), pointer) in commits.into_iter().zip(&pointers) {
             let update = self.begin_update(&name, pointer).await?;
             let after = self.apply_foreign(&update, commit)?;
-            self.check_new_snapshots(&pointer.folder, Some(&update.before), &after).await?;
+            paths.extend(self.check_new_snapshots(&pointer.folder, Some(&update.before), &after).await?);
             checked.push((update, after));
         }
         let mut updates = Vec::new();
         for (mut update, after) in checked {
             update.write(self, after).await?;
+            paths.push(update.path.clone());
             updates.push(update);
         }
-        let paths: Vec<_> = updates.iter().map(|update| update.path.clone()).collect();
         turn.commit(&paths, |root| {
             updates.iter().try_for_each(|update| update.apply(self, root, EXPIRY_GRACE))
         })

@@ -3,7 +3,7 @@
 //! The sweeper assumes that a file belongs to one table, and that waste is never needed again. Our own writes
 //! keep to that by their nature. Another client can name any file, so a commit that would break it is refused.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use crossdock_protocol::{ErrorKind, Result};
@@ -17,22 +17,30 @@ use crate::sweep::{Chore, committed_files};
 use crate::version::CONCURRENT_READS;
 
 impl Catalog {
-    /// For the table in `table_folder`, whose turn the caller holds if it exists already.
+    /// For the table in `table_folder`, whose turn the caller holds if it exists already. Returns the paths of the
+    /// new files that are in our own stores.
     pub(crate) async fn check_new_snapshots(
         &self,
         table_folder: &str,
         before: Option<&TableMetadata>,
         after: &TableMetadata,
-    ) -> Result<()> {
-        let is_new = |snapshot: &Snapshot| {
-            before
-                .and_then(|before| before.snapshot_by_id(snapshot.snapshot_id()))
+    ) -> Result<Vec<String>> {
+        let mut new: Vec<_> = after.snapshots().collect();
+        let mut checked: HashMap<_, _> = before
+            .into_iter()
+            .flat_map(TableMetadata::snapshots)
+            .map(|old| (old.snapshot_id(), old))
+            .collect();
+        new.retain(|snapshot| {
+            checked
+                .get(&snapshot.snapshot_id())
                 .is_none_or(|old| old.manifest_list() != snapshot.manifest_list())
-        };
+        });
+        new.sort_by_key(|snapshot| (snapshot.sequence_number(), snapshot.timestamp_ms()));
         let mut urls = HashSet::new();
-        let new: Vec<_> = after.snapshots().filter(|snapshot| is_new(snapshot)).collect();
         for snapshot in new {
-            let parent = snapshot.parent_snapshot_id().and_then(|id| before?.snapshot_by_id(id));
+            let parent = snapshot.parent_snapshot_id().and_then(|id| checked.get(&id).copied());
+            checked.insert(snapshot.snapshot_id(), snapshot);
             let found = self.files_added_by(snapshot, parent.map(AsRef::as_ref)).await;
             urls.extend(found.map_err(|error| match error.kind {
                 ErrorKind::Corrupt => ErrorKind::InvalidArgument.with(error.message),
@@ -40,12 +48,13 @@ impl Catalog {
             })?);
         }
         if urls.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         // In this order, since the sweeper forgets what it has deleted.
         self.check_not_waste(table_folder, &urls).await?;
         let checks: Vec<_> = urls.iter().map(|url| self.check_exists(url)).collect();
-        stream::iter(checks).buffer_unordered(CONCURRENT_READS).try_collect().await
+        stream::iter(checks).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await?;
+        Ok(urls.iter().filter_map(|url| self.shared.files.own_path(url)).map(str::to_owned).collect())
     }
 
     /// The URLs of the files that `snapshot` needs and `parent` does not: its list, manifests and data.

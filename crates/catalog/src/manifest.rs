@@ -126,7 +126,8 @@ impl Manifest {
     pub fn files_for(&self, scan: &Scan) -> Vec<usize> {
         let bounds = |column: usize| self.bounds(&scan.columns[column]);
         let wanted = Outcomes::of_filter(scan.filter.as_ref(), self.files.len(), &bounds).may_be_true;
-        let wanted = self.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan));
+        let wanted =
+            self.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan, bounds));
         wanted.set_indices().filter(|&index| self.files[index].rows > 0).collect()
     }
 

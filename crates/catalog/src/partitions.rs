@@ -3,6 +3,7 @@
 //! A filter on columns is turned into a weaker one on partitions: `time < x` implies
 //! `day(time) <= day(x)`, and `id = 7` implies `bucket(id) = bucket(7)`.
 
+use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use crossdock_datafile::prune::{Bounds, Outcomes};
@@ -75,7 +76,8 @@ struct Subject<'a> {
 }
 
 impl PartitionBounds {
-    pub fn may_match(&self, scan: &Scan) -> BooleanBuffer {
+    /// `column_bounds` gives what is known of a column of the scan, in the same files or manifests.
+    pub fn may_match(&self, scan: &Scan, column_bounds: impl Fn(usize) -> Bounds) -> BooleanBuffer {
         let count = self.bounds.min.len();
         let column = scan.columns.iter().position(|column| column.field_id == self.source_id);
         let Some((filter, column)) = scan.filter.as_ref().zip(column) else {
@@ -91,7 +93,11 @@ impl PartitionBounds {
         let wrapped = self.wrapped_partition(bounds.min.data_type());
         let implied =
             self.implied(filter, &Subject { column, partition_type: bounds.min.data_type(), wrapped });
-        Outcomes::of_filter(implied.as_ref(), count, &|_| bounds.clone()).may_be_true
+        let wanted = Outcomes::of_filter(implied.as_ref(), count, &|_| bounds.clone()).may_be_true;
+        match self.transform {
+            Transform::Hour => &wanted | &has_wrapped_hours(&column_bounds(column)),
+            _ => wanted,
+        }
     }
 
     /// `None` if `predicate` says nothing about the partition.
@@ -158,4 +164,15 @@ impl PartitionBounds {
         let wrapped = self.partition_of(&least)?.as_literal()?.cast_to(partition_type).ok()?;
         Some(Expression::literal(wrapped))
     }
+}
+
+/// Other writers cut a far timestamp's hour to 32 bits, which puts its partition out of order.
+fn has_wrapped_hours(column: &Bounds) -> BooleanBuffer {
+    let is_far = |ends: &ArrayRef, index| {
+        ends.is_valid(index) && transform(&ends.slice(index, 1), Transform::Hour).is_err()
+    };
+    if [&column.min, &column.max].iter().all(|ends| transform(ends, Transform::Hour).is_ok()) {
+        return BooleanBuffer::new_unset(column.min.len());
+    }
+    (0..column.min.len()).map(|index| is_far(&column.min, index) || is_far(&column.max, index)).collect()
 }

@@ -171,7 +171,7 @@ impl ManifestList {
     pub fn may_match(&self, scan: &Scan) -> BooleanBuffer {
         let bounds = |column: usize| self.bounds(&scan.columns[column]);
         let wanted = Outcomes::of_filter(scan.filter.as_ref(), self.manifests.len(), &bounds).may_be_true;
-        self.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan))
+        self.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan, bounds))
     }
 
     /// For each manifest.

@@ -171,18 +171,17 @@ impl Export {
         let copies: Vec<_> =
             files.iter().zip(&names).map(|(file, name)| self.storage.copy_file(&file.url, name)).collect();
         let copied = stream::iter(copies).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await;
-        if self.target.is_one_file {
-            // The file may have replaced another, and that cannot be undone.
-            copied.map_err(in_doubt)?;
-        } else {
-            copied?;
-            let leftovers = Leftovers { folder: Some(self.target.folder.clone()), ..Leftovers::default() };
-            self.staging.record(&leftovers).await?;
-            self.mark_success().await.map_err(in_doubt)?;
-        }
-        // If this fails, it is tried again in the background.
+        // One file may have replaced another, and that cannot be undone.
+        copied.map_err(|error| if self.target.is_one_file { in_doubt(error) } else { error })?;
+        // Local copies are links, whose ETags change when the originals go. So this comes before anyone reads
+        // them. If it fails, it is tried again in the background.
         self.storage.delete_folder(&self.target.folder).await.ok();
-        Ok(())
+        if self.target.is_one_file {
+            return Ok(());
+        }
+        let leftovers = Leftovers { folder: Some(self.target.folder.clone()), ..Leftovers::default() };
+        self.staging.record(&leftovers).await?;
+        self.mark_success().await.map_err(in_doubt)
     }
 
     async fn mark_success(&self) -> Result<()> {

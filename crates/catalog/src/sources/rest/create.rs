@@ -158,6 +158,9 @@ impl AttachedCatalog {
         self.confirm_epoch().await?;
         let request = json!({"namespace": levels, "properties": {}});
         let outcome = self.client.change::<Value>(Method::POST, "namespaces", Some(&request)).await;
+        if outcome.as_ref().is_ok_and(|answer| answer["namespace"] == request["namespace"]) {
+            return Ok(());
+        }
         match (outcome, self.has_namespace(&levels).await.map_err(in_doubt)?) {
             (_, true) => Ok(()),
             (Err(refusal), false) if refusal.kind != ErrorKind::StoreUnavailable => Err(refusal),

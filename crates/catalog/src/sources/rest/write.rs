@@ -191,7 +191,9 @@ impl AttachedAppend {
         self.commit_until_settled().await?;
         if let Creation::Renamed(name) = &self.creation {
             // It stays safe to drop whatever has the temporary name, but not to delete its files.
-            self.staging.record(&Leftovers { folder: None, ..self.leftovers.clone() }).await?;
+            self.staging
+                .record(&Leftovers { folder: None, files: Vec::new(), ..self.leftovers.clone() })
+                .await?;
             self.is_renaming = true;
             let outcome = self.catalog.rename(&self.name, name, self.planned.uuid()).await?;
             self.is_renaming = false;
@@ -300,16 +302,17 @@ impl AttachedAppend {
         if table.uuid() != self.planned.uuid() {
             return Err(if is_staged { already_exists(&self.name) } else { gone() });
         }
-        if self.undecided.iter().all(|sent| sent.is_absent_from(&table)) {
-            self.undecided
-                .retain(|sent| sent.refusal.is_none() && sent.parent == table.current_snapshot_id());
-            return Ok(Found::Base(Box::new(table)));
-        }
-        if let Some(current) = table.current_snapshot() {
+        // Our manifests outlast our snapshot, until someone rewrites them.
+        if let Some(current) = table.current_snapshot().filter(|_| !self.undecided.is_empty()) {
             let listed = self.files.manifest_list(current).await?;
             if listed.iter().any(|manifest| manifest.added_snapshot_id == self.snapshot_id) {
                 return Ok(Found::Committed);
             }
+        }
+        if self.undecided.iter().all(|sent| sent.is_absent_from(&table)) {
+            self.undecided
+                .retain(|sent| sent.refusal.is_none() && sent.parent == table.current_snapshot_id());
+            return Ok(Found::Base(Box::new(table)));
         }
         let message = format!(
             "the versions of {} that would show whether the commit landed have expired",
