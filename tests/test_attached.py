@@ -67,6 +67,14 @@ def test_a_catalog_is_remembered_and_its_tables_join_ours(start_cluster, warehou
         cluster.query(join)
 
 
+def test_a_delete_tells_its_table_from_one_of_the_same_name_in_another_catalog(start_cluster, warehouse, theirs):
+    cluster = start_cluster(workers=1)
+    warehouse.attach(cluster)
+    cluster.query("CREATE SCHEMA sales; CREATE TABLE sales.numbers AS VALUES (1), (200); ALTER TABLE sales.numbers RENAME column1 TO n")
+    cluster.query("DELETE FROM sales.numbers WHERE EXISTS (SELECT 1 FROM lake.sales.numbers WHERE lake.sales.numbers.n = crossdock.sales.numbers.n)")
+    assert cluster.query("SELECT n FROM sales.numbers") == [(200,)]
+
+
 def test_what_we_write_there_is_read_by_its_owners(start_cluster, warehouse, theirs):
     cluster = start_cluster()
     warehouse.attach(cluster)

@@ -170,14 +170,15 @@ def test_compaction_makes_few_files_and_expiry_then_leaves_no_others(start_clust
     wait_until(lambda: len(data_files()) == 2, "the replaced and the scratch files to be deleted")
 
 
-def test_random_histories_agree_with_postgresql(start_cluster):
+@pytest.mark.parametrize("across_schemas", [False, True], ids=["utc", "summer_time_and_two_schemas"])
+def test_random_histories_agree_with_postgresql(start_cluster, across_schemas):
     """Set HISTORIES to run more of them."""
     require(postgres_programs(), "a PostgreSQL server")
     changed = Counter()
     with postgres_server() as address, psycopg.connect(address, autocommit=True, prepare_threshold=None) as theirs:
         with start_cluster().connect() as ours:
             for seed in range(int(os.environ.get("HISTORIES", 4))):
-                changed += changes.compare(ours, theirs, seed, steps=60)
+                changed += changes.compare(ours, theirs, seed, steps=60, across_schemas=across_schemas)
     assert all(changed[kind] for kind in ["UPDATE", "DELETE", "MERGE", "OPTIMIZE"]), changed
 
 

@@ -52,13 +52,14 @@ def test_a_write_whose_first_try_may_still_land_says_so(start_cluster, seaweedfs
     tries = []
 
     def cut_and_then_refuse(request):
-        if is_the_commit(request) and len(tries) < 2:
+        if is_the_commit(request):
             tries.append(request)
             return Tap.CUT if len(tries) == 1 else Tap.refusal(status, code)
 
     tap.rule = cut_and_then_refuse
     with pytest.raises(psycopg.Error, match="may have been saved"):
         cluster.query("CREATE SCHEMA reports")
+    tap.rule = lambda request: None
     has_landed = lands_before_the_look and tries[0].forward()[0] == 200
     assert cluster.value(SCHEMA_EXISTS) == has_landed
     tries[0].forward()

@@ -18,16 +18,20 @@ def engines(tmp_path_factory):
         cluster.restore()
         for (table,) in reference.rows("SHOW TABLES"):
             cluster.load_from(reference, table, files=3)
+            cluster.query(f"CREATE SCHEMA IF NOT EXISTS other; CREATE TABLE other.{table} (namesake int)")
         yield cluster, reference
     finally:
         cluster.stop()
 
 
 @pytest.mark.parametrize("topic", ["aggregates", "expressions", "joins", "relations", "subqueries"])
-def test_answers_equal_duckdbs(engines, topic):
+@pytest.mark.parametrize("zone, path", [("UTC", "public"), ("Europe/Berlin", "public, other")])
+def test_answers_equal_duckdbs(engines, topic, zone, path):
     cluster, reference = engines
     failures = []
+    reference.db.execute(f"SET timezone = '{zone}'")
     with cluster.connect() as connection:
+        connection.execute(f"SET timezone = '{zone}'; SET search_path = {path}")
         for sql in (FOLDER / f"{topic}.sql").read_text().splitlines():
             try:
                 check_answer(reference, sql, connection.execute(sql).fetchall())

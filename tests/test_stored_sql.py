@@ -69,3 +69,12 @@ def test_a_view_fails_rather_than_read_another_column_and_follows_a_table_that_i
             run(sql)
     run("CREATE OR REPLACE TABLE t AS SELECT 0 AS other, 3 AS net", "ALTER TABLE m RENAME net TO total", "REFRESH MATERIALIZED VIEW m")
     assert run("SELECT * FROM v") == run("SELECT total FROM m") == [(3,)]
+
+
+@pytest.mark.parametrize("query", ["SELECT * FROM t UNION ALL SELECT 1, 2", "SELECT b FROM t AS x(a, b)", "SELECT * FROM t ORDER BY 2 LIMIT 1"])
+def test_a_view_that_takes_columns_by_position_fails_once_they_have_moved(run, query):
+    run("CREATE TABLE t AS SELECT 1 AS cost, 2 AS price", f"CREATE VIEW v AS {query}", "CREATE VIEW by_name AS SELECT * FROM t")
+    run("ALTER TABLE t DROP COLUMN cost, ADD COLUMN stock int")
+    assert run("SELECT price FROM by_name") == [(2,)]
+    with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+        run("SELECT * FROM v")

@@ -1,4 +1,5 @@
 """Transactions: changes become visible together or not at all, and temporary tables go with their session."""
+import os
 import secrets
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -221,6 +222,7 @@ def test_the_console_refuses_what_it_would_forget_before_the_next_run(cluster, s
 @pytest.mark.parametrize("ours, theirs", [
     ("SELECT * FROM t FOR SHARE; CREATE TABLE ours (n int)", "SELECT * FROM t FOR SHARE; CREATE TABLE theirs (n int)"),
     ("INSERT INTO t VALUES (2); SELECT * FROM t", "SELECT * FROM t FOR UPDATE; CREATE TABLE theirs (n int)"),
+    ("INSERT INTO t VALUES (2)", "ALTER TABLE t RENAME TO u"),
     ("CREATE OR REPLACE TABLE t AS SELECT 5 AS n", "INSERT INTO t VALUES (2)"),
     ("SELECT * FROM t; ALTER TABLE t RENAME TO u", "INSERT INTO t VALUES (2)"),
 ])
@@ -276,12 +278,13 @@ def test_an_insert_after_gathered_rows_sees_that_the_columns_have_changed(cluste
     assert sqlstate(a, f"INSERT INTO t (x, y) {second}") == "40001"
 
 
-def test_an_insert_after_gathered_rows_goes_to_the_table_that_has_the_name_now(cluster, s, a):
+def test_no_insert_goes_to_a_table_whose_name_has_passed_to_another(cluster, s, a):
     a.execute("CREATE TABLE t (n int)")
     a.execute("BEGIN; INSERT INTO t VALUES (1)")
-    cluster.query(f"ALTER TABLE {s}.t RENAME TO old; CREATE TABLE {s}.t (n int)")
-    a.execute("INSERT INTO t VALUES (2); COMMIT")
+    cluster.query(f"ALTER TABLE {s}.t RENAME TO old; CREATE TABLE {s}.t AS SELECT * FROM {s}.old")
+    a.execute("INSERT INTO t VALUES (2)")
     assert (rows(a, "SELECT * FROM old"), rows(a, "SELECT * FROM t")) == ([(1,)], [(2,)])
+    assert sqlstate(a, "COMMIT") == "40001"
 
 
 def test_expiry_acts_on_the_table_that_a_name_means_in_the_transaction(cluster, s, a):
@@ -319,6 +322,7 @@ def test_a_rollback_takes_back_cursors_modes_and_on_commit_drop(a):
     ("CREATE SCHEMA never CLONE public", "0A000"),
     ("CREATE TABLE t (n int); TRUNCATE t ON CLUSTER other", "0A000"),
     ("CREATE TABLE t (n int); ALTER TABLE t ADD COLUMN m int SET LOCATION elsewhere", "42601"),
+    ("CREATE TABLE t (a int, b int); DELETE FROM t AS x(b, a) WHERE x.a = 1", "0A000"),
     ("SET GLOBAL timezone = 'UTC'", "0A000"),
 ])
 def test_a_mode_or_a_clause_is_obeyed_or_refused(a, script, expected):

@@ -13,4 +13,4 @@ layout. Defaults are bound for each statement.
 **Cost.** Each statement of a batch looks up its table and binds the defaults that it uses.
 
 **Test.** `tests/test_transactions.py::test_an_insert_after_gathered_rows_sees_that_the_columns_have_changed`,
-`tests/test_transactions.py::test_an_insert_after_gathered_rows_goes_to_the_table_that_has_the_name_now`
+`tests/test_transactions.py::test_no_insert_goes_to_a_table_whose_name_has_passed_to_another`

@@ -9,6 +9,7 @@ a copy that takes the table's name, and with values that are moved to a new colu
 
 **Fix.** A transaction notes the first version that it reads of each table. If it drops such a table or one of its columns, or gives its
 name to another, it commits only if that version is still current. A statement that stands alone is run again.
+The other way round, a write conflicts if the name that it was sent to has passed to another table.
 
 **Cost.** A table that is written to more often than it takes to copy cannot be rebuilt from itself: after 20 tries the statement fails with
 40001.

@@ -9,6 +9,7 @@ rounded them. After two renames a view read another column.
 
 **Fix.** A refresh fails unless the query gives the same columns, in types that lose nothing. A view remembers the field ids that it read,
 and fails if such a name has passed to another column of the same table. A table that is replaced as a whole is still found by name.
+One that counts columns, as `SELECT * ... UNION` does, remembers their order too.
 
 **Test.** `tests/test_stored_sql.py::test_a_refresh_neither_shifts_nor_rounds_a_value`,
 `tests/test_stored_sql.py::test_a_view_fails_rather_than_read_another_column_and_follows_a_table_that_is_replaced`

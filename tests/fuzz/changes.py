@@ -1,6 +1,7 @@
 """Random histories of changes and transactions, made on a cluster and on PostgreSQL, which must agree at every step."""
 import random
 from collections import Counter
+from datetime import datetime
 
 import psycopg
 
@@ -50,6 +51,18 @@ def statement(r):
         "BEGIN", "BEGIN", "COMMIT", "ROLLBACK", "SAVEPOINT p", "ROLLBACK TO p"])
 
 
+def statement_across_schemas(r):
+    """Each table has a namesake in the schema `other`, and a moment near the end of summer time."""
+    t = r.choice("ab")
+    own, other = f"public.{t}", f"other.{t}"
+    matches = f"{other}.id = {own}.id + {r.randrange(3)}"
+    return r.choice([
+        f"DELETE FROM {own} WHERE EXISTS (SELECT 1 FROM {other} WHERE {matches} AND {other}.at < {own}.at)",
+        f"UPDATE {own} SET at = (SELECT max({other}.at) + interval '1 day' FROM {other} WHERE {matches}) WHERE {own}.id % 2 = 0",
+        f"UPDATE {own} SET at = {other}.at, v = extract(hour FROM {own}.at) FROM {other} WHERE {matches}",
+        f"UPDATE {own} SET at = date_trunc('day', at) + id * interval '1 minute' WHERE at::date <= '2024-10-27'"])
+
+
 def outcome(connection, sql):
     try:
         return connection.execute(sql).statusmessage
@@ -61,19 +74,28 @@ def outcome(connection, sql):
 def contents(connection):
     if connection.info.transaction_status == psycopg.pq.TransactionStatus.INERROR:
         return None
-    return Counter(connection.execute("SELECT 'a', * FROM a UNION ALL SELECT 'b', * FROM b").fetchall())
+    rows = connection.execute("SELECT 'a', * FROM a UNION ALL SELECT 'b', * FROM b").fetchall()
+    # Python takes the two moments that have one local time for equal.
+    return Counter(tuple(value.timestamp() if isinstance(value, datetime) else value for value in row) for row in rows)
 
 
-def compare(ours, theirs, seed, steps):
+def compare(ours, theirs, seed, steps, across_schemas=False):
     """Both connections have a database of their own. Returns how many statements of each kind changed rows."""
     r, changed = random.Random(seed), Counter()
     for table in "ab":
         create = f"CREATE {r.choice(['', '', 'TEMP'])} TABLE {table} (id int NOT NULL, k int DEFAULT 2, s text, v bigint DEFAULT 5)"
+        if across_schemas:
+            create = create.replace("TEMP ", "").removesuffix(")") + ", at timestamptz DEFAULT '2024-10-27 01:30')"
+            for connection in ours, theirs:
+                connection.execute(f"SET timezone = 'Europe/Berlin'; CREATE SCHEMA IF NOT EXISTS other; CREATE TABLE other.{table} AS"
+                                   " SELECT id, timestamptz '2024-10-26 20:00' + id * interval '3 minutes' AS at FROM generate_series(0, 300, 3) g(id)")
         ours.execute(f"{create} {r.choice(LAYOUTS)}")
         theirs.execute(create)
     ours.execute(f"SET crossdock.task_bytes = {r.choice(['auto', '1000'])}")
     for step in range(steps):
         sql = statement(r)
+        if across_schemas:
+            sql = r.choice([statement_across_schemas(r), *2 * [sql.replace(" SELECT n,", " (id, k, s, v) SELECT n,")]])
         got = outcome(ours, sql)
         if sql.startswith("OPTIMIZE"):
             assert got.startswith("error") == (contents(theirs) is None), (seed, step, sql)
@@ -85,5 +107,5 @@ def compare(ours, theirs, seed, steps):
         changed[got.split()[0]] += got[-1].isdigit() and not got.endswith(" 0")
     assert contents(ours) == contents(theirs), seed
     for connection in ours, theirs:
-        connection.execute("ROLLBACK; DROP TABLE a, b")
+        connection.execute("ROLLBACK; DROP TABLE a, b; DROP SCHEMA IF EXISTS other CASCADE")
     return changed

@@ -121,6 +121,7 @@ impl Transaction {
         let (mut draft, base) = self.draft_of(name).await?;
         self.require_one_of(&WRITING, &Object::relation(name))?;
         check_changeable(&base)?;
+        self.note_write(name, &draft.folder)?;
         draft.remove(removed, rewrite, Reading::of(&base));
         self.keep(draft)
     }
@@ -132,9 +133,10 @@ impl Transaction {
         Ok(self.catalog.shared.rewrites.lock(&folder).await)
     }
 
-    fn draft_with(&self, append: Append) -> Result<(Draft, u64)> {
+    fn draft_with(&mut self, append: Append) -> Result<(Draft, u64)> {
         let Append { name, writer, layout, mut files, has_loaded_files, has_files_without_ids, .. } = append;
         let layout = layout.ok_or_else(undefined)?;
+        self.note_write(&name, writer.table_folder())?;
         let mut draft = match self.changes.drafts.get(writer.table_folder()) {
             Some(draft) => draft.check_same_layout(&layout.draft, &name).map(|()| Draft::clone(draft))?,
             None => layout.draft,

@@ -212,6 +212,12 @@ impl Changes {
 
     fn apply_to(&self, root: &mut Root, tables: &[Prepared]) -> Result<()> {
         self.check_watched(root)?;
+        for ((schema, name), folder) in &self.written_as {
+            let name = TableRef::current(schema, name);
+            if root.entry(&name).is_some_and(|entry| !entry.is_in(folder)) {
+                return Err(changed_meanwhile(&name));
+            }
+        }
         for (folder, watch) in self.watched.iter().filter(|(_, watch)| watch.is_exclusive) {
             // The pointer gets a new revision, so the next to commit who watches the table fails.
             let name = root.name_of(folder).ok_or_else(|| changed_meanwhile(&watch.name))?;

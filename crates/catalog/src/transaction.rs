@@ -54,6 +54,8 @@ pub(crate) struct Changes {
     pub acls: BTreeMap<Object, Change<Acl>>,
     /// By their folders, tables that must still be as they were read.
     pub watched: BTreeMap<String, Watch>,
+    /// Each committed name that rows were written to, with the folder of the table that had it.
+    pub written_as: BTreeSet<((String, String), String)>,
     /// The folders of temporary tables that were created `ON COMMIT DROP`.
     pub dropped_at_commit: BTreeSet<String>,
     pub keeps_dropped_files: bool,
@@ -198,9 +200,18 @@ impl Transaction {
     /// If this transaction drops the table or a column of it, or gives its name to another, it may have
     /// copied the values first. So the commit then fails if anyone else has written to the table since this snapshot.
     pub fn note_read(&self, name: &TableRef) {
-        if let (Ok((folder, Some(pointer))), None) = (self.locate(name), &name.version) {
+        if let Ok((folder, Some(pointer))) = self.locate(name) {
             self.reads.lock().entry(folder).or_insert_with(|| pointer.metadata.clone());
         }
+    }
+
+    /// Makes the commit fail if `name` has passed to another table by then. The rows would go to a table
+    /// that has been replaced, and may already have been copied.
+    pub(crate) fn note_write(&mut self, name: &TableRef, folder: &str) -> Result<()> {
+        if !self.changes.names.contains_key(&key_of(name)) {
+            self.changes_mut()?.written_as.insert((key_of(name), folder.to_owned()));
+        }
+        Ok(())
     }
 
     /// Call it when a transaction begins.

@@ -28,6 +28,9 @@ pub struct QueryEnvironment {
     /// By table and name, the field ids of the columns that it read when it was written.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub columns_read: BTreeMap<Uuid, BTreeMap<String, i32>>,
+    /// By table, the field ids of all its columns in order. Only a query that takes columns by position needs them.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub column_orders: BTreeMap<Uuid, Vec<i32>>,
     /// The names of its result's columns. Only a materialized view needs them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub column_names: Vec<String>,
@@ -64,6 +67,7 @@ impl View {
     pub(crate) fn bytes(&self) -> usize {
         let columns = self.environment.columns_read.values().flat_map(BTreeMap::keys);
         let texts = self.comments.iter().flat_map(|(column, text)| [column, text]).chain(columns);
-        self.query.len() + texts.map(String::len).sum::<usize>()
+        let orders = self.environment.column_orders.values().map(|ids| size_of_val(&ids[..]));
+        self.query.len() + texts.map(String::len).chain(orders).sum::<usize>()
     }
 }

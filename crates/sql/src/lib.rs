@@ -26,7 +26,9 @@ pub use sqlparser::ast;
 
 pub use context::{ColumnStatistics, Context, ReadRights, Table, TableStatistics, View};
 pub use files::READ_FILES;
-pub use references::{DATABASE_NAME, any_table_name, identifier, table_name, table_references};
+pub use references::{
+    DATABASE_NAME, any_table_name, identifier, table_name, table_references, takes_columns_by_position,
+};
 pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, RightsChange};
 pub use syntax::{Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within};
 pub use syntax::{Script, parse_name, split, with_numbered_parameters};

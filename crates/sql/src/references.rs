@@ -245,3 +245,58 @@ impl Visitor for Readings<'_> {
         ControlFlow::Continue(())
     }
 }
+
+/// Whether `query` may read other columns under the same names once those of a table are in another order.
+pub fn takes_columns_by_position(query: &ast::Query) -> bool {
+    let mut found = Positions::default();
+    query.visit(&mut found).is_break() || found.has_wildcard && found.has_position
+}
+
+/// Stops at a list of aliases for a table's own columns.
+#[derive(Default)]
+struct Positions {
+    has_wildcard: bool,
+    /// Whether any clause counts the columns that a `*` may stand for.
+    has_position: bool,
+}
+
+impl Visitor for Positions {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        let mut tables = query.with.iter().flat_map(|with| &with.cte_tables);
+        let is_sorted_by_number = matches!(&query.order_by, Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), .. })
+            if keys.iter().any(|key| is_number(&key.expr)));
+        self.has_position |= is_sorted_by_number
+            || matches!(*query.body, ast::SetExpr::SetOperation { .. })
+            || tables.any(|table| !table.alias.columns.is_empty());
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
+        use ast::SelectItem::{QualifiedWildcard, Wildcard};
+        self.has_wildcard |=
+            select.projection.iter().any(|item| matches!(item, Wildcard(_) | QualifiedWildcard(..)));
+        self.has_position |=
+            matches!(&select.distinct, Some(ast::Distinct::On(keys)) if keys.iter().any(is_number));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
+        use ast::TableFactor::{Derived, NestedJoin, Table};
+        match factor {
+            Table { alias: Some(alias), args: None, .. } | NestedJoin { alias: Some(alias), .. }
+                if !alias.columns.is_empty() =>
+            {
+                return ControlFlow::Break(());
+            }
+            Derived { alias: Some(alias), .. } => self.has_position |= !alias.columns.is_empty(),
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn is_number(key: &ast::Expr) -> bool {
+    matches!(key, ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(..), .. }))
+}

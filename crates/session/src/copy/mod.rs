@@ -11,7 +11,7 @@ use crossdock_sql::identifier;
 pub use read::BadRow;
 
 use crate::statement::parse_query;
-use crate::tables::declarations::{quoted_list, quoted_name};
+use crate::tables::declarations::{always_quoted, quoted_name};
 use crate::{Column, Outcome, Session, Statement};
 
 pub enum CopyFormat {
@@ -211,7 +211,8 @@ fn escape(letter: char, delimiter: char, line: &mut String) {
 /// Turns `COPY t (a, b) TO` into `COPY (SELECT a, b FROM t) TO`.
 pub(crate) fn select_from_table(source: &mut ast::CopySource) -> Result<()> {
     let ast::CopySource::Table { table_name, columns } = source else { return Ok(()) };
-    let names = if columns.is_empty() { "*".into() } else { quoted_list(columns.iter().map(identifier)) };
+    let names: Vec<_> = columns.iter().map(|name| always_quoted(&identifier(name))).collect();
+    let names = if names.is_empty() { "*".into() } else { names.join(", ") };
     let query = parse_query(&format!("SELECT {names} FROM {}", quoted_name(table_name)))?;
     *source = ast::CopySource::Query(Box::new(query));
     Ok(())

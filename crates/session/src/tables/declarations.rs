@@ -184,13 +184,17 @@ pub(crate) fn quoted(name: &str) -> String {
     let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase() || first == '_')
         && name.chars().all(|letter| letter.is_ascii_lowercase() || letter.is_ascii_digit() || letter == '_')
         && !RESERVED_WORDS.split(' ').any(|word| word == name);
-    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+    if is_plain { name.to_owned() } else { always_quoted(name) }
+}
+
+pub(crate) fn always_quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 /// The library's own `Display` does not always double a quote, so what it prints must never be parsed.
 pub(crate) fn quoted_name(name: &ast::ObjectName) -> String {
     let parts = name.0.iter().filter_map(ast::ObjectNamePart::as_ident);
-    parts.map(|part| quoted(&identifier(part))).collect::<Vec<_>>().join(".")
+    parts.map(|part| always_quoted(&identifier(part))).collect::<Vec<_>>().join(".")
 }
 
 pub(crate) fn quoted_list(names: impl IntoIterator<Item = impl AsRef<str>>) -> String {

@@ -10,7 +10,7 @@ use crossdock_catalog::{
     NewColumn, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA, Table, TableDefinition, View,
 };
 use crossdock_coordinator::{Pinned, planning};
-use crossdock_plan::{Origin, Relation, TableRef, has_part};
+use crossdock_plan::{Origin, Relation, TableColumn, TableRef, has_part};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 
@@ -73,11 +73,15 @@ impl Session {
             );
         }
         let named = crossdock_sql::table_references(&stored.parsed, &context);
+        let is_positional = stored.parsed.query().is_some_and(crossdock_sql::takes_columns_by_position);
         let bound = planning(&self.allowance(), move || crossdock_sql::bind(&stored.parsed, &context)).await;
         let (bound, _) = bound.map_err(without_position)?;
         let time_zone = Some(self.time_zone_to_store());
         let mut environment =
             QueryEnvironment { time_zone, column_names: bound.column_names, ..Default::default() };
+        for (_, table) in pinned.iter().filter(|(name, _)| is_positional && has_field_ids(name)) {
+            environment.column_orders.insert(table.uuid(), field_ids(table));
+        }
         for node in bound.query.nodes() {
             if let Relation::Scan(scan) = node
                 && named.contains(&scan.table)
@@ -156,18 +160,24 @@ fn has_field_ids(table: &TableRef) -> bool {
     table.version.is_none() && !matches!(table.origin, Origin::Files(_))
 }
 
-/// Fails if a name that the view's query reads has passed to another column of the same table.
+fn field_ids(table: &Table) -> Vec<i32> {
+    table.columns().iter().map(|column| column.field_id).collect()
+}
+
+/// Fails if a name or a position that the view's query reads has passed to another column of the same table.
 pub(crate) fn check_columns_read(
     view: &TableRef,
     environment: &QueryEnvironment,
     pinned: &Pinned,
 ) -> Result<()> {
     for (name, table) in pinned.iter().filter(|(name, _)| has_field_ids(name)) {
-        let Some(read) = environment.columns_read.get(&table.uuid()) else { continue };
-        let mut columns = table.columns().iter();
-        if columns.any(|column| read.get(&column.name).is_some_and(|&id| id != column.field_id)) {
-            let message =
-                format!("a column of {name} that view {view} reads has been replaced by another of its name");
+        let (read, order) =
+            (environment.columns_read.get(&table.uuid()), environment.column_orders.get(&table.uuid()));
+        let is_other = |column: &TableColumn| read?.get(&column.name).filter(|&&id| id != column.field_id);
+        let has_moved =
+            order.is_some_and(|order| order.iter().zip(field_ids(table)).any(|(&was, is)| was != is));
+        if has_moved || table.columns().iter().any(|column| is_other(column).is_some()) {
+            let message = format!("a column of {name} that view {view} reads has been replaced by another");
             return Err(ErrorKind::UndefinedColumn.with(message).with_hint("Create the view again."));
         }
     }

@@ -241,6 +241,9 @@ impl Grammar {
         let mut table = self.plain_table()?;
         if let TableFactor::Table { alias, .. } = &mut table {
             *alias = self.table_alias()?;
+            if alias.as_ref().is_some_and(|alias| !alias.columns.is_empty()) {
+                return Err(self.unsupported("renaming the columns of a table that is changed"));
+            }
         }
         Ok(table)
     }
