@@ -2,6 +2,7 @@
 import json
 import secrets
 import time
+from contextlib import nullcontext
 
 import psycopg
 import pyarrow as pa
@@ -111,6 +112,25 @@ def test_an_open_update_does_not_undo_a_move_of_the_main_branch(cluster, session
     with pytest.raises(psycopg.errors.SerializationFailure):
         session.execute("COMMIT")
     assert rows(session, "SELECT id FROM t") == ([(2,)] if move == "publish" else [(1,), (2,)])
+
+
+@pytest.mark.parametrize("change", [
+    "UPDATE t SET v = 1", "DELETE FROM t WHERE id < 4", "MERGE INTO t USING (SELECT 2 AS k) s ON k = id WHEN MATCHED THEN UPDATE SET v = 1"])
+@pytest.mark.parametrize("rolls_back", [True, False])
+def test_an_open_change_conflicts_with_a_rollback_even_after_the_versions_between_have_expired(cluster, session, s, change, rolls_back):
+    session.execute("CREATE TABLE t AS SELECT n::bigint AS id, 0 AS v FROM generate_series(1, 2) AS s(n)")
+    table = catalog_of(cluster).load_table(f"{s}.t")
+    first = table.current_snapshot().snapshot_id
+    commit_deletes(table, content=DataFileContent.EQUALITY_DELETES, equality_ids=[1], **write_parquet(table, "deletes", {("id", 1): pa.array([1])}))
+    session.execute(f"BEGIN; {change}")
+    if rolls_back:
+        table.catalog.commit_table(table.refresh(), (), (move_branch("main", first),))
+    for sql in f"INSERT INTO {s}.t VALUES (8, 0)", f"INSERT INTO {s}.t VALUES (9, 0)", f"CALL expire_versions({s}.t, 1)":
+        cluster.query(sql)
+    assert len(table.refresh().snapshots()) == 1
+    with pytest.raises(psycopg.errors.SerializationFailure) if rolls_back else nullcontext():
+        session.execute("COMMIT")
+    assert rows(session, "SELECT id FROM t WHERE v = 0") == [(1,), (2,)] * rolls_back + [(8,), (9,)]
 
 
 def test_a_writer_deletes_no_metadata_that_an_open_transaction_needs(cluster, session, s):

@@ -42,7 +42,7 @@ def test_names_and_strings_in_a_view_are_never_taken_for_sql(run):
 
 def test_a_literal_keeps_its_authors_zone_and_a_function_follows_the_readers(run):
     run("SET timezone = 'America/New_York'", "CREATE TABLE t (id int, x timestamptz DEFAULT '2024-07-01 00:00')")
-    query = "SELECT count(*) FILTER (WHERE x = '2024-07-01') = count(*) AS all_match, max(extract(hour FROM x))::int AS hour FROM t"
+    query = "SELECT count(*) FILTER (WHERE x = '2024-07-01' AND x = TRY_CAST('2024-07-01' AS timestamptz)) = count(*) AS all_match, max(extract(hour FROM x))::int AS hour FROM t"
     run(f"CREATE VIEW v AS {query}", f"CREATE MATERIALIZED VIEW m AS {query}")
     run("SET timezone = 'Europe/Berlin'", *WRITES_OF_A_DEFAULT, "REFRESH MATERIALIZED VIEW m")
     assert run("SELECT * FROM v") == run("SELECT * FROM m") == [(True, 6)]

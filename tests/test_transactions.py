@@ -6,8 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from fuzz import interleavings
 from harness import wait_until
 from harness.clients import http, wait_for_state
+from test_iceberg_commits import no_proxy, wait_for_a_sweep  # noqa: F401
 
 
 @pytest.fixture
@@ -327,3 +329,18 @@ def test_a_rollback_takes_back_cursors_modes_and_on_commit_drop(a):
 ])
 def test_a_mode_or_a_clause_is_obeyed_or_refused(a, script, expected):
     assert sqlstate(a, script) == expected
+
+
+def test_a_transaction_can_read_its_own_rows_in_a_table_that_another_has_dropped(cluster, s, a):
+    a.execute("CREATE TABLE t AS SELECT 1 AS n")
+    a.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO t VALUES (2); SAVEPOINT written_out")
+    cluster.query(f"DROP TABLE {s}.t")
+    wait_for_a_sweep(cluster, s)
+    assert rows(a, "SELECT * FROM t") == [(1,), (2,)] and sqlstate(a, "COMMIT") == "40001"
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("HISTORIES", 3))))
+def test_interleaved_transactions_lose_no_write(cluster, seed):
+    """Set HISTORIES to run more of them."""
+    seen = interleavings.run(cluster, seed, steps=400)
+    assert seen["commit"] > 5 and seen["conflict"] > 1 and seen["hang-up"] > 0, seen

@@ -7,10 +7,8 @@ committed.
 
 **Cause.** A sequence number below the table's last was taken to mean that the change had been seen. Branches share that sequence.
 
-**Fix.** A draft remembers the snapshots that it read. They must still be ancestors of `main`, with no later delete files. So a
-rollback is a conflict too.
+**Fix.** A draft remembers the sequence number of the snapshot of `main` that it read, and conflicts with later delete files.
 
-**Cost.** If the versions in between have expired, a change to a table with delete files conflicts. Our summaries now have
-`total-delete-files`.
+**Cost.** Our summaries now have `total-delete-files`.
 
 **Test.** `tests/test_iceberg_commits.py::test_an_open_update_does_not_undo_a_move_of_the_main_branch`

@@ -13,12 +13,15 @@ use crate::layout::{built, changing, name_mapping, with_name_mapping};
 use crate::metadata::references;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::root::{Pointer, Root, TableTurn};
-use crate::{Catalog, Transaction};
+use crate::{Catalog, TableChange, Transaction};
 
 /// A table with this property forgets its older versions as it is written to, down to about this many.
 pub const KEEP_VERSIONS: &str = "crossdock.keep-versions";
 /// Versions that were current within this many seconds are kept, however many there are.
 pub const KEEP_SECONDS: &str = "crossdock.keep-seconds";
+/// Gets a new value whenever the main branch is moved to a snapshot that does not descend from the one before.
+/// The snapshots' parents cannot tell that later, since those in between may have expired.
+pub(crate) const LAST_ROLLBACK: &str = "crossdock.last-rollback";
 
 /// Which versions of a table are kept, besides the current one and those that a branch or a tag names.
 pub(crate) struct Retention {
@@ -173,6 +176,14 @@ impl Update {
         if let Some(known) = name_mapping(&self.before)? {
             after = with_name_mapping(after, Some(known))?;
         }
+        let last_rollback = match descends_from(&after, self.before.current_snapshot_id()) {
+            true => self.before.properties().get(LAST_ROLLBACK).cloned(),
+            false => Some(uuid::Uuid::new_v4().to_string()),
+        };
+        // Whatever the client did with the property.
+        if after.properties().get(LAST_ROLLBACK) != last_rollback.as_ref() {
+            after = TableChange::Property { key: LAST_ROLLBACK.into(), value: last_rollback }.apply(after)?;
+        }
         self.has_expired =
             self.before.snapshots().any(|snapshot| after.snapshot_by_id(snapshot.snapshot_id()).is_none());
         self.json = catalog.shared.files.write_metadata(&self.path, &after, &self.json).await?;
@@ -187,4 +198,13 @@ impl Update {
         }
         Ok(())
     }
+}
+
+/// Whether the current snapshot is `ancestor`, or has it among its parents.
+fn descends_from(metadata: &TableMetadata, ancestor: Option<i64>) -> bool {
+    let parent = |&id: &i64| metadata.snapshot_by_id(id)?.parent_snapshot_id();
+    // Another writer's snapshots could name each other as parents.
+    let mut line =
+        std::iter::successors(metadata.current_snapshot_id(), parent).take(metadata.snapshots().len() + 1);
+    ancestor.is_none_or(|ancestor| line.any(|id| id == ancestor))
 }

@@ -11,14 +11,14 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
     FormatVersion, MAIN_BRANCH, ManifestContentType, ManifestFile, ManifestStatus, Operation, Snapshot,
-    SnapshotRef, Summary, TableMetadata, TableMetadataBuilder,
+    Summary, TableMetadata, TableMetadataBuilder,
 };
 use serde_json::Value;
 use uuid::Uuid;
 
 use crate::draft::Draft;
 use crate::files::{Files, METADATA_SUFFIX, beside};
-use crate::history::now_ms;
+use crate::history::{LAST_ROLLBACK, now_ms};
 use crate::layout::{built, changing};
 use crate::manifest_writer::{Entry, Header, added_entries};
 use crate::names::quoted;
@@ -33,7 +33,6 @@ const MERGED_AT_ONCE: usize = 8;
 const LARGE_MANIFEST_FILES: u64 = 512;
 /// In the summary of a snapshot that was made from an exclusive draft.
 const EXCLUSIVE: &str = "crossdock.exclusive";
-const TOTAL_DELETE_FILES: &str = "total-delete-files";
 
 pub(crate) struct NewSnapshot<'a> {
     files: &'a Files,
@@ -59,9 +58,10 @@ struct ManifestWriter<'a> {
 #[derive(Clone, PartialEq)]
 pub(crate) struct Reading {
     /// That of the main branch.
-    snapshot: Option<SnapshotRef>,
+    sequence: i64,
     /// That of the table, whose branches share one sequence.
     last_sequence: i64,
+    last_rollback: Option<String>,
 }
 
 impl<'a> NewSnapshot<'a> {
@@ -166,7 +166,8 @@ pub(crate) fn snapshot_after(
 impl Reading {
     pub fn of(metadata: &TableMetadata) -> Self {
         Self {
-            snapshot: metadata.current_snapshot().cloned(),
+            sequence: metadata.current_snapshot().map_or(0, |snapshot| snapshot.sequence_number()),
+            last_rollback: metadata.properties().get(LAST_ROLLBACK).cloned(),
             last_sequence: metadata.last_sequence_number(),
         }
     }
@@ -174,23 +175,13 @@ impl Reading {
     /// False if a commit that the draft did not see would be undone by it, or has made its reasoning false.
     /// `manifests` are those of the current snapshot of `base`.
     fn still_holds(&self, draft: &Draft, base: &TableMetadata, manifests: &[ManifestFile]) -> bool {
-        let read = self.snapshot.as_deref();
-        let newest_delete = manifests
-            .iter()
-            .filter(|manifest| manifest.content == ManifestContentType::Deletes)
-            .map(|manifest| manifest.sequence_number)
-            .max();
-        let had_deletes = read
-            .and_then(|read| read.summary().additional_properties.get(TOTAL_DELETE_FILES))
-            .is_some_and(|count| count != "0");
-        // If the versions in between have expired, a rollback cannot be ruled out. It matters only with
-        // delete files, since the data files that the draft removes are looked for one by one.
-        if !self.is_ancestor_of(base).unwrap_or(newest_delete.is_none() && !had_deletes) {
+        if base.properties().get(LAST_ROLLBACK) != self.last_rollback.as_ref() {
             return false;
         }
         // Rewriting a file would bring back the rows that a later delete file took from it.
-        let has_later_deletes =
-            newest_delete.is_some_and(|newest| newest > read.map_or(0, Snapshot::sequence_number));
+        let has_later_deletes = manifests.iter().any(|manifest| {
+            manifest.content == ManifestContentType::Deletes && manifest.sequence_number > self.sequence
+        });
         if has_later_deletes && !draft.removed.is_empty() {
             return false;
         }
@@ -202,22 +193,6 @@ impl Reading {
         let some_have_expired = (later.len() as i64) < base.last_sequence_number() - self.last_sequence;
         !some_have_expired
             && !later.iter().any(|snapshot| snapshot.summary().additional_properties.contains_key(EXCLUSIVE))
-    }
-
-    /// Whether the main branch has only moved forward since. `None` if expiry has hidden that.
-    fn is_ancestor_of(&self, base: &TableMetadata) -> Option<bool> {
-        let Some(read) = &self.snapshot else { return Some(true) };
-        let mut next = base.current_snapshot_id();
-        // Another writer's snapshots could name each other as parents.
-        for _ in 0..=base.snapshots().len() {
-            let Some(id) = next.filter(|&id| id != read.snapshot_id()) else { return Some(next.is_some()) };
-            let snapshot = base.snapshot_by_id(id)?;
-            if snapshot.sequence_number() <= read.sequence_number() {
-                break;
-            }
-            next = snapshot.parent_snapshot_id();
-        }
-        Some(false)
     }
 }
 
@@ -344,7 +319,7 @@ fn summary_of(draft: &Draft, manifests: &[ManifestFile], snapshot_id: i64) -> Su
         ("deleted-data-files", draft.removed.len() as u64),
         ("deleted-records", ours().filter_map(|manifest| manifest.deleted_rows_count).sum()),
         ("total-data-files", data().map(live_files).sum()),
-        (TOTAL_DELETE_FILES, deletes.map(live_files).sum()),
+        ("total-delete-files", deletes.map(live_files).sum()),
         (
             "total-records",
             data()

@@ -54,10 +54,16 @@ impl Binder<'_> {
 
     /// `TRY_CAST`, which gives null for a value that is not one of the type.
     pub(super) fn try_cast(&mut self, value: &ast::Expr, name: &ast::DataType) -> Result<Expression> {
-        let operand = typing::zone::local(typing::settled(self.value(value)?));
+        let operand = self.value(value)?;
+        let is_literal = typing::untyped_text(&operand).is_some();
+        let operand = typing::zone::local(typing::settled(operand));
         let data_type = typing::convert(operand.clone(), &names::data_type(name)?)?.data_type;
         let kind = ExpressionKind::Cast { null_on_failure: true };
-        with_modifier(Expression { kind, operands: vec![operand], data_type }, name)
+        let read_as = if is_literal { typing::zone::literal_type(&data_type) } else { data_type.clone() };
+        with_modifier(
+            scalar::cast(Expression { kind, operands: vec![operand], data_type: read_as }, &data_type),
+            name,
+        )
     }
 
     /// Whether `value` is a `char(n)`, beside which the trailing spaces of a literal do not count.
