@@ -159,9 +159,3 @@ def test_a_parquet_file_is_checked_against_the_full_type_of_its_column(lake, tab
 def test_a_load_refuses_text_that_its_column_would_cut(lake, table, tmp_path, declared, text):
     lake.query(f"CREATE TABLE {table} (v {declared})")
     assert not is_loaded(lake, table, write(tmp_path / "a.csv", f"v\n{text}\n"))
-
-
-def test_a_folders_column_reaches_other_engines_from_a_file_with_field_ids(lake, table, tmp_path):
-    write(tmp_path / "in/day=7/a.parquet", pa.table({"id": [1]}, pa.schema([with_id("id", pa.int64(), 1)])))
-    lake.load(table, tmp_path / "in")
-    assert catalog_of(lake).load_table(f"public.{table}").scan().to_arrow().to_pylist() == [{"id": 1, "day": 7}]

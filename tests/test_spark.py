@@ -112,3 +112,12 @@ def test_what_we_do_not_mean_to_change_comes_out_as_spark_wrote_it(spark, start_
     found = spark.sql(f"SELECT id FROM {table} WHERE `sales region` = 'north' AND price = -0.5 AND at > timestamp '2026-01-01 00:00:00'")
     assert [row.id for row in found.collect()] == [2, 2]
     assert spark.sql(f"SELECT * FROM {table} VERSION AS OF 'audited'").count() == 4
+
+
+def test_spark_reads_a_folders_column_of_a_loaded_file_that_has_field_ids(spark, cluster, tmp_path):
+    (tmp_path / "day=7").mkdir()
+    schema = pa.schema([pa.field("id", pa.int64(), metadata={"PARQUET:field_id": "1"})])
+    pq.write_table(pa.table({"id": [1]}, schema), tmp_path / "day=7/a.parquet")
+    cluster.load("widened_for_spark", tmp_path)
+    assert list(map(tuple, spark.table(f"{attach_crossdock(spark, cluster)}.public.widened_for_spark").collect())) == [(1, 7)]
+    cluster.query("DROP TABLE widened_for_spark")

@@ -15,4 +15,4 @@ Files that were loaded before stay as they are until `OPTIMIZE ... ORDER BY` rew
 
 **Test.** `tests/test_spark.py::test_spark_reads_a_loaded_file_as_we_do_whatever_its_types`,
 `tests/test_loading_values.py::test_pyiceberg_reads_what_was_loaded`,
-`tests/test_loading_values.py::test_a_folders_column_reaches_other_engines_from_a_file_with_field_ids`
+`tests/test_spark.py::test_spark_reads_a_folders_column_of_a_loaded_file_that_has_field_ids`
