@@ -206,13 +206,15 @@ def test_a_constant_array_in_a_case(watched):
     cluster.query("CREATE TABLE many AS SELECT n::bigint AS n FROM generate_series(1, 20000) s(n)")
     constant = "'{" + ",".join(map(str, range(20_000))) + "}'::bigint[]"
     check_answered(cluster, f"SELECT sum(cardinality(CASE WHEN n > 1 THEN {constant} ELSE ARRAY[n] END)) FROM many", [(19_999 * 20_000 + 1,)])
+    check_answered(cluster, f"SELECT count((ARRAY[{{'items': {constant}}}])[n % 2]) FROM many", [(10_000,)])
 
 
 @pytest.mark.parametrize("sql, expected", [
     ("SELECT cardinality(('{' || repeat('1,', 4000000) || a || '}')::text[]) FROM t WHERE a = 1", 4_000_001),
     ("SELECT length(('[' || repeat('1e400,', 1000000) || a || ']')::jsonb::text) FROM t WHERE a = 1", 403_000_003),
-], ids=["text_to_array", "text_to_jsonb"])
-def test_a_cast_that_grows_is_answered_or_refused_without_a_restart(watched, sql, expected):
+    ("SELECT jsonb_pretty((repeat('[', 190) || repeat('1,', 500000) || a || repeat(']', 190))::jsonb) > '' FROM t WHERE a = 1", True),
+], ids=["text_to_array", "text_to_jsonb", "indented_json"])
+def test_a_conversion_that_grows_is_answered_or_refused_without_a_restart(watched, sql, expected):
     check_answered_or_refused(watched(memory_mib=256), sql, [(expected,)])
 
 
@@ -261,10 +263,18 @@ def test_a_running_string_agg_over_small_partitions(watched):
 @pytest.mark.parametrize("sql, expected", [
     ("SELECT count(*) FROM generate_series(timestamp '2024-01-01', timestamp '2024-02-01', interval '1 second')", 31 * 86400 + 1),
     ("SELECT count(*) FROM generate_series(1, (SELECT max(a) * 30000 FROM t))", 30_000_000),
+    ("SELECT count(*) FROM (SELECT generate_series(1, a * 30000) FROM t WHERE a = 1000) q", 30_000_000),
     (f"WITH pairs AS (SELECT a.x::bigint * 3000 + b.x AS n FROM {numbers(3000)} a(x), {numbers(3000)} b(x))"
      " SELECT (SELECT max(n) FROM pairs) - (SELECT min(n) FROM pairs)", 8_999_999),
-], ids=["seconds_of_a_month", "computed_bound", "shared_rows"])
+], ids=["seconds_of_a_month", "computed_bound", "select_list", "shared_rows"])
 def test_generated_rows_need_not_fit_in_memory(watched, sql, expected):
     cluster = watched(memory_mib=1024)
     check_answered(cluster, "SELECT count(*) FROM generate_series(1, 30000000)", [(30_000_000,)])  # the control
     check_answered(cluster, sql, [(expected,)])
+
+
+def test_the_parts_of_a_long_series_follow_each_other(cluster):
+    sql = "SELECT n, place FROM generate_series(200000, (SELECT 0), -2) WITH ORDINALITY s(n, place)"
+    assert cluster.query(sql) == [(200_000 - 2 * place, place + 1) for place in range(100_001)]
+    sql = "SELECT a, generate_series(a, 70000) FROM (VALUES (2), (1)) v(a) ORDER BY a"
+    assert cluster.query(sql) == [(a, n) for a in (1, 2) for n in range(a, 70_001)]

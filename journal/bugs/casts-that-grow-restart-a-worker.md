@@ -6,7 +6,8 @@ Broken promise. Fixed.
 
 **Cause.** Calls took room for their results, and casts did not.
 
-**Fix.** `cast/growth.rs` bounds a cast from its operand, by the commas or the exponents in it. The test of the ceiling's last
+**Fix.** `cast/growth.rs` bounds a cast from its operand, by the commas or the exponents in it. `jsonb_pretty` is bounded by
+its indentation too. The test of the ceiling's last
 resort had used such a cast. It now gives the worker a library that hoards memory, and asserts the same.
 
-**Test.** `tests/test_wide_and_uneven.py::test_a_cast_that_grows_is_answered_or_refused_without_a_restart`.
+**Test.** `tests/test_wide_and_uneven.py::test_a_conversion_that_grows_is_answered_or_refused_without_a_restart`.

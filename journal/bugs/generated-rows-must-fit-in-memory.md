@@ -7,8 +7,9 @@ large common table expression in a query that reads no table.
 
 **Cause.** Any series but one of constant numbers was built as one list. The coordinator kept shared relations in memory only.
 
-**Fix.** In `FROM`, such a series is unnested twice: first every 32,768th value, and then the part that starts at each. Shared
-relations on the coordinator spill. A series in a select list is still one list, since it must keep step with the others there.
+**Fix.** Such a series is unnested twice: first every 32,768th value, and then the part that starts at each. Shared
+relations on the coordinator spill. A series beside another set-returning function in one select list is still made whole, since they
+must keep step.
 
 **Cost.** Such a series is stepped through twice.
 

@@ -7,6 +7,7 @@ use crossdock_protocol::Result;
 
 use super::SERIES_PART_VALUES;
 use crate::cast::try_cast;
+use crate::json;
 use crate::kernels::temporal::{TIMESTAMP, interval_nanoseconds};
 use crate::kernels::text::variable_bytes;
 use crate::value::Value;
@@ -66,9 +67,8 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
             let longest = arguments.iter().map(|argument| length(argument, row)).max().unwrap_or(0);
             length(template, row) + specifiers * (2 * longest).max(128)
         }),
-        ("encode" | "json.of" | "json.build_array" | "json.build_object" | "json.pretty", _) => {
-            all_arguments() * 4
-        }
+        ("encode" | "json.of" | "json.build_array" | "json.build_object", _) => all_arguments() * 4,
+        ("json.pretty", [value]) => total(&|row| json::pretty_bytes(string(value, row)) as i128),
         ("json.elements" | "json.keys" | "json.values", _) => all_arguments() * ELEMENT_BYTES,
         ("translate" | "like_escape" | "similar_to_escape" | "quote_literal" | "quote_ident", _) => {
             all_arguments() * 2
@@ -114,6 +114,14 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
         }
         ("string_to_array" | "regexp_split_to_array", [text, ..]) => {
             total(&|row| length(text, row) * (1 + ELEMENT_BYTES))
+        }
+        // Every row may pick the constant's largest element.
+        ("array_element", [list, _])
+            if list.constant && rows > 1 && matches!(list.data_type(), DataType::List(_)) =>
+        {
+            let elements = Value::column(list.array.as_list::<i32>().value(0));
+            let count = if elements.data_type().is_primitive() { 0 } else { elements.array.len() };
+            rows as i128 * (0..count).map(|element| length(&elements, element)).max().unwrap_or(0)
         }
         (
             "array_element" | "array_length" | "array_position" | "array_has_all" | "array_has_any"

@@ -310,6 +310,27 @@ pub(crate) fn write_without_nulls(value: &str, depth: usize, out: &mut String) -
     }
 }
 
+/// The most that [`write_pretty`] makes of a value. Each bracket and comma begins an indented line.
+pub(crate) fn pretty_bytes(value: &str) -> usize {
+    let text = value.as_bytes();
+    let mut bytes = 2 * text.len();
+    let mut depth = 0_usize;
+    let mut index = 0;
+    while let Some(&byte) = text.get(index) {
+        match byte {
+            b'"' => index += string_length(&text[index..]) - 1,
+            b'{' | b'[' => depth += 1,
+            b'}' | b']' => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        if b"{[]},".contains(&byte) {
+            bytes += 4 * depth.min(MAX_DEPTH);
+        }
+        index += 1;
+    }
+    bytes
+}
+
 /// Writes each element and member on a line of its own.
 pub(crate) fn write_pretty(value: &str, depth: usize, out: &mut String) -> Result<()> {
     let below = deeper(depth)?;

@@ -283,7 +283,7 @@ impl Binder<'_> {
         }
         if !level.lists.is_empty() {
             node = self.sort_before_unnesting(node, &mut clauses, &mut level);
-            node = level.pending.unnest(&mut self.tree.columns, node, level.lists)?.0;
+            node = self.unnest(&mut level.pending, node, level.lists)?.0;
         }
         node = level.pending.apply_all(node);
 

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use crossdock_expression::SERIES_PART_VALUES;
-use crossdock_plan::{BinaryOperator, Expression, SortKey};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -13,7 +13,8 @@ use super::scope::{FromItem, Level};
 use super::{Binder, Named, refuse};
 use crate::identifier;
 use crate::references::name_parts;
-use crate::tree::{Node, Output, Source, ascending, scalar};
+use crate::sugar::pending::Pending;
+use crate::tree::{Column, Node, Output, Source, ascending, scalar};
 use crate::typing::arrays::{self, count_to, element_type};
 use crate::typing::{self, calls, operators};
 
@@ -40,31 +41,31 @@ pub fn lists_of(name: &str, arguments: &[Expression]) -> Result<Option<Vec<Expre
 }
 
 fn series_list(arguments: &[Expression]) -> Result<Expression> {
-    let arguments = series_arguments(arguments)?;
-    let is_narrow = is_narrow(&arguments[0]);
-    let list = calls::scalar_call("generate_series", arguments)?;
-    Ok(if is_narrow { scalar::cast(list, &typing::list_of(DataType::Int32)) } else { list })
-}
-
-/// A series is computed in `bigint`, but one that starts with a smaller integer is given as `integer`.
-fn is_narrow(start: &Expression) -> bool {
-    matches!(start.data_type, DataType::Int16 | DataType::Int32)
-}
-
-/// The start, the stop and the step, in types that suit each other.
-fn series_arguments(arguments: &[Expression]) -> Result<Vec<Expression>> {
     let mut bounds = typing::unify(arguments[..2].to_vec(), "generate_series")?;
     let step = arguments.get(2).cloned().unwrap_or(typing::literals::number("1")?);
-    if bounds[0].data_type.is_temporal() || step.data_type == typing::INTERVAL {
+    let arguments = if bounds[0].data_type.is_temporal() || step.data_type == typing::INTERVAL {
         if typing::is_untyped(&bounds[0]) {
             bounds = bounds
                 .into_iter()
                 .map(|bound| typing::convert(bound, &typing::timestamp_with_zone()))
                 .try_collect()?;
         }
-        return Ok([bounds, vec![step]].concat());
+        [bounds, vec![step]].concat()
+    } else {
+        typing::unify([bounds, vec![step]].concat(), "generate_series")?
+    };
+    let is_narrow = matches!(arguments[0].data_type, DataType::Int16 | DataType::Int32);
+    let list = calls::scalar_call("generate_series", arguments)?;
+    Ok(if is_narrow { scalar::cast(list, &typing::list_of(DataType::Int32)) } else { list })
+}
+
+/// The call that makes `list`, if that is a series.
+fn series_call(list: &Expression) -> Option<&Expression> {
+    match &list.kind {
+        ExpressionKind::Cast { null_on_failure: false } => series_call(&list.operands[0]),
+        ExpressionKind::Call { function, .. } if function == "generate_series" => Some(list),
+        _ => None,
     }
-    typing::unify([bounds, vec![step]].concat(), "generate_series")
 }
 
 impl Binder<'_> {
@@ -83,9 +84,6 @@ impl Binder<'_> {
             ("generate_series", Some(&[start, stop])) => self.series(start, stop, 1, &arguments)?,
             ("generate_series", Some(&[start, stop, step])) => self.series(start, stop, step, &arguments)?,
             ("generate_series", None) if let Some(output) = self.decimal_series(&arguments)? => output,
-            ("generate_series", None) if (2..=3).contains(&arguments.len()) => {
-                self.series_in_parts(&arguments, &mut level)?
-            }
             _ => self.elements(name, arguments, &mut level)?,
         };
         let numbers = output.columns.pop();
@@ -161,38 +159,43 @@ impl Binder<'_> {
         Ok(Some(self.tree.columns.project(node, [value, self.tree.columns.value(columns[1])])))
     }
 
-    /// Any other series, which is made a part at a time so that it need not fit in memory.
-    fn series_in_parts(&mut self, arguments: &[Expression], level: &mut Level) -> Result<Output> {
-        // A call with the wrong types is reported under the name that the user wrote.
-        let data_type = element_type(&series_list(arguments)?);
-        let once = |argument| level.pending.once(&mut self.tree.columns, argument);
-        let mut arguments = series_arguments(arguments)?.into_iter().map(once).collect_vec();
-        let node = level.pending.apply_all(Node::default());
-        let (node, [start, part]) =
-            self.numbered_elements(level, node, calls::scalar_call("series.starts", arguments.clone())?)?;
-        arguments[0] = start;
-        let (node, [value, place]) =
-            self.numbered_elements(level, node, calls::scalar_call("series.part", arguments)?)?;
-        let parts_before = operators::binary(part, BinaryOperator::Subtract, scalar::bigint(1))?;
+    /// As `Pending::unnest`, but a lone series is made a part at a time, so that it need not fit in memory.
+    /// Several lists must keep step, and are made whole.
+    pub(super) fn unnest(
+        &mut self,
+        pending: &mut Pending,
+        node: Node,
+        lists: Vec<(Column, Expression)>,
+    ) -> Result<(Node, Expression)> {
+        let columns = &mut self.tree.columns;
+        let series = lists
+            .iter()
+            .exactly_one()
+            .ok()
+            .and_then(|(element, list)| Some((*element, list, series_call(list)?)));
+        let Some((element, list, call)) = series else {
+            let (node, ordinal) = pending.unnest(columns, node, lists)?;
+            return Ok((node, columns.value(ordinal)));
+        };
+        let mut arguments =
+            call.operands.iter().map(|argument| pending.once(columns, argument.clone())).collect_vec();
+        let starts = scalar::call("series.starts", arguments.clone(), call.data_type.clone());
+        let start = columns.add(element_type(&starts));
+        let (node, part) = pending.unnest(columns, node, vec![(start, starts)])?;
+
+        arguments[0] = columns.value(start);
+        let values =
+            scalar::cast(scalar::call("series.part", arguments, call.data_type.clone()), &list.data_type);
+        let (node, place) = pending.unnest(columns, node, vec![(element, values)])?;
+
+        let parts_before =
+            operators::binary(columns.value(part), BinaryOperator::Subtract, scalar::bigint(1))?;
         let values_before = operators::binary(
             parts_before,
             BinaryOperator::Multiply,
             scalar::bigint(SERIES_PART_VALUES as i64),
         )?;
-        let ordinal = operators::binary(values_before, BinaryOperator::Add, place)?;
-        Ok(self.tree.columns.project(node, [scalar::cast(value, &data_type), ordinal]))
-    }
-
-    /// Repeats each row of `node` for the elements of `list`. Also returns the element and its ordinal.
-    fn numbered_elements(
-        &mut self,
-        level: &mut Level,
-        node: Node,
-        list: Expression,
-    ) -> Result<(Node, [Expression; 2])> {
-        let element = self.tree.columns.add(element_type(&list));
-        let (node, ordinal) = level.pending.unnest(&mut self.tree.columns, node, vec![(element, list)])?;
-        Ok((node, [element, ordinal].map(|column| self.tree.columns.value(column))))
+        Ok((node, operators::binary(values_before, BinaryOperator::Add, columns.value(place))?))
     }
 
     /// The elements of each list and their ordinals, or the one value of an ordinary function.
@@ -208,8 +211,8 @@ impl Binder<'_> {
         let mut columns = lists.iter().map(|list| self.tree.columns.add(element_type(list))).collect_vec();
         let lists = columns.iter().copied().zip(lists).collect();
         let input = level.pending.apply_all(Node::default());
-        let (node, ordinal) = level.pending.unnest(&mut self.tree.columns, input, lists)?;
-        columns.push(ordinal);
+        let (mut node, ordinal) = self.unnest(&mut level.pending, input, lists)?;
+        columns.extend(self.tree.columns.compute(&mut node, [ordinal]));
         Ok(Output { node, columns })
     }
 }
