@@ -34,6 +34,17 @@ CI runs 3,000 seeds in 43 CPU seconds. That is 20 million events, with 82,000 at
 successes that came after the winner's. The test fails if any of 15 such situations never arose. Once we ran 60,000 seeds, and
 all passed. `SEED=n` replays one: seed 0, with 600 workers, printed the same trace in three processes.
 
+## Faults that last
+
+Those faults are all or nothing, and they pass, so the simulation missed every hang that needs a worker to stay half alive. A second
+kind of run harms up to half of 2 to 16 workers for good: disks and uploads hang, keys are wrong, peers and stores are lost together.
+Besides, any two workers may be cut off from each other, one may be larger, a second store may be lost, and one user's tasks may never
+end. Those are cancelled only when every other query has ended, and each must end well within ten minutes.
+
+CI runs 3,000 of these too. A million take about an hour of CPU:
+
+    FIRST_SEED=1000000 SEEDS=1000000 cargo test --release -p crossdock-scheduler --test scheduler every_finite_query
+
 ## Planted defects
 
 `scripts/plant-defects` changes the source, runs the tests and puts the source back. For the first ten it runs only the

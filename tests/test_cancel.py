@@ -148,3 +148,17 @@ def test_large_queries_queue_visibly_while_a_short_one_passes(start_cluster):
     for client in running:
         client.connection.close()
     assert_nothing_is_left(cluster)
+
+
+def test_pg_cancel_backend_stops_a_fetch_from_a_cursor_that_is_not_the_latest_query(start_cluster):
+    cluster = start_cluster(workers=1)
+    connection = cluster.connect()
+    pid = connection.info.backend_pid
+    for statement in ["BEGIN", f"DECLARE c CURSOR FOR {IN_A_JOIN}", "SELECT 1"]:
+        connection.execute(statement)
+    client = Reading(cluster, "FETCH 1 FROM c", connection=connection)
+    wait_until(cluster.workers[0].attempt_threads, "an attempt to start")
+    assert cluster.value(f"SELECT state FROM pg_stat_activity WHERE pid = {pid}") == "active"
+    assert cluster.value(f"SELECT pg_cancel_backend({pid})")
+    assert_nothing_is_left(cluster)
+    assert client.read_all().sqlstate == "57014"

@@ -2,52 +2,13 @@
 import pytest
 
 from harness import Reading, Running, wait_until
+from harness.exchange import ANSWER, JOIN, ROWS, SMALL_TASKS, kill_and_resume, paused_in_the_first_stage, paused_when, tasks
 
-ROWS = 3_000_000
-# Every row is exchanged, and any that is lost or repeated shows. The first stage has no aggregate, so it is reproducible.
-JOIN = f"""SELECT count(*), sum(a.n) FROM (SELECT n, md5(n::text) AS digest FROM generate_series(1, {ROWS}) s(n)) a
-           JOIN (SELECT md5(n::text) AS digest FROM generate_series(1, {ROWS}) s(n)) b USING (digest)"""
 # Each run of the first stage deals the rows differently. The answer is the same only if its readers all read one run.
 DEALT = f"""SELECT count(*), sum(n) FROM (
               SELECT n, row_number() OVER (PARTITION BY hand ORDER BY md5(n::text)) AS place
               FROM (SELECT n, (random() * 100000)::bigint AS hand FROM generate_series(1, {ROWS}) s(n)) dealt) placed
             WHERE place > 0"""
-ANSWER = [(ROWS, ROWS * (ROWS + 1) // 2)]
-SMALL_TASKS = {"crossdock.task_bytes": 1 << 20, "crossdock.broadcast_bytes": 0}
-
-
-def tasks(cluster, condition):
-    return cluster.value(f"SELECT count(*) FROM system.tasks WHERE {condition}")
-
-
-def paused_when(cluster, sql, condition):
-    """Start a query. Return it with every worker paused, at a moment when some task meets `condition`."""
-    job = Running(cluster, sql, SMALL_TASKS)
-
-    def is_caught():
-        if not tasks(cluster, condition):
-            return False
-        for worker in cluster.workers:
-            worker.pause()
-        return True
-
-    job.wait_until(is_caught, f"a task had {condition}")
-    return job
-
-
-def paused_in_the_first_stage(cluster, sql):
-    """Every worker has committed some output."""
-    return paused_when(cluster, sql, f"""(SELECT count(DISTINCT worker_id) FROM system.tasks
-                                          WHERE state = 'committed' AND query_id IN (
-                                            SELECT query_id FROM system.queries WHERE state = 'running')) >= {len(cluster.workers)}""")
-
-
-def kill_and_resume(cluster, victims):
-    for worker in victims:
-        worker.kill(wipe_disk=True)
-    for worker in cluster.workers:
-        if worker.is_running():
-            worker.resume()
 
 
 def assert_no_copies_soon(cluster):
@@ -163,3 +124,14 @@ def test_after_a_mass_failure_requests_to_s3_grow_with_the_segments_and_not_with
     assert cluster.value("SELECT tasks FROM system.stages WHERE stage = 3") > 20
     reads = sum(count for (method, _), count in bucket.requests().items() if method == "GET")
     assert segments <= reads < 3 * segments + 100
+
+
+def test_tasks_that_carry_their_input_keep_a_worker_within_its_memory(start_cluster):
+    """Each of the 55 parts is small enough to travel inside the one task that reads them all."""
+    cluster, parts = start_cluster(workers=1, cores=1, memory_mib=192), range(55)
+    drawn = "SELECT n, gen_random_uuid()::text AS id FROM generate_series(1, 60000) s(n)"
+    sql = (f"WITH {', '.join(f'c{part} AS MATERIALIZED ({drawn})' for part in parts)} SELECT count(*), length(max(id))"
+           f" FROM ({' UNION ALL '.join(f'SELECT * FROM c{part}' for part in parts)}) every_part")
+    for job in [Running(cluster, sql, {"crossdock.task_bytes": 1 << 40}) for _ in range(8)]:
+        assert job.rows() == [(60_000 * len(parts), 36)]
+    assert cluster.workers[0].peak_memory() >> 20 <= 192

@@ -13,6 +13,7 @@ from botocore.config import Config
 from botocore.exceptions import ClientError
 
 from harness import Reference, harrowgate_query, require, wait_until
+from harness.exchange import EXPORT, ROWS, numbers_and_error, paused_reader
 from harness.cluster import preloading
 
 
@@ -148,3 +149,25 @@ def test_an_acknowledged_load_survives_the_loss_of_power(start_cluster, harrowga
         assert cluster.restore().value("SELECT count(DISTINCT tracking_ref) FROM orders") == 60_000
         # Before its disk is unmounted, which the coordinator would rightly take for an emptied store.
         cluster.stop()
+
+
+def test_a_result_that_is_being_read_outlasts_a_stores_loss_of_power(start_cluster, tmp_path):
+    """The workers restart too, and so have no copies. The rows that are still to come cannot be drawn again."""
+    require(shutil.which("mkfs.ext4"), "mkfs.ext4")
+    subprocess.run(["mkfs.ext4", "-q", tmp_path / "disk", "600M"], check=True, capture_output=True)
+    with ExitStack() as mounts:
+        cluster = start_cluster(workers=2, cores=1, start=False)
+        store = cluster.stores[0]
+        store.dir = mounts.enter_context(mounted(tmp_path / "disk", tmp_path / "before")) / "store"
+        mounts.callback(cluster.stop)
+        client = paused_reader(cluster.restore(), f"{EXPORT} WHERE n % 2 = 0 ORDER BY random()")
+        for node in [store, *cluster.workers]:
+            node.kill()
+        (store.dir / "never synced").write_text("lost")
+        subprocess.run(["cp", "--sparse=always", tmp_path / "disk", tmp_path / "cut"], check=True)
+        store.dir = mounts.enter_context(mounted(tmp_path / "cut", tmp_path / "after")) / "store"
+        mounts.callback(cluster.stop)
+        assert not (store.dir / "never synced").exists(), "the cut lost nothing, so it proves nothing"
+        cluster.restore()
+        numbers, error = numbers_and_error(client)
+        assert error is None and sorted(numbers) == list(range(2, ROWS + 1, 2))

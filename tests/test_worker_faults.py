@@ -225,3 +225,14 @@ def test_a_second_signal_does_not_wait_for_the_drain(start_cluster):
     # A drain would end with 0.
     assert worker.wait() == 1
     query.connection.close()
+
+
+def test_a_huge_error_message_fails_only_its_own_query(start_cluster):
+    cluster = start_cluster(workers=2, memory_mib=2048)
+    workers = cluster.query("SELECT worker_id FROM system.workers ORDER BY 1")
+    query = Running(cluster, "SELECT date_trunc(repeat('x', 70000000 + n), now()) FROM generate_series(1, 1) s(n)")
+    wait_until(query.is_done, "the query to end")
+    with pytest.raises(psycopg.Error, match='unit "xxx') as raised:
+        query.rows()
+    assert len(str(raised.value)) < 20_000
+    assert cluster.query("SELECT worker_id FROM system.workers ORDER BY 1") == workers

@@ -6,6 +6,7 @@
 //! them needs the memory only for a moment each. Anything else that does not fit is refused.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,15 +20,19 @@ const MARGIN_DIVISOR: usize = 8;
 /// What can wait leaves a wider one, for the statements that come meanwhile and for estimates that were low.
 const WAITING_MARGIN_DIVISOR: usize = 2;
 
-/// In a line that does not move. A waiter's own client may be the one that holds the room, with cursors.
+/// In a line that does not move, and may never. The waiter's own session may hold the room, with cursors.
 const MAX_WAIT: Duration = Duration::from_secs(30);
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 
-/// When the line last moved. Whoever holds the lock is first.
-type Line = tokio::sync::Mutex<Instant>;
+struct Line {
+    /// Whoever holds it is first.
+    head: tokio::sync::Mutex<()>,
+    last_moved: Mutex<Instant>,
+}
 
 pub(crate) struct Pool {
     limit_bytes: usize,
+    max_wait: Duration,
     held: Mutex<Held>,
     lines: Mutex<HashMap<UserId, Weak<Line>>>,
 }
@@ -35,15 +40,22 @@ pub(crate) struct Pool {
 #[derive(Default)]
 struct Held {
     by_all: usize,
+    /// How many results have had their turn and still hold its room.
+    turns: usize,
     by_user: HashMap<UserId, usize>,
 }
 
-/// One user's claim on the pool.
+/// One user's claim on the pool. Clones belong to the same session.
 #[derive(Clone)]
 pub struct Allowance {
     pool: Arc<Pool>,
     user: UserId,
+    /// The session's part of [`Held::turns`].
+    turns: Arc<AtomicUsize>,
 }
+
+/// The room of a result that has had its turn.
+pub(crate) struct Room(Charge);
 
 /// Memory that is counted against a user until this is dropped.
 pub struct Charge {
@@ -53,15 +65,19 @@ pub struct Charge {
 
 impl Pool {
     pub(crate) fn new(limit_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { limit_bytes, held: Mutex::default(), lines: Mutex::default() })
+        Arc::new(Self { limit_bytes, max_wait: MAX_WAIT, held: Mutex::default(), lines: Mutex::default() })
     }
 
     pub(crate) fn allowance(self: &Arc<Self>, user: UserId) -> Allowance {
-        Allowance { pool: self.clone(), user }
+        Allowance { pool: self.clone(), user, turns: Arc::default() }
     }
 }
 
 impl Allowance {
+    pub(crate) fn user(&self) -> UserId {
+        self.user
+    }
+
     /// What one result may ask for ahead. It then fits once its user's others have ended.
     pub(crate) fn most_in_turn(&self) -> usize {
         self.pool.limit_bytes / 8
@@ -83,29 +99,54 @@ impl Allowance {
         charge
     }
 
-    /// Waits for room, behind the user's earlier waiters.
-    pub(crate) async fn charge_in_turn(&self, bytes: usize) -> Result<Charge> {
-        let (line, mut charge, arrived) = (self.line(), self.nothing(), Instant::now());
-        let mut moved = line.lock().await;
-        let deadline = arrived.max(*moved) + MAX_WAIT;
-        while charge.resize_leaving(bytes, |own| own / WAITING_MARGIN_DIVISOR).is_err() {
-            if Instant::now() > deadline {
-                return self.charge(bytes);
+    /// Waits for room, behind the user's earlier waiters, for as long as other sessions' results may free some.
+    pub(crate) async fn room_in_turn(&self, bytes: usize) -> Result<Room> {
+        let (line, arrived) = (self.line(), Instant::now());
+        let in_turn = async {
+            let (_head, mut charge) = (line.head.lock().await, self.nothing());
+            while charge.resize_leaving(bytes, |own| own / WAITING_MARGIN_DIVISOR).is_err() {
+                tokio::time::sleep(LOOK_INTERVAL).await;
             }
-            tokio::time::sleep(LOOK_INTERVAL).await;
-        }
-        *moved = Instant::now();
-        Ok(charge)
+            *line.last_moved.lock() = Instant::now();
+            charge
+        };
+        let in_vain = async {
+            let is_still = || arrived.max(*line.last_moved.lock()).elapsed() > self.pool.max_wait;
+            let may_never_move = || self.turns.load(Relaxed) > 0 || self.pool.held.lock().turns == 0;
+            while !(is_still() && may_never_move()) {
+                tokio::time::sleep(self.pool.max_wait / 10).await;
+            }
+        };
+        let charge = tokio::select! {
+            charge = in_turn => charge,
+            () = in_vain => self.charge(bytes)?,
+        };
+        self.turns.fetch_add(1, Relaxed);
+        self.pool.held.lock().turns += 1;
+        Ok(Room(charge))
     }
 
     fn line(&self) -> Arc<Line> {
         let mut lines = self.pool.lines.lock();
         lines.retain(|_, line| line.strong_count() > 0);
         lines.get(&self.user).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let line = Arc::new(Line::new(Instant::now()));
+            let line = Arc::new(Line { head: Default::default(), last_moved: Mutex::new(Instant::now()) });
             lines.insert(self.user, Arc::downgrade(&line));
             line
         })
+    }
+}
+
+impl Room {
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.bytes
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.0.allowance.turns.fetch_sub(1, Relaxed);
+        self.0.allowance.pool.held.lock().turns -= 1;
     }
 }
 
@@ -162,5 +203,27 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.resize(0).expect("shrinking cannot fail");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_result_waits_for_other_sessions_however_long_but_not_for_its_own() {
+        let max_wait = Duration::from_millis(10);
+        let pool = Arc::new(Pool { max_wait, ..Arc::into_inner(Pool::new(100 << 20)).unwrap() });
+        let (session, other_session) = (pool.allowance(UserId(1)), pool.allowance(UserId(1)));
+        let cursor = session.room_in_turn(35 << 20).await.unwrap();
+        let mut waiting = std::pin::pin!(other_session.room_in_turn(30 << 20));
+        assert!(timeout(20 * max_wait, &mut waiting).await.is_err());
+
+        let refusal = session.room_in_turn(30 << 20).await.err().unwrap();
+        assert_eq!(refusal.kind, ErrorKind::Overloaded);
+        drop(cursor);
+        assert_eq!(waiting.await.unwrap().bytes(), 30 << 20);
     }
 }

@@ -26,6 +26,7 @@ use tokio::time::{Instant, MissedTickBehavior, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::control::Control;
+use crate::send_queue::SendQueue;
 
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -291,7 +292,7 @@ impl Host {
         }
     }
 
-    /// Spelling out a wide stage's tasks can take seconds. Other messages pass them meanwhile, since a
+    /// Spelling out a wide stage's tasks can take seconds, and so can sending large ones. Other messages pass them meanwhile, since a
     /// worker whose lease waited that long would give up all of its work.
     async fn speak(
         &self,
@@ -303,16 +304,18 @@ impl Host {
         let mut preparing = FuturesOrdered::new();
         // The attempt of each message in `preparing`, in the same order.
         let mut attempts = VecDeque::new();
+        let mut queue = SendQueue::default();
         loop {
-            let mut messages = Vec::new();
             tokio::select! {
+                biased;
                 count = outgoing.recv_many(&mut waiting, MESSAGES_AT_ONCE) => if count == 0 {
                     return expulsion();
                 },
                 Some(prepared) = preparing.next() => {
                     attempts.pop_front();
-                    messages.extend(prepared);
+                    queue.extend(prepared);
                 }
+                () = std::future::ready(()), if !queue.is_empty() => {}
             }
             for next in waiting.drain(..) {
                 let attempt = match next {
@@ -320,7 +323,7 @@ impl Host {
                     // A stop must not pass its own start.
                     Outgoing::Message(ToWorker::Stop { attempt }) if attempts.contains(&attempt) => attempt,
                     Outgoing::Message(message) => {
-                        messages.push(message);
+                        queue.extend([message]);
                         continue;
                     }
                 };
@@ -329,11 +332,11 @@ impl Host {
                 // What is ready at once keeps its place among the other messages.
                 while let Some(prepared) = preparing.next().now_or_never().flatten() {
                     attempts.pop_front();
-                    messages.extend(prepared);
+                    queue.extend(prepared);
                 }
             }
-            if !messages.is_empty()
-                && let Err(error) = sender.send_all(&messages).await
+            if !queue.is_empty()
+                && let Err(error) = sender.send_all(&queue.take_batch()).await
             {
                 return error;
             }

@@ -24,7 +24,7 @@ use crossdock_scheduler::{
 };
 use crossdock_storage::Storage;
 use itertools::Itertools;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -51,7 +51,7 @@ pub(crate) struct Control {
     pub(crate) registry: Registry,
     pub(crate) storage: Storage,
     /// Signalled when some exchange data may have become garbage.
-    pub(crate) garbage: Notify,
+    pub(crate) garbage: watch::Sender<()>,
     /// With its invariants broken the scheduler might pick two winners. A successor starts clean.
     state: EssentialMutex<State>,
 }
@@ -89,7 +89,7 @@ impl Control {
         Self {
             registry: Registry::new(epoch),
             storage,
-            garbage: Notify::new(),
+            garbage: watch::Sender::default(),
             state: EssentialMutex::new(state),
         }
     }
@@ -148,6 +148,7 @@ impl Control {
             reaches_peers,
             draining,
             spooled_bytes,
+            stalled,
             kept_stages,
         } = heartbeat;
         let reaches_stores = !self.storage.is_cut_off(&unreachable_stores);
@@ -155,6 +156,9 @@ impl Control {
         state.peers.entry(worker).and_modify(|peer| peer.vitals = vitals);
         let health = Health { reaches_stores, reaches_peers, draining };
         self.apply(state, Event::Heartbeat { worker, health }, None);
+        for attempt in stalled {
+            self.apply(state, Event::Stalled { worker, attempt }, None);
+        }
         state.send_peer_changes(worker);
         // After any uploads that were just ordered, since a draining worker leaves once it has its answer.
         state.send(worker, Outgoing::Message(ToWorker::Lease { heartbeat: number }));
@@ -235,10 +239,8 @@ impl Control {
         state.held_bytes += run.held_bytes();
         state.runs.insert(record.id, run);
         let floor = record.limits.get().and_then(|limits| limits.floor);
-        if let Some(Floor { group, percent }) = floor {
-            self.apply(state, Event::FloorSet { user: group, percent }, None);
-        }
-        let user = floor.map_or(record.user_id, |floor| floor.group);
+        let (user, percent) = floor.map_or((record.user_id, 0), |Floor { group, percent }| (group, percent));
+        self.apply(state, Event::FloorSet { user, percent }, None);
         self.apply(state, Event::QueryStarted { query: record.id, user }, None);
         self.enforce_limits(state, record.id);
         Ok(())
@@ -268,11 +270,25 @@ impl Control {
         self.apply(&mut self.state.lock(), Event::StageReleased(stage), None);
     }
 
-    /// The client has read the result's tasks up to `next_task`, so more may be made.
-    pub(crate) fn consume(&self, stage: StageId, next_task: u32, horizon: u32) {
-        self.garbage.notify_one();
+    /// The client is about to get rows. Returns false if the result has started over since they were made.
+    pub(crate) fn begin_sending(&self, query: QueryId, restarts: u32) -> bool {
         let state = &mut *self.state.lock();
-        state.change_run(stage.query, |run| run.forget_results(stage, next_task));
+        let is_current = state.change_run(query, |run| run.result_restarts() == restarts) == Some(true);
+        if is_current {
+            self.apply(state, Event::RowsSent(query), None);
+        }
+        is_current
+    }
+
+    pub(crate) fn report_unreadable_result(&self, attempt: AttemptId, error: Error) {
+        self.apply(&mut self.state.lock(), Event::ResultUnreadable { attempt, error }, None);
+    }
+
+    /// The client has read the result's tasks up to `next_task`, so more may be made.
+    pub(crate) fn consume(&self, stage: StageId, restarts: u32, next_task: u32, horizon: u32) {
+        self.garbage.send_replace(());
+        let state = &mut *self.state.lock();
+        state.change_run(stage.query, |run| run.forget_results(stage, restarts, next_task));
         self.apply(state, Event::HorizonMoved { stage, horizon }, None);
     }
 
@@ -357,8 +373,8 @@ impl Control {
                     });
                 }
                 Command::Discard(stage) => {
-                    state.change_run(stage.query, |run| run.forget_winners(stage, ..));
-                    self.garbage.notify_one();
+                    state.change_run(stage.query, |run| run.discard(stage));
+                    self.garbage.send_replace(());
                 }
                 Command::Deliver(query) => _ = state.change_run(query, Run::begin_delivery),
                 Command::Queued(query) => _ = state.change_run(query, |run| run.record.set_queued(true)),
@@ -370,7 +386,7 @@ impl Control {
                 }
                 Command::Drained(query) => {
                     state.runs.remove(&query);
-                    self.garbage.notify_one();
+                    self.garbage.send_replace(());
                 }
             }
         }
@@ -398,7 +414,7 @@ impl State {
         let may_inline = self.held_bytes < INLINE_UNTIL_BYTES;
         let Some(run) = self.runs.get_mut(&attempt.query()) else { return };
         let (stage, inline_bytes) = run.attempt_started(attempt);
-        let memory_bytes = run.usable_bytes(cause, granted_bytes);
+        let memory_bytes = run.usable_bytes(attempt, cause, granted_bytes);
         run.record.attempt_started(attempt, worker, cause, memory_bytes);
         if cause == AttemptCause::Recomputation {
             run.note_recomputation(stage.id);

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::control::Control;
-use crate::distributed::read;
+use crate::delivery::read;
 use crate::record::Record;
 use crate::rows::Backlog;
 use crate::run::{Completed, Run};
@@ -151,7 +151,8 @@ impl Driver {
     fn start(&self, stage: &Arc<Stage>, status: StageStatus) {
         self.record.stage_added(stage.id, status);
         let task_bytes = || stage.output_bytes() / u64::from(stage.task_count());
-        let horizon = stage.is_result.then(|| self.lookahead(task_bytes()));
+        let ahead = || if stage.writes() { stage.task_count() } else { self.lookahead(task_bytes()) };
+        let horizon = stage.is_result.then(ahead);
         self.control().add_stage(stage.clone(), horizon);
     }
 

@@ -12,7 +12,8 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 
 use crate::control::Control;
-use crate::distributed::{self, Delivering};
+use crate::delivery::Delivering;
+use crate::distributed;
 use crate::record::Record;
 use crate::rows::{Backlog, Rows};
 use crate::{

@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use crossdock_exchange::spool;
 use crossdock_protocol::{Epoch, Result};
 use crossdock_storage::Storage;
-use tokio::time::sleep;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
 
 use crate::control::Control;
 use crate::tenure::Tenure;
@@ -24,6 +25,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const PAUSE_FACTOR: u32 = 4;
 const MAX_PAUSE: Duration = Duration::from_secs(10);
 
+const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(5);
+
 #[derive(Clone)]
 pub(crate) struct Janitor {
     pub(crate) control: Arc<Control>,
@@ -33,20 +36,23 @@ pub(crate) struct Janitor {
 }
 
 impl Janitor {
+    /// Each store is swept by itself, so that none waits for another.
     pub(crate) async fn work(self) {
-        tokio::join!(self.keep_sweeping(), self.keep_checking_the_stores());
+        let sweepers = self.storage.each_store().map(|store| self.keep_sweeping(store));
+        tokio::join!(join_all(sweepers), self.keep_checking_the_stores());
     }
 
-    async fn keep_sweeping(&self) {
+    async fn keep_sweeping(&self, store: Storage) {
+        let mut garbage = self.control.garbage.subscribe();
         loop {
             let began = Instant::now();
-            if let Err(error) = self.sweep().await {
+            if let Err(error) = self.sweep_in(&store).await {
                 tracing::warn!(%error, "cannot sweep the spool");
             }
             sleep((began.elapsed() * PAUSE_FACTOR).clamp(SWEEP_INTERVAL, MAX_PAUSE)).await;
             tokio::select! {
                 () = self.tenure.sleep_longer_if_idle(Duration::ZERO) => {}
-                () = self.control.garbage.notified() => {}
+                _ = garbage.changed() => {}
             }
         }
     }
@@ -62,14 +68,27 @@ impl Janitor {
     }
 
     pub(crate) async fn sweep(&self) -> Result<()> {
-        self.storage.delete_chosen(spool::ROOT, |listed| self.garbage_among(listed)).await
+        self.sweep_in(&self.storage).await
+    }
+
+    async fn sweep_in(&self, stores: &Storage) -> Result<()> {
+        stores.delete_chosen(spool::ROOT, |listed| self.garbage_among(listed)).await
     }
 
     /// Whatever is listed was written by an attempt that had already started, and before we are confirmed.
+    ///
+    /// Our own epoch's data is ours to delete even if we have been replaced. Earlier epochs' is so only
+    /// while we are confirmed, which takes the catalog's store. If that is away, it waits for a later sweep.
     async fn garbage_among(&self, mut paths: Vec<String>) -> Result<Vec<String>> {
         paths.retain(|path| self.is_garbage(path));
-        if !paths.is_empty() {
-            self.tenure.confirm_now().await?;
+        let is_own = |path: &String| {
+            spool::parse(path).is_some_and(|segment| segment.attempt.query().epoch == self.epoch)
+        };
+        if !paths.iter().all(is_own) {
+            match timeout(CONFIRMATION_PATIENCE, self.tenure.confirm_now()).await {
+                Ok(confirmed) => confirmed?,
+                Err(_) => paths.retain(is_own),
+            }
         }
         Ok(paths)
     }

@@ -20,6 +20,7 @@ mod admission;
 mod allowance;
 mod connections;
 mod control;
+mod delivery;
 mod directory;
 mod distributed;
 mod driver;
@@ -37,6 +38,7 @@ mod registry;
 mod rows;
 mod run;
 mod scouting;
+mod send_queue;
 mod standby;
 mod status;
 mod tenure;
@@ -250,11 +252,13 @@ impl Coordinator {
 
     /// Makes a statement visible and cancellable.
     pub fn begin(&self, user: &str, user_id: UserId, sql: &str) -> Result<QueryHandle> {
-        Ok(QueryHandle::new(
-            self.clone(),
-            self.0.control.registry.begin(user, user_id, sql)?,
-            self.allowance(user_id),
-        ))
+        self.begin_in_session(user, self.allowance(user_id), sql)
+    }
+
+    /// The same for a session whose earlier results may still hold some of its `allowance`.
+    pub fn begin_in_session(&self, user: &str, allowance: Allowance, sql: &str) -> Result<QueryHandle> {
+        let record = self.0.control.registry.begin(user, allowance.user(), sql)?;
+        Ok(QueryHandle::new(self.clone(), record, allowance))
     }
 
     /// Ends a query with `reason`. Returns whether it was still in flight.

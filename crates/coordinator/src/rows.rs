@@ -9,11 +9,12 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use crossdock_operators::column_bytes;
 use crossdock_plan::{BATCH_ROWS, Batches};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{AttemptId, ErrorKind, Result};
 use crossdock_resources::Resources;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
+use crate::allowance::Room;
 use crate::{Allowance, Charge};
 
 /// One step pulls batches until it has this much.
@@ -38,7 +39,7 @@ pub(crate) struct Backlog {
 
 struct Account {
     /// Set aside for the whole result, so that it does not run out of room half-way.
-    room: Option<Charge>,
+    room: Option<Room>,
     /// For whatever `room` does not cover.
     excess: Charge,
     fetched_bytes: usize,
@@ -58,7 +59,7 @@ impl Backlog {
         let needed = FETCHED_BYTES.min(rows.saturating_mul(row_bytes))
             + bytes_on_the_way(rows_ahead * row_bytes, rows_ahead * columns);
         if needed >= MIN_AWAITED_BYTES && self.account.lock().room.is_none() {
-            let room = self.allowance.charge_in_turn(needed.min(self.allowance.most_in_turn())).await?;
+            let room = self.allowance.room_in_turn(needed.min(self.allowance.most_in_turn())).await?;
             self.account.lock().room = Some(room);
         }
         Ok(())
@@ -82,7 +83,7 @@ impl Backlog {
 
 impl Account {
     fn settle(&mut self) -> Result<()> {
-        let covered = self.room.as_ref().map_or(0, Charge::bytes);
+        let covered = self.room.as_ref().map_or(0, Room::bytes);
         self.excess.resize((self.fetched_bytes + self.batches_bytes).saturating_sub(covered))
     }
 }
@@ -113,6 +114,11 @@ impl Rows {
         let own = backlog.clone();
         let pulling = Some(tokio::task::spawn_blocking(move || step(open()?, &own)));
         Self { ready: VecDeque::new(), pulling, resources, backlog: backlog.clone() }
+    }
+
+    /// The attempt whose output could not be read, once [`Self::next`] has failed for that reason.
+    pub(crate) fn unreadable_input(&self) -> Option<AttemptId> {
+        self.resources.unreadable_input()
     }
 
     pub(crate) async fn next(&mut self) -> Result<Option<RecordBatch>> {

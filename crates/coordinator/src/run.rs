@@ -20,6 +20,10 @@ const INLINE_STAGE_BYTES: u32 = 2 << 20;
 const INLINE_WIDE_STAGE_BYTES: u32 = 16 << 20;
 const INLINE_TASK_BYTES: (u32, u32) = (16 << 10, 1 << 20);
 
+/// One task may read all of a query's stages, and no grant covers what it is sent. Once a query has the first
+/// of these inline, its tasks get the least. Once it has the second, they get none.
+const INLINE_QUERY_BYTES: (u64, u64) = (6 << 20, 16 << 20);
+
 pub(crate) struct Run {
     pub(crate) record: Arc<Record>,
     /// Signalled when there may be something to take.
@@ -27,15 +31,26 @@ pub(crate) struct Run {
     stages: BTreeMap<u32, StageRun>,
     /// Complete, and not yet taken by the planner.
     completed: Vec<Completed>,
-    /// What running attempts have spooled.
-    running: HashMap<AttemptId, u64>,
-    running_bytes: u64,
+    running: HashMap<AttemptId, Running>,
+    /// The sums of what they have spooled, and of what they may send inline.
+    running_spooled_bytes: u64,
+    running_inline_bytes: u64,
     plan_bytes: u64,
     spool_limit_bytes: u64,
     first_attempt_bytes: u64,
     stopped: bool,
     /// Whether the client may read the result's winners.
     is_delivering: bool,
+    /// How often the result has been discarded, which happens only before any row is sent.
+    result_restarts: u32,
+}
+
+/// What a running attempt has spooled, what it may yet send inline, and what memory it may use.
+#[derive(Clone, Copy, Default)]
+struct Running {
+    memory_bytes: u64,
+    spooled_bytes: u64,
+    inline_bytes: u64,
 }
 
 struct StageRun {
@@ -44,10 +59,13 @@ struct StageRun {
     winners: BTreeMap<u32, Winner>,
     /// The winners' manifests, while the stage is complete and other stages may read it.
     output: Option<Arc<[Arc<Manifest>]>>,
+    /// By task: the memory of its latest winner, even if that is forgotten.
+    winning_bytes: HashMap<u32, u64>,
     /// Known once it has been complete.
     tasks: Option<u32>,
     held_bytes: u64,
     spooled_bytes: u64,
+    inline_bytes: u64,
 }
 
 struct Winner {
@@ -66,6 +84,10 @@ pub(crate) struct Completed {
 pub(crate) enum Delivery {
     Outputs(Vec<Arc<Manifest>>),
     End,
+    /// The result is being made anew, and has been this often.
+    StartOver {
+        restarts: u32,
+    },
 }
 
 impl Run {
@@ -81,12 +103,14 @@ impl Run {
             stages: BTreeMap::new(),
             completed: Vec::new(),
             running: HashMap::new(),
-            running_bytes: 0,
+            running_spooled_bytes: 0,
+            running_inline_bytes: 0,
             plan_bytes,
             spool_limit_bytes,
             first_attempt_bytes,
             stopped: false,
             is_delivering: false,
+            result_restarts: 0,
         }
     }
 
@@ -107,7 +131,7 @@ impl Run {
 
     pub(crate) fn check_spool(&self) -> Result<()> {
         let committed_bytes: u64 = self.stages.values().map(|stage| stage.spooled_bytes).sum();
-        if committed_bytes + self.running_bytes <= self.spool_limit_bytes {
+        if committed_bytes + self.running_spooled_bytes <= self.spool_limit_bytes {
             return Ok(());
         }
         let message =
@@ -123,9 +147,11 @@ impl Run {
             stage,
             winners: BTreeMap::new(),
             output: None,
+            winning_bytes: HashMap::new(),
             tasks: None,
             held_bytes: 0,
             spooled_bytes: 0,
+            inline_bytes: 0,
         };
         self.stages.insert(number, run);
     }
@@ -159,31 +185,57 @@ impl Run {
         stage.inputs.iter().map(|input| (*input, output(input))).collect()
     }
 
-    /// How much of its grant an attempt may use.
-    pub(crate) fn usable_bytes(&self, cause: AttemptCause, granted_bytes: u64) -> u64 {
-        if cause == AttemptCause::First { granted_bytes.min(self.first_attempt_bytes) } else { granted_bytes }
+    /// How much of its grant an attempt may use. A task's memory decides where its output is cut into
+    /// segments, so one that is computed again gets no more than it won with, and may write the same bytes.
+    pub(crate) fn usable_bytes(
+        &mut self,
+        attempt: AttemptId,
+        cause: AttemptCause,
+        granted_bytes: u64,
+    ) -> u64 {
+        let won_with = self.stages[&attempt.task.stage.number].winning_bytes.get(&attempt.task.number);
+        let usable_bytes = match (cause, won_with) {
+            (AttemptCause::First, _) => granted_bytes.min(self.first_attempt_bytes),
+            (AttemptCause::Recomputation, Some(&bytes)) => granted_bytes.min(bytes),
+            _ => granted_bytes,
+        };
+        self.running.entry(attempt).and_modify(|running| running.memory_bytes = usable_bytes);
+        usable_bytes
     }
 
     /// Returns the attempt's stage, and how much of its output may skip the spool.
     pub(crate) fn attempt_started(&mut self, attempt: AttemptId) -> (Arc<Stage>, u32) {
-        self.running.insert(attempt, 0);
         let stage = self.stages[&attempt.task.stage.number].stage.clone();
         let (tasks, (least, most)) = (stage.task_count().max(1), INLINE_TASK_BYTES);
-        (stage, (INLINE_STAGE_BYTES / tasks).clamp(least, most).min(INLINE_WIDE_STAGE_BYTES / tasks))
+        let usual = (INLINE_STAGE_BYTES / tasks).clamp(least, most).min(INLINE_WIDE_STAGE_BYTES / tasks);
+        let committed: u64 = self.stages.values().map(|stage| stage.inline_bytes).sum();
+        let inline_bytes = match committed + self.running_inline_bytes {
+            in_all if stage.is_last || in_all < INLINE_QUERY_BYTES.0 => usual,
+            in_all if in_all < INLINE_QUERY_BYTES.1 => usual.min(least),
+            _ => 0,
+        };
+        self.running.insert(attempt, Running { inline_bytes: inline_bytes.into(), ..Running::default() });
+        self.running_inline_bytes += u64::from(inline_bytes);
+        (stage, inline_bytes)
     }
 
     pub(crate) fn attempt_spooled(&mut self, attempt: AttemptId, bytes: u64) {
         if let Some(known) = self.running.get_mut(&attempt) {
-            self.running_bytes = self.running_bytes - std::mem::replace(known, bytes) + bytes;
+            self.running_spooled_bytes -= std::mem::replace(&mut known.spooled_bytes, bytes);
+            self.running_spooled_bytes += bytes;
         }
     }
 
     pub(crate) fn attempt_ended(&mut self, attempt: AttemptId, winner: Option<Arc<Manifest>>) {
-        self.running_bytes -= self.running.remove(&attempt).unwrap_or(0);
+        let ended = self.running.remove(&attempt).unwrap_or_default();
+        self.running_spooled_bytes -= ended.spooled_bytes;
+        self.running_inline_bytes -= ended.inline_bytes;
         let Some(stage) = self.stages.get_mut(&attempt.task.stage.number) else { return };
         let Some(manifest) = winner else { return };
         stage.held_bytes += held_bytes(&manifest);
         stage.spooled_bytes += spooled_bytes(&manifest);
+        stage.inline_bytes += manifest.bytes() - spooled_bytes(&manifest);
+        stage.winning_bytes.insert(attempt.task.number, ended.memory_bytes);
         stage.winners.insert(attempt.task.number, Winner { attempt, manifest });
         if stage.stage.is_result {
             self.news.notify_one();
@@ -215,9 +267,21 @@ impl Run {
         self.news.notify_one();
     }
 
-    /// The outputs of up to `most` result tasks from `first` on. `None` if the client must wait for `first`.
-    pub(crate) fn results(&self, id: StageId, first: u32, most: u32) -> Option<Delivery> {
+    pub(crate) fn result_restarts(&self) -> u32 {
+        self.result_restarts
+    }
+
+    /// The outputs of up to `most` result tasks from `first` on, for a reader that knows of so many `restarts`.
+    /// `None` if it must wait for `first`.
+    pub(crate) fn results(&self, id: StageId, restarts: u32, first: u32, most: u32) -> Option<Delivery> {
+        if restarts != self.result_restarts {
+            return Some(Delivery::StartOver { restarts: self.result_restarts });
+        }
         let stage = self.stages.get(&id.number).filter(|_| self.is_delivering)?;
+        // Nobody is waiting for a write's first rows, and until they are taken it can start over.
+        if stage.stage.writes() && stage.tasks.is_none() {
+            return None;
+        }
         let end = stage.tasks.unwrap_or(u32::MAX).min(first + most);
         let manifest = |task| Some(stage.winners.get(&task)?.manifest.clone());
         let outputs: Vec<_> = (first..end).map_while(manifest).collect();
@@ -228,8 +292,8 @@ impl Run {
     }
 
     /// The client has read the result's tasks up to `next_task`.
-    pub(crate) fn forget_results(&mut self, id: StageId, next_task: u32) {
-        if let Some(stage) = self.stages.get_mut(&id.number) {
+    pub(crate) fn forget_results(&mut self, id: StageId, restarts: u32, next_task: u32) {
+        if let Some(stage) = self.stages.get_mut(&id.number).filter(|_| restarts == self.result_restarts) {
             stage.forget(..next_task);
         }
     }
@@ -239,6 +303,18 @@ impl Run {
         if let Some(stage) = self.stages.get_mut(&id.number) {
             stage.forget(tasks);
             stage.output = None;
+            if stage.stage.is_result {
+                stage.tasks = None;
+            }
+        }
+    }
+
+    pub(crate) fn discard(&mut self, id: StageId) {
+        self.forget_winners(id, ..);
+        if self.stages.get(&id.number).is_some_and(|stage| stage.stage.is_result) {
+            self.is_delivering = false;
+            self.result_restarts += 1;
+            self.news.notify_one();
         }
     }
 
@@ -253,6 +329,7 @@ impl StageRun {
         for (_, Winner { manifest, .. }) in self.winners.extract_if(tasks, |_, _| true) {
             self.held_bytes -= held_bytes(&manifest);
             self.spooled_bytes -= spooled_bytes(&manifest);
+            self.inline_bytes -= manifest.bytes() - spooled_bytes(&manifest);
         }
     }
 }

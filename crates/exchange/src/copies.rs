@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::io::IoSlice;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result, SegmentId, StageId};
@@ -19,6 +20,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 /// Writes to one file take turns in the kernel, so a large stage is spread over several.
 const MAX_FILES_PER_STAGE: usize = 4;
 const BYTES_BEFORE_ANOTHER_FILE: u64 = 8 << 20;
+
+const LOCK_PATIENCE: Duration = Duration::from_millis(50);
 
 pub struct Copies {
     scratch: Arc<Scratch>,
@@ -56,14 +59,17 @@ impl Copies {
     }
 
     /// The stages of which anything is held or being uploaded.
+    ///
+    /// This and [`Self::discard`] do nothing if the lock is not soon free. Its holder may have crashed or be
+    /// waiting for memory, and their caller has heartbeats to send. It asks again with the next one.
     pub fn stages(&self) -> Vec<StageId> {
-        self.stages.lock().keys().copied().collect()
+        self.stages.try_lock_for(LOCK_PATIENCE).map_or(Vec::new(), |held| held.keys().copied().collect())
     }
 
     /// Closing a large file takes a while, so the caller chooses the thread that drops what is returned.
     pub fn discard(&self, stages: &[StageId]) -> impl Send + use<> {
-        let mut held = self.stages.lock();
-        stages.iter().filter_map(|stage| held.remove(stage)).collect::<Vec<_>>()
+        let mut held = self.stages.try_lock_for(LOCK_PATIENCE);
+        stages.iter().filter_map(|stage| held.as_mut()?.remove(stage)).collect::<Vec<_>>()
     }
 
     pub(crate) fn discarded(&self, stage: StageId) -> CancellationToken {
@@ -166,5 +172,18 @@ impl Region {
     pub(crate) fn write(&self, position: usize, bytes: &[u8]) -> Result<()> {
         assert!(position + bytes.len() <= self.bytes, "a write lies within its region");
         self.file.write_at(self.offset + position as u64, &mut [IoSlice::new(bytes)])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_heartbeat_does_not_wait_for_a_lock_that_a_crashed_thread_holds() {
+        let copies = Copies::new(Scratch::new(std::env::temp_dir(), 0), 0);
+        std::mem::forget(copies.stages.lock());
+        assert!(copies.stages().is_empty());
+        drop(copies.discard(&[]));
     }
 }

@@ -139,6 +139,11 @@ impl Exchange {
         Ok(())
     }
 
+    fn may_concern_one_segment(&self, error: &Error) -> bool {
+        error.kind == ErrorKind::Corrupt
+            || (error.kind == ErrorKind::StoreUnavailable && self.storage.gives_up_on_some_store())
+    }
+
     async fn ask_store(&self, wanted: &[Wanted], found: &mut [Option<Bytes>]) -> Result<(), Failure> {
         let indexes = still_missing(found);
         if indexes.is_empty() {
@@ -151,7 +156,7 @@ impl Exchange {
         let ranges: Vec<_> = indexes.iter().map(locate).collect();
         match self.storage.get_ranges(&ranges).await {
             Ok(all) => indexes.into_iter().zip(all).for_each(|(index, bytes)| found[index] = Some(bytes)),
-            Err(error) if error.kind != ErrorKind::Corrupt || indexes.len() == 1 => {
+            Err(error) if !self.may_concern_one_segment(&error) || indexes.len() == 1 => {
                 return Err(Failure { segment: wanted[indexes[0]].segment, error });
             }
             // One at a time, to learn which segment is at fault.

@@ -3,6 +3,9 @@
 //! Each finds out who is asking, opens a `crossdock_session::Session` for them, and translates.
 //! What a statement means, and who may run it, is decided there and not here.
 
+// A connection's future nests every layer down to a store's socket, and the compiler must prove it `Send`.
+#![recursion_limit = "256"]
+
 mod bodies;
 mod flight;
 mod handover;

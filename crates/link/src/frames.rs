@@ -110,3 +110,8 @@ fn checked_length(bytes: usize) -> Result<usize> {
     }
     Ok(bytes)
 }
+
+/// What `value` takes of a message.
+pub fn encoded_bytes(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(usize::MAX)
+}

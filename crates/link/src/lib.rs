@@ -15,13 +15,16 @@ use std::net::SocketAddr;
 
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
 pub use fingerprint::{RUNNING_EXECUTABLE, build_fingerprint, is_outdated};
-pub use frames::{MAX_MESSAGE_BYTES, Receiver, Sender};
+pub use frames::{MAX_MESSAGE_BYTES, Receiver, Sender, encoded_bytes};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// Strangers cannot hold more sockets than this, and each only until its handshake times out.
 const MAX_HANDSHAKES: usize = 1024;
+
+/// What the kernel may hold unsent. Nothing can pass it, so the rest had better wait with the sender.
+const UNSENT_BYTES: u32 = 32 << 10;
 
 type Stream = TlsStream<TcpStream>;
 
@@ -85,6 +88,8 @@ impl<Out, In> Listener<Out, In> {
             tokio::select! {
                 accepted = self.socket.accept(), if self.handshakes.len() < MAX_HANDSHAKES => match accepted {
                     Ok((socket, peer)) => {
+                        // If that fails, urgent messages only wait longer.
+                        let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
                         let acceptor = self.acceptor.clone();
                         self.handshakes.spawn(async move { (handshake::answer(socket, &acceptor).await, peer) });
                     }

@@ -53,6 +53,11 @@ impl Stage {
         self.size.bytes(&self.fragment.types())
     }
 
+    /// Whether its output names files that its tasks have written.
+    pub fn writes(&self) -> bool {
+        self.fragment.nodes().any(|node| matches!(node, Relation::Write { .. }))
+    }
+
     /// Whether a task that runs again puts the same rows in each partition, though perhaps in another order.
     /// That is not enough for a shared relation: one reader may take its first rows, and another the rest.
     pub fn is_reproducible(&self) -> bool {

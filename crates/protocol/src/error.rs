@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// A message may quote a value of any size, and is logged, kept and sent between nodes.
+const MAX_TEXT_BYTES: usize = 16 << 10;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct Error {
@@ -88,7 +91,7 @@ pub enum ErrorKind {
 
 impl ErrorKind {
     pub fn with(self, message: impl Into<String>) -> Error {
-        Error { kind: self, message: message.into(), hint: None, position: None }
+        Error { kind: self, message: bounded(message.into()), hint: None, position: None }
     }
 
     pub fn sqlstate(self) -> &'static str {
@@ -164,15 +167,25 @@ impl ErrorKind {
 
 impl Error {
     pub fn with_hint(mut self, hint: impl Into<String>) -> Self {
-        self.hint = Some(hint.into());
+        self.hint = Some(bounded(hint.into()));
         self
     }
 
     /// Says where the error happened, keeping its kind.
     pub fn context(mut self, context: impl std::fmt::Display) -> Self {
-        self.message = format!("{context}: {}", self.message);
+        self.message = bounded(format!("{context}: {}", self.message));
         self
     }
+}
+
+/// Leaves out the middle of a long text, since both of its ends may say what is wrong.
+fn bounded(text: String) -> String {
+    if text.len() <= MAX_TEXT_BYTES {
+        return text;
+    }
+    let head = text.floor_char_boundary(MAX_TEXT_BYTES / 4);
+    let tail = text.ceil_char_boundary(text.len() - MAX_TEXT_BYTES / 4);
+    format!("{}[{} bytes left out]{}", &text[..head], tail - head, &text[tail..])
 }
 
 impl From<std::io::Error> for Error {

@@ -32,7 +32,7 @@ pub enum ToCoordinator {
         outcome: Result<Manifest, Error>,
         usage: Usage,
         profile: Profile,
-        /// Set if it failed because this attempt's output was missing or damaged.
+        /// Set if it failed because this attempt's output was missing, damaged or on a store that is lost.
         unreadable_input: Option<AttemptId>,
     },
     /// Sent once for every `Upload`.
@@ -52,6 +52,12 @@ pub enum ToWorker {
     Remember(Checkpoint),
     Lease {
         heartbeat: u64,
+    },
+    /// The next bytes of a large task, which is sent in parts so that leases and stops can pass it.
+    /// Its last bytes come with its `Start`.
+    TaskPart {
+        attempt: AttemptId,
+        bytes: Bytes,
     },
     Start(Assignment),
     Stop {
@@ -142,6 +148,8 @@ pub struct Heartbeat {
     pub draining: bool,
     /// What each running attempt has spooled so far, so that a limit holds before any of them ends.
     pub spooled_bytes: Vec<(AttemptId, u64)>,
+    /// The attempts that have just gone some seconds with next to no CPU time.
+    pub stalled: Vec<AttemptId>,
     /// Those of which the worker holds copies of segments.
     pub kept_stages: Vec<StageId>,
 }

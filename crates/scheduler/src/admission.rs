@@ -21,6 +21,8 @@ pub(crate) enum Standing {
     Placed,
     /// It has had to wait for its client, who sets its pace from now on.
     Paced,
+    /// It waits for a store, and leaves its place to others meanwhile.
+    Parked,
 }
 
 #[derive(Default)]

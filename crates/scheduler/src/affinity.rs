@@ -163,7 +163,9 @@ impl Affinities {
         let line = self.waiting.get_mut(&worker)?;
         let has_room = pool.open_worker(worker, Lane::Express).is_some();
         // While no worker has room, leaving the line would only lose the task its place.
-        let may_leave = pool.has_room(Lane::Express) || pool.get(worker).is_none();
+        // But preemption makes room only for tasks that are in their query's line.
+        let is_stuck = line.front().is_some_and(|&(_, deadline)| now > deadline + MAX_MISS_COST);
+        let may_leave = pool.has_room(Lane::Express) || pool.get(worker).is_none() || is_stuck;
         let (task, _) = line.pop_front_if(|(_, deadline)| has_room || (may_leave && *deadline <= now))?;
         if line.is_empty() {
             self.waiting.remove(&worker);

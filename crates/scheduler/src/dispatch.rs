@@ -1,26 +1,12 @@
 //! Starts waiting tasks wherever there is room.
-//!
-//! A task that needs more room than any worker has free, or that must avoid the workers that have
-//! room, claims a worker and starts when that one has drained enough. Attempts never wait for each
-//! other, so every claim is met in the end.
 
-use std::cmp::Reverse;
-use std::time::Duration;
-
-use crossdock_protocol::{QueryId, TaskId, WorkerId};
+use crossdock_protocol::{AttemptId, QueryId, TaskId, WorkerId};
 
 use crate::affinity::Choice;
 use crate::fairness::Lane;
 use crate::homes;
-use crate::stage::Task;
-use crate::worker::{Attempt, Claim, Grant, Need, Worker};
-use crate::{AttemptCause, Command, Scheduler, WorkerState};
-
-/// How long a task that has failed waits for a worker on which it has not.
-const OTHER_WORKER_PATIENCE: Duration = Duration::from_secs(10);
-
-/// The same if there is no such worker, since one may be about to reconnect.
-const SAME_WORKER_PAUSE: Duration = Duration::from_secs(1);
+use crate::worker::{Attempt, Grant, Need, Worker};
+use crate::{AttemptCause, Command, Scheduler};
 
 impl Scheduler {
     pub(crate) fn dispatch(&mut self) {
@@ -79,16 +65,20 @@ impl Scheduler {
         })
     }
 
-    /// A task that is wanted, but whose inputs are being recomputed, goes back in its stage's line.
-    fn may_start(&mut self, id: TaskId) -> bool {
+    /// A task that is wanted goes back in its stage's line if its inputs are being recomputed, or if it has
+    /// never run and its query waits for uploads.
+    pub(crate) fn may_start(&mut self, id: TaskId) -> bool {
         if !self.still_wanted(id) {
             return false;
         }
+        let awaits_uploads = self.queries[&id.stage.query].awaits_uploads;
         let stage = self.stage(id.stage).expect("the task is wanted");
-        if !stage.is_runnable() {
+        let is_held_back = awaits_uploads && stage.history(id.number).attempts == 0;
+        let may_start = stage.is_runnable() && !is_held_back;
+        if !may_start {
             stage.put_in_line(id.number);
         }
-        stage.is_runnable()
+        may_start
     }
 
     /// Asks for another attempt, unless one is on its way or a sound one is running.
@@ -117,7 +107,10 @@ impl Scheduler {
         let Some(task) = self.queries.get_mut(&id.stage.query).and_then(|query| query.task(id)) else {
             return false;
         };
-        if task.running.iter().any(|&(_, worker)| self.pool.get(worker).is_some_and(Worker::is_responsive)) {
+        let is_sound = |(attempt, worker): &(AttemptId, WorkerId)| {
+            !task.stalled.contains(attempt) && self.pool.get(*worker).is_some_and(Worker::is_responsive)
+        };
+        if task.running.iter().any(is_sound) {
             task.wanted = None;
         }
         task.wanted.is_some()
@@ -127,78 +120,26 @@ impl Scheduler {
     fn place(&mut self, id: TaskId, lane: Lane) {
         let stage = &self.queries[&id.stage.query].stages[&id.stage.number];
         let task = &stage.unsettled[&id.number];
-        let need = task.need.unwrap_or(Need::Usual(lane));
-        let chosen = if task.need.is_none() && task.failures.is_empty() {
-            let home = stage.home(id.number).and_then(|home| self.pool.open_worker(home, lane));
-            let choice = match (home, stage.affinity(id.number)) {
-                (Some(home), _) => Choice::Start(home),
-                (None, Some(affinity)) => {
-                    self.affinities.choose(affinity, &self.pool, lane, !task.has_waited)
-                }
-                (None, None) => Choice::Anywhere,
-            };
-            match choice {
-                Choice::Start(worker) => Some(worker),
-                Choice::WaitFor(worker) => return self.wait_for(worker, id),
-                Choice::Anywhere => self.pool.open(lane).next(),
-            }
-        } else {
-            self.choose_with_care(task, need)
-        };
-        let Some(worker) = chosen else {
-            self.delayed.insert((self.now, id));
-            return;
-        };
-        let (worker_id, grant) = (worker.spec.id, worker.grant_for(need));
-        if worker.has_room(grant) {
-            self.start(id, worker_id, grant);
-        } else {
-            self.pool.change(worker_id, |worker| worker.claim = Some(Claim { task: id, need }));
+        if !task.is_plain() {
+            return self.place_with_care(id, task.need(lane));
         }
+        let home = stage.home(id.number).and_then(|home| self.pool.open_worker(home, lane));
+        let choice = match (home, stage.affinity(id.number)) {
+            (Some(home), _) => Choice::Start(home),
+            (None, Some(affinity)) => self.affinities.choose(affinity, &self.pool, lane, !task.has_waited),
+            (None, None) => Choice::Anywhere,
+        };
+        let worker = match choice {
+            Choice::Start(worker) => worker,
+            Choice::WaitFor(worker) => return self.wait_for(worker, id),
+            Choice::Anywhere => self.pool.open(lane).next().expect("the lane has room"),
+        };
+        self.start(id, worker.spec.id, worker.grant_for(Need::Usual(lane)));
     }
 
     fn wait_for(&mut self, worker: WorkerId, id: TaskId) {
         self.task(id).expect("the task is wanted").has_waited = true;
         self.affinities.wait_for(worker, id, self.now);
-    }
-
-    /// For a task that has had trouble. That is rare, so this may look at every worker.
-    fn choose_with_care(&self, task: &Task, need: Need) -> Option<&Worker> {
-        let failures = |worker: &Worker| task.failures.iter().filter(|(on, _)| *on == worker.spec.id).count();
-        // A broken worker fails fast, so it is always free. Another is worth waiting for.
-        let most_failures = match task.failures.last().map(|&(_, at)| self.now - at) {
-            Some(waited) if waited < SAME_WORKER_PAUSE => 0,
-            Some(waited) if waited < OTHER_WORKER_PATIENCE => {
-                self.pool.iter().map(failures).min().unwrap_or(0)
-            }
-            _ => usize::MAX,
-        };
-        let free =
-            self.pool.iter().filter(|worker| worker.state == WorkerState::Active && worker.claim.is_none());
-        free.filter(|worker| failures(worker) <= most_failures).min_by_key(|worker| {
-            let grant = worker.grant_for(need);
-            // A query is refused memory only by the largest worker.
-            let size = Reverse(if grant.alone { grant.bytes } else { u64::MAX });
-            (failures(worker), size, !worker.has_room(grant), worker.attempts.len())
-        })
-    }
-
-    /// Meets, drops or passes on a worker's claim, if it has one and the time has come.
-    pub(crate) fn review_claim(&mut self, id: WorkerId) {
-        let Some(worker) = self.pool.get(id) else { return };
-        let Some(Claim { task, need }) = worker.claim else { return };
-        let (grant, active) = (worker.grant_for(need), worker.state == WorkerState::Active);
-        let has_room = worker.has_room(grant);
-        let wanted = self.may_start(task);
-        if wanted && active && !has_room {
-            return;
-        }
-        self.pool.change(id, |worker| worker.claim = None);
-        if wanted && active {
-            self.start(task, id, grant);
-        } else if wanted {
-            self.enqueue(task);
-        }
     }
 
     pub(crate) fn start(&mut self, id: TaskId, worker: WorkerId, grant: Grant) {
@@ -210,12 +151,12 @@ impl Scheduler {
         stage.history(id.number).attempts += 1;
         let task = query.task(id).expect("the task is wanted");
         let cause = task.wanted.take().expect("the task is wanted");
+        task.waiting_since = None;
         task.running.push((attempt, worker));
         query.running += 1;
         self.last_staffed = self.now;
-        if grant.lane == Lane::Bulk {
-            self.last_bulk_start = self.now;
-        }
+        self.last_answered = self.now;
+        self.last_start[grant.lane as usize] = self.now;
         self.turns[query.lane as usize].charge(query.user, id.stage.query, prepaid, Default::default());
         let lane = query.lane;
         let priority = self.pool.change(worker, |worker| {
@@ -228,6 +169,9 @@ impl Scheduler {
                 preempted: false,
                 warmth,
             });
+            if grant.lane == Lane::Bulk {
+                worker.last_bulk_start = self.now;
+            }
             worker.priority(lane)
         });
         let (memory_bytes, priority) = (grant.bytes, priority.expect("the worker is in the pool"));

@@ -9,6 +9,9 @@
 //!
 //! If it has lost only a few of many replicas, just their parts are uploaded, and it stays as it is.
 //! An output that has lost both copies of some part is handed to `recovery`.
+//!
+//! Its producer is asked first. If that cannot upload, fails, or does not get on, other workers are asked
+//! in turn. One that cannot gather the output reports it as lost, so every upload comes to an end.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -16,9 +19,10 @@ use std::time::{Duration, Instant};
 use crossdock_protocol::messages::UploadScope;
 use crossdock_protocol::{AttemptId, Error, ErrorKind, QueryId, TaskId, WorkerId};
 
+use crate::pool::Pool;
 use crate::query::Query;
 use crate::stage::Demand;
-use crate::timers::STORE_PATIENCE;
+use crate::task::Outage;
 use crate::worker::{Reach, Worker};
 use crate::{Command, Copies, Scheduler};
 
@@ -36,6 +40,16 @@ const MAX_PARTS: usize = 8;
 
 const UPLOAD_RETRY_PAUSE: Duration = Duration::from_millis(250);
 
+/// The same if the store was full.
+const FULL_STORE_PAUSE: Duration = Duration::from_secs(5);
+
+/// A worker that has uploads, and has completed none for this long, has them ordered from others too.
+const UPLOADER_PATIENCE: Duration = Duration::from_secs(5);
+
+/// So has a single upload that takes this long. Both double for each worker that has had its turn.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(30);
+const MAX_DOUBLINGS: usize = 3;
+
 /// An output that only workers hold.
 pub(crate) struct Unstored {
     committed: Instant,
@@ -48,13 +62,21 @@ pub(crate) struct Unstored {
     /// The replicas that can no longer be relied on: those whose parts are not in the store, and those whose are.
     failing: BTreeMap<WorkerId, Reach>,
     stored_parts: Vec<WorkerId>,
-    /// It is old, or a client waits for it.
-    is_due: bool,
+    is_old: bool,
+    /// A client gets no rows until it is in the store.
+    is_awaited: bool,
     /// A reader has failed on it, so others wait until it is in the store.
     is_doubted: bool,
     upload: Upload,
-    /// When an upload of it first failed, and when one last did.
-    failures: Option<(Instant, Instant)>,
+    /// When `upload` was last ordered.
+    ordered: Instant,
+    /// The workers that have failed to upload it, or took too long.
+    tried: Vec<WorkerId>,
+    /// No other worker is asked before this time, unless the one that has it in hand is lost.
+    paused_until: Instant,
+    outage: Option<Outage>,
+    /// The store had no room for it, and its query goes on without the precaution.
+    was_refused: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,13 +101,13 @@ impl Unstored {
     }
 
     fn needs_whole_upload(&self) -> bool {
-        self.is_due || self.is_doubted || self.producer_reach > Reach::Full
+        self.is_old || self.is_awaited || self.is_doubted || self.producer_reach > Reach::Full
     }
 
     fn scope_for(&self, uploader: WorkerId) -> UploadScope {
         let are_few = self.failing.len() + self.stored_parts.len() <= MAX_PARTS.min(self.replicas.len() / 3);
         // After a failure the whole is tried, since that can also be gathered from the replicas.
-        let may_be_parts = are_few && uploader == self.producer && self.failures.is_none();
+        let may_be_parts = are_few && uploader == self.producer && self.tried.is_empty();
         if may_be_parts && !self.needs_whole_upload() {
             UploadScope::PartsOn(self.failing.keys().copied().collect())
         } else {
@@ -104,6 +126,31 @@ impl Unstored {
         if !self.stored_parts.contains(&worker) {
             let worst = self.failing.entry(worker).or_insert(reach);
             *worst = reach.max(*worst);
+        }
+    }
+
+    /// Whether `uploader`, which has it in hand, is taking too long.
+    fn is_overdue(&self, uploader: &Worker, now: Instant) -> bool {
+        let factor = 1 << self.tried.len().min(MAX_DOUBLINGS);
+        match self.upload {
+            Upload::Running(_) if is_stuck(uploader, now) => now - self.ordered > UPLOADER_PATIENCE * factor,
+            Upload::Running(_) => now - self.ordered > UPLOAD_PATIENCE * factor,
+            Upload::NotDue | Upload::Queued(_) => is_stuck(uploader, now),
+        }
+    }
+
+    /// How well `worker` is placed to gather it. Lower is better.
+    ///
+    /// A replica is never on the producer's machine. A worker there may share the producer's trouble, and would
+    /// then report the output as lost. So would an isolated worker, unless it holds the whole.
+    fn distance(&self, worker: &Worker) -> u8 {
+        let id = worker.spec.id;
+        match (self.replicas.binary_search(&id).is_ok(), worker.reach) {
+            _ if id == self.producer => 0,
+            (true, Reach::Full) => 1,
+            (true, _) if self.replicas.len() == 1 => 2,
+            (false, Reach::Full) => 3,
+            _ => 4,
         }
     }
 
@@ -128,10 +175,15 @@ impl Scheduler {
             replicas: copies.replicas,
             failing: BTreeMap::new(),
             stored_parts: Vec::new(),
-            is_due: false,
+            is_old: false,
+            is_awaited: false,
             is_doubted: false,
             upload: Upload::NotDue,
-            failures: None,
+            ordered: self.now,
+            tried: Vec::new(),
+            paused_until: self.now,
+            outage: None,
+            was_refused: false,
         };
         holders.into_iter().for_each(|(replica, reach)| output.note(replica, reach));
         let (is_lost, needs_upload) = (output.is_lost(), output.needs_upload());
@@ -187,36 +239,35 @@ impl Scheduler {
         }
     }
 
-    /// Does nothing if a worker that is able to upload the output has it in hand.
+    /// Does nothing if a worker that is able to upload the output has it in hand, and is getting on.
     fn queue_upload(&mut self, task: TaskId) {
         let now = self.now;
-        let Some(output) = self.unstored(task) else { return };
-        let (current, producer) = (output.uploader(), output.producer);
-        let is_pausing = output.failures.is_some_and(|(_, last)| now - last < UPLOAD_RETRY_PAUSE);
-        let can_upload = |worker: WorkerId| self.pool.get(worker).is_some_and(Worker::can_upload);
-        if is_pausing || current.is_some_and(can_upload) {
+        let stage = self
+            .queries
+            .get_mut(&task.stage.query)
+            .and_then(|query| query.stages.get_mut(&task.stage.number));
+        let Some(output) = stage.and_then(|stage| stage.unstored.get_mut(&task.number)) else { return };
+        let current = output.uploader().and_then(|id| self.pool.get(id)).filter(|worker| worker.can_upload());
+        let is_lost = output.uploader().is_some() && current.is_none();
+        if (now < output.paused_until && !is_lost)
+            || current.is_some_and(|worker| !output.is_overdue(worker, now))
+        {
             return;
         }
-        let uploader = if can_upload(producer) { Some(producer) } else { self.deputy_uploader(task) };
-        let Some(uploader) = uploader else { return };
-        self.unstored(task).expect("it was found above").upload = Upload::Queued(uploader);
+        let Some(uploader) = choose_uploader(&self.pool, task, output, current.is_some(), now) else {
+            output.paused_until = now + UPLOAD_RETRY_PAUSE;
+            return;
+        };
+        if let Upload::Running(slow) = output.upload {
+            output.tried.push(slow);
+        }
+        output.upload = Upload::Queued(uploader);
         self.pool.change(uploader, |worker| worker.queued_uploads.push_back(task));
         self.start_uploads(uploader);
     }
 
-    /// A worker to gather and upload an output whose producer cannot.
-    ///
-    /// A replica is preferred, since it is never on the producer's machine. A worker there may share the
-    /// producer's trouble, and would then report the output as lost.
-    fn deputy_uploader(&self, task: TaskId) -> Option<WorkerId> {
-        let output = &self.queries[&task.stage.query].stages[&task.stage.number].unstored[&task.number];
-        let is_replica = |worker: &Worker| output.replicas.binary_search(&worker.spec.id).is_ok();
-        let able = self.pool.iter().filter(|worker| worker.can_upload() && worker.reach == Reach::Full);
-        let uploads = |worker: &Worker| worker.uploads.len() + worker.queued_uploads.len();
-        able.min_by_key(|worker| (!is_replica(worker), uploads(worker))).map(|worker| worker.spec.id)
-    }
-
     fn start_uploads(&mut self, id: WorkerId) {
+        let now = self.now;
         while let Some(task) = self.pool.change(id, next_upload).flatten() {
             let running = self.pool.get(id).into_iter().flat_map(|worker| &worker.uploads);
             let orders: Vec<_> = running.map(|&(attempt, _)| attempt).collect();
@@ -235,8 +286,14 @@ impl Scheduler {
                 continue;
             }
             output.upload = Upload::Running(id);
+            output.ordered = now;
             let scope = output.scope_for(id);
-            self.pool.change(id, |worker| worker.uploads.push((attempt, scope.clone())));
+            self.pool.change(id, |worker| {
+                if worker.uploads.is_empty() {
+                    worker.upload_progress = now;
+                }
+                worker.uploads.push((attempt, scope.clone()));
+            });
             self.commands.push(Command::Upload { worker: id, attempt, scope });
         }
     }
@@ -253,6 +310,9 @@ impl Scheduler {
                 .uploads
                 .iter()
                 .position(|(upload, ordered)| *upload == attempt && *ordered == scope)?;
+            if outcome.is_ok() {
+                worker.upload_progress = self.now;
+            }
             Some(worker.uploads.swap_remove(index))
         });
         if was_running.flatten().is_none() {
@@ -293,19 +353,57 @@ impl Scheduler {
         if output.upload != Upload::Running(worker) {
             return;
         }
-        let first_failure = output.failures.map_or(now, |(first, _)| first);
-        output.failures = Some((first_failure, now));
         output.upload = Upload::NotDue;
-        match error.kind {
-            ErrorKind::Corrupt => self.withdraw(task),
-            kind if kind != ErrorKind::DiskFull && now - first_failure < STORE_PATIENCE => {}
-            _ => self.fail_query(task.stage.query, error.context(format!("stage {}", task.stage.number))),
+        output.tried.push(worker);
+        let is_fatal = match error.kind {
+            ErrorKind::Corrupt => return self.withdraw(task),
+            ErrorKind::DiskFull => {
+                output.was_refused = true;
+                output.paused_until = now + FULL_STORE_PAUSE;
+                output.is_awaited || !output.is_readable()
+            }
+            _ => {
+                let outage = Outage::after_failure(output.outage, now);
+                output.outage = Some(outage);
+                output.paused_until = now + UPLOAD_RETRY_PAUSE;
+                outage.exhausts_patience()
+            }
+        };
+        if is_fatal {
+            self.fail_query(task.stage.query, error.context(format!("stage {}", task.stage.number)));
         }
     }
 
     fn unstored(&mut self, task: TaskId) -> Option<&mut Unstored> {
         self.stage(task.stage)?.unstored.get_mut(&task.number)
     }
+}
+
+fn is_stuck(worker: &Worker, now: Instant) -> bool {
+    !worker.uploads.is_empty() && now - worker.upload_progress > UPLOADER_PATIENCE
+}
+
+/// With `is_relief`, another worker is still trying, and only one that can begin at once is of use.
+fn choose_uploader(
+    pool: &Pool,
+    task: TaskId,
+    output: &Unstored,
+    is_relief: bool,
+    now: Instant,
+) -> Option<WorkerId> {
+    let load = |worker: &Worker| worker.uploads.len() + worker.queued_uploads.len();
+    let is_able = |worker: &&Worker| {
+        let can_begin = !is_stuck(worker, now) && load(worker) < UPLOADS_PER_WORKER;
+        worker.can_upload()
+            && (can_begin || !is_relief)
+            && worker.uploads.iter().all(|(attempt, _)| attempt.task != task)
+    };
+    let tries = |worker: &Worker| output.tried.iter().filter(|&&id| id == worker.spec.id).count();
+    let producer = pool.get(output.producer).filter(is_able);
+    let usual = producer.filter(|producer| output.tried.is_empty() && !is_stuck(producer, now));
+    let rank =
+        |worker: &&Worker| (is_stuck(worker, now), tries(worker), output.distance(worker), load(worker));
+    usual.or_else(|| pool.iter().filter(is_able).min_by_key(rank)).map(|worker| worker.spec.id)
 }
 
 fn next_upload(worker: &mut Worker) -> Option<TaskId> {
@@ -334,8 +432,11 @@ fn due_uploads(query: &mut Query, now: Instant) -> (Vec<TaskId>, Instant) {
             continue;
         }
         for (&task, output) in &mut stage.unstored {
-            oldest = oldest.min(finished(output));
-            output.is_due |= awaited.contains(number) || now - finished(output) >= UPLOAD_AGE;
+            if !output.was_refused {
+                oldest = oldest.min(finished(output));
+            }
+            output.is_old |= now - finished(output) >= UPLOAD_AGE;
+            output.is_awaited |= awaited.contains(number);
             if output.needs_upload() {
                 due.push(stage.spec.id.task(task));
             }

@@ -48,8 +48,29 @@ impl Turns {
         self.queries.get_mut(&user)?.next(lane == Lane::Express)
     }
 
+    /// For each user who waits, the waiting query that has the fewest attempts.
+    pub(crate) fn least_served_of_each_user(&self) -> impl Iterator<Item = QueryId> {
+        let least_served =
+            |own: &UsersQueries| own.waiting_by_age.keys().copied().min_by_key(|id| own.running[id]);
+        self.queries.values().filter_map(least_served)
+    }
+
+    /// Forgives as much of a waiting user's bill as gives them the next turn, since room is being made for them.
+    pub(crate) fn put_first(&mut self, user: UserId) {
+        let Some(&served) = self.users.served.get(&user) else { return };
+        let least = self.users.waiting.first().map_or(served, |&(least, _)| least).min(self.users.clock);
+        self.users.charge(user, Duration::ZERO, (served + Duration::from_nanos(1)).saturating_sub(least));
+    }
+
     pub(crate) fn set_floor(&mut self, user: UserId, percent: u32) {
-        self.floors.insert(user, percent);
+        match percent {
+            0 => self.floors.remove(&user),
+            _ => self.floors.insert(user, percent),
+        };
+    }
+
+    pub(crate) fn floor(&self, user: UserId) -> u32 {
+        self.floors.get(&user).copied().unwrap_or(0)
     }
 
     fn furthest_below_floor(&self) -> Option<UserId> {

@@ -17,6 +17,9 @@ use crate::worker::Worker;
 /// A task that would wait longer than this for its home runs on an idle core elsewhere.
 const LOCALITY_WAIT: Duration = Duration::from_millis(300);
 
+/// A home that has had no slot come free for this long may have none for hours. Its tasks take any slot.
+const HOME_STANDSTILL: Duration = Duration::from_secs(3);
+
 /// What a stage's tasks find at their homes, if they have any.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Locality {
@@ -87,7 +90,11 @@ pub(crate) fn next_task(stage: &Stage, pool: &Pool, lane: Lane, now: Instant) ->
     if lane == Lane::Express || stage.locality == Locality::ColdCaches {
         return Some(task);
     }
-    let cores = home.and_then(|home| pool.get(home)).map_or(1, |worker| worker.spec.cores.max(1));
+    let home = home.and_then(|home| pool.get(home));
+    if home.is_none_or(|home| now - home.last_bulk_start > HOME_STANDSTILL) {
+        return Some(task);
+    }
+    let cores = home.map_or(1, |worker| worker.spec.cores.max(1));
     // The last task in the line waits for about this many rounds of the tasks ahead of it.
     let rounds = (waiting as u32 - 1) / (2 * cores);
     let expected_wait = stage.mean_elapsed().unwrap_or_default() * rounds;

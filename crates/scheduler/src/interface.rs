@@ -24,6 +24,11 @@ pub enum Event {
         outcome: Result<Output, Failure>,
         cpu: Duration,
     },
+    /// The attempt has used next to no CPU for some seconds.
+    Stalled {
+        worker: WorkerId,
+        attempt: AttemptId,
+    },
     /// Answers [`Command::Upload`].
     Uploaded {
         worker: WorkerId,
@@ -33,6 +38,7 @@ pub enum Event {
         outcome: Result<(), Error>,
     },
     /// From now on, whenever the user has tasks to start, this many in a hundred running attempts are owed to them.
+    /// Zero removes the floor.
     FloorSet {
         user: UserId,
         percent: u32,
@@ -49,6 +55,13 @@ pub enum Event {
     HorizonMoved {
         stage: StageId,
         horizon: u32,
+    },
+    /// The client is about to get its first rows.
+    RowsSent(QueryId),
+    /// The output of this winner of a result stage is missing or damaged.
+    ResultUnreadable {
+        attempt: AttemptId,
+        error: Error,
     },
     /// It succeeded, failed or was cancelled.
     QueryEnded(QueryId),
@@ -85,7 +98,7 @@ pub struct Copies {
 #[derive(Clone, Debug)]
 pub struct Failure {
     pub error: Error,
-    /// The attempt whose output was missing or damaged, if that was the cause.
+    /// The attempt whose output was missing, damaged or on a store that is lost, if that was the cause.
     pub unreadable_input: Option<AttemptId>,
 }
 
@@ -125,7 +138,8 @@ pub enum Command {
     Withdraw(TaskId),
     /// Forget all of this stage's winners, and delete their output. It is not needed, or is out of date.
     Discard(StageId),
-    /// The client may read the winners of the result stage from now on. None of them will be forgotten.
+    /// The client may read the winners of the result stage from now on, unless that is discarded before
+    /// [`Event::RowsSent`]. It is never discarded after.
     Deliver(QueryId),
     /// The query has proved large, and starts nothing more until other large ones have ended.
     Queued(QueryId),

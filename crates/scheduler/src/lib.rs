@@ -12,14 +12,18 @@
 //! - An attempt holds its slot and memory until it reports or its worker is gone, so the grants on
 //!   a worker never add up to more than it offered.
 //! - A stage's output is deleted only when all that was made from it is in the store, or not needed.
+//! - Nothing waits for ever on one chosen worker. An attempt, an upload or a claim that does not get on
+//!   is given to another, so a finite query ends while half of the workers are well.
 //!
 //! `dispatch` places the tasks of the queries that `admission` lets run, in the order that
-//! `fairness` chooses, where `pool` has room and `homes` or `affinity` has their input. `outcomes` decides what
-//! follows an attempt, and `timers` and `preemption` what follows from time passing. `durability` gets
+//! `fairness` chooses, where `pool` has room and `homes` or `affinity` has their input. `claims` places
+//! those that have had trouble. `outcomes` decides what follows an attempt, and `timers`, `stragglers` and
+//! `preemption` what follows from time passing. `durability` gets
 //! outputs into the store, and `recovery` has those that were lost computed again.
 
 mod admission;
 mod affinity;
+mod claims;
 mod dispatch;
 mod durability;
 mod fairness;
@@ -31,6 +35,8 @@ mod preemption;
 mod query;
 mod recovery;
 mod stage;
+mod stragglers;
+mod task;
 mod timers;
 mod worker;
 
@@ -49,7 +55,8 @@ pub use interface::{
 };
 use pool::Pool;
 use query::{Query, heavy_cpu};
-use stage::{Stage, Task};
+use stage::Stage;
+use task::Task;
 pub use timers::{STORE_PATIENCE, TICK};
 
 pub struct Scheduler {
@@ -65,7 +72,15 @@ pub struct Scheduler {
     delayed: BTreeSet<(Instant, TaskId)>,
     /// The last time that any worker could take tasks.
     last_staffed: Instant,
-    last_bulk_start: Instant,
+    /// The last time that any could, or would have if it had reached the stores.
+    last_answered: Instant,
+    /// The last time that a worker died with no quarantined task on it.
+    last_unexplained_death: Option<Instant>,
+    /// The memory of the largest worker that has been active lately, and when it last was.
+    largest_worker: (u64, Instant),
+    /// By lane.
+    last_start: [Instant; 2],
+    last_preemption: [Instant; 2],
     commands: Vec<Command>,
 }
 
@@ -81,7 +96,11 @@ impl Scheduler {
             turns: Default::default(),
             delayed: BTreeSet::new(),
             last_staffed: now,
-            last_bulk_start: now,
+            last_answered: now,
+            last_unexplained_death: None,
+            largest_worker: (0, now),
+            last_start: [now; 2],
+            last_preemption: [now; 2],
             commands: Vec::new(),
         }
     }
@@ -92,7 +111,10 @@ impl Scheduler {
         self.now = now;
         match event {
             Event::Tick => self.tick(),
-            Event::WorkerJoined(spec) => self.pool.add(spec, now),
+            Event::WorkerJoined(spec) => {
+                self.largest_worker = self.largest_worker.max((spec.grantable_bytes, now));
+                self.pool.add(spec, now);
+            }
             Event::WorkerLeft(worker) => self.lose_worker(worker),
             Event::Heartbeat { worker, health } => {
                 let has_changed = self.hear(worker, health);
@@ -107,7 +129,20 @@ impl Scheduler {
             Event::Finished { worker, attempt, outcome, cpu } => self.finish(worker, attempt, outcome, cpu),
             Event::FloorSet { user, percent } => {
                 self.turns.iter_mut().for_each(|turns| turns.set_floor(user, percent));
-                self.admission.users_with_floors.insert(user);
+                match percent {
+                    0 => self.admission.users_with_floors.remove(&user),
+                    _ => self.admission.users_with_floors.insert(user),
+                };
+            }
+            Event::Stalled { worker, attempt } => self.note_stall(worker, attempt),
+            Event::RowsSent(query) => {
+                if let Some(query) = self.live_query(query) {
+                    query.has_sent_rows = true;
+                }
+            }
+            Event::ResultUnreadable { attempt, error } => {
+                self.recompute_damaged(attempt, error);
+                self.review(attempt.query());
             }
             Event::QueryStarted { query, user } => {
                 self.queries.entry(query).or_insert_with(|| Query::new(user, now));
@@ -227,7 +262,12 @@ impl Scheduler {
         let before = query.standing;
         query.standing = match before {
             _ if query.awaits_client() => Standing::Paced,
-            Standing::Small if query.is_large(self.pool.capacity().cores) => Standing::Waiting,
+            Standing::Paced => Standing::Paced,
+            _ if query.parked_until.is_some() => Standing::Parked,
+            Standing::Small | Standing::Parked if query.is_large(self.pool.capacity().cores) => {
+                Standing::Waiting
+            }
+            Standing::Parked => Standing::Small,
             unchanged => unchanged,
         };
         let (user, after) = (query.user, query.standing);
@@ -235,14 +275,14 @@ impl Scheduler {
         let cost = waiting.then(|| query.cpu_in_sight());
         self.turns[query.lane as usize].update(user, id, cost, query.running);
         match (before, after) {
-            (Standing::Small, Standing::Waiting) => {
+            (Standing::Small | Standing::Parked, Standing::Waiting) => {
                 self.admission.join(id, user);
                 self.fill_places();
                 if self.queries[&id].standing == Standing::Waiting {
                     self.commands.push(Command::Queued(id));
                 }
             }
-            (Standing::Waiting | Standing::Placed, Standing::Paced) => self.vacate(id),
+            (Standing::Waiting | Standing::Placed, Standing::Paced | Standing::Parked) => self.vacate(id),
             _ => {}
         }
     }

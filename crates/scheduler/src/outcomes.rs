@@ -1,29 +1,39 @@
 //! What follows when an attempt ends: a winner, another attempt, or the end of the query.
 //!
 //! Each way of ending has a budget of its own, so that trouble of one kind never uses up the
-//! patience meant for another. A task is never blamed for a worker that merely dies under it, since
-//! operators and cloud providers kill workers in any order that they please.
+//! patience meant for another. Operators and cloud providers kill workers in any order that they
+//! please, so a task is blamed for deaths only if they go on while it runs alone and no other worker dies.
 
 use std::time::Duration;
 
-use crossdock_protocol::{AttemptId, ErrorKind, TaskId, WorkerId};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, TaskId, WorkerId};
 
 use crate::fairness::Lane;
 use crate::stage::Winner;
-use crate::timers::STORE_PATIENCE;
-use crate::worker::{Attempt, Need, Reach};
-use crate::{AttemptCause, AttemptState, Command, Failure, Output, Scheduler};
+use crate::task::{Outage, Task};
+use crate::timers::WORKER_PATIENCE;
+use crate::worker::{Attempt, Reach, Worker};
+use crate::{AttemptCause, AttemptState, Command, Failure, Output, Scheduler, WorkerState};
 
-/// Of errors that may be the worker's own, such as a full disk. Each is tried on another worker.
-const MAX_FAILURES: usize = 4;
+/// Of errors that may be the worker's own, such as a full disk. Even on one worker a task is tried this often.
+const MIN_FAILURES: usize = 4;
 
 /// One crash may be the fault of the machine. This many are the fault of the task.
 const MAX_CRASHES: u32 = 2;
 
-const STORE_BACKOFF: Duration = Duration::from_millis(250);
+/// Of workers that died under a quarantined task while no other did, and of all that died under one task.
+const MAX_LONE_DEATHS: u32 = 8;
+const MAX_DEATHS: u32 = 100;
+const QUARANTINE_PAUSE: Duration = Duration::from_secs(1);
 
-/// The bound on attempts whose endings no other budget counts.
-const MAX_ATTEMPTS: u32 = 1000;
+/// It grows with each failure of an outage, up to the second.
+const STORE_BACKOFF: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
+
+/// An attempt that took longer to fail had been trying a store that answers probes, so its worker may be at fault.
+const KNOWN_OUTAGE_FAILS_WITHIN: Duration = Duration::from_secs(10);
+
+/// The bound on endings that no other budget stops.
+const MAX_RETRIES: u32 = 1000;
 
 impl Scheduler {
     pub(crate) fn finish(
@@ -66,17 +76,41 @@ impl Scheduler {
 
     pub(crate) fn lose_worker(&mut self, id: WorkerId) {
         let Some(worker) = self.pool.remove(id) else { return };
+        let is_quarantined = |attempt: &Attempt| {
+            self.queries[&attempt.id.query()].unsettled(attempt.id.task).is_some_and(Task::is_quarantined)
+        };
+        if !worker.attempts.iter().any(is_quarantined) {
+            self.last_unexplained_death = Some(self.now);
+        }
         for attempt in &worker.attempts {
             let could_have_won = self.may_win(attempt.id);
             self.close(attempt, AttemptState::Lost, attempt.prepaid);
             if could_have_won {
-                self.retry_freely(attempt.id.task, AttemptCause::WorkerLost);
+                self.retry_after_death(attempt);
             }
         }
         if let Some(claim) = worker.claim {
             self.enqueue(claim.task);
         }
         self.discount_copies(id, Reach::Gone);
+    }
+
+    fn retry_after_death(&mut self, attempt: &Attempt) {
+        let id = attempt.id.task;
+        let have_others_died =
+            self.last_unexplained_death.is_some_and(|death| death + QUARANTINE_PAUSE >= attempt.started);
+        let task = self.task(id).expect("the task is unsettled");
+        task.lone_deaths += u32::from(task.is_quarantined() && !have_others_died);
+        task.deaths += 1;
+        if task.lone_deaths >= MAX_LONE_DEATHS || task.deaths >= MAX_DEATHS {
+            let message = format!("{} workers have died while they ran task {id}", task.deaths);
+            let hint = "If the kernel killed them, leave it more memory beside the workers' --memory.";
+            self.fail_query(id.stage.query, ErrorKind::NotEnoughWorkers.with(message).with_hint(hint));
+        } else if task.is_quarantined() {
+            self.retry_after(QUARANTINE_PAUSE, id, AttemptCause::WorkerLost);
+        } else {
+            self.retry(id, AttemptCause::WorkerLost);
+        }
     }
 
     /// Takes an attempt that has left its worker off the books.
@@ -86,7 +120,9 @@ impl Scheduler {
         let query = self.queries.get_mut(&id.query()).expect("a query outlasts its attempts");
         query.running -= 1;
         query.cpu += cpu;
-        self.turns[query.lane as usize].charge(query.user, id.query(), cpu, attempt.prepaid);
+        // A refund would put its user ahead of the one that it has made room for.
+        let billed = if attempt.preempted { cpu.max(attempt.prepaid) } else { cpu };
+        self.turns[query.lane as usize].charge(query.user, id.query(), billed, attempt.prepaid);
         if let Some(task) = query.task(id.task) {
             task.running.retain(|&(running, _)| running != id);
         }
@@ -113,6 +149,12 @@ impl Scheduler {
     fn recover(&mut self, attempt: &Attempt, worker: WorkerId, failure: Failure) {
         let Failure { error, unreadable_input } = failure;
         let id = attempt.id.task;
+        if error.kind == ErrorKind::StoreUnavailable {
+            if self.now - attempt.started > KNOWN_OUTAGE_FAILS_WITHIN {
+                self.note_setback(id, worker);
+            }
+            return self.wait_for_store(id, worker, unreadable_input, error);
+        }
         if let Some(input) = unreadable_input {
             self.doubt_input(attempt, input, error);
             return match self.pause_before_rereading(input) {
@@ -120,21 +162,17 @@ impl Scheduler {
                 None => self.retry_freely(id, AttemptCause::InputLost),
             };
         }
-        let now = self.now;
+        if error.kind != ErrorKind::OutOfMemory {
+            self.note_setback(id, worker);
+        }
+        let (now, largest_bytes) = (self.now, self.largest_worker.0);
         let task = self.task(id).expect("the task is unsettled");
         match error.kind {
-            ErrorKind::OutOfMemory if !attempt.grant.alone => {
-                task.need = Some(Need::MoreThan(attempt.grant.bytes));
+            // A query is refused memory only by the largest worker.
+            ErrorKind::OutOfMemory if attempt.grant.alone && attempt.grant.bytes >= largest_bytes => {}
+            ErrorKind::OutOfMemory => {
+                task.outgrown_bytes = task.outgrown_bytes.max(Some(attempt.grant.bytes));
                 return self.retry(id, AttemptCause::OutOfMemory);
-            }
-            ErrorKind::OutOfMemory => {}
-            ErrorKind::StoreUnavailable => {
-                let (since, failures) = task.store_failures.get_or_insert((now, 0));
-                *failures += 1;
-                // A long task may meet two short outages, far apart.
-                if now - *since < STORE_PATIENCE || *failures < MAX_FAILURES {
-                    return self.retry_after(STORE_BACKOFF, id, AttemptCause::StoreUnreachable);
-                }
             }
             ErrorKind::CrashesWorkers => {
                 task.crashes += 1;
@@ -143,23 +181,70 @@ impl Scheduler {
                     return self.retry(id, AttemptCause::Failure);
                 }
             }
-            kind if kind.retry_may_help() => {
+            // One worker may have a wrong key, though the others have the right one.
+            kind if kind.retry_may_help() || kind == ErrorKind::Configuration => {
                 task.failures.push((worker, now));
-                if task.failures.len() < MAX_FAILURES {
+                if !self.fails_everywhere(id) {
                     return self.retry(id, AttemptCause::Failure);
                 }
             }
             // The statement or its data is at fault, and where that showed is of no interest.
             _ => return self.fail_query(id.stage.query, error),
         }
+        self.fail_task(id, error);
+    }
+
+    fn fail_task(&mut self, id: TaskId, error: Error) {
         self.fail_query(id.stage.query, error.context(format!("stage {}", id.stage.number)));
+    }
+
+    /// Whether the task has failed on more than half of the workers, or for a while on all that can run it.
+    fn fails_everywhere(&self, id: TaskId) -> bool {
+        let task = self.queries[&id.stage.query].unsettled(id).expect("the task is unsettled");
+        if task.failures.len() < MIN_FAILURES {
+            return false;
+        }
+        let has_failed = |worker: &Worker| task.has_failed_on(worker.spec.id);
+        let failed = self.pool.iter().filter(|worker| has_failed(worker)).count();
+        let has_waited = self.now - task.failures[MIN_FAILURES - 1].1 > WORKER_PATIENCE;
+        2 * failed > self.pool.capacity().workers as usize
+            || (has_waited && self.large_enough_for(task).all(has_failed))
+            || task.failures.len() >= MAX_RETRIES as usize
+    }
+
+    /// An attempt has failed for want of a store, which may have held the output of `input`.
+    fn wait_for_store(&mut self, id: TaskId, worker: WorkerId, input: Option<AttemptId>, error: Error) {
+        let now = self.now;
+        let task = self.task(id).expect("the task is unsettled");
+        let outage = Outage::after_failure(task.outage, now);
+        task.outage = Some(outage);
+        // A worker that misses a store and is still active misses one that is down for everyone.
+        let is_active = self.pool.get(worker).is_some_and(|worker| worker.state == WorkerState::Active);
+        if let Some(input) = input.filter(|_| is_active)
+            && self.do_without_store(input, outage)
+        {
+            self.task(id).expect("the task is unsettled").outage = None;
+            return self.retry_freely(id, AttemptCause::InputLost);
+        }
+        if outage.exhausts_patience() {
+            return self.fail_task(id, error);
+        }
+        let pause = (STORE_BACKOFF.0 * outage.failures).min(STORE_BACKOFF.1);
+        if outage.failures > 1 {
+            let query = self.live_query(id.stage.query).expect("the task is unsettled");
+            // A little longer than the pause, so that the next failure finds it still parked.
+            query.parked_until = query.parked_until.max(Some(now + pause + STORE_BACKOFF.0));
+        }
+        self.retry_after(pause, id, AttemptCause::StoreUnreachable);
     }
 
     /// For an ending that was not the task's fault.
     fn retry_freely(&mut self, id: TaskId, cause: AttemptCause) {
-        if self.stage(id.stage).is_some_and(|stage| stage.history(id.number).attempts >= MAX_ATTEMPTS) {
+        let Some(task) = self.task(id) else { return };
+        task.free_retries += 1;
+        if task.free_retries >= MAX_RETRIES {
             let message =
-                format!("task {id} was started {MAX_ATTEMPTS} times, and no worker lasted through it");
+                format!("task {id} was started {MAX_RETRIES} times, and no worker lasted through it");
             return self.fail_query(id.stage.query, ErrorKind::NotEnoughWorkers.with(message));
         }
         self.retry(id, cause);

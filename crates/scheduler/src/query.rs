@@ -9,7 +9,8 @@ use crossdock_protocol::{TaskId, UserId};
 use crate::admission::Standing;
 use crate::fairness::Lane;
 use crate::homes::Homes;
-use crate::stage::{Stage, Task};
+use crate::stage::Stage;
+use crate::task::Task;
 
 /// A query that has used this much CPU, or is about to, leaves the express lane. A large cluster holds large
 /// tables, so there the limit is what all its cores do in a moment.
@@ -39,8 +40,12 @@ pub(crate) struct Query {
     pub(crate) homes: BTreeMap<u32, Homes>,
     /// Its uploads are so far behind that it starts no task until they catch up.
     pub(crate) awaits_uploads: bool,
-    /// Its client may have rows, so its result can no longer be computed anew.
+    /// Its tasks keep failing for want of a store. It begins no new ones until this time.
+    pub(crate) parked_until: Option<Instant>,
+    /// Its client may read the result's winners.
     pub(crate) is_delivering: bool,
+    /// Its client has rows, so its result can no longer start over.
+    pub(crate) has_sent_rows: bool,
 }
 
 pub(crate) fn heavy_cpu(cluster_cores: u32) -> Duration {
@@ -61,7 +66,9 @@ impl Query {
             retries: VecDeque::new(),
             homes: BTreeMap::new(),
             awaits_uploads: false,
+            parked_until: None,
             is_delivering: false,
+            has_sent_rows: false,
         }
     }
 
@@ -88,12 +95,17 @@ impl Query {
     }
 
     pub(crate) fn has_work(&self) -> bool {
-        !self.retries.is_empty() || (!self.awaits_uploads && self.stages.values().any(Stage::may_begin))
+        let may_begin = !self.awaits_uploads && self.parked_until.is_none();
+        !self.retries.is_empty() || (may_begin && self.stages.values().any(Stage::may_begin))
     }
 
     pub(crate) fn waiting_tasks(&self) -> u32 {
         let runnable = self.stages.values().filter(|stage| stage.is_runnable());
         self.retries.len() as u32 + runnable.map(Stage::waiting_tasks).sum::<u32>()
+    }
+
+    pub(crate) fn unsettled(&self, id: TaskId) -> Option<&Task> {
+        self.stages.get(&id.stage.number)?.unsettled.get(&id.number)
     }
 
     pub(crate) fn task(&mut self, id: TaskId) -> Option<&mut Task> {

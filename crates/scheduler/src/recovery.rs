@@ -11,7 +11,7 @@
 //!
 //! Rows that a client has cannot be taken back. So the client gets none until the result is complete
 //! or its inputs are in the store. After that, only damage in the store can call for a new start, and
-//! the query then fails.
+//! the query then fails, unless no row has been sent yet.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,11 +20,16 @@ use crossdock_protocol::{AttemptId, Error, ErrorKind, Fingerprint, QueryId, Stag
 
 use crate::query::Query;
 use crate::stage::{Demand, Stage};
+use crate::task::Outage;
 use crate::worker::Attempt;
 use crate::{Command, Scheduler};
 
 /// A store that damages one task's output more often than this will go on doing so.
 const MAX_DAMAGES: u32 = 3;
+
+/// How long spooled output is waited for on a store that is lost. Computing it again may mean starting
+/// from the tables, which is not worth it for a restart.
+const LOST_STORE_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Workers remember for less than this that an object was not in the store.
 const ABSENCE_MARGIN: Duration = Duration::from_secs(1);
@@ -84,14 +89,47 @@ impl Scheduler {
             None => self.doubt(task),
             // The reader may have looked in the store before the output was there.
             Some(stored_at) if stored_at + ABSENCE_MARGIN > reader.started => {}
-            Some(_) if stage.history(task.number).damages == MAX_DAMAGES => {
-                self.fail_query(task.stage.query, error);
-            }
-            Some(_) => {
-                stage.history(task.number).damages += 1;
-                self.withdraw(task);
-            }
+            Some(_) => self.recompute_damaged(input, error),
         }
+    }
+
+    /// The store has lost or damaged this attempt's output. The caller must [`Self::review`] the query.
+    pub(crate) fn recompute_damaged(&mut self, damaged: AttemptId, error: Error) {
+        let task = damaged.task;
+        let Some(stage) = self.stage(task.stage) else { return };
+        if stage.winner(task.number).is_none_or(|winner| winner.attempt != damaged) {
+            return;
+        }
+        if stage.history(task.number).damages == MAX_DAMAGES {
+            return self.fail_query(task.stage.query, error);
+        }
+        stage.history(task.number).damages += 1;
+        self.withdraw(task);
+    }
+
+    /// A reader has looked for the output of `input` on a store that is lost, while others are left. Returns
+    /// whether something is now done about that, so that the reader need not wait for the store.
+    pub(crate) fn do_without_store(&mut self, input: AttemptId, outage: Outage) -> bool {
+        let task = input.task;
+        let has_sent_rows = self.queries[&input.query()].has_sent_rows;
+        let Some(stage) = self.stage(task.stage) else { return false };
+        let Some(winner) = stage.winner(task.number).filter(|winner| winner.attempt == input) else {
+            return true;
+        };
+        if winner.stored_at.is_none() {
+            self.doubt(task);
+            return true;
+        }
+        // New output may contradict rows that were sent, so then it is the last resort.
+        let is_due =
+            if has_sent_rows { outage.exhausts_patience() } else { outage.length() >= LOST_STORE_PATIENCE };
+        if !is_due || stage.history(task.number).damages == MAX_DAMAGES {
+            return false;
+        }
+        stage.history(task.number).damages += 1;
+        // A stage's outputs are dealt to all stores, and finding the lost ones singly would take a round each.
+        stage.stored_tasks().into_iter().for_each(|number| self.withdraw(task.stage.task(number)));
+        true
     }
 
     /// Whether a reader of `input` should pause before it tries again, and for how long.
@@ -128,17 +166,19 @@ impl Scheduler {
             }
         }
         let result = query.result().map(|result| result.spec.id.number);
-        if query.is_delivering && result.is_some_and(|result| stale.contains(&result)) {
+        let is_result_stale = result.is_some_and(|result| stale.contains(&result));
+        if is_result_stale && query.has_sent_rows {
             let message = format!(
                 "the output of stage {} is damaged in the store, and cannot be computed again with the same rows",
                 changed.number
             );
             return self.fail_query(id, ErrorKind::Corrupt.with(message).with_hint("Send the query again."));
         }
+        let ends_delivery = is_result_stale && std::mem::take(&mut query.is_delivering);
         for number in stale {
             let stage = self.stage(id.stage(number)).expect("the query is live");
             stage.forget_fingerprints();
-            if stage.has_output() {
+            if stage.has_output() || (ends_delivery && Some(number) == result) {
                 self.discard(id.stage(number));
             }
         }

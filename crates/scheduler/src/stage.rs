@@ -11,7 +11,7 @@ use crossdock_protocol::{AttemptId, Fingerprint, TaskId, WorkerId};
 
 use crate::durability::Unstored;
 use crate::homes::Locality;
-use crate::worker::Need;
+use crate::task::Task;
 use crate::{AttemptCause, StageSpec};
 
 /// Bounds on the guess at a task's cost. Even a tiny task takes a slot, and a wild guess must not
@@ -85,24 +85,6 @@ struct Winners {
     elapsed: Duration,
 }
 
-#[derive(Default)]
-pub(crate) struct Task {
-    /// The attempts that may still win.
-    pub(crate) running: Vec<(AttemptId, WorkerId)>,
-    /// Set from when another attempt is asked for until it starts or proves unnecessary.
-    pub(crate) wanted: Option<AttemptCause>,
-    /// Set once the usual share will not do.
-    pub(crate) need: Option<Need>,
-    /// Those that count against it: where and when.
-    pub(crate) failures: Vec<(WorkerId, Instant)>,
-    /// When it first failed for want of a store, and how often it has.
-    pub(crate) store_failures: Option<(Instant, usize)>,
-    /// How many workers have reported that it crashed them.
-    pub(crate) crashes: u32,
-    /// It has waited for a warm worker once, and does not do so again.
-    pub(crate) has_waited: bool,
-}
-
 /// A stage has just become complete.
 pub(crate) struct Completion {
     /// The output is that of this many tasks, from task 0.
@@ -159,6 +141,11 @@ impl Stage {
 
     pub(crate) fn winner(&self, task: u32) -> Option<Winner> {
         self.winners.by_task.get(&task).copied()
+    }
+
+    /// The tasks whose winners' output is in the store or the coordinator.
+    pub(crate) fn stored_tasks(&self) -> Vec<u32> {
+        self.winners.by_task.keys().copied().filter(|task| !self.unstored.contains_key(task)).collect()
     }
 
     pub(crate) fn history(&mut self, task: u32) -> &mut History {
@@ -239,7 +226,7 @@ impl Stage {
         self.last_begun = now;
         let is_first = self.history(task).attempts == 0;
         let cause = if is_first { AttemptCause::First } else { AttemptCause::Recomputation };
-        self.unsettled.entry(task).or_insert_with(|| Task { wanted: Some(cause), ..Task::default() });
+        self.unsettled.entry(task).or_insert_with(|| Task::new(cause));
         self.spec.id.task(task)
     }
 

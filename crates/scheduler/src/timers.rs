@@ -1,13 +1,11 @@
-//! What follows from time passing: silence, stragglers, and waits that have gone on too long.
+//! What follows from time passing: silence, and waits that have gone on too long.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use crossdock_protocol::messages::LEASE;
-use crossdock_protocol::{ErrorKind, TaskId, WorkerId};
+use crossdock_protocol::{ErrorKind, QueryId, TaskId, WorkerId};
 
-use crate::fairness::Lane;
-use crate::worker::{Attempt, Need, Reach, Worker};
+use crate::worker::{Reach, Worker};
 use crate::{AttemptCause, Command, Health, Scheduler, WorkerState};
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -24,20 +22,8 @@ const EXPEL_AFTER: Duration = LEASE.saturating_add(Duration::from_secs(2));
 /// A longer gap between ticks means that we stood still ourselves, which is not the workers' silence.
 const OWN_STALL: Duration = Duration::from_millis(250);
 
-/// A straggler has taken this many times as long as its stage's winners, and `STRAGGLER_SLACK` more.
-const STRAGGLER_FACTOR: u32 = 3;
-const STRAGGLER_SLACK: Duration = Duration::from_millis(500);
-
-/// How long any attempt may take before it is duplicated, when there are no winners to compare with.
-const STRAGGLER_WITHOUT_PEERS: Duration = Duration::from_secs(10);
-
-/// When more than a few tasks are all slow, the work or the stores are the likely cause, and twice the
-/// attempts would make them slower still. They get this long.
-const STRAGGLER_IN_A_CROWD: Duration = Duration::from_secs(60);
-const FEW_TASKS: usize = 4;
-
-/// How long queries wait with no worker at all.
-const WORKER_PATIENCE: Duration = Duration::from_secs(30);
+/// How long queries wait with no worker at all, and a task for a larger worker that was active before.
+pub(crate) const WORKER_PATIENCE: Duration = Duration::from_secs(30);
 
 /// How long queries wait for a store.
 pub const STORE_PATIENCE: Duration = Duration::from_secs(120);
@@ -54,7 +40,7 @@ impl Scheduler {
         let Some(before) = before else { return false };
         let (state, reach) = match health {
             Health { reaches_peers: false, draining, reaches_stores } => {
-                let state = match (reaches_stores && self.are_most_isolated(), draining) {
+                let state = match (reaches_stores && self.are_half_isolated(), draining) {
                     (false, _) => WorkerState::CutOff,
                     (true, true) => WorkerState::Draining,
                     (true, false) => WorkerState::Active,
@@ -71,9 +57,13 @@ impl Scheduler {
     }
 
     /// If so, the network does not let workers talk at all, and they exchange rows through the store.
-    fn are_most_isolated(&self) -> bool {
-        let isolated = self.pool.iter().filter(|worker| !worker.health.reaches_peers).count();
-        2 * isolated > self.pool.capacity().workers as usize
+    /// Only those that could work count: the others have no traffic, and never find out that they are isolated.
+    fn are_half_isolated(&self) -> bool {
+        let useful = || {
+            let heard = self.pool.iter().filter(|worker| self.now - worker.last_heard <= SILENT_AFTER);
+            heard.filter(|worker| worker.health.reaches_stores && !worker.health.draining)
+        };
+        2 * useful().filter(|worker| !worker.health.reaches_peers).count() >= useful().count()
     }
 
     fn set_reach(&mut self, id: WorkerId, reach: Reach) {
@@ -85,19 +75,28 @@ impl Scheduler {
 
     pub(crate) fn tick(&mut self) {
         let gap = self.now - std::mem::replace(&mut self.last_tick, self.now);
+        if gap > OWN_STALL {
+            for clock in [&mut self.last_staffed, &mut self.last_answered, &mut self.largest_worker.1] {
+                *clock = self.now.min(*clock + gap);
+            }
+            // Leases lapse meanwhile, and no task is to blame for the workers that then leave.
+            self.last_unexplained_death = Some(self.now);
+        }
+        self.note_largest_worker();
         for id in self.worker_ids() {
             if gap > OWN_STALL {
                 self.pool.change(id, |worker| worker.last_heard = self.now.min(worker.last_heard + gap));
             }
             self.pool.change(id, Worker::gauge_pressure);
             self.check_silence(id);
-            self.review_claim(id);
+            self.press_claim(id);
         }
         while let Some(&(_, task)) = self.delayed.first().filter(|(due, _)| *due <= self.now) {
             self.delayed.pop_first();
             self.enqueue(task);
         }
         for query in self.live_query_ids() {
+            self.unpark_if_due(query);
             self.schedule_uploads(query);
         }
         self.bill_long_attempts();
@@ -139,72 +138,42 @@ impl Scheduler {
         tasks.into_iter().for_each(|task| self.retry(task, cause));
     }
 
-    fn duplicate_stragglers(&mut self) {
-        let open = self.pool.open(Lane::Bulk);
-        let mut idle: VecDeque<_> =
-            open.filter(|worker| worker.has_idle_core(Lane::Bulk)).map(|worker| worker.spec.id).collect();
-        if idle.is_empty() {
-            return;
-        }
-        let stragglers = self.pool.iter().flat_map(|worker| {
-            let late = worker.attempts.iter().filter(|attempt| self.is_straggler(attempt));
-            late.map(|attempt| (attempt.id.task, worker.spec.id))
-        });
-        // Each worker takes one. If it has more idle cores, it takes another at the next tick.
-        for (id, slow) in stragglers.collect::<Vec<_>>() {
-            let other = idle.iter().position(|&worker| worker != slow).and_then(|index| idle.remove(index));
-            let Some(worker) = other.and_then(|worker| self.pool.get(worker)) else { continue };
-            let (worker, grant) = (worker.spec.id, worker.grant_for(Need::Usual(Lane::Bulk)));
-            self.task(id).expect("a straggler is unsettled").wanted = Some(AttemptCause::Straggler);
-            self.start(id, worker, grant);
+    fn note_largest_worker(&mut self) {
+        let (remembered, when) = self.largest_worker;
+        let largest =
+            self.active_workers().map(|worker| worker.spec.grantable_bytes).max().unwrap_or(remembered);
+        if largest >= remembered || self.now - when > WORKER_PATIENCE {
+            self.largest_worker = (largest, self.now);
         }
     }
 
-    fn is_straggler(&self, attempt: &Attempt) -> bool {
-        let (id, elapsed) = (attempt.id.task, self.now - attempt.started);
-        if elapsed <= STRAGGLER_SLACK {
-            return false;
+    fn unpark_if_due(&mut self, id: QueryId) {
+        let now = self.now;
+        let Some(query) = self.live_query(id) else { return };
+        if query.parked_until.is_some_and(|until| until <= now) {
+            query.parked_until = None;
+            self.requeue(id);
         }
-        let Some(stage) = self.queries[&id.stage.query].stages.get(&id.stage.number) else { return false };
-        // A task that has had trouble is left alone: a duplicate would only meet the same trouble.
-        let is_plain = stage.unsettled.get(&id.number).is_some_and(|task| {
-            matches!(task.running[..], [(only, _)] if only == attempt.id)
-                && task.wanted.is_none()
-                && task.need.is_none()
-                && task.failures.is_empty()
-        });
-        let limit = stage.usual_elapsed().map(|usual| usual * STRAGGLER_FACTOR + STRAGGLER_SLACK);
-        let is_crowd = stage.unsettled.len() > FEW_TASKS;
-        is_plain
-            && stage.is_runnable()
-            && elapsed
-                > limit.unwrap_or(if is_crowd { STRAGGLER_IN_A_CROWD } else { STRAGGLER_WITHOUT_PEERS })
     }
 
+    /// Each kind of wait has a clock of its own, so a moment without workers does not cut short the wait for a store.
     fn fail_the_unserved(&mut self) {
-        if self.pool.iter().any(|worker| worker.state == WorkerState::Active) {
+        let is_any = |state| self.pool.iter().any(|worker| worker.state == state);
+        let (since, patience, kind, what, hint) = if is_any(WorkerState::Active) {
             self.last_staffed = self.now;
+            self.last_answered = self.now;
             return;
-        }
-        let (kind, patience, what, hint) =
-            if self.pool.iter().any(|worker| worker.state == WorkerState::CutOff) {
-                (
-                    ErrorKind::StoreUnavailable,
-                    STORE_PATIENCE,
-                    "reach the stores",
-                    "Check that the stores are running.",
-                )
-            } else {
-                (
-                    ErrorKind::NotEnoughWorkers,
-                    WORKER_PATIENCE,
-                    "take tasks",
-                    "Start workers, or see system.workers.",
-                )
-            };
+        } else if is_any(WorkerState::CutOff) {
+            self.last_answered = self.now;
+            let hint = "Check that the stores are running.";
+            (self.last_staffed, STORE_PATIENCE, ErrorKind::StoreUnavailable, "reach the stores", hint)
+        } else {
+            let hint = "Start workers, or see system.workers.";
+            (self.last_answered, WORKER_PATIENCE, ErrorKind::NotEnoughWorkers, "take tasks", hint)
+        };
         let unserved = self.queries.iter().filter(|(_, query)| {
             let is_waiting = query.has_work() || query.awaits_uploads;
-            !query.ended && is_waiting && self.now - self.last_staffed.max(query.started) > patience
+            !query.ended && is_waiting && self.now - since.max(query.started) > patience
         });
         for id in unserved.map(|(&id, _)| id).collect::<Vec<_>>() {
             let message = format!("no worker has been able to {what} for {} s", patience.as_secs());

@@ -35,7 +35,10 @@ pub(crate) struct Worker {
     /// The outputs that it is uploading, and the tasks whose outputs it is to upload next.
     pub(crate) uploads: Vec<(AttemptId, UploadScope)>,
     pub(crate) queued_uploads: VecDeque<TaskId>,
+    /// When it last completed an upload, or was given one while it had none.
+    pub(crate) upload_progress: Instant,
     pub(crate) attempts: Vec<Attempt>,
+    pub(crate) last_bulk_start: Instant,
     /// A task that starts here as soon as there is room. Other bulk tasks stay away until then.
     pub(crate) claim: Option<Claim>,
     layout: Layout,
@@ -81,12 +84,19 @@ pub(crate) enum Need {
     Usual(Lane),
     /// More than an earlier attempt's grant of this many bytes.
     MoreThan(u64),
+    /// The whole worker.
+    Alone,
 }
 
 #[derive(Clone, Copy)]
 pub(crate) struct Claim {
     pub(crate) task: TaskId,
     pub(crate) need: Need,
+    /// When its task began to wait for a worker, and when this worker was closed to others.
+    pub(crate) waiting_since: Instant,
+    pub(crate) since: Instant,
+    /// The attempts that were in its way have been told to stop.
+    pub(crate) has_preempted: bool,
 }
 
 /// By lane.
@@ -127,7 +137,9 @@ impl Worker {
             last_heard: now,
             uploads: Vec::new(),
             queued_uploads: VecDeque::new(),
+            upload_progress: now,
             attempts: Vec::new(),
+            last_bulk_start: now,
             claim: None,
             layout,
             express_pressure: Duration::ZERO,
@@ -160,7 +172,7 @@ impl Worker {
     /// Whether an attempt of `lane` would have a core to itself. Bulk attempts yield to express ones.
     pub(crate) fn has_idle_core(&self, lane: Lane) -> bool {
         let rivals = match lane {
-            Lane::Express => self.in_lane(lane).0,
+            Lane::Express => self.in_lane(lane, |_| true).0,
             Lane::Bulk => self.attempts.len(),
         };
         rivals < self.spec.cores as usize
@@ -187,11 +199,12 @@ impl Worker {
     /// Lower is better. `None` if there is no room for a usual attempt of `lane`.
     pub(crate) fn crowding(&self, lane: Lane) -> Option<u64> {
         // Express attempts may pass a claim only while it waits for bulk attempts anyway.
-        let held = |claim: Claim| lane == Lane::Bulk || self.lane_has_room(self.grant_for(claim.need));
+        let held =
+            |claim: Claim| lane == Lane::Bulk || self.lane_has_room(self.grant_for(claim.need), |_| true);
         let open = self.state == WorkerState::Active && !self.claim.is_some_and(held);
         let per_core = |attempts: usize| ((attempts as u64) << 10) / u64::from(self.spec.cores.max(1));
         (open && self.has_room(self.grant_for(Need::Usual(lane))))
-            .then(|| (per_core(self.in_lane(lane).0) << 32) + per_core(self.attempts.len()))
+            .then(|| (per_core(self.in_lane(lane, |_| true).0) << 32) + per_core(self.attempts.len()))
     }
 
     pub(crate) fn grant_for(&self, need: Need) -> Grant {
@@ -201,16 +214,31 @@ impl Worker {
             Need::MoreThan(bytes) if bytes * GROWTH <= self.layout.limit_bytes[Lane::Bulk as usize] => {
                 shared(Lane::Bulk, (bytes * GROWTH).max(self.bulk_share_bytes()))
             }
-            Need::MoreThan(_) => Grant { lane: Lane::Bulk, bytes: self.spec.grantable_bytes, alone: true },
+            Need::MoreThan(_) | Need::Alone => {
+                Grant { lane: Lane::Bulk, bytes: self.spec.grantable_bytes, alone: true }
+            }
         }
     }
 
     pub(crate) fn has_room(&self, grant: Grant) -> bool {
-        self.lane_has_room(grant) && self.granted_bytes() + grant.bytes <= self.spec.grantable_bytes
+        self.has_room_beside(grant, |_| true)
     }
 
-    fn lane_has_room(&self, grant: Grant) -> bool {
-        let ((attempts, bytes), lane) = (self.in_lane(grant.lane), grant.lane as usize);
+    /// Whether it would have room if it ran only the attempts that `stay`.
+    pub(crate) fn has_room_beside(&self, grant: Grant, stays: impl Fn(&Attempt) -> bool) -> bool {
+        let granted_bytes: u64 = Lane::ALL.into_iter().map(|lane| self.in_lane(lane, &stays).1).sum();
+        self.lane_has_room(grant, stays) && granted_bytes + grant.bytes <= self.spec.grantable_bytes
+    }
+
+    /// An attempt that runs alone is entitled to the express reserve, and is no overflow.
+    pub(crate) fn bulk_lane_overflows(&self, stays: impl Fn(&Attempt) -> bool) -> bool {
+        let (attempts, bytes) = self.in_lane(Lane::Bulk, stays);
+        let lane = Lane::Bulk as usize;
+        attempts > 1 && (attempts > self.layout.slots[lane] || bytes > self.layout.limit_bytes[lane])
+    }
+
+    fn lane_has_room(&self, grant: Grant, stays: impl Fn(&Attempt) -> bool) -> bool {
+        let ((attempts, bytes), lane) = (self.in_lane(grant.lane, stays), grant.lane as usize);
         if grant.alone {
             return attempts == 0;
         }
@@ -218,9 +246,9 @@ impl Worker {
     }
 
     /// The number of attempts, and their memory.
-    fn in_lane(&self, lane: Lane) -> (usize, u64) {
-        let grants = self.attempts.iter().map(|attempt| attempt.grant).filter(|grant| grant.lane == lane);
-        grants.fold((0, 0), |(attempts, bytes), grant| (attempts + 1, bytes + grant.bytes))
+    fn in_lane(&self, lane: Lane, stays: impl Fn(&Attempt) -> bool) -> (usize, u64) {
+        let counted = self.attempts.iter().filter(|attempt| attempt.grant.lane == lane && stays(attempt));
+        counted.fold((0, 0), |(attempts, bytes), attempt| (attempts + 1, bytes + attempt.grant.bytes))
     }
 
     fn granted_bytes(&self) -> u64 {

@@ -90,7 +90,7 @@ impl Backends {
         }
         let reason =
             ErrorKind::Cancelled.with(format!("canceling statement at the request of {}", user.name));
-        backend.canceller.interrupt(reason.clone());
+        backend.canceller.cancel_request(reason.clone());
         // Its rows may still be on their way, when the statement has done executing.
         let query = backend.status.lock().query.clone();
         query.inspect(|query| query.cancel(reason));
@@ -148,10 +148,10 @@ impl Backend {
 
     /// In the words of `pg_stat_activity`.
     pub(crate) fn state(&self) -> &'static str {
-        let is_executing = self.canceller.is_executing();
+        let is_answering = self.canceller.is_answering();
         let status = self.status.lock();
         match status.transaction {
-            _ if is_executing || status.query.as_ref().is_some_and(QueryControl::is_in_flight) => "active",
+            _ if is_answering || status.query.as_ref().is_some_and(QueryControl::is_in_flight) => "active",
             TransactionState::Idle => "idle",
             TransactionState::Open => "idle in transaction",
             TransactionState::Failed => "idle in transaction (aborted)",

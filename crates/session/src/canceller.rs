@@ -6,11 +6,14 @@ use std::time::{Duration, Instant};
 use crossdock_coordinator::QueryControl;
 use crossdock_protocol::Error;
 use parking_lot::Mutex;
+use tokio::sync::mpsc;
 
 /// A cheap handle; clones share everything.
 #[derive(Clone, Default)]
 pub struct Canceller {
     activity: Arc<Mutex<Activity>>,
+    /// Leads to the protocol, for as long as that is answering a request.
+    request: Arc<Mutex<Option<mpsc::Sender<Error>>>>,
 }
 
 #[derive(Default)]
@@ -38,6 +41,28 @@ impl Canceller {
         }
         *interruption = Some(reason);
         true
+    }
+
+    /// For a protocol that is about to answer a request. Parsing it and sending its rows lie outside
+    /// [`crate::Session::execute`], so other sessions' cancels for those come through what this returns.
+    pub fn watch_request(&self) -> mpsc::Receiver<Error> {
+        let (sender, cancels) = mpsc::channel(1);
+        *self.request.lock() = Some(sender);
+        cancels
+    }
+
+    /// Stops whatever the session is doing, on another's behalf.
+    pub(crate) fn cancel_request(&self, reason: Error) {
+        if !self.interrupt(reason.clone())
+            && let Some(request) = &*self.request.lock()
+        {
+            // The request has ended, or has been cancelled already.
+            let _ = request.try_send(reason);
+        }
+    }
+
+    pub(crate) fn is_answering(&self) -> bool {
+        self.is_executing() || self.request.lock().as_ref().is_some_and(|request| !request.is_closed())
     }
 
     /// The session counts as executing until the result is dropped.

@@ -185,7 +185,8 @@ impl Session {
     }
 
     pub(crate) fn begin_query_of(&self, sql: &str) -> Result<(QueryHandle, Deadline)> {
-        let mut handle = self.database.coordinator().begin(&self.user.name, self.user.id, sql)?;
+        let mut handle =
+            self.database.coordinator().begin_in_session(&self.user.name, self.allowance(), sql)?;
         handle.tune(self.settings.tuning());
         self.canceller.aim_at(handle.control());
         self.backend.status.lock().query = Some(handle.control());

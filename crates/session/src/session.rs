@@ -43,6 +43,7 @@ pub struct Session {
     pub(crate) backend: Arc<Backend>,
     pub(crate) warnings: Vec<String>,
     pub(crate) seat: Seat,
+    allowance: Allowance,
     /// Of the latest statement, for its entry in the audit trail.
     pub(crate) details: Details,
 }
@@ -73,6 +74,7 @@ impl Session {
         Self {
             catalog: database.transaction(&user),
             seat: Seat::default(),
+            allowance: database.allowance(&user),
             details: Details::default(),
             ingestions: HashMap::new(),
             backend: database.backends().register(user.clone(), canceller.clone()),
@@ -90,7 +92,7 @@ impl Session {
     }
 
     pub fn allowance(&self) -> Allowance {
-        self.database.allowance(&self.user)
+        self.allowance.clone()
     }
 
     pub fn canceller(&self) -> Canceller {

@@ -1,10 +1,11 @@
 //! Keeps the spool usable while one of several stores is lost.
 //!
-//! An object's home is the store that its path hashes to. If that is lost, a spooled object goes to one of the next
+//! An object's home is the store that its path hashes to. If that is lost or full, a spooled object goes to one of the next
 //! stores in the list instead, and readers look there too. This is safe only because each of the spool's names is
 //! written once. Tables and the catalog never move.
 
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::ErrorKind::{Corrupt, DiskFull, StoreUnavailable};
+use crossdock_protocol::Result;
 use futures::future::BoxFuture;
 
 use crate::Storage;
@@ -23,7 +24,7 @@ impl Storage {
     }
 }
 
-/// Sends `request` to the first of `places`, and to the later ones if that is lost or lacks the object.
+/// Sends `request` to the first of `places`, and to the later ones if that is lost, is full or lacks the object.
 pub(crate) fn in_any<'a, T: Send + 'a, F: Future<Output = Result<T>> + Send + 'a>(
     places: &'a [&'a Shard],
     request: &'a (impl Fn(&'a Shard) -> F + Sync),
@@ -36,6 +37,7 @@ pub(crate) fn in_any<'a, T: Send + 'a, F: Future<Output = Result<T>> + Send + 'a
 }
 
 /// Runs `request`, which goes to `shard`. If `fallback` does not succeed either, the error is that of `request`.
+/// But an object is not called missing while a store that may have it is away.
 pub(crate) async fn with_fallback<T, F: Future<Output = Result<T>>>(
     shard: &Shard,
     request: impl Future<Output = Result<T>>,
@@ -50,8 +52,10 @@ pub(crate) async fn with_fallback<T, F: Future<Output = Result<T>>>(
         Ok(answer) = once_lost => return Ok(answer),
         outcome = request => outcome,
     };
-    match outcome {
-        Err(error) if error.kind == ErrorKind::Corrupt => fallback().await.or(Err(error)),
-        outcome => outcome,
-    }
+    let error = match outcome {
+        Err(error) if matches!(error.kind, Corrupt | DiskFull | StoreUnavailable) => error,
+        outcome => return outcome,
+    };
+    let is_missing = error.kind == Corrupt;
+    fallback().await.map_err(|other| if is_missing && other.kind == StoreUnavailable { other } else { error })
 }

@@ -3,8 +3,8 @@
 //! Paths are relative to the cluster's root, with `/` between their parts, and a prefix is a whole
 //! number of parts. Every call rides out a short outage by itself, so an error is final for the
 //! caller: `StoreUnavailable` after the retries, `Corrupt` for an object that is missing or too
-//! short, `Conflict` for a lost race, `DiskFull`, `StoreLostData`, or `Configuration`. Whatever is written outside
-//! `spool/` is on disk before it is acknowledged. This crate does not know what the objects hold.
+//! short, `Conflict` for a lost race, `DiskFull`, `StoreLostData`, or `Configuration`. Whatever is written
+//! is on disk before it is acknowledged. This crate does not know what the objects hold.
 //!
 //! Calls queue for their turn (see `limiter`), so a call that has begun must be polled or dropped, never set aside.
 
@@ -53,6 +53,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub struct Storage {
     shards: Arc<[Arc<Shard>]>,
     priority: Priority,
+    gives_up_on_lost_stores: bool,
     /// Bounds the requests of reads that span several stores.
     scattered_requests: Arc<Semaphore>,
     /// Which URLs may be resolved. It does not restrict the calls that take paths.
@@ -96,6 +97,7 @@ impl Storage {
         Self {
             shards,
             priority: Priority::default(),
+            gives_up_on_lost_stores: false,
             scattered_requests: Arc::new(Semaphore::new(ranges::MAX_SCATTERED_REQUESTS)),
             access: Access::default(),
             external: Arc::default(),

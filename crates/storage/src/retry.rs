@@ -18,6 +18,8 @@ pub(crate) const USUAL_PATIENCE: Duration = Duration::from_secs(15);
 const THROTTLED_PATIENCE: Duration = Duration::from_secs(10 * 60);
 /// S3 refuses a token that has just expired, and the next request has a new one. These tries take about a second.
 const TRIES_AFTER_A_REFUSAL: u32 = 8;
+/// See [`Storage::giving_up_on_lost_stores`].
+const LOST_STORE_PATIENCE: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
@@ -33,15 +35,32 @@ pub(crate) struct Demand {
     pub is_write: bool,
     /// Zero if it is small or not known.
     pub bytes: u64,
+    pub gives_up_if_lost: bool,
 }
 
 impl Storage {
+    /// A handle whose requests fail soon, once [`Self::watch`] has lost their store and there are others.
+    /// Its user can then get on with work that needs only those.
+    pub fn giving_up_on_lost_stores(self) -> Self {
+        Self { gives_up_on_lost_stores: self.shards.len() > 1, ..self }
+    }
+
+    /// Whether some of this handle's requests now fail at once, or soon will.
+    pub fn gives_up_on_some_store(&self) -> bool {
+        self.gives_up_on_lost_stores && !self.unreachable_stores().is_empty()
+    }
+
     pub(crate) fn read(&self, bytes: u64) -> Demand {
-        Demand { priority: self.priority, is_write: false, bytes }
+        Demand {
+            priority: self.priority,
+            is_write: false,
+            bytes,
+            gives_up_if_lost: self.gives_up_on_lost_stores,
+        }
     }
 
     pub(crate) fn write(&self, bytes: u64) -> Demand {
-        Demand { priority: self.priority, is_write: true, bytes }
+        Demand { is_write: true, ..self.read(bytes) }
     }
 }
 
@@ -99,6 +118,20 @@ impl Shard {
 
     /// Like [`Self::retry`], for a request whose errors have their kinds already. `Overloaded` means throttled.
     pub async fn persist<T, F: Future<Output = Result<T>>>(
+        &self,
+        demand: Demand,
+        request: impl FnMut() -> F,
+    ) -> Result<T> {
+        tokio::select! {
+            biased;
+            () = self.contact.until_lost_for(LOST_STORE_PATIENCE), if demand.gives_up_if_lost => {
+                Err(ErrorKind::StoreUnavailable.with(format!("store {} cannot be reached", self.url)))
+            }
+            outcome = self.keep_trying(demand, request) => outcome,
+        }
+    }
+
+    async fn keep_trying<T, F: Future<Output = Result<T>>>(
         &self,
         demand: Demand,
         mut request: impl FnMut() -> F,

@@ -26,7 +26,8 @@ const PARTS_OF_EACH_SIZE: usize = 1000;
 /// Writing the last possible part, empty and never used, is such a touch.
 const TOUCH_INTERVAL: Duration = Duration::from_secs(10);
 const TOUCHED_PART: usize = 9999;
-const SMALL_WRITE: Demand = Demand { priority: Priority::Bulk, is_write: true, bytes: 0 };
+const SMALL_WRITE: Demand =
+    Demand { priority: Priority::Bulk, is_write: true, bytes: 0, gives_up_if_lost: false };
 
 /// Nothing is visible before [`Self::finish`], and dropping the upload removes its parts. It holds
 /// about 10 MiB: one part being filled and one being sent.
@@ -41,7 +42,8 @@ pub struct Upload {
 struct Transfer {
     shard: Arc<Shard>,
     location: Path,
-    priority: Priority,
+    /// That of a write of nothing.
+    demand: Demand,
     pending: Vec<Bytes>,
     pending_bytes: usize,
     total_bytes: u64,
@@ -63,7 +65,7 @@ impl Storage {
         let transfers = self.shards_holding(path).map(|shard| Transfer {
             shard: shard.clone(),
             location: location.clone(),
-            priority: self.priority,
+            demand: self.write(0),
             pending: Vec::new(),
             pending_bytes: 0,
             total_bytes: 0,
@@ -129,7 +131,7 @@ impl Transfer {
     async fn presign_part(&mut self, index: usize) -> Result<String> {
         let multipart = match &mut self.multipart {
             Some(multipart) => multipart,
-            none => none.insert(Multipart::begin(&self.shard, &self.location).await?),
+            none => none.insert(Multipart::begin(&self.shard, &self.location, self.demand).await?),
         };
         let presigner = self.shard.presigner.as_ref().filter(|_| index < TOUCHED_PART);
         let presigner = presigner
@@ -178,14 +180,14 @@ impl Transfer {
 
     /// That of sending what is pending.
     fn demand(&self) -> Demand {
-        Demand { priority: self.priority, is_write: true, bytes: self.pending_bytes as u64 }
+        Demand { bytes: self.pending_bytes as u64, ..self.demand }
     }
 
     async fn send_part(&mut self) -> Result<()> {
         let demand = self.demand();
         let multipart = match &mut self.multipart {
             Some(multipart) => multipart,
-            none => none.insert(Multipart::begin(&self.shard, &self.location).await?),
+            none => none.insert(Multipart::begin(&self.shard, &self.location, self.demand).await?),
         };
         multipart.collect_part().await?;
         let payload = PutPayload::from_iter(self.pending.drain(..));
@@ -201,9 +203,8 @@ impl Transfer {
 }
 
 impl Multipart {
-    async fn begin(shard: &Arc<Shard>, location: &Path) -> Result<Self> {
-        let id =
-            shard.retry(SMALL_WRITE, location.as_ref(), || shard.objects.create_multipart(location)).await?;
+    async fn begin(shard: &Arc<Shard>, location: &Path, demand: Demand) -> Result<Self> {
+        let id = shard.retry(demand, location.as_ref(), || shard.objects.create_multipart(location)).await?;
         let (finished, dropped) = (CancellationToken::new(), CancellationToken::new());
         // This task outlives its owner by one request, which is the point of it.
         Handle::current().spawn(tend(

@@ -33,6 +33,8 @@ pub(crate) struct Contact {
     /// Asks for one check, though no request is waiting.
     is_doubted: AtomicBool,
     is_lost: watch::Sender<bool>,
+    /// When a check last found it lost, after one that had not.
+    lost_since: Mutex<Instant>,
 }
 
 /// A request that expects to hear from the store soon.
@@ -46,6 +48,7 @@ impl Contact {
             // A node that has no way to a store should learn so before it is given work.
             is_doubted: true.into(),
             is_lost: watch::Sender::new(false),
+            lost_since: Mutex::new(Instant::now()),
         }
     }
 
@@ -66,6 +69,15 @@ impl Contact {
     pub async fn until_lost(&self) {
         // The sender is our own, so the channel cannot close.
         _ = self.is_lost.subscribe().wait_for(|&is_lost| is_lost).await;
+    }
+
+    /// Returns once it has counted as lost for `length` without a break.
+    pub async fn until_lost_for(&self, length: Duration) {
+        loop {
+            self.until_lost().await;
+            let Some(rest) = length.checked_sub(self.lost_since.lock().elapsed()) else { return };
+            sleep(rest).await;
+        }
     }
 
     fn is_lost(&self) -> bool {
@@ -117,7 +129,11 @@ impl Storage {
                 continue;
             }
             let outcome = shard.check_alive().await;
-            let was_lost = shard.contact.is_lost.send_replace(outcome.is_err());
+            let was_lost = shard.contact.is_lost();
+            if !was_lost {
+                *shard.contact.lost_since.lock() = Instant::now();
+            }
+            shard.contact.is_lost.send_replace(outcome.is_err());
             match outcome {
                 Err(error) if !was_lost => {
                     tracing::warn!(%error, "cannot reach a store");

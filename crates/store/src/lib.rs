@@ -1,9 +1,7 @@
 //! An S3-compatible file server with one bucket, whose credentials come from the cluster's secret.
 //!
-//! An object appears whole or not at all, and conditional writes are atomic. Everything outside
-//! `spool/` is on disk before it is acknowledged. The spool is left to the page cache: it outlasts
-//! this process, and if the machine fails too, its readers' checksums notice. The store knows
-//! nothing of SQL, and nothing of other stores.
+//! An object appears whole or not at all, and conditional writes are atomic. Every object is on disk
+//! before it is acknowledged. The store knows nothing of SQL, and nothing of other stores.
 //!
 //! A [`Shelf`] is the little of this that a worker needs to serve copies of its own outputs.
 

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use crossdock_link::MAX_MESSAGE_BYTES;
 use crossdock_protocol::messages::{Assignment, Priority, ToCoordinator, Usage};
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Profile, Result};
 use crossdock_resources::{Resources, Scratch};
@@ -131,10 +132,13 @@ impl Attempts {
         }
         // A thread that has crashed may have overwritten any memory, so no output is trusted after it.
         let outcome = outcome.and_then(|manifest| crashes::check().map(|()| manifest));
-        let is_corrupt = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt);
+        let outcome = outcome.and_then(check_size);
+        let may_name_input = outcome
+            .as_ref()
+            .is_err_and(|error| matches!(error.kind, ErrorKind::Corrupt | ErrorKind::StoreUnavailable));
         let mut running = self.running.lock();
         if let Some(attempt) = running.remove(&id) {
-            let unreadable_input = attempt.resources.unreadable_input().filter(|_| is_corrupt);
+            let unreadable_input = attempt.resources.unreadable_input().filter(|_| may_name_input);
             let report = ToCoordinator::Finished { attempt: id, outcome, usage, profile, unreadable_input };
             // The outbox is closed or full only if the registration is over, or is about to be.
             let _ = attempt.outbox.try_send(report);
@@ -154,6 +158,14 @@ impl Attempt {
             catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| Err(describe(panic.as_ref())));
         (outcome, Usage { cpu: threads::own_cpu_time(), ..self.resources.usage() })
     }
+}
+
+/// A report that is too large to send would end the registration, and with it every other attempt.
+fn check_size(manifest: Manifest) -> Result<Manifest> {
+    if crossdock_link::encoded_bytes(&manifest) > MAX_MESSAGE_BYTES / 4 * 3 {
+        return Err(ErrorKind::TooComplex.with("the index of a task's output is too large to send"));
+    }
+    Ok(manifest)
 }
 
 fn describe(panic: &(dyn Any + Send)) -> Error {

@@ -4,7 +4,7 @@
 //! checked before anything is read. So a worker that is cut off stops by itself, and one that wakes
 //! from a pause stops before it obeys any order that waited in its socket.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use crossdock_link::{Receiver, Sender};
@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
-use crate::{Worker, memory, registration::Registered, stores::Stores};
+use crate::{Worker, memory, registration::Registered, stalls::Stalls, stores::Stores};
 
 /// Far more than a worker's attempts and a lease's heartbeats can fill.
 const OUTBOX_MESSAGES: usize = 4096;
@@ -40,6 +40,8 @@ pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Store
         unanswered: VecDeque::new(),
         draining_since: None,
         uploads: JoinSet::new(),
+        task_parts: HashMap::new(),
+        stalls: Stalls::default(),
     };
     // Sending is apart from the rest, because it blocks for good when the network drops our packets.
     tokio::select! {
@@ -71,6 +73,9 @@ struct Lease<'a> {
     draining_since: Option<Instant>,
     /// The coordinator orders only a few at a time.
     uploads: JoinSet<(AttemptId, UploadScope, Result<()>)>,
+    /// What has come of large tasks whose `Start` has not.
+    task_parts: HashMap<AttemptId, Vec<u8>>,
+    stalls: Stalls,
 }
 
 struct SentHeartbeat {
@@ -133,6 +138,7 @@ impl Lease<'_> {
             reaches_peers: self.worker.port.is_some() && self.stores.membership.peers.are_reachable(),
             draining,
             spooled_bytes: attempts.spooled_bytes(),
+            stalled: self.stalls.find(attempts),
             kept_stages: self.stores.membership.copies.stages(),
         };
         self.send(ToCoordinator::Heartbeat(heartbeat))?;
@@ -148,7 +154,14 @@ impl Lease<'_> {
     fn obey(&mut self, message: ToWorker) -> Result<bool> {
         match message {
             ToWorker::Lease { heartbeat } => return Ok(self.renew(heartbeat)),
-            ToWorker::Start(assignment) => {
+            ToWorker::TaskPart { attempt, bytes } => {
+                self.task_parts.entry(attempt).or_default().extend_from_slice(&bytes)
+            }
+            ToWorker::Start(mut assignment) => {
+                if let Some(mut task) = self.task_parts.remove(&assignment.attempt) {
+                    task.extend_from_slice(&assignment.task);
+                    assignment.task = task.into();
+                }
                 self.unanswered.iter_mut().for_each(|sent| sent.is_farewell = false);
                 self.worker.attempts.start(assignment, self.stores.clients(), self.outbox.clone())?;
             }

@@ -30,7 +30,8 @@ impl Stores {
     pub(crate) fn connect(worker: &Worker, welcome: &Welcome) -> Result<Self> {
         let messages::Stores { urls, identities } = &welcome.stores;
         let _on_io_runtime = worker.io.enter();
-        let storage = Storage::connect(urls, &worker.config.secret)?.expecting(identities);
+        let storage =
+            Storage::connect(urls, &worker.config.secret)?.expecting(identities).giving_up_on_lost_stores();
         let reader = Reader::with_cache(storage.with_priority(Priority::Bulk), worker.cache.clone());
         let foreground_reader = reader.with_page_cache(worker.pages.clone());
         let watch = spawn(storage.clone().watch());

@@ -263,6 +263,7 @@ pub fn heartbeat(spooled_bytes: Vec<(AttemptId, u64)>) -> ToCoordinator {
         reaches_peers: true,
         draining: false,
         spooled_bytes,
+        stalled: Vec::new(),
         kept_stages: Vec::new(),
     };
     ToCoordinator::Heartbeat(heartbeat)

@@ -151,15 +151,21 @@ async fn a_query_is_not_finished_until_its_last_row_has_been_taken() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_result_that_has_gone_from_the_spool_is_an_error() {
-    let rig = Rig::start().await;
-    let mut worker = rig.worker().await;
-    let (_, client) = rig.run(series(10));
-    let assignment = worker.assignment().await;
-    let manifest = worker.execute(&assignment).await;
-    rig.store.storage().delete(&rig.spool().await[0]).await.unwrap();
-    worker.report(assignment.attempt, Ok(manifest)).await;
-    assert_eq!(client.await.unwrap().unwrap_err().kind, ErrorKind::Corrupt);
+async fn a_result_that_has_gone_from_the_spool_is_computed_again_and_is_an_error_the_fourth_time() {
+    for losses in [3, 4] {
+        let rig = Rig::start().await;
+        let mut worker = rig.worker().await;
+        let (_, client) = rig.run(series(10));
+        for _ in 0..losses {
+            let assignment = worker.assignment().await;
+            let manifest = worker.execute(&assignment).await;
+            rig.store.storage().delete_prefix("spool").await.unwrap();
+            worker.report(assignment.attempt, Ok(manifest)).await;
+        }
+        let _serving = worker.serve();
+        let expected = if losses < 4 { Ok(counting(10)) } else { Err(ErrorKind::Corrupt) };
+        assert_eq!(client.await.unwrap().map_err(|error| error.kind), expected);
+    }
 }
 
 /// Trap 22.

@@ -137,6 +137,8 @@ pub async fn open(config: &Config, host: usize) -> Result<(Box<dyn Stream>, Opti
     socket.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE).with_retries(3);
     SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+    // Keep-alives stop while anything that we sent is unacknowledged.
+    SockRef::from(&socket).set_tcp_user_timeout(Some(4 * KEEPALIVE))?;
     if config.get_ssl_mode() == SslMode::Disable {
         return Ok((Box::new(socket), None));
     }

@@ -24,7 +24,10 @@ pub struct Load<'a> {
     pub columns: Option<Vec<TableColumn>>,
     /// `None` if the files go through the coordinator.
     store: Option<Store>,
+    /// The lease has ended.
     lapsed: CancellationToken,
+    /// It has ended with an error of the connection, and not because the load is over.
+    broken: CancellationToken,
     _lease: AbortOnDropHandle<()>,
 }
 
@@ -55,17 +58,23 @@ impl<'a> Load<'a> {
         }
         let Greeting { id, columns, probe } =
             serde_json::from_slice(&line).context("the server is not a coordinator")?;
-        let lapsed = CancellationToken::new();
-        let lapse = lapsed.clone();
+        let broken = CancellationToken::new();
+        let lapsed = broken.child_token();
+        let (on_error, on_end) = (broken.clone(), lapsed.clone());
         let lease = crossdock_resources::spawn(async move {
-            while let Ok(Some(_)) = response.chunk().await {}
-            lapse.cancel();
+            loop {
+                match response.chunk().await {
+                    Ok(Some(_)) => {}
+                    Ok(None) => return on_end.cancel(),
+                    Err(_) => return on_error.cancel(),
+                }
+            }
         });
         let store = match probe.filter(|_| !login.through_coordinator) {
             Some(probe) => Store::reach(&probe, &login.server).await,
             None => None,
         };
-        Ok(Self { api, id, columns, store, lapsed, _lease: lease })
+        Ok(Self { api, id, columns, store, lapsed, broken, _lease: lease })
     }
 
     pub async fn upload(
@@ -126,14 +135,17 @@ impl<'a> Load<'a> {
         }
         let request = self.api.request(Method::POST, &format!("/{}/commit?files={files}", self.id));
         let in_doubt = "the commit got no answer, so the load may have been saved: look before you repeat it";
-        let response = request.send().await.context(in_doubt)?;
-        let status = response.status();
-        if !status.is_success() {
-            // Only the coordinator's own refusal proves anything. A proxy may have passed the commit on.
-            let from_elsewhere = || anyhow!("the server answered {status}").context(in_doubt);
-            return Err(coordinators_error(response).await.unwrap_or_else(from_elsewhere));
-        }
-        Ok(response.json::<Committed>().await.context(in_doubt)?.rows)
+        let commit = async {
+            let response = request.send().await.context(in_doubt)?;
+            let status = response.status();
+            if !status.is_success() {
+                // Only the coordinator's own refusal proves anything. A proxy may have passed the commit on.
+                let from_elsewhere = || anyhow!("the server answered {status}").context(in_doubt);
+                return Err(coordinators_error(response).await.unwrap_or_else(from_elsewhere));
+            }
+            Ok(response.json::<Committed>().await.context(in_doubt)?.rows)
+        };
+        self.broken.run_until_cancelled(commit).await.context(in_doubt)?
     }
 }
 

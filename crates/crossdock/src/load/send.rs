@@ -2,11 +2,13 @@
 
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use crossdock_plan::TableColumn;
 use futures::stream;
 use indicatif::ProgressBar;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
@@ -62,10 +64,14 @@ impl Sender<'_> {
         number: usize,
         convert: impl FnOnce(BufWriter<Pipe>) -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        let (output, mut input) = mpsc::channel(2);
+        let (output, input) = mpsc::channel(2);
         let conversion = spawn_blocking(|| convert(BufWriter::with_capacity(CHUNK_BYTES, Pipe(output))));
-        let chunks = stream::poll_fn(move |context| input.poll_recv(context));
+        let input = Arc::new(Mutex::new(input));
+        let body = input.clone();
+        let chunks = stream::poll_fn(move |context| body.lock().poll_recv(context));
         let sent = self.load.upload(number, chunks).await;
+        // A connection that is stuck still owns the body, and the converter would wait for it to read on.
+        input.lock().close();
         // Each side's failure breaks the other, so report the cause and not its echo.
         match conversion.await.context("it is damaged")? {
             Err(error) if !format!("{error:#}").contains(UPLOAD_ENDED) => Err(error),

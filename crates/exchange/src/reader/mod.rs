@@ -131,7 +131,16 @@ impl Reader {
                     return Ok(length as usize);
                 }
                 Err(error) if error.kind == ErrorKind::Corrupt => self.turn_to_next_copy(piece, error)?,
-                Err(error) => return Err(error),
+                Err(error) => {
+                    // With other stores left, the output can be made again and kept there.
+                    let storage = &self.exchange.storage;
+                    let is_on_lost_store = error.kind == ErrorKind::StoreUnavailable
+                        && (1..storage.store_count()).contains(&storage.unreachable_stores().len());
+                    if let Some(segment) = self.fetcher.missing().filter(|_| is_on_lost_store) {
+                        self.resources.record_unreadable_input(segment.attempt);
+                    }
+                    return Err(error);
+                }
             }
         }
     }

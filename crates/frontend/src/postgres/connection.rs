@@ -264,18 +264,18 @@ async fn under_watch(
     input: &mut Input,
     cancels: &mut Cancels<'_>,
 ) -> Result<Result<()>> {
+    let mut from_other_sessions = canceller.watch_request();
     let mut answer = std::pin::pin!(answer);
     loop {
-        tokio::select! {
+        let reason = tokio::select! {
             biased;
             outcome = &mut answer => return Ok(outcome),
             error = input.hung_up() => return Err(error),
-            () = cancels.next() => {
-                let reason = ErrorKind::Cancelled.with("canceling statement due to user request");
-                if !canceller.interrupt(reason.clone()) {
-                    return Ok(Err(reason));
-                }
-            }
+            () = cancels.next() => ErrorKind::Cancelled.with("canceling statement due to user request"),
+            Some(reason) = from_other_sessions.recv() => reason,
+        };
+        if !canceller.interrupt(reason.clone()) {
+            return Ok(Err(reason));
         }
     }
 }

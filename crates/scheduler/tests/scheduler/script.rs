@@ -69,6 +69,21 @@ scripts! {
     first_row_waits_for_the_store
     worker_cut_off_from_its_peers
     damage_after_the_first_row
+    damage_before_the_first_row
+    waiting_for_a_store_gives_up_the_place
+    spool_on_a_lost_store
+    silence_during_an_outage
+    useless_workers_do_not_outvote
+    more_users_than_slots
+    one_users_runaways_make_room
+    claim_has_a_deadline
+    only_the_largest_refuses_memory
+    half_the_disks_broken
+    suspect_is_not_duplicated
+    stalled_attempts
+    store_too_full_for_a_precaution
+    upload_hangs_or_fails
+    isolated_replica_uploads
 }
 
 fn run(path: &str) {
@@ -95,18 +110,31 @@ fn run(path: &str) {
     assert!(transcript == script, "the scheduler did this instead:\n{transcript}");
 }
 
-/// It would be too long as a script.
-#[test]
-fn a_task_whose_workers_die_without_a_word_is_given_up_in_the_end() {
+/// Kills each worker that the task starts on, and with `churn` an idle one too. Returns how many that took.
+fn deaths_until_given_up(churn: bool) -> Option<u32> {
     let mut player = Player::new();
     player.play(&["query", "1"]);
     player.play(&["stage", "1.1"]);
     let is_given_up = |number: &u32| {
-        let name = format!("w{number}");
-        assert!(matches!(player.play(&["join", &name])[..], [Command::Start { .. }]));
+        let (name, idle) = (format!("w{}", 2 * number), format!("w{}", 2 * number + 1));
+        let mut commands = player.play(&["join", &name]);
+        commands.extend(player.play(&["wait", "1000ms"]));
+        let [Command::Start { memory_bytes, .. }] = commands[..] else { panic!("{commands:?}") };
+        assert_eq!(memory_bytes == 1000 << 20, *number > 24, "after 24 deaths it runs alone");
+        if churn {
+            player.play(&["join", &idle]);
+            player.play(&["kill", &idle]);
+        }
         player.play(&["kill", &name]).iter().any(|command| matches!(command, Command::Fail { .. }))
     };
-    assert_eq!((1..2000).find(is_given_up), Some(1000));
+    (1..2000).find(is_given_up)
+}
+
+/// It would be too long as a script.
+#[test]
+fn a_task_whose_workers_die_without_a_word_is_given_up_soon_unless_others_die_too() {
+    assert_eq!(deaths_until_given_up(false), Some(33));
+    assert_eq!(deaths_until_given_up(true), Some(100));
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -115,6 +143,8 @@ enum Health {
     Mute,
     CutOff,
     Isolated,
+    /// Both cut off and isolated.
+    Stranded,
     Draining,
 }
 
@@ -157,6 +187,7 @@ impl Player {
             ["kill", name] => Event::WorkerLeft(worker(name)),
             ["mute", name] => return self.set_health(worker(name), Health::Mute),
             ["cut", name] => return self.set_health(worker(name), Health::CutOff),
+            ["strand", name] => return self.set_health(worker(name), Health::Stranded),
             ["isolate", name] => return self.set_health(worker(name), Health::Isolated),
             ["drain", name] => return self.set_health(worker(name), Health::Draining),
             ["heal", name] => return self.set_health(worker(name), Health::Well),
@@ -180,6 +211,16 @@ impl Player {
             ["horizon", name, task] => {
                 Event::HorizonMoved { stage: stage(name), horizon: task.parse().unwrap() }
             }
+            ["send", name] => Event::RowsSent(query(name)),
+            ["stalled", name] => {
+                Event::Stalled { worker: self.hosts[&attempt(name)], attempt: attempt(name) }
+            }
+            ["unreadable", name] => {
+                Event::ResultUnreadable { attempt: attempt(name), error: ErrorKind::Corrupt.with("trouble") }
+            }
+            ["floor", user, percent] => {
+                Event::FloorSet { user: UserId(user.parse().unwrap()), percent: percent.parse().unwrap() }
+            }
             ["end", name] => Event::QueryEnded(query(name)),
             ["ok" | "fail", name, ..] => {
                 let rows = number("rows").unwrap_or(1);
@@ -193,13 +234,13 @@ impl Player {
                 let (attempt, cpu) = (attempt(name), Duration::from_millis(number("cpu").unwrap_or(10)));
                 Event::Finished { worker: self.hosts[&attempt], attempt, outcome, cpu }
             }
-            ["uploaded", name, "by", uploader] => {
+            ["uploaded", name, "by", uploader, ..] => {
                 let (worker, attempt) = (worker(uploader), attempt(name));
                 Event::Uploaded {
                     worker,
                     attempt,
                     scope: self.upload_orders[&(worker, attempt)].clone(),
-                    outcome: Ok(()),
+                    outcome: option("error").map_or(Ok(()), |kind| Err(error_kind(kind).with("trouble"))),
                 }
             }
             _ => panic!("cannot play {words:?}"),
@@ -213,8 +254,8 @@ impl Player {
             return Vec::new();
         }
         let health = crossdock_scheduler::Health {
-            reaches_stores: health != Health::CutOff,
-            reaches_peers: health != Health::Isolated,
+            reaches_stores: !matches!(health, Health::CutOff | Health::Stranded),
+            reaches_peers: !matches!(health, Health::Isolated | Health::Stranded),
             draining: health == Health::Draining,
         };
         self.scheduler.handle(self.now, Event::Heartbeat { worker, health })
@@ -274,7 +315,16 @@ fn show(command: &Command) -> String {
 
 fn error_kind(name: &str) -> ErrorKind {
     use ErrorKind::*;
-    let kinds = [Cancelled, Corrupt, CrashesWorkers, DiskFull, DivisionByZero, OutOfMemory, StoreUnavailable];
+    let kinds = [
+        Cancelled,
+        Configuration,
+        Corrupt,
+        CrashesWorkers,
+        DiskFull,
+        DivisionByZero,
+        OutOfMemory,
+        StoreUnavailable,
+    ];
     kinds.into_iter().find(|kind| format!("{kind:?}") == name).unwrap()
 }
 

@@ -39,7 +39,7 @@ impl Key {
         self.0.starts_with("catalog/")
     }
 
-    pub fn must_last(&self) -> bool {
-        self.spool_owner().is_none()
+    pub fn is_spooled(&self) -> bool {
+        self.spool_owner().is_some()
     }
 }

@@ -135,9 +135,7 @@ impl Disk {
     pub fn publish(&self, draft: Draft, condition: &Condition) -> Outcome<Stamp> {
         let Draft { file, key, claim } = draft;
         file.as_file().set_modified(self.next_write_time())?;
-        if key.must_last() {
-            file.as_file().sync_all()?;
-        }
+        file.as_file().sync_all()?;
         let (stamp, path) = (self.tagged(&key, Stamp::of(&file.as_file().metadata()?)), self.path_of(&key));
         let _guard = self.lock(&key);
         let current = stamp_at(&path)?.map(|stamp| self.tagged(&key, stamp));
@@ -162,7 +160,8 @@ impl Disk {
         fs::remove_file(&path)?;
         self.space.release(key, stamp.bytes);
         self.prune_folders(&path);
-        self.sync_folders(key)
+        // Spooled data that comes back after a loss of power is swept again.
+        if key.is_spooled() { Ok(()) } else { self.sync_folders(key) }
     }
 
     fn move_into_place(&self, file: NamedTempFile, path: &Path) -> Outcome<()> {
@@ -186,12 +185,10 @@ impl Disk {
 
     /// All of them, since another request may have made one and not yet synced its parent.
     fn sync_folders(&self, key: &Key) -> Outcome<()> {
-        if key.must_last() {
-            for folder in
-                self.path_of(key).ancestors().skip(1).take_while(|folder| folder.starts_with(&self.objects))
-            {
-                ignore_missing(sync_folder(folder))?;
-            }
+        for folder in
+            self.path_of(key).ancestors().skip(1).take_while(|folder| folder.starts_with(&self.objects))
+        {
+            ignore_missing(sync_folder(folder))?;
         }
         Ok(())
     }
@@ -203,7 +200,7 @@ impl Disk {
             for name in self.names_in(&folder)? {
                 if name.ends_with('/') {
                     folders.push(name);
-                } else if let Some(key) = Key::parse(name).ok().filter(|key| !key.must_last()) {
+                } else if let Some(key) = Key::parse(name).ok().filter(Key::is_spooled) {
                     self.space.record(&key, fs::metadata(self.path_of(&key))?.len());
                 }
             }
@@ -227,10 +224,10 @@ impl Disk {
     }
 
     fn lock(&self, key: &Key) -> MutexGuard<'_, ()> {
-        // The spool has locks of its own, so that it never waits for another key's sync.
+        // The spool has locks of its own, so that it never waits for the sync of a table's file.
         let half = KEY_LOCKS / 2;
         let slot = xxh3_64(key.as_str().as_bytes()) as usize % half;
-        self.key_locks[slot + if key.must_last() { half } else { 0 }].lock()
+        self.key_locks[slot + if key.is_spooled() { 0 } else { half }].lock()
     }
 
     fn path_of(&self, key: &Key) -> PathBuf {

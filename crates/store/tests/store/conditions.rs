@@ -12,7 +12,6 @@ use crate::proxy::{Fault, Proxy};
 async fn of_many_creators_exactly_one_wins() {
     let store = TestStore::start().await;
     let storage = store.storage();
-    // The spool is not synced, so its races are much closer.
     for path in (0..40).map(|round| format!("spool/race/{round}")).chain(["race".into()]) {
         let outcomes =
             join_all((0..16u8).map(|rival| storage.put_if_absent(&path, vec![rival].into()))).await;

@@ -40,6 +40,12 @@ pub const MUST_HAPPEN: [&str; 25] = [
     "worker expelled",
 ];
 
+/// What runs with partial faults must bring about besides.
+pub const MUST_HAPPEN_WITH_PARTIAL_FAULTS: [&str; 3] = ["stall", "result lost", "result started over"];
+
+/// A query's only attempt is never preempted sooner.
+const MIN_LONE_RUN: Duration = Duration::from_secs(2);
+
 /// What a query may have outside the store when it begins a task: ten seconds, and the time to notice.
 const MAX_UNSTORED_AGE: Duration = Duration::from_millis(10_100);
 
@@ -59,7 +65,8 @@ pub struct Checker {
     /// The stage of which a task has got a second winner in this step.
     recomputed: Option<StageId>,
     last_tick: Duration,
-    delivering: BTreeSet<QueryId>,
+    /// The queries whose clients have rows.
+    sending: BTreeSet<QueryId>,
     /// `true` once ended. Removed once drained.
     queries: BTreeMap<QueryId, bool>,
 }
@@ -72,6 +79,7 @@ struct Worker {
 struct Running {
     worker: WorkerId,
     memory_bytes: u64,
+    started: Duration,
     stopped: bool,
 }
 
@@ -226,6 +234,9 @@ impl Checker {
             {
                 self.unstored.remove(&attempt.task);
             }
+            Event::RowsSent(query) => _ = self.sending.insert(*query),
+            Event::Stalled { .. } => self.count("stall"),
+            Event::ResultUnreadable { .. } => self.count("result lost"),
             Event::Tick
             | Event::FloorSet { .. }
             | Event::Uploaded { .. }
@@ -239,17 +250,19 @@ impl Checker {
             Command::Start { worker, attempt, cause, memory_bytes, .. } => {
                 self.count(cause.name());
                 (attempt, worker, memory_bytes).hash(&mut self.digest);
-                self.start(attempt, worker, memory_bytes);
+                self.start(now, attempt, worker, memory_bytes);
                 if cause == AttemptCause::First {
                     self.check_uploads_keep_up(attempt.task.stage);
                 }
             }
             Command::Stop { worker, attempt } => {
-                // Wanted work may be stopped only to make room, and never all of a query's.
+                // Wanted work may be stopped only to make room, and the last of a query's only if it is a long one.
                 let goes_on =
                     |(&other, running): (&AttemptId, &Running)| other != attempt && !running.stopped;
-                let makes_room =
-                    matches!(event, Event::Tick) && self.attempts_of(attempt.query()).any(goes_on);
+                let is_long =
+                    self.running.get(&attempt).is_some_and(|running| now - running.started > MIN_LONE_RUN);
+                let makes_room = matches!(event, Event::Tick)
+                    && (is_long || self.attempts_of(attempt.query()).any(goes_on));
                 let is_discarded = self.stages[&attempt.task.stage].deleted;
                 assert!(
                     makes_room || is_discarded || !self.is_wanted(attempt.task),
@@ -302,7 +315,7 @@ impl Checker {
         }
     }
 
-    fn start(&mut self, attempt: AttemptId, id: WorkerId, memory_bytes: u64) {
+    fn start(&mut self, now: Duration, attempt: AttemptId, id: WorkerId, memory_bytes: u64) {
         assert!(self.started.insert(attempt), "the name {attempt} was used twice");
         assert!(self.is_wanted(attempt.task), "{attempt} was started for nothing");
         assert!(attempt.task.number < self.stages[&attempt.task.stage].spec.tasks, "{attempt} has no task");
@@ -316,7 +329,7 @@ impl Checker {
         let worker = worker.unwrap_or_else(|| panic!("{id} cannot take {attempt}"));
         assert!(memory_bytes <= worker.free_bytes, "{id} has no memory for {attempt}");
         worker.free_bytes -= memory_bytes;
-        self.running.insert(attempt, Running { worker: id, memory_bytes, stopped: false });
+        self.running.insert(attempt, Running { worker: id, memory_bytes, started: now, stopped: false });
     }
 
     fn check_uploads_keep_up(&self, reader: StageId) {
@@ -374,8 +387,11 @@ impl Checker {
     fn discard(&mut self, id: StageId) {
         let is_stale = self.recomputed.is_some_and(|changed| self.depends_on(id, changed));
         assert!(is_stale || self.is_unneeded(id), "{id} was deleted while still needed");
-        let is_being_read = self.stages[&id].spec.horizon.is_some() && self.delivering.contains(&id.query);
+        let is_being_read = self.stages[&id].spec.horizon.is_some() && self.sending.contains(&id.query);
         assert!(!is_being_read, "{id} started over after its client got rows");
+        if self.stages[&id].spec.horizon.is_some() {
+            self.count("result started over");
+        }
         self.count(if self.is_unneeded(id) { "stage deleted" } else { "readers restarted" });
         self.forget(id.task(0)..=id.task(u32::MAX));
         let stage = self.stages.get_mut(&id).unwrap();
@@ -387,6 +403,5 @@ impl Checker {
         let (&result, _) = self.siblings(query.stage(0)).last().unwrap();
         let is_safe = self.is_safe(result) || self.inputs(result).all(|input| self.is_safe(input));
         assert!(is_safe, "{query} is delivered, though its input could still be lost");
-        self.delivering.insert(query);
     }
 }

@@ -5,7 +5,11 @@
 //! `checker` sees only what goes into and comes out of the scheduler. A run has faults for a while,
 //! and must then finish every query and leave nothing behind.
 //!
-//! `SEED=n` replays one run, and prints it and what it cost the scheduler. `SEEDS=n` sets how many are tried.
+//! A run with partial faults is different: they never end, and half of the workers are well. Every
+//! finite query must still end, and end well.
+//!
+//! `SEED=n` replays one run, and prints it and what it cost the scheduler. `SEEDS=n` sets how many are
+//! tried, `FIRST_SEED=n` where they begin, and `THREADS=n` how many run at once.
 
 mod checker;
 mod queries;
@@ -40,6 +44,8 @@ struct Scenario {
     disorderly: bool,
     /// Whether the coordinator itself is paused now and then, for longer than a lease.
     stalls: bool,
+    /// Whether the faults are those of `world::partial`, which last.
+    has_partial_faults: bool,
     /// Changes the scheduler's answer to an event, to show that the checker notices.
     defect: Option<fn(&Event, &mut Vec<Command>)>,
 }
@@ -66,7 +72,22 @@ impl Scenario {
             fault_interval,
             disorderly,
             stalls,
+            has_partial_faults: false,
             defect: None,
+        }
+    }
+
+    fn with_partial_faults(seed: u64) -> Self {
+        let random = &mut StdRng::seed_from_u64(seed);
+        Self {
+            workers: *[2, 2, 3, 4, 4, 8, 16].choose(random).unwrap(),
+            queries: random.random_range(1..16),
+            most_tasks: 40,
+            harms_one_machine: false,
+            disorderly: false,
+            stalls: false,
+            has_partial_faults: true,
+            ..Self::from_seed(seed)
         }
     }
 }
@@ -77,26 +98,37 @@ fn setting(name: &str) -> Option<u64> {
 
 #[test]
 fn promises_hold_under_random_faults() {
+    run_seeds(Scenario::from_seed, &checker::MUST_HAPPEN);
+}
+
+#[test]
+fn every_finite_query_ends_well_under_partial_faults_that_last() {
+    run_seeds(Scenario::with_partial_faults, &checker::MUST_HAPPEN_WITH_PARTIAL_FAULTS);
+}
+
+fn run_seeds(scenario: fn(u64) -> Scenario, must_happen: &[&str]) {
     if let Some(seed) = setting("SEED") {
-        World::new(Scenario::from_seed(seed), true).run();
+        World::new(scenario(seed), true).run();
         return;
     }
-    let (seeds, next, total) =
-        (setting("SEEDS").unwrap_or(3000), AtomicU64::new(0), Mutex::new(Coverage::new()));
+    let first = setting("FIRST_SEED").unwrap_or(0);
+    let end = first + setting("SEEDS").unwrap_or(3000);
+    let (next, total) = (AtomicU64::new(first), Mutex::new(Coverage::new()));
     let work = || {
-        for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < seeds) {
-            let outcome = catch_unwind(|| World::new(Scenario::from_seed(seed), false).run());
+        for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < end) {
+            let outcome = catch_unwind(|| World::new(scenario(seed), false).run());
             let checker = outcome.unwrap_or_else(|_| panic!("replay with SEED={seed}"));
             let mut total = total.lock().unwrap();
             checker.coverage.into_iter().for_each(|(what, count)| *total.entry(what).or_default() += count);
         }
     };
+    let threads = setting("THREADS").unwrap_or(std::thread::available_parallelism().unwrap().get() as u64);
     std::thread::scope(|scope| {
-        (0..std::thread::available_parallelism().unwrap().get()).for_each(|_| _ = scope.spawn(work));
+        (0..threads).for_each(|_| _ = scope.spawn(work));
     });
     let total = total.into_inner().unwrap();
     println!("{total:#?}");
-    for what in checker::MUST_HAPPEN {
+    for what in must_happen {
         assert!(total.contains_key(what), "no run had {what:?}");
     }
 }

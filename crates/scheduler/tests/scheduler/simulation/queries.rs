@@ -24,6 +24,9 @@ pub enum Flaw {
     CrashesWorkers,
     /// The store loses some of what the query puts there.
     LosesStoredData,
+    NeverEnds,
+    /// It reads a table from the second store.
+    NeedsSecondStore,
 }
 
 pub struct Query {
@@ -137,7 +140,8 @@ impl Query {
             Some(Flaw::DividesByZero) => kind == ErrorKind::DivisionByZero,
             Some(Flaw::CrashesWorkers) => kind == ErrorKind::CrashesWorkers,
             Some(Flaw::LosesStoredData) => kind == ErrorKind::Corrupt,
-            None => false,
+            Some(Flaw::NeedsSecondStore) => kind == ErrorKind::StoreUnavailable,
+            Some(Flaw::NeverEnds) | None => false,
         }
     }
 }

@@ -61,10 +61,8 @@ impl World {
     }
 
     fn reaches(&self, from: usize, worker: WorkerId) -> bool {
-        let is_apart = |index: usize| {
-            matches!(self.machines[index].harm, Some(Harm::NoPeers | Harm::Isolated | Harm::Paused))
-        };
-        self.machine_of(worker).is_some_and(|to| from == to || !(is_apart(from) || is_apart(to)))
+        let has_disk = |index: usize| self.machines[index].harm != Some(Harm::HungDisk);
+        self.machine_of(worker).is_some_and(|to| has_disk(to) && (from == to || self.are_connected(from, to)))
     }
 
     fn can_read(&self, reader: usize, output: AttemptId, part: usize) -> bool {
@@ -120,7 +118,9 @@ impl World {
             Some(Harm::Paused) => {
                 return self.within(Duration::from_secs(1), Happening::UploadDone(worker, attempt, scope));
             }
-            Some(Harm::NoStore | Harm::Isolated) => Err(ErrorKind::StoreUnavailable),
+            Some(Harm::HungDisk | Harm::HungUploads) => return,
+            Some(Harm::NoStore | Harm::NoStoreNorPeers | Harm::Isolated) => Err(ErrorKind::StoreUnavailable),
+            Some(Harm::WrongKey) => Err(ErrorKind::Configuration),
             _ if self.can_gather(index, attempt, &scope) => Ok(()),
             _ => Err(ErrorKind::Corrupt),
         };

@@ -2,9 +2,11 @@
 //! delays and loses messages, a store, and a coordinator that may stand still.
 //!
 //! A connection loses messages as a real one does: all of them, in one direction or both, from some
-//! moment on. At most half of the machines are harmed at a time, and the harm always ends.
+//! moment on. At most half of the machines are harmed at a time, and the harm always ends, unless it is
+//! one of the `partial` faults.
 
 mod copies;
+mod partial;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -20,6 +22,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use self::copies::Holders;
+use self::partial::PartialFaults;
 use super::Scenario;
 use super::checker::Checker;
 use super::queries::{Flaw, LOOKAHEAD, Query};
@@ -45,6 +48,14 @@ enum Harm {
     Draining,
     /// Its disk fails every attempt.
     Broken,
+    /// Whatever touches its disk never returns.
+    HungDisk,
+    /// It passes probes, but what it sends to the store never arrives.
+    HungUploads,
+    /// It reaches only the coordinator.
+    NoStoreNorPeers,
+    /// The store refuses its key, and it never finds out.
+    WrongKey,
 }
 
 #[derive(Default)]
@@ -81,6 +92,11 @@ enum Happening {
     Fault,
     Stall,
     Heal(usize),
+    /// The harm lasts.
+    Inflict(usize, Harm),
+    LoseSecondStore,
+    /// The watchdog gives up on an attempt that has ignored a stop.
+    Restart(WorkerId),
     Beat(usize),
     Up(Event, Duration),
     Down(WorkerId, Order),
@@ -116,6 +132,7 @@ pub struct World {
     scheduler: Scheduler,
     checker: Checker,
     shape: (u32, u64),
+    partial: PartialFaults,
     machines: Vec<Machine>,
     /// By worker id.
     hosts: Vec<usize>,
@@ -147,6 +164,7 @@ impl World {
             scheduler: Scheduler::new(origin),
             checker: Checker::default(),
             shape: (shape.0, shape.1 << 20),
+            partial: PartialFaults::default(),
             machines: (0..scenario.workers).map(|_| Machine::default()).collect(),
             hosts: Vec::new(),
             queries: BTreeMap::new(),
@@ -161,7 +179,11 @@ impl World {
 
     pub fn run(mut self) -> Checker {
         self.after(TICK, Happening::Tick);
-        self.within(self.scenario.fault_interval, Happening::Fault);
+        if self.scenario.has_partial_faults {
+            self.draw_partial_faults();
+        } else {
+            self.within(self.scenario.fault_interval, Happening::Fault);
+        }
         if self.scenario.stalls {
             self.within(FAULTS_END / 2, Happening::Stall);
         }
@@ -173,7 +195,7 @@ impl World {
         while self.unfinished > 0 || !self.scheduler.is_idle() {
             let ((at, _), happening) = self.agenda.pop_first().unwrap();
             self.now = at;
-            assert!(at < DEADLINE, "no progress, long after the last fault");
+            assert!(at < DEADLINE, "no progress, long after the last fault: {}", self.describe());
             self.happen(happening);
         }
         for (what, mut costs) in self.costs {
@@ -189,6 +211,19 @@ impl World {
         assert!(litter.is_empty(), "left in the store: {litter:?}");
         self.checker.finish();
         self.checker
+    }
+
+    fn describe(&self) -> String {
+        let machines =
+            self.machines.iter().map(|machine| (machine.registration, machine.harm, machine.attempts.keys()));
+        let live = self.queries.iter().filter(|(_, query)| !query.ended).map(|(id, query)| (id, query.flaw));
+        let states = self.scheduler.workers().map(|worker| (worker.id, worker.state));
+        format!(
+            "{:?} on {:?} of {:?}",
+            Vec::from_iter(live),
+            Vec::from_iter(states),
+            Vec::from_iter(machines)
+        )
     }
 
     fn after(&mut self, delay: Duration, happening: Happening) {
@@ -219,6 +254,11 @@ impl World {
             Happening::Fault if self.now < FAULTS_END => self.strike(),
             Happening::Fault | Happening::Stall => {}
             Happening::Heal(machine) => self.heal(machine),
+            Happening::Inflict(machine, harm) => self.harm(machine, harm),
+            Happening::LoseSecondStore => self.lose_second_store(),
+            Happening::Restart(worker) => {
+                self.machine_of(worker).into_iter().for_each(|machine| self.disconnect(machine))
+            }
             Happening::Beat(machine) => self.beat(machine),
             Happening::Up(event, sent) => {
                 if let Event::Heartbeat { worker, .. } = event
@@ -294,13 +334,14 @@ impl World {
                 assert!(!self.scenario.harms_one_machine, "{task} was lost with a single machine");
                 self.delete(task, task);
             }
-            Command::Discard(stage) => self.delete(stage.task(0), stage.task(u32::MAX)),
+            Command::Discard(stage) => {
+                let query = self.queries.get_mut(&stage.query).unwrap();
+                query.is_delivering &= stage != query.result().id;
+                self.delete(stage.task(0), stage.task(u32::MAX));
+            }
             Command::Deliver(query) => self.queries.get_mut(&query).unwrap().is_delivering = true,
             Command::Fail { query, error } => {
-                assert!(
-                    self.queries[&query].deserves(error.kind, self.shape.1),
-                    "{query} did not deserve: {error}"
-                );
+                assert!(self.deserves(query, error.kind), "{query} did not deserve: {error}");
                 self.mark_ended(query);
             }
             Command::Drained(query) => self.delete(query.stage(0).task(0), query.stage(u32::MAX).task(0)),
@@ -335,7 +376,8 @@ impl World {
         // On a smaller cluster its killings alone would take more than half of the workers.
         let may_kill = self.machines.len() >= 16 && !self.scenario.harms_one_machine;
         self.queries.insert(id, Query::random(id, self.scenario.most_tasks, may_kill, &mut self.random));
-        self.tell(Event::QueryStarted { query: id, user: UserId((id.number % 3) as u32) });
+        let user = self.add_partial_flaw(id).unwrap_or(UserId((id.number % 3) as u32));
+        self.tell(Event::QueryStarted { query: id, user });
         self.within(Duration::from_millis(5), Happening::Plan(id));
         self.after(Duration::ZERO, Happening::Read(id));
         if self.random.random_ratio(1, 4) {
@@ -344,22 +386,34 @@ impl World {
     }
 
     fn read(&mut self, id: QueryId) {
-        let query = self.queries.get_mut(&id).unwrap();
-        let (stage, tasks) = (query.result().id, query.result().tasks);
-        if query.ended {
-            return;
-        }
-        while let Some(winner) =
-            self.checker.winner(stage.task(query.consumed)).filter(|_| query.is_delivering)
-        {
+        let (stage, tasks) = (self.queries[&id].result().id, self.queries[&id].result().tasks);
+        while let Some(winner) = self.next_result(id) {
+            if self.is_result_lost(winner) {
+                self.tell(Event::ResultUnreadable {
+                    attempt: winner,
+                    error: ErrorKind::Corrupt.with("simulated"),
+                });
+                break;
+            }
+            let query = self.queries.get_mut(&id).unwrap();
             query.lineage.add(&self.outputs[&winner].lineage);
             assert!(!query.lineage.is_mixed, "the result of {id} mixes two runs of some task");
             assert!(self.store.contains(&winner), "the result {winner} is gone, but still needed");
             query.consumed += 1;
+            if query.consumed == 1 {
+                self.tell(Event::RowsSent(id));
+            }
+        }
+        let query = &self.queries[&id];
+        if query.ended {
+            return;
         }
         let consumed = query.consumed;
         if consumed == tasks {
-            let is_excused = matches!(query.flaw, None | Some(Flaw::NeedsBytes(_) | Flaw::LosesStoredData));
+            let is_excused = matches!(
+                query.flaw,
+                None | Some(Flaw::NeedsBytes(_) | Flaw::LosesStoredData | Flaw::NeedsSecondStore)
+            );
             assert!(is_excused || query.stages[0].enough_rows == Some(0), "{id} cannot have succeeded");
             return self.end_query(id);
         }
@@ -368,6 +422,12 @@ impl World {
             Duration::from_millis(if id.number.is_multiple_of(7) { 3000 } else { 200 }),
             Happening::Read(id),
         );
+    }
+
+    /// The winner that the client may read next.
+    fn next_result(&self, id: QueryId) -> Option<AttemptId> {
+        let query = Some(&self.queries[&id]).filter(|query| query.is_delivering && !query.ended)?;
+        self.checker.winner(query.result().id.task(query.consumed))
     }
 
     fn end_query(&mut self, id: QueryId) {
@@ -379,6 +439,7 @@ impl World {
         if !std::mem::replace(&mut self.queries.get_mut(&id).unwrap().ended, true) {
             self.unfinished -= 1;
             self.after(STOP_WITHIN, Happening::CheckStopped(id));
+            self.cancel_runaways_if_alone();
         }
     }
 
@@ -430,16 +491,16 @@ impl World {
             (_, Some(Harm::Paused)) => {}
             (Some(_), _) if self.now > lease_ends => self.disconnect(index),
             (Some(worker), _) => {
-                let (reaches_stores, draining) = (harm != Some(Harm::NoStore), harm == Some(Harm::Draining));
+                let reaches_stores = !matches!(harm, Some(Harm::NoStore | Harm::NoStoreNorPeers));
+                let draining = harm == Some(Harm::Draining);
                 let notices = self.machines[index].feels_isolated || self.random.random_ratio(1, 10);
-                let reaches_peers = harm != Some(Harm::NoPeers) || !notices;
+                let reaches_peers = !notices || !self.is_isolated(index);
                 self.machines[index].feels_isolated = !reaches_peers;
                 let health = Health { reaches_stores, reaches_peers, draining };
                 self.send_up(index, Event::Heartbeat { worker, health });
             }
-            (None, None | Some(Harm::Slow | Harm::NoStore | Harm::NoPeers | Harm::Broken))
-                if self.now > self.stalled_until =>
-            {
+            (None, Some(Harm::Crashed | Harm::Unheard | Harm::Deaf | Harm::Isolated | Harm::Draining)) => {}
+            (None, _) if self.now > self.stalled_until => {
                 let id = WorkerId(self.hosts.len() as u64);
                 self.hosts.push(index);
                 self.machines[index] = Machine {
@@ -448,7 +509,7 @@ impl World {
                     lease_ends: self.now + LEASE,
                     ..Machine::default()
                 };
-                let (cores, grantable_bytes) = self.shape;
+                let (cores, grantable_bytes) = (self.shape.0, self.grantable_bytes(index));
                 self.tell(Event::WorkerJoined(WorkerSpec { id, home: index as u64, cores, grantable_bytes }));
             }
             (None, _) => {}
@@ -497,6 +558,9 @@ impl World {
         if harm == Some(Harm::Paused) {
             return self.after(HEARTBEAT_INTERVAL, Happening::AttemptDone(worker, attempt, memory_bytes));
         }
+        if self.goes_on(index, worker, attempt, memory_bytes) {
+            return;
+        }
         let Some(stopped) = self.machines[index].attempts.remove(&attempt) else { return };
         let (query, task) = (&self.queries[&attempt.query()], attempt.task);
         let (cpu, flaw) =
@@ -506,9 +570,17 @@ impl World {
             self.damage_the_store(&inputs);
         }
         let unreadable = inputs.iter().find_map(|input| self.unreadable(index, attempt, input));
+        let is_on_lost_store = unreadable.is_some_and(|input| self.partial.on_lost_store.contains(&input));
         let failure = match (flaw, harm) {
             _ if stopped && self.random.random() => Some(ErrorKind::Cancelled),
-            (_, Some(Harm::NoStore)) => Some(ErrorKind::StoreUnavailable),
+            (Some(Flaw::NeverEnds), _) => Some(ErrorKind::Cancelled),
+            (_, Some(Harm::NoStore | Harm::NoStoreNorPeers)) => Some(ErrorKind::StoreUnavailable),
+            (_, Some(Harm::WrongKey)) => Some(ErrorKind::Configuration),
+            (_, Some(Harm::HungUploads)) if stopped => Some(ErrorKind::Cancelled),
+            (Some(Flaw::NeedsSecondStore), _) if self.partial.is_second_store_lost => {
+                Some(ErrorKind::StoreUnavailable)
+            }
+            _ if is_on_lost_store => Some(ErrorKind::StoreUnavailable),
             (_, Some(Harm::Broken)) => Some(ErrorKind::DiskFull),
             _ if unreadable.is_some() => Some(ErrorKind::Corrupt),
             (Some(Flaw::NeedsBytes(bytes)), _) if bytes > memory_bytes => Some(ErrorKind::OutOfMemory),
@@ -520,7 +592,9 @@ impl World {
             None => Ok(self.write_output(index, attempt, &inputs)),
             Some(kind) => {
                 self.store.insert(attempt);
-                let unreadable_input = unreadable.filter(|_| kind == ErrorKind::Corrupt);
+                let unreadable_input = unreadable.filter(|_| {
+                    kind == ErrorKind::Corrupt || (is_on_lost_store && kind == ErrorKind::StoreUnavailable)
+                });
                 Err(Failure { error: kind.with("simulated"), unreadable_input })
             }
         };
@@ -570,14 +644,18 @@ impl World {
     fn inflict(&mut self, index: usize, harm: Harm) {
         let harmed = self.machines.iter().filter_map(|machine| machine.harm);
         let is_too_much = 2 * (harmed.clone().count() + 1) > self.machines.len();
-        // Several broken disks rightly fail a query.
+        // Disks that break by turns rightly fail a query, once it has met more than half of them.
         let is_too_broken = harm == Harm::Broken && harmed.clone().any(|harm| harm == Harm::Broken);
         if self.machines[index].harm.is_none() && !is_too_much && !is_too_broken {
-            self.machines[index].harm = Some(harm);
             self.within(Duration::from_secs(7), Happening::Heal(index));
-            if harm == Harm::Crashed {
-                self.disconnect(index);
-            }
+            self.harm(index, harm);
+        }
+    }
+
+    fn harm(&mut self, index: usize, harm: Harm) {
+        self.machines[index].harm = Some(harm);
+        if harm == Harm::Crashed {
+            self.disconnect(index);
         }
     }
 

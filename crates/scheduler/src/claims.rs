@@ -1,0 +1,126 @@
+//! Places tasks that have had trouble. That is rare, so this may look at every worker.
+//!
+//! A task that needs more room than any worker has free, or that must avoid the workers that have
+//! room, claims a worker and starts when that one has drained enough. A claim keeps other bulk tasks
+//! away, so it has a deadline. It moves if another worker gets room first, and at the deadline it
+//! preempts what is in its way. If that is not allowed or does not help, it opens the worker again.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use crossdock_protocol::{TaskId, WorkerId};
+
+use crate::task::Task;
+use crate::worker::{Claim, Need, Worker};
+use crate::{Scheduler, WorkerState};
+
+/// How long a task waits before it runs again on a worker on which it has failed.
+const SAME_WORKER_PAUSE: Duration = Duration::from_secs(1);
+
+const CLAIM_MOVES_AFTER: Duration = Duration::from_secs(1);
+const CLAIM_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How long a worker stays open to others before a task whose claim has lapsed may make another.
+const LAPSED_CLAIM_PAUSE: Duration = Duration::from_secs(10);
+
+impl Scheduler {
+    pub(crate) fn place_with_care(&mut self, id: TaskId, need: Need) {
+        let now = self.now;
+        let waiting_since = *self.task(id).expect("the task is wanted").waiting_since.get_or_insert(now);
+        let Some(worker) = self.choose_with_care(id, need) else {
+            self.delayed.insert((self.now, id));
+            return;
+        };
+        let (worker_id, grant) = (worker.spec.id, worker.grant_for(need));
+        if worker.has_room(grant) {
+            self.start(id, worker_id, grant);
+        } else {
+            let since = worker.claim.map_or(now, |claim| claim.since);
+            let claim = Claim { task: id, need, waiting_since, since, has_preempted: false };
+            let displaced = self.pool.change(worker_id, |worker| worker.claim.replace(claim)).flatten();
+            self.delayed.extend(displaced.map(|claim| (now, claim.task)));
+        }
+    }
+
+    pub(crate) fn note_setback(&mut self, id: TaskId, worker: WorkerId) {
+        let task = self.queries.get_mut(&id.stage.query).and_then(|query| query.task(id));
+        if let (Some(task), Some(worker)) = (task, self.pool.get(worker)) {
+            task.note_setback(&worker.spec);
+        }
+    }
+
+    /// The active workers that have more memory than the task has outgrown. The largest is always among them.
+    pub(crate) fn large_enough_for(&self, task: &Task) -> impl Iterator<Item = &Worker> {
+        let least_bytes = task.outgrown_bytes.map_or(0, |bytes| self.largest_worker.0.min(bytes + 1));
+        self.active_workers().filter(move |worker| worker.spec.grantable_bytes >= least_bytes)
+    }
+
+    fn choose_with_care(&self, id: TaskId, need: Need) -> Option<&Worker> {
+        let task = self.queries[&id.stage.query].unsettled(id).expect("the task is wanted");
+        let eligible = || self.large_enough_for(task).filter(|worker| !task.runs_on(worker.spec.id));
+        // A broken worker fails fast, so it is always free. Another is worth waiting for.
+        let least_aversion = eligible().map(|worker| task.aversion_to(&worker.spec)).min()?;
+        let has_just_failed = task.failures.last().is_some_and(|&(_, at)| self.now - at < SAME_WORKER_PAUSE);
+        // Or a few tasks that keep claiming a worker could keep another from it for ever.
+        let is_far_junior = |claim: Claim| {
+            task.waiting_since.is_some_and(|since| since + CLAIM_PATIENCE < claim.waiting_since)
+        };
+        let free = eligible().filter(|worker| {
+            worker.claim.is_none_or(is_far_junior)
+                && task.aversion_to(&worker.spec) == least_aversion
+                && !(has_just_failed && task.has_failed_on(worker.spec.id))
+        });
+        free.min_by_key(|worker| {
+            let grant = worker.grant_for(need);
+            let size = Reverse(if grant.alone { grant.bytes } else { u64::MAX });
+            let has_long_attempt =
+                worker.attempts.iter().any(|attempt| self.now - attempt.started > CLAIM_PATIENCE);
+            (size, !worker.has_room(grant), has_long_attempt, worker.attempts.len())
+        })
+    }
+
+    /// Meets, drops or passes on a worker's claim, if it has one and the time has come.
+    pub(crate) fn review_claim(&mut self, id: WorkerId) {
+        let Some(worker) = self.pool.get(id) else { return };
+        let Some(Claim { task, need, .. }) = worker.claim else { return };
+        let (grant, active) = (worker.grant_for(need), worker.state == WorkerState::Active);
+        let has_room = worker.has_room(grant);
+        let wanted = self.may_start(task);
+        if wanted && active && !has_room {
+            return;
+        }
+        self.pool.change(id, |worker| worker.claim = None);
+        if wanted && active {
+            self.start(task, id, grant);
+        } else if wanted {
+            self.enqueue(task);
+        }
+    }
+
+    /// Due every tick. Sees to a claim that is still waiting for its worker to drain.
+    pub(crate) fn press_claim(&mut self, id: WorkerId) {
+        self.review_claim(id);
+        let Some(worker) = self.pool.get(id) else { return };
+        let Some(claim) = worker.claim.filter(|claim| self.now - claim.since >= CLAIM_MOVES_AFTER) else {
+            return;
+        };
+        let grant = worker.grant_for(claim.need);
+        let other = self.choose_with_care(claim.task, claim.need);
+        if let Some(other) = other.filter(|other| other.has_room(other.grant_for(claim.need))) {
+            let (other, grant) = (other.spec.id, other.grant_for(claim.need));
+            self.pool.change(id, |worker| worker.claim = None);
+            return self.start(claim.task, other, grant);
+        }
+        if self.now - claim.since < CLAIM_PATIENCE {
+            return;
+        }
+        if !claim.has_preempted && self.preempt_for_claim(id, grant) {
+            let renewed = Claim { since: self.now, has_preempted: true, ..claim };
+            self.pool.change(id, |worker| worker.claim = Some(renewed));
+            return;
+        }
+        self.pool.change(id, |worker| worker.claim = None);
+        self.note_setback(claim.task, id);
+        self.delayed.insert((self.now + LAPSED_CLAIM_PAUSE, claim.task));
+    }
+}

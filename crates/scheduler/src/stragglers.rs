@@ -1,0 +1,90 @@
+//! Duplicates attempts that take too long on workers which seem well.
+//!
+//! An attempt that is slow gets one duplicate, on an idle core: it may be the task that is slow.
+//! An attempt that also uses no CPU is stalled, as on a disk that hangs. Its task goes back in line
+//! for another worker, and does so again for as long as its attempts stall.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crossdock_protocol::{AttemptId, WorkerId};
+
+use crate::fairness::Lane;
+use crate::stage::Stage;
+use crate::worker::{Attempt, Need};
+use crate::{AttemptCause, Scheduler};
+
+/// A straggler has taken this many times as long as its stage's winners, and `STRAGGLER_SLACK` more.
+const STRAGGLER_FACTOR: u32 = 3;
+const STRAGGLER_SLACK: Duration = Duration::from_millis(500);
+
+/// How long any attempt may take before it is duplicated, when there are no winners to compare with.
+const STRAGGLER_WITHOUT_PEERS: Duration = Duration::from_secs(10);
+
+/// When more than a few tasks are all slow, the work or the stores are the likely cause, and twice the
+/// attempts would make them slower still. They get this long.
+const STRAGGLER_IN_A_CROWD: Duration = Duration::from_secs(60);
+const FEW_TASKS: usize = 4;
+
+impl Scheduler {
+    pub(crate) fn duplicate_stragglers(&mut self) {
+        let open = self.pool.open(Lane::Bulk);
+        let mut idle: VecDeque<_> =
+            open.filter(|worker| worker.has_idle_core(Lane::Bulk)).map(|worker| worker.spec.id).collect();
+        if idle.is_empty() {
+            return;
+        }
+        let stragglers = self.pool.iter().flat_map(|worker| {
+            let late = worker.attempts.iter().filter(|attempt| self.is_straggler(attempt));
+            late.map(|attempt| (attempt.id.task, worker.spec.id))
+        });
+        // Each worker takes one. If it has more idle cores, it takes another at the next tick.
+        for (id, slow) in stragglers.collect::<Vec<_>>() {
+            let other = idle.iter().position(|&worker| worker != slow).and_then(|index| idle.remove(index));
+            let Some(worker) = other.and_then(|worker| self.pool.get(worker)) else { continue };
+            let (worker, grant) = (worker.spec.id, worker.grant_for(Need::Usual(Lane::Bulk)));
+            self.task(id).expect("a straggler is unsettled").wanted = Some(AttemptCause::Straggler);
+            self.start(id, worker, grant);
+        }
+    }
+
+    fn is_straggler(&self, attempt: &Attempt) -> bool {
+        let (id, elapsed) = (attempt.id.task, self.now - attempt.started);
+        if elapsed <= STRAGGLER_SLACK {
+            return false;
+        }
+        let Some(stage) = self.queries[&id.stage.query].stages.get(&id.stage.number) else { return false };
+        // A task that has had trouble is left alone while it computes: a duplicate would meet the same trouble.
+        let may_duplicate = stage.unsettled.get(&id.number).is_some_and(|task| {
+            matches!(task.running[..], [(only, _)] if only == attempt.id)
+                && task.wanted.is_none()
+                && task.is_plain()
+                && !task.is_suspect()
+        });
+        may_duplicate && stage.is_runnable() && elapsed > time_limit(stage, stage.usual_elapsed())
+    }
+
+    pub(crate) fn note_stall(&mut self, worker: WorkerId, id: AttemptId) {
+        let mut attempts = self.pool.get(worker).into_iter().flat_map(|host| &host.attempts);
+        let Some(attempt) = attempts.find(|attempt| attempt.id == id) else { return };
+        let elapsed = self.now - attempt.started;
+        drop(attempts);
+        let Some(stage) = self.stage(id.task.stage) else { return };
+        let is_late = elapsed > time_limit(stage, stage.mean_elapsed());
+        let Some(task) = stage.unsettled.get_mut(&id.task.number) else { return };
+        if is_late && task.running.contains(&(id, worker)) && !task.stalled.contains(&id) {
+            task.stalled.push(id);
+            self.note_setback(id.task, worker);
+            self.retry(id.task, AttemptCause::Straggler);
+        }
+    }
+}
+
+/// How long an attempt of `stage` may take, if its winners took `usual`.
+fn time_limit(stage: &Stage, usual: Option<Duration>) -> Duration {
+    match usual {
+        Some(usual) => usual * STRAGGLER_FACTOR + STRAGGLER_SLACK,
+        None if stage.unsettled.len() > FEW_TASKS => STRAGGLER_IN_A_CROWD,
+        None => STRAGGLER_WITHOUT_PEERS,
+    }
+}

@@ -1,0 +1,135 @@
+//! A task that has begun and has no winner: its attempts, and the trouble that it has had.
+
+use std::time::{Duration, Instant};
+
+use crossdock_protocol::{AttemptId, WorkerId};
+
+use crate::fairness::Lane;
+use crate::timers::STORE_PATIENCE;
+use crate::worker::Need;
+use crate::{AttemptCause, WorkerSpec};
+
+/// After this many workers have died under a task, it gets no duplicate for being slow.
+const DEATHS_BEFORE_SUSPICION: u32 = 3;
+
+/// After this many it runs alone, so that further deaths harm no other task and implicate none.
+const DEATHS_BEFORE_QUARANTINE: u32 = 24;
+
+/// Failures for want of a store that are further apart than this belong to different outages.
+const OUTAGE_GAP: Duration = Duration::from_secs(60);
+const MIN_OUTAGE_FAILURES: u32 = 4;
+
+/// Work that meets this many outages, and never gets through between them, will go on so.
+const MAX_OUTAGES: u32 = 8;
+
+#[derive(Default)]
+pub(crate) struct Task {
+    /// The attempts that may still win.
+    pub(crate) running: Vec<(AttemptId, WorkerId)>,
+    /// Those that have stopped making progress. They may still win, but nothing waits for them.
+    pub(crate) stalled: Vec<AttemptId>,
+    /// Set from when another attempt is asked for until it starts or proves unnecessary.
+    pub(crate) wanted: Option<AttemptCause>,
+    /// Set while it has had trouble and waits for a suitable worker.
+    pub(crate) waiting_since: Option<Instant>,
+    /// The largest grant that has proved too small.
+    pub(crate) outgrown_bytes: Option<u64>,
+    /// Those that count against it: where and when.
+    pub(crate) failures: Vec<(WorkerId, Instant)>,
+    /// The workers on which it has failed or stalled, the latest last. Each has its id and its
+    /// [`WorkerSpec::home`], by which it is still known after a restart.
+    setbacks: Vec<(WorkerId, u64)>,
+    pub(crate) outage: Option<Outage>,
+    /// How many workers have reported that it crashed them.
+    pub(crate) crashes: u32,
+    /// How many workers have died under it without a report.
+    pub(crate) deaths: u32,
+    /// Those of them that ran nothing else, while no other worker died.
+    pub(crate) lone_deaths: u32,
+    /// How often it has been retried for reasons that no other budget counts.
+    pub(crate) free_retries: u32,
+    /// The longest that one of its attempts had run when it was preempted.
+    pub(crate) longest_preempted: Duration,
+    /// It has waited for a warm worker once, and does not do so again.
+    pub(crate) has_waited: bool,
+}
+
+impl Task {
+    pub(crate) fn new(cause: AttemptCause) -> Self {
+        Self { wanted: Some(cause), ..Self::default() }
+    }
+
+    /// Whether any worker with room will do for it.
+    pub(crate) fn is_plain(&self) -> bool {
+        self.outgrown_bytes.is_none() && self.setbacks.is_empty() && !self.is_quarantined()
+    }
+
+    /// Whether it may be what kills its workers.
+    pub(crate) fn is_suspect(&self) -> bool {
+        self.crashes > 0 || self.deaths >= DEATHS_BEFORE_SUSPICION
+    }
+
+    pub(crate) fn is_quarantined(&self) -> bool {
+        self.deaths >= DEATHS_BEFORE_QUARANTINE
+    }
+
+    pub(crate) fn need(&self, lane: Lane) -> Need {
+        match self.outgrown_bytes {
+            _ if self.is_quarantined() => Need::Alone,
+            Some(bytes) => Need::MoreThan(bytes),
+            None => Need::Usual(lane),
+        }
+    }
+
+    pub(crate) fn runs_on(&self, worker: WorkerId) -> bool {
+        self.running.iter().any(|&(_, host)| host == worker)
+    }
+
+    pub(crate) fn has_failed_on(&self, worker: WorkerId) -> bool {
+        self.failures.iter().any(|&(host, _)| host == worker)
+    }
+
+    pub(crate) fn note_setback(&mut self, worker: &WorkerSpec) {
+        self.setbacks.retain(|&(id, _)| id != worker.id);
+        self.setbacks.push((worker.id, worker.home));
+    }
+
+    /// Lowest for the worker where its trouble is longest past, so that each gets a turn.
+    pub(crate) fn aversion_to(&self, worker: &WorkerSpec) -> (Option<usize>, Option<usize>) {
+        let on_its_host = self.setbacks.iter().rposition(|&(_, home)| home == worker.home);
+        (on_its_host, self.setbacks.iter().rposition(|&(id, _)| id == worker.id))
+    }
+}
+
+/// The latest run of failures for want of a store, of one task or one upload.
+#[derive(Clone, Copy)]
+pub(crate) struct Outage {
+    first_failure: Instant,
+    last_failure: Instant,
+    pub(crate) failures: u32,
+    earlier_outages: u32,
+}
+
+impl Outage {
+    /// What `before` becomes with one more failure.
+    pub(crate) fn after_failure(before: Option<Self>, now: Instant) -> Self {
+        match before {
+            Some(outage) if now - outage.last_failure <= OUTAGE_GAP => {
+                Self { last_failure: now, failures: outage.failures + 1, ..outage }
+            }
+            _ => {
+                let earlier_outages = before.map_or(0, |outage| outage.earlier_outages + 1);
+                Self { first_failure: now, last_failure: now, failures: 1, earlier_outages }
+            }
+        }
+    }
+
+    pub(crate) fn length(self) -> Duration {
+        self.last_failure - self.first_failure
+    }
+
+    pub(crate) fn exhausts_patience(self) -> bool {
+        (self.length() >= STORE_PATIENCE && self.failures >= MIN_OUTAGE_FAILURES)
+            || self.earlier_outages >= MAX_OUTAGES
+    }
+}

@@ -1,0 +1,184 @@
+//! Faults that take only a part of a node's abilities, and never end.
+//!
+//! Up to half of the workers are harmed for good. Besides, any two may be cut off from each other, they may
+//! differ in size, a second store may be lost, and one user's tasks may never end.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crossdock_protocol::{AttemptId, ErrorKind, QueryId, UserId, WorkerId};
+use crossdock_scheduler::Event;
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::{FAULTS_END, Happening, Harm, World};
+use crate::simulation::queries::Flaw;
+use crate::simulation::rows::Variation;
+
+/// As on a real worker: how often a stalled attempt is reported, and how long one may ignore a stop.
+const STALL_PERIOD: Duration = Duration::from_secs(3);
+const WATCHDOG_PATIENCE: Duration = Duration::from_secs(30);
+
+const RUNAWAY_USER: UserId = UserId(9);
+
+#[derive(Default)]
+pub(super) struct PartialFaults {
+    /// Pairs of machines, the lower first.
+    cuts: BTreeSet<(usize, usize)>,
+    /// One well machine has this many times the usual memory.
+    large_machine: Option<(usize, u64)>,
+    /// How many of the queries, in a hundred, never end.
+    runaway_percent: u32,
+    has_second_store: bool,
+    pub(super) is_second_store_lost: bool,
+    pub(super) on_lost_store: BTreeSet<AttemptId>,
+}
+
+impl World {
+    pub(super) fn draw_partial_faults(&mut self) {
+        use Harm::*;
+        let harms = [
+            Crashed,
+            Paused,
+            Slow,
+            Deaf,
+            NoStore,
+            NoPeers,
+            Broken,
+            HungDisk,
+            HungDisk,
+            HungUploads,
+            HungUploads,
+            NoStoreNorPeers,
+            WrongKey,
+        ];
+        let count = self.machines.len();
+        let mut machines: Vec<_> = (0..count).collect();
+        machines.shuffle(&mut self.random);
+        let common = *harms.choose(&mut self.random).unwrap();
+        let harmed = if self.random.random() { count / 2 } else { self.random.random_range(0..=count / 2) };
+        for &machine in &machines[..harmed] {
+            let harm = if self.random.random() { common } else { *harms.choose(&mut self.random).unwrap() };
+            self.within(FAULTS_END, Happening::Inflict(machine, harm));
+        }
+        let cut_percent = *[0, 0, 30, 100].choose(&mut self.random).unwrap();
+        let pairs = (0..count).flat_map(|second| (0..second).map(move |first| (first, second)));
+        self.partial.cuts = pairs.filter(|_| self.random.random_ratio(cut_percent, 100)).collect();
+        if cut_percent == 0 && self.random.random() {
+            self.partial.large_machine = Some((machines[count - 1], 4));
+        }
+        self.partial.runaway_percent = *[0, 0, 20, 60].choose(&mut self.random).unwrap();
+        self.partial.has_second_store = self.random.random_ratio(1, 3);
+        if self.partial.has_second_store {
+            self.within(2 * FAULTS_END, Happening::LoseSecondStore);
+        }
+    }
+
+    pub(super) fn grantable_bytes(&self, index: usize) -> u64 {
+        let large = self.partial.large_machine.filter(|&(large, _)| large == index);
+        self.shape.1 * large.map_or(1, |(_, factor)| factor)
+    }
+
+    /// Returns the query's user, if its flaw calls for a special one.
+    pub(super) fn add_partial_flaw(&mut self, id: QueryId) -> Option<UserId> {
+        if !self.scenario.has_partial_faults {
+            return None;
+        }
+        let query = self.queries.get_mut(&id).unwrap();
+        // The first query is always finite, so that there is something to wait for.
+        if id.number > 0 && self.random.random_ratio(self.partial.runaway_percent, 100) {
+            query.flaw = Some(Flaw::NeverEnds);
+            self.cancel_runaways_if_alone();
+            return Some(RUNAWAY_USER);
+        }
+        if self.partial.has_second_store && self.random.random_ratio(1, 4) {
+            query.flaw = Some(Flaw::NeedsSecondStore);
+        } else if query.flaw == Some(Flaw::CrashesWorkers) {
+            // It would take more than the half of the workers that may be harmed.
+            query.flaw = None;
+        }
+        None
+    }
+
+    /// Queries that never end are cancelled only once every other has ended.
+    pub(super) fn cancel_runaways_if_alone(&mut self) {
+        let is_runaway = |flaw| flaw == Some(Flaw::NeverEnds);
+        let runaways = self.queries.iter().filter(|(_, query)| !query.ended && is_runaway(query.flaw));
+        let runaways: Vec<_> = runaways.map(|(&id, _)| id).collect();
+        if runaways.len() as u64 == self.unfinished {
+            runaways.into_iter().for_each(|id| self.after(Duration::ZERO, Happening::Cancel(id)));
+        }
+    }
+
+    pub(super) fn deserves(&self, id: QueryId, kind: ErrorKind) -> bool {
+        let query = &self.queries[&id];
+        // Its client has rows, and what the lost store held may come out differently.
+        let may_contradict = self.partial.is_second_store_lost
+            && query.consumed > 0
+            && query.variations.iter().any(|&variation| variation != Variation::None);
+        let may_shrink = query.stages.iter().any(|stage| stage.enough_rows.is_some());
+        let is_contradicted =
+            may_contradict || (self.partial.is_second_store_lost && query.consumed > 0 && may_shrink);
+        // The large machine cannot be known of before it has first joined.
+        let large = self.partial.large_machine.filter(|_| self.now > Duration::from_millis(100));
+        let grantable_bytes = large.map_or(self.shape.1, |(index, _)| self.grantable_bytes(index));
+        (kind == ErrorKind::Corrupt && is_contradicted) || query.deserves(kind, grantable_bytes)
+    }
+
+    /// It takes half of what is in the spool, and the copies of that too. Later outputs go to the first store.
+    pub(super) fn lose_second_store(&mut self) {
+        self.partial.is_second_store_lost = true;
+        self.partial.on_lost_store = self.store.extract_if(.., |_| self.random.random()).collect();
+        self.holders.retain(|attempt, _| !self.partial.on_lost_store.contains(attempt));
+    }
+
+    pub(super) fn is_result_lost(&self, winner: AttemptId) -> bool {
+        self.partial.on_lost_store.contains(&winner)
+    }
+
+    pub(super) fn are_connected(&self, one: usize, other: usize) -> bool {
+        let is_apart = |index: usize| {
+            let harm = self.machines[index].harm;
+            matches!(harm, Some(Harm::NoPeers | Harm::NoStoreNorPeers | Harm::Isolated | Harm::Paused))
+        };
+        !is_apart(one) && !is_apart(other) && !self.partial.cuts.contains(&(one.min(other), one.max(other)))
+    }
+
+    /// Whether the machine would find that no other answers. One that has no work never asks.
+    pub(super) fn is_isolated(&self, index: usize) -> bool {
+        let harm = self.machines[index].harm;
+        if !self.scenario.has_partial_faults {
+            return harm == Some(Harm::NoPeers);
+        }
+        let is_idle = harm == Some(Harm::NoStore);
+        let is_peer = |&other: &usize| other != index && self.machines[other].registration.is_some();
+        let mut peers = (0..self.machines.len()).filter(is_peer).peekable();
+        !is_idle && peers.peek().is_some() && !peers.any(|other| self.are_connected(index, other))
+    }
+
+    /// Whether an attempt whose time has come hangs or computes on instead. If so, its next moment is scheduled.
+    pub(super) fn goes_on(
+        &mut self,
+        index: usize,
+        worker: WorkerId,
+        attempt: AttemptId,
+        memory_bytes: u64,
+    ) -> bool {
+        let Some(&stopped) = self.machines[index].attempts.get(&attempt) else { return false };
+        let is_first_task = (attempt.task.stage.number, attempt.task.number) == (0, 0);
+        let never_ends = is_first_task && self.queries[&attempt.query()].flaw == Some(Flaw::NeverEnds);
+        let stage = &self.queries[&attempt.query()].stages[attempt.task.stage.number as usize];
+        let hangs = match self.machines[index].harm {
+            Some(Harm::HungDisk) => true,
+            Some(Harm::HungUploads) => !stopped && stage.horizon.is_some(),
+            _ => false,
+        };
+        if hangs && stopped {
+            self.after(WATCHDOG_PATIENCE, Happening::Restart(worker));
+        } else if hangs {
+            self.after(STALL_PERIOD, Happening::Up(Event::Stalled { worker, attempt }, self.now));
+            self.after(STALL_PERIOD, Happening::AttemptDone(worker, attempt, memory_bytes));
+        }
+        hangs || (never_ends && !stopped)
+    }
+}

@@ -1,0 +1,11 @@
+# A user's floor stays in the scheduler after `RESET`
+
+Broken promise. Fixed.
+
+**How it showed.** By reading the code.
+
+**Cause.** The scheduler was told of floors, but never of their absence.
+
+**Fix.** It is told with each query, and zero removes the floor.
+
+**Test.** The script `more_users_than_slots` holds the scheduler's half. Nothing tests the coordinator's.

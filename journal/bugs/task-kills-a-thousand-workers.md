@@ -1,0 +1,14 @@
+# A task that has its worker killed from outside costs 1,000 restarts
+
+Broken promise. Fixed.
+
+**How it showed.** All other queries suffered them. The task could also be duplicated onto the last worker for being slow. And the limit
+counted attempts of every kind, so a task that had often waited for a store could be convicted by one death.
+
+**Cause.** Deaths without a report were never held against a task, and only a count of all attempts bounded them.
+
+**Fix.** Deaths are counted by themselves. After 3 a task gets no duplicate for being slow. After 24 it runs alone, with pauses, so the
+tasks that shared its workers go free. It is given up after 8 more during which no other worker died, or after 100 in all.
+
+**Test.** `a_task_whose_workers_die_without_a_word_is_given_up_soon_unless_others_die_too` in `crates/scheduler/tests/scheduler/script.rs`,
+and the script `suspect_is_not_duplicated`.

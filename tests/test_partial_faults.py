@@ -1,0 +1,113 @@
+"""Nodes that still answer, but cannot do a part of their work: disks hang, links lose some packets, or are slow."""
+import os
+import pty
+import subprocess
+from contextlib import ExitStack, suppress
+
+import pytest
+
+from harness import BINARY, Running, wait_until
+from harness.cluster import preloading
+from harness.exchange import ANSWER, EXPORT, JOIN, ROWS, SMALL_TASKS, kill_and_resume, paused_in_the_first_stage, tasks
+from harness.network import LossyNetwork
+
+
+@pytest.fixture
+def network():
+    with ExitStack() as stack:
+        yield LossyNetwork(stack)
+
+
+def rows_of(job):
+    wait_until(job.is_done, "the query to end", timeout_s=90)
+    return job.rows()
+
+
+HANGING_DISK = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+int open64(const char *path, int flags, int mode) {
+    while (strstr(path, "/spill") && access(getenv("HANG_WHILE"), F_OK) == 0) usleep(100000);
+    return ((int (*)(const char *, int, int))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
+}"""
+
+
+def test_a_task_whose_duplicate_hangs_on_a_bad_disk_too_is_run_by_a_healthy_worker(start_cluster, tmp_path):
+    cluster = start_cluster(workers=4, cores=1, start=False)
+    environment = preloading(tmp_path, HANGING_DISK) | {"HANG_WHILE": str(tmp_path / "hang")}
+    for worker in cluster.workers[:2]:
+        worker.environment |= environment
+    for node in [cluster.coordinator, *cluster.stores]:
+        node.start()
+    # Of idle workers, the one that joined first gets a task.
+    for number, worker in enumerate(cluster.workers, 1):
+        worker.start()
+        cluster.wait_for_workers(number)
+    (tmp_path / "hang").touch()
+    # Its one task writes a copy of its output to the disk.
+    job = Running(cluster, "SELECT md5(n::text) FROM generate_series(1, 400000) s(n)", {"crossdock.task_bytes": 1 << 40})
+    assert len(rows_of(job)) == 400_000
+    assert tasks(cluster, "cause = 'straggler'") >= 2
+
+
+def test_an_output_is_uploaded_by_another_worker_if_its_producer_cannot(network, start_cluster):
+    """One worker's path to the store loses all large packets, as with a wrong MTU."""
+    cluster = start_cluster(workers=4, cores=1, network=network)
+    network.cut(cluster.workers[0], [cluster.stores[0].host], only="meta length > 1000")
+    assert len(rows_of(Running(cluster, f"{EXPORT} ORDER BY digest", SMALL_TASKS))) == ROWS
+    assert tasks(cluster, "state <> 'committed'"), "the cut hit nothing"
+
+
+def test_one_healthy_worker_of_two_goes_on_when_the_other_loses_its_peer_and_the_store(network, start_cluster):
+    cluster = start_cluster(workers=2, cores=1, network=network)
+    healthy, other = cluster.workers
+    job = paused_in_the_first_stage(cluster, JOIN)
+    network.cut(other, [healthy.host, cluster.stores[0].host])
+    kill_and_resume(cluster, [])
+    assert rows_of(job) == ANSWER
+    wait_until(lambda: cluster.value("SELECT state FROM system.workers WHERE host = %s", [other.host]) == "cut off", "it to show")
+
+
+def test_large_tasks_do_not_cost_the_workers_their_leases(network, start_cluster):
+    """The statement has 3 MB, and so has each of its 48 tasks. The coordinator's link carries them all in 12 s."""
+    cluster = start_cluster(workers=8, cores=2, network=network)
+    network.cap_sending(cluster.coordinator, mbit=100)
+    sql = f"""SELECT count(*) FROM generate_series(1, 200000000) s(n)
+              WHERE CASE WHEN n < 0 THEN strpos('{os.urandom(1_500_000).hex()}', n::text) = 0 ELSE true END"""
+    assert rows_of(Running(cluster, sql)) == [(200_000_000,)]
+    assert tasks(cluster, "state = 'lost'") == 0
+
+
+def test_our_clients_notice_a_coordinator_whose_machine_went_while_they_were_sending(network, start_cluster, tmp_path):
+    """The shell sends a statement just after the loss, and a load is in the middle of its upload. They share the wait."""
+    cluster, (keyboard, terminal), screen = start_cluster(workers=1, network=network), pty.openpty(), bytearray()
+    os.set_blocking(keyboard, False)
+
+    def shows(text):
+        with suppress(BlockingIOError):
+            screen.extend(os.read(keyboard, 1 << 16))
+        return text in screen
+
+    def received_bytes():
+        with open(f"/proc/{cluster.coordinator.process.pid}/net/dev") as counts:
+            return next(int(line.split(":")[1].split()[0]) for line in counts if "wire:" in line)
+
+    (tmp_path / "t.csv").write_text("n,pad\n" + "".join(f"{n},{os.urandom(16).hex()}\n" for n in range(1_000_000)))
+    network.cap_receiving(cluster.coordinator, mbit=10)
+    shell = subprocess.Popen([BINARY, "sql", "--url", cluster.url(), "--home", tmp_path], env=cluster.environment | {"TERM": "dumb"},
+                             stdin=terminal, stdout=terminal, stderr=terminal)
+    with ExitStack() as stack:
+        stack.callback(shell.kill)
+        wait_until(lambda: shows(b"crossdock>"), "the prompt")
+        before = received_bytes()
+        load = subprocess.Popen([BINARY, "load", "--server", cluster.http_url, "--through-coordinator", "t", tmp_path / "t.csv"],
+                                env=cluster.environment)
+        stack.callback(load.kill)
+        wait_until(lambda: received_bytes() > before + (2 << 20), "the upload to be under way")
+        network.cut(cluster.coordinator, [f"{network.subnet}.254"])
+        os.write(keyboard, b"SELECT 1;\n")
+        assert load.wait(100) != 0
+        wait_until(lambda: shows(b"error"), "an error in the shell", timeout_s=100)
