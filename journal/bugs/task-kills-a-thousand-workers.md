@@ -10,5 +10,8 @@ counted attempts of every kind, so a task that had often waited for a store coul
 **Fix.** Deaths are counted by themselves. After 3 a task gets no duplicate for being slow. After 24 it runs alone, with pauses, so the
 tasks that shared its workers go free. It is given up after 8 more during which no other worker died, or after 100 in all.
 
+The first version convicted innocent tasks in the simulation: a worker that keeps dying is always idle, and got the same task back. So
+after 3 deaths a task avoids the hosts where it died, and goes to the worker that has lasted longest.
+
 **Test.** `a_task_whose_workers_die_without_a_word_is_given_up_soon_unless_others_die_too` in `crates/scheduler/tests/scheduler/script.rs`,
 and the script `suspect_is_not_duplicated`.

@@ -75,7 +75,9 @@ impl Scheduler {
             let size = Reverse(if grant.alone { grant.bytes } else { u64::MAX });
             let has_long_attempt =
                 worker.attempts.iter().any(|attempt| self.now - attempt.started > CLAIM_PATIENCE);
-            (size, !worker.has_room(grant), has_long_attempt, worker.attempts.len())
+            // Ids rise, so the lowest is that of the worker which has lasted longest.
+            let youth = task.is_suspect().then_some(worker.spec.id);
+            (youth, size, !worker.has_room(grant), has_long_attempt, worker.attempts.len())
         })
     }
 

@@ -13,7 +13,7 @@ use crate::stage::Winner;
 use crate::task::{Outage, Task};
 use crate::timers::WORKER_PATIENCE;
 use crate::worker::{Attempt, Reach, Worker};
-use crate::{AttemptCause, AttemptState, Command, Failure, Output, Scheduler, WorkerState};
+use crate::{AttemptCause, AttemptState, Command, Failure, Output, Scheduler, WorkerSpec, WorkerState};
 
 /// Of errors that may be the worker's own, such as a full disk. Even on one worker a task is tried this often.
 const MIN_FAILURES: usize = 4;
@@ -52,7 +52,8 @@ impl Scheduler {
         let state = match outcome.as_ref().map_err(|failure| failure.error.kind) {
             _ if !may_win => AttemptState::Stopped,
             Ok(_) => AttemptState::Committed,
-            Err(ErrorKind::Cancelled) if attempt.preempted => AttemptState::Stopped,
+            // Whatever else it says will show again, if it was not an effect of the stop.
+            Err(_) if attempt.preempted => AttemptState::Stopped,
             // We did not stop it, so its worker did: the lease ran out, or it is shutting down.
             Err(ErrorKind::Cancelled | ErrorKind::Superseded) => AttemptState::Lost,
             Err(_) => AttemptState::Failed,
@@ -86,7 +87,7 @@ impl Scheduler {
             let could_have_won = self.may_win(attempt.id);
             self.close(attempt, AttemptState::Lost, attempt.prepaid);
             if could_have_won {
-                self.retry_after_death(attempt);
+                self.retry_after_death(attempt, &worker.spec);
             }
         }
         if let Some(claim) = worker.claim {
@@ -95,13 +96,17 @@ impl Scheduler {
         self.discount_copies(id, Reach::Gone);
     }
 
-    fn retry_after_death(&mut self, attempt: &Attempt) {
+    fn retry_after_death(&mut self, attempt: &Attempt, worker: &WorkerSpec) {
         let id = attempt.id.task;
         let have_others_died =
             self.last_unexplained_death.is_some_and(|death| death + QUARANTINE_PAUSE >= attempt.started);
         let task = self.task(id).expect("the task is unsettled");
         task.lone_deaths += u32::from(task.is_quarantined() && !have_others_died);
         task.deaths += 1;
+        // It may be the worker that keeps dying. That one is always idle, and so would get the task again.
+        if task.is_suspect() {
+            task.note_setback(worker);
+        }
         if task.lone_deaths >= MAX_LONE_DEATHS || task.deaths >= MAX_DEATHS {
             let message = format!("{} workers have died while they ran task {id}", task.deaths);
             let hint = "If the kernel killed them, leave it more memory beside the workers' --memory.";

@@ -36,7 +36,7 @@ pub(crate) struct Task {
     pub(crate) outgrown_bytes: Option<u64>,
     /// Those that count against it: where and when.
     pub(crate) failures: Vec<(WorkerId, Instant)>,
-    /// The workers on which it has failed or stalled, the latest last. Each has its id and its
+    /// The workers on which it has failed, stalled or kept dying, the latest last. Each has its id and its
     /// [`WorkerSpec::home`], by which it is still known after a restart.
     setbacks: Vec<(WorkerId, u64)>,
     pub(crate) outage: Option<Outage>,

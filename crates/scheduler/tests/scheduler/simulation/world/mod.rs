@@ -56,6 +56,8 @@ enum Harm {
     NoStoreNorPeers,
     /// The store refuses its key, and it never finds out.
     WrongKey,
+    /// It dies and restarts every second or so.
+    Flapping,
 }
 
 #[derive(Default)]
@@ -95,7 +97,7 @@ enum Happening {
     /// The harm lasts.
     Inflict(usize, Harm),
     LoseSecondStore,
-    /// The watchdog gives up on an attempt that has ignored a stop.
+    /// The worker flaps, or its watchdog gives up on an attempt that has ignored a stop.
     Restart(WorkerId),
     Beat(usize),
     Up(Event, Duration),
@@ -510,6 +512,9 @@ impl World {
                     ..Machine::default()
                 };
                 let (cores, grantable_bytes) = (self.shape.0, self.grantable_bytes(index));
+                if harm == Some(Harm::Flapping) {
+                    self.within(Duration::from_secs(2), Happening::Restart(id));
+                }
                 self.tell(Event::WorkerJoined(WorkerSpec { id, home: index as u64, cores, grantable_bytes }));
             }
             (None, _) => {}
@@ -654,7 +659,7 @@ impl World {
 
     fn harm(&mut self, index: usize, harm: Harm) {
         self.machines[index].harm = Some(harm);
-        if harm == Harm::Crashed {
+        if matches!(harm, Harm::Crashed | Harm::Flapping) {
             self.disconnect(index);
         }
     }

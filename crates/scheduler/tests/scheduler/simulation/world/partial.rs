@@ -51,6 +51,7 @@ impl World {
             HungUploads,
             NoStoreNorPeers,
             WrongKey,
+            Flapping,
         ];
         let count = self.machines.len();
         let mut machines: Vec<_> = (0..count).collect();
@@ -85,6 +86,9 @@ impl World {
             return None;
         }
         let query = self.queries.get_mut(&id).unwrap();
+        if self.random.random_ratio(1, 20) {
+            query.task_time = query.task_time.max(Duration::from_secs(2));
+        }
         // The first query is always finite, so that there is something to wait for.
         if id.number > 0 && self.random.random_ratio(self.partial.runaway_percent, 100) {
             query.flaw = Some(Flaw::NeverEnds);
