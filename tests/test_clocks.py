@@ -1,4 +1,7 @@
 """Nodes need not agree on the time of day, and it may jump."""
+import os
+
+import pyarrow.parquet
 import pytest
 from harness import wait_until
 from harness.clock import ShiftedClock
@@ -35,3 +38,43 @@ def test_a_worker_whose_clock_s3_refuses_leaves_its_work_to_the_others(start_clu
 
     wait_until(insert_and_look, "the worker to blame its clock")
     assert cluster.value("SELECT count(*) FROM notes") == 1000 * inserts
+
+
+@pytest.mark.parametrize("minutes", [-60, 3000], ids=["behind", "ahead"])
+def test_a_load_works_while_the_clock_of_one_store_is_wrong(start_cluster, tmp_path, minutes):
+    """A load tries a signed URL on one store, chosen at random, and then sends its files to both."""
+    clock, cluster = ShiftedClock(tmp_path), start_cluster(workers=1, stores=2, start=False)
+    cluster.stores[1].environment |= clock.environment
+    cluster.restore()
+    clock.move_to(minutes)
+    (tmp_path / "files").mkdir()
+    for number in range(4):
+        pyarrow.parquet.write_table(pyarrow.table({"n": [number]}), tmp_path / f"files/{number}.parquet")
+    for _ in range(12):
+        cluster.load("t", tmp_path / "files")
+    assert cluster.value("SELECT count(*) FROM t") == 48
+
+
+@pytest.mark.parametrize("days", [100, -5], ids=["ahead", "behind"])
+def test_a_stores_clock_that_was_wrong_for_a_moment_deletes_no_audit_trail(start_cluster, tmp_path, days):
+    clock, cluster = ShiftedClock(tmp_path), start_cluster(workers=1, start=False, coordinator_options=["--history-days", 2])
+    cluster.stores[0].environment |= clock.environment
+    files = lambda: set((cluster.stores[0].dir / "objects/history").iterdir())
+    # Reading the trail writes what is waiting.
+    noted = lambda: cluster.value("SELECT count(*) FROM system.audit WHERE sql LIKE 'CREATE SCHEMA %'")
+    cluster.restore().query("SELECT count(*) FROM system.audit")
+    # The test sees a clean-up by this file's going.
+    expired = files()
+    cluster.query("CREATE SCHEMA before")
+    assert noted() == 1
+    clock.move_to(minutes=days * 24 * 60)
+    cluster.query("CREATE SCHEMA during")
+    assert noted() == 2
+    clock.move_to(minutes=0)
+    cluster.coordinator.kill()
+    for path in expired:
+        os.utime(path, (0, 0))
+    cluster.restore()
+    wait_until(lambda: not expired & files(), "a clean-up")
+    cluster.query("CREATE SCHEMA after")
+    assert noted() == 3

@@ -1,13 +1,21 @@
 """A coordinator has been replaced, and has not yet found out. It gives nothing stale, and blames nothing else."""
 import threading
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 
+import botocore.config
+import botocore.session
 import psycopg
 import pyarrow.parquet
 import pytest
 
-from harness import wait_until
-from harness.tap import cluster_behind_a_tap
+from harness import Relay, wait_until
+from harness.clients import flight, http
+from harness.cluster import preloading
+from harness.tap import Tap, cluster_behind_a_tap
+
+PASSWORD = "a-long-phrase"
 
 
 def start_successor(cluster, **environment):
@@ -72,3 +80,156 @@ def test_a_statement_that_fails_after_its_queries_is_not_listed_as_finished(clus
     with pytest.raises(psycopg.errors.CardinalityViolation):
         cluster.query(sql)
     assert cluster.query("SELECT DISTINCT state FROM system.queries WHERE sql = %s", [sql]) == [("failed",)]
+
+
+def run_at(node, cluster, sql):
+    """Waits for the node to serve."""
+    def runs():
+        with suppress(psycopg.OperationalError), psycopg.connect(cluster.url().replace(cluster.host, node.host), autocommit=True) as link:
+            return link.execute(sql)
+
+    wait_until(runs, f"{node.name} to run {sql}", interval_s=0.1)
+
+
+def answers_given(questions, within_s=3):
+    """Asks them all at once. Leaves out those that wait, or say that the coordinator was replaced."""
+    threads = ThreadPoolExecutor(len(questions))
+    asked = {threads.submit(ask): name for name, ask in questions.items()}
+    done, _ = wait(asked, within_s)
+    threads.shutdown(wait=False)
+    is_replaced = lambda error: isinstance(error, psycopg.Error) and error.sqlstate in (None, "57P01")
+    return {asked[answer]: answer.exception() or answer.result() for answer in done if not is_replaced(answer.exception())}
+
+
+def asking(connection, sql):
+    return lambda: connection.execute(sql).statusmessage
+
+
+# Every clock loses as many milliseconds as the file has bytes, as in a virtual machine that was suspended.
+STOPPED_CLOCKS = """
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    struct stat file;
+    int outcome = syscall(SYS_clock_gettime, clock, time);
+    if (stat(getenv("MILLISECONDS_ASLEEP"), &file) == 0) {
+        long long nanoseconds = time->tv_sec * 1000000000LL + time->tv_nsec - file.st_size * 1000000LL;
+        *time = (struct timespec){nanoseconds / 1000000000, nanoseconds % 1000000000};
+    }
+    return outcome;
+}
+"""
+
+
+def test_a_coordinator_whose_machine_slept_gives_no_stale_read(start_cluster, tmp_path):
+    cluster, marker = start_cluster(start=False, workers=0), tmp_path / "asleep"
+    old = cluster.coordinator
+    old.environment |= preloading(tmp_path, STOPPED_CLOCKS) | {"MILLISECONDS_ASLEEP": str(marker)}
+    cluster.restore().query("CREATE VIEW v AS SELECT 1 AS version")
+    connections = [cluster.connect() for _ in range(4)]
+    connections[0].execute("SELECT version FROM v")
+    old.pause()
+    began = time.monotonic()
+    run_at(start_successor(cluster), cluster, "CREATE OR REPLACE VIEW v AS SELECT 2 AS version")
+    for connection in connections:
+        connection.pgconn.send_query(b"SELECT version FROM v")
+        connection.pgconn.flush()
+    marker.write_bytes(bytes(int((time.monotonic() - began) * 1000)))
+    old.resume()
+    assert [connection.pgconn.get_result().ntuples for connection in connections] == [0] * 4
+
+
+def test_a_commit_that_is_found_in_the_successors_root_is_not_followed_by_a_stale_read(start_cluster, seaweedfs):
+    """The commit lands, a successor takes over, and only then is the answer lost."""
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs, workers=0)
+    cluster.query("CREATE VIEW v AS SELECT 1 AS version")
+    other = Tap(seaweedfs, tap.bucket)
+    is_ready, has_landed, has_taken_over = threading.Event(), threading.Event(), threading.Event()
+
+    def successor(request):
+        if request.is_root("PUT"):
+            is_ready.set()
+            has_landed.wait(60)
+            reply = request.forward()
+            if reply[0] == 200:
+                has_taken_over.set()
+            return reply
+
+    def predecessor(request):
+        if request.is_root("PUT") and not has_landed.is_set():
+            request.forward()
+            has_landed.set()
+            has_taken_over.wait(60)
+            return Tap.CUT
+
+    other.rule, tap.rule = successor, predecessor
+    start_successor(cluster, **other.environment)
+    assert is_ready.wait(60)
+    with suppress(psycopg.OperationalError), cluster.connect() as connection:
+        connection.execute("CREATE OR REPLACE VIEW v AS SELECT 2 AS version")
+        assert connection.execute("SELECT version FROM v").fetchall() == [(2,)]
+    assert has_taken_over.is_set()
+
+
+def behind_a_relay(start_cluster):
+    """The coordinator reaches the first of two stores through a relay. Returns it, and a way to cut that and replace it."""
+    cluster = start_cluster(workers=1, stores=2, start=False)
+    relay, direct = Relay(cluster.stores[0].host, cluster.store_port), list(cluster.coordinator.options)
+    cluster.coordinator.options[1] = f"http://{relay.address},{cluster.store_urls[1]}"
+
+    def replace_and_run(sql):
+        relay.cut()
+        cluster.coordinator.options = direct
+        run_at(start_successor(cluster), cluster, sql)
+
+    return cluster.restore(), replace_and_run
+
+
+def test_one_that_is_cut_off_answers_nothing_from_its_catalog(start_cluster):
+    cluster, replace_and_run = behind_a_relay(start_cluster)
+    cluster.query(f"CREATE USER ana PASSWORD '{PASSWORD}' ROLE none; CREATE USER eve PASSWORD '{PASSWORD}'")
+    cluster.query("CREATE VIEW opened AS SELECT 1 AS n; CREATE TABLE t AS SELECT 1 AS n")
+    statements = ["SELECT * FROM system.grants", "SELECT * FROM system.users", "SELECT * FROM system.roles", "ANALYZE later",
+                  "CALL expire_versions(later, 1)", "SHOW CREATE TABLE later", "ALTER USER bob ROLE write"]
+    questions = {sql: asking(cluster.connect(), sql) for sql in statements}
+    questions["a new right"] = asking(cluster.connect("ana", PASSWORD), "SELECT * FROM opened")
+    for path in "iceberg/v1/namespaces", "iceberg/v1/namespaces/new", "api/tables":
+        questions[path] = lambda path=path: http(f"{cluster.http_url}/{path}", ("admin", cluster.password))
+    over_flight = flight(cluster)
+    questions["schemas over Flight"] = lambda: over_flight.adbc_get_objects(depth="db_schemas").read_all()
+
+    objects = cluster.stores[1].dir / "objects"
+    key = str(next(objects.rglob("tables/*/*/*.parquet")).relative_to(objects))
+    config = http(f"{cluster.http_url}/iceberg/v1/namespaces/public/tables/t", ("eve", PASSWORD))[1]["config"]
+    files = botocore.session.Session().create_client(
+        "s3", "us-east-1", endpoint_url=cluster.http_url, aws_access_key_id=config["s3.access-key-id"],
+        aws_secret_access_key=config["s3.secret-access-key"],
+        config=botocore.config.Config(s3={"addressing_style": "path"}, proxies={}, retries={"max_attempts": 0}))
+    questions["a file"] = lambda: files.get_object(Bucket="crossdock", Key=key)["Body"].read(4)
+    assert questions["a file"]() == b"PAR1"
+
+    replace_and_run(f"GRANT SELECT ON opened TO ana; CREATE SCHEMA new; CREATE TABLE later (n int); DROP USER eve; CREATE USER bob PASSWORD '{PASSWORD}'")
+    assert not answers_given(questions)
+
+
+def test_one_that_is_cut_off_stops_showing_other_users_statements(start_cluster):
+    cluster, replace_and_run = behind_a_relay(start_cluster)
+    cluster.query(f"CREATE USER boss PASSWORD '{PASSWORD}' ROLE administer")
+    cluster.query("SELECT 'the salaries'")
+    boss = cluster.connect("boss", PASSWORD)
+    shown = lambda: str(boss.execute("SELECT sql FROM system.queries").fetchall())
+    assert "the salaries" in shown()
+    replace_and_run("DROP USER boss")
+    wait_until(lambda: "the salaries" not in shown(), "the text to be hidden", interval_s=0.5)
+
+
+def test_one_that_is_cut_off_and_has_lost_its_workers_lets_nobody_in(start_cluster):
+    cluster, replace_and_run = behind_a_relay(start_cluster)
+    cluster.query(f"CREATE USER eve PASSWORD '{PASSWORD}'")
+    cluster.workers[0].kill()
+    cluster.wait_for_workers(0)
+    replace_and_run("DROP USER eve")
+    assert not answers_given({"a login": lambda: cluster.connect("eve", PASSWORD)})

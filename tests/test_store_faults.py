@@ -164,6 +164,21 @@ def test_tables_can_be_dropped_and_a_coordinator_started_on_a_disk_that_is_wholl
     assert cluster.value("SELECT sum(n) FROM kept") == 6
 
 
+def test_a_table_can_be_dropped_while_another_program_keeps_the_disk_full(start_cluster, small_disk):
+    """A log that grows takes whatever room is freed."""
+    cluster = start_cluster(start=False, workers=1)
+    cluster.stores[0].dir = small_disk / "store"
+    cluster.restore().query("CREATE TABLE t AS SELECT md5(n::text) FROM generate_series(1, 300000) AS s(n)")
+    for number in range(20):
+        with pytest.raises(OSError), open(small_disk / "log", "ab", buffering=0) as log:
+            while True:
+                log.write(bytes(4096))
+        with pytest.raises(psycopg.errors.DiskFull):
+            cluster.query("INSERT INTO t VALUES ('one more')")
+        cluster.query(f"CREATE SCHEMA s{number}")
+    cluster.query("DROP TABLE t")
+
+
 def test_a_runaway_write_leaves_room_for_small_ones(start_cluster, small_disk):
     cluster = start_cluster(start=False)
     cluster.stores[0].dir = small_disk / "store"

@@ -1,7 +1,12 @@
 """Known issues of old and empty disks, and of coordinators that have been replaced."""
+import subprocess
+import time
+
+import psycopg
 import pytest
 
-from harness import wait_until
+from harness import Relay, Running, wait_until
+from harness.clients import silent_query, wait_for_state
 
 
 @pytest.mark.xfail(strict=True, reason="if the first worker to be heard has lost its disk too, emptied stores are taken for new ones")
@@ -17,3 +22,33 @@ def test_emptied_stores_are_not_served_while_one_worker_of_two_remembers(start_c
     this_life = lambda: cluster.coordinator.log().rpartition("starting role")[2]
     wait_until(lambda: "registered" in cluster.workers[0].log().rpartition("starting role")[2], "the empty worker to be heard")
     assert "coordinating" not in this_life()
+
+
+@pytest.mark.xfail(strict=True, reason="a replaced coordinator that is cut off from the store, and still has a worker, lets in a dropped user")
+def test_a_replaced_coordinator_lets_in_no_dropped_user(start_cluster):
+    cluster = start_cluster(workers=1, start=False)
+    relay, direct = Relay(cluster.stores[0].host, cluster.store_port), list(cluster.coordinator.options)
+    cluster.coordinator.options[1] = f"http://{relay.address}"
+    cluster.restore().query("CREATE USER eve PASSWORD 'a-long-phrase'")
+    at_the_old = cluster.url("eve", "a-long-phrase")
+    relay.cut()
+    cluster.host = cluster.add_node("coordinator", direct).start().host
+    cluster.wait_for_workers(0)
+    cluster.query("DROP USER eve")
+    with pytest.raises(psycopg.OperationalError):
+        psycopg.connect(at_the_old, connect_timeout=10)
+
+
+@pytest.mark.xfail(strict=True, reason="an encrypted request to cancel waits until a handover is over")
+def test_an_encrypted_cancel_is_served_during_a_handover(start_cluster, tmp_path):
+    subprocess.run("openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test -keyout key.pem -out chain.pem".split(),
+                   cwd=tmp_path, check=True, capture_output=True)
+    cluster = start_cluster(workers=1, coordinator_options=[
+        "--standby", "--drain-seconds", 600, "--tls-certificate", tmp_path / "chain.pem", "--tls-key", tmp_path / "key.pem"])
+    sql = silent_query()
+    job = Running(cluster, sql)
+    wait_for_state(cluster, sql, "running")
+    cluster.coordinator.terminate()
+    wait_until(lambda: "draining" in cluster.coordinator.log(), "the drain to begin")
+    time.sleep(1)
+    job.connection.cancel_safe(timeout=5)

@@ -188,11 +188,6 @@ impl Catalog {
         self.shared.ledger.settle().await
     }
 
-    /// Whether [`Self::settle`] has nothing to wait for.
-    pub fn is_settled(&self) -> bool {
-        self.shared.ledger.is_settled()
-    }
-
     /// Looks now at every place where there may be waste, as happens by itself at intervals.
     pub async fn sweep(&self) -> Result<()> {
         sweep::Sweeper::new(self.shared.clone()).pass().await

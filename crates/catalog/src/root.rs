@@ -9,8 +9,8 @@
 //! caller staying alive. If the caller has gone, or was told that the outcome is unknown, the commit is
 //! settled before the next read: a client that looks before it repeats a write must see the final answer.
 //!
-//! Reads come from memory, so the older one may go on answering them for [`EPOCH_TRUSTED_FOR`]. The
-//! successor commits nothing until that has passed, and so none of those answers is out of date.
+//! Reads come from memory, after a look at the stored root. For lesser answers, such as a prepared statement's
+//! columns, one look lasts for [`EPOCH_TRUSTED_FOR`]. A successor commits nothing until that has passed.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -524,11 +524,6 @@ impl Ledger {
             let hint = error.hint.clone().filter(|_| !may_have_landed(&error));
             Error { hint, ..error }.context("cannot find out whether an earlier write was saved")
         })
-    }
-
-    pub fn is_settled(&self) -> bool {
-        self.abandoned.lock().as_ref().is_none_or(|outcome| outcome.initialized())
-            && !self.is_in_doubt.load(Ordering::SeqCst)
     }
 
     /// `version` moves on only when the root that it names is durable, and has been installed.

@@ -211,12 +211,36 @@ impl Coordinator {
         &self.0.catalog
     }
 
-    /// Call it before answering from the catalog. Once it returns, the catalog holds every write that
-    /// any coordinator had acknowledged before the call, and no write is left in doubt. It waits only if
-    /// the first store is away or slow.
-    pub async fn confirm_epoch(&self) -> Result<()> {
-        self.0.tenure.confirm_unless_recent().await?;
-        self.0.catalog.settle().await
+    /// Call it before answering from the catalog. Once it returns, the catalog holds every write that any coordinator
+    /// had acknowledged before the call, and no write is left in doubt. It costs a read of the root, which callers share.
+    pub fn confirm_epoch(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            self.0.tenure.note_use();
+            self.0.tenure.confirm_now().await?;
+            self.0.catalog.settle().await
+        })
+    }
+
+    /// The same, but it trusts a recent check. It is for steps that read no rows and commit nothing by themselves.
+    pub fn confirm_epoch_recently(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            self.0.tenure.note_use();
+            self.0.tenure.confirm_unless_recent().await?;
+            self.0.catalog.settle().await
+        })
+    }
+
+    /// Call it before checking a password. While the first store is away it returns all the same, unless
+    /// the workers have left too.
+    pub fn confirm_epoch_for_login(&self) -> BoxFuture<'_, Result<()>> {
+        self.0.tenure.note_use();
+        Box::pin(self.0.tenure.confirm_for_login())
+    }
+
+    /// Whether the first store has been silent for so long that a successor may have changed anyone's rights.
+    pub fn may_have_been_replaced(&self) -> bool {
+        self.0.tenure.note_use();
+        self.0.tenure.is_in_doubt()
     }
 
     /// What to tell a client. Nothing is damaged if the files that are missing were swept by a successor.

@@ -1,35 +1,55 @@
 //! Whether this is still the cluster's coordinator.
 //!
-//! The catalog makes sure that one which has been replaced commits nothing. This makes sure that it
-//! does not go on answering from the table versions that it last knew, even on waking from a pause.
+//! The catalog makes sure that one which has been replaced commits nothing. This makes sure that it does not go
+//! on answering from the catalog that it last knew. No clock can be trusted for that, since a suspended machine's
+//! stand still. So a statement waits for a read of the root that began after the statement arrived.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant, SystemTime};
 
 use crossdock_catalog::{Catalog, EPOCH_TRUSTED_FOR};
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_scheduler::{STORE_PATIENCE, WorkerState};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::control::Control;
 
-/// Soon enough that on a healthy cluster no query waits for a store.
+/// Well within [`EPOCH_TRUSTED_FOR`].
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// Object stores charge for each request. So once no statement has begun for this long, periodic requests are this far apart.
 const IDLE_INTERVAL: Duration = Duration::from_secs(30);
+/// A login goes ahead once the first store has been silent for this long, so that the cluster can be watched meanwhile.
+const LOGIN_PATIENCE: Duration = Duration::from_secs(1);
+/// After a silence this long, we no longer take our catalog's word that a user may read others' statements.
+const DOUBT_LIMIT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Tenure {
     catalog: Catalog,
     control: Arc<Control>,
-    /// When the latest successful check began.
-    confirmed: Mutex<Option<Instant>>,
+    checks_begun: AtomicU64,
+    /// The number of the latest check that succeeded. Held during a check, so that those who come meanwhile share the next.
+    last_success: tokio::sync::Mutex<u64>,
+    /// When that check began, by two clocks, since a machine that sleeps stops only the first.
+    confirmed: Mutex<Option<(Instant, SystemTime)>>,
+    /// When the first check since that one began.
+    unanswered_since: Mutex<Option<Instant>>,
     /// When a statement last needed the catalog.
     last_used: watch::Sender<Instant>,
 }
 
 impl Tenure {
     pub(crate) fn new(catalog: Catalog, control: Arc<Control>) -> Self {
-        Self { catalog, control, confirmed: Mutex::new(None), last_used: watch::Sender::new(Instant::now()) }
+        Self {
+            catalog,
+            control,
+            checks_begun: 0.into(),
+            last_success: 0.into(),
+            unanswered_since: Mutex::default(),
+            confirmed: Mutex::default(),
+            last_used: watch::Sender::new(Instant::now()),
+        }
     }
 
     /// Apart from the sweeper, which waits for the slowest of all stores and for its own deletions.
@@ -49,33 +69,76 @@ impl Tenure {
         _ = tokio::time::timeout(IDLE_INTERVAL, in_use).await;
     }
 
-    pub(crate) async fn confirm_unless_recent(&self) -> Result<()> {
+    pub(crate) fn note_use(&self) {
         self.last_used.send_replace(Instant::now());
-        let is_recent = self.confirmed.lock().is_some_and(|asked| asked.elapsed() < EPOCH_TRUSTED_FOR);
+    }
+
+    pub(crate) async fn confirm_unless_recent(&self) -> Result<()> {
+        let is_recent = self.confirmed.lock().is_some_and(|(instant, time)| {
+            instant.elapsed() < EPOCH_TRUSTED_FOR && time.elapsed().is_ok_and(|age| age < EPOCH_TRUSTED_FOR)
+        });
         if is_recent { Ok(()) } else { self.confirm_now().await }
     }
 
+    /// Returns once a check that began after this call has succeeded.
     pub(crate) async fn confirm_now(&self) -> Result<()> {
-        self.confirm(self.catalog.confirm_epoch()).await
+        let begun_before = self.checks_begun.load(SeqCst);
+        let confirm = async {
+            let mut last_success = self.last_success.lock().await;
+            if *last_success > begun_before {
+                return Ok(());
+            }
+            let number = self.checks_begun.fetch_add(1, SeqCst) + 1;
+            let began = (Instant::now(), SystemTime::now());
+            self.unanswered_since.lock().get_or_insert(began.0);
+            self.stop_if_deposed(self.catalog.confirm_epoch().await)?;
+            *last_success = number;
+            *self.confirmed.lock() = Some(began);
+            *self.unanswered_since.lock() = None;
+            Ok(())
+        };
+        let silent = |_| ErrorKind::StoreUnavailable.with("the store that holds the catalog does not answer");
+        tokio::time::timeout(STORE_PATIENCE, confirm).await.map_err(silent)?
     }
 
     pub(crate) async fn confirm_with_every_store(&self) -> Result<()> {
-        self.confirm(self.catalog.confirm_current()).await
+        self.stop_if_deposed(self.catalog.confirm_current().await)
+    }
+
+    /// As [`Self::confirm_now`], but does not wait for a store that seems to be away for everyone.
+    pub(crate) async fn confirm_for_login(&self) -> Result<()> {
+        let outage = async {
+            while self.silence() < LOGIN_PATIENCE || self.has_lost_its_workers() {
+                tokio::time::sleep(LOGIN_PATIENCE / 20).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = self.confirm_now() => outcome,
+            () = outage => Ok(()),
+        }
+    }
+
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.silence() > DOUBT_LIMIT
+    }
+
+    fn silence(&self) -> Duration {
+        self.unanswered_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Workers stay through an outage of the store, and leave for a successor.
+    fn has_lost_its_workers(&self) -> bool {
+        !self.catalog.has_had_no_worker()
+            && self.control.workers().iter().all(|worker| worker.state == WorkerState::Silent)
     }
 
     /// If we have been replaced, or the stores have lost their data, every query fails.
-    async fn confirm(&self, check: impl Future<Output = Result<()>>) -> Result<()> {
-        let (asked, outcome) = (Instant::now(), check.await);
-        match &outcome {
-            Ok(()) => {
-                let confirmed = &mut *self.confirmed.lock();
-                *confirmed = Some(asked).max(*confirmed);
-            }
-            Err(error) if matches!(error.kind, ErrorKind::Superseded | ErrorKind::StoreLostData) => {
+    fn stop_if_deposed(&self, check: Result<()>) -> Result<()> {
+        check.inspect_err(|error| {
+            if matches!(error.kind, ErrorKind::Superseded | ErrorKind::StoreLostData) {
                 self.control.close(error.clone());
             }
-            Err(_) => {}
-        }
-        outcome
+        })
     }
 }

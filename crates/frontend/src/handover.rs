@@ -3,9 +3,10 @@
 //! First the coordinator drains: connections that are open finish their statements and transactions, and are
 //! then closed. New connections are accepted but left unanswered. Once the successor serves, each of those is
 //! joined to it byte for byte, so a client only sees a slow login, whatever its protocol and encryption.
+//! Only a connection that has come to watch or cancel a query is still served, since the drain may be waiting for that query.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crossdock_coordinator::ClientAddresses;
@@ -13,7 +14,7 @@ use crossdock_protocol::Result;
 use crossdock_session::Audit;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -52,6 +53,61 @@ pub(crate) struct Gate {
     served: TaskTracker,
     forwarded: TaskTracker,
     successor: Arc<SetOnce<String>>,
+    urgent: Arc<OnceLock<Urgent>>,
+    /// Clients that came during the drain, and have turned out to be urgent.
+    recalled: Arc<Mutex<Vec<(TcpStream, SocketAddr)>>>,
+    has_recalled: Arc<Notify>,
+}
+
+/// Which of a port's new connections are served during a drain. They are known by their first bytes, so none is encrypted.
+#[derive(Clone, Copy)]
+pub(crate) enum Urgent {
+    CancelRequests { has_tls: bool },
+    WatchingAndCancelling,
+}
+
+impl Urgent {
+    /// It leaves `client` fit to be passed on, also if it is dropped.
+    async fn is_met_by(self, client: &TcpStream) -> std::io::Result<bool> {
+        // PostgreSQL's first packets have a length and a code.
+        const CANCEL_CODE: &[u8] = &80_877_102_u32.to_be_bytes();
+        const TLS_CODE: &[u8] = &80_877_103_u32.to_be_bytes();
+        const ROUTES: [&str; 5] = [
+            "GET /api/queries",
+            "POST /api/queries/",
+            "POST /api/login",
+            "GET /api/workers",
+            "GET /api/load ",
+        ];
+        match self {
+            Self::WatchingAndCancelling => {
+                let start: [u8; 18] = peek(client).await?;
+                Ok(ROUTES.iter().any(|route| start.starts_with(route.as_bytes())))
+            }
+            Self::CancelRequests { has_tls } => {
+                let mut start: [u8; 8] = peek(client).await?;
+                // The client says what it wants only once it has heard that there is no TLS.
+                if start.ends_with(TLS_CODE) && !has_tls {
+                    client.writable().await?;
+                    client.try_read(&mut start)?;
+                    client.try_write(b"N")?;
+                    start = peek(client).await?;
+                }
+                Ok(start.ends_with(CANCEL_CODE))
+            }
+        }
+    }
+}
+
+async fn peek<const BYTES: usize>(client: &TcpStream) -> std::io::Result<[u8; BYTES]> {
+    let mut start = [0; BYTES];
+    loop {
+        match client.peek(&mut start).await? {
+            0 => return Err(std::io::ErrorKind::UnexpectedEof.into()),
+            found if found == BYTES => return Ok(start),
+            _ => sleep(CONNECT_PAUSE).await,
+        }
+    }
 }
 
 impl Handover {
@@ -93,17 +149,28 @@ impl Handover {
 }
 
 impl Gate {
+    pub fn let_through(&self, urgent: Urgent) {
+        self.urgent.get_or_init(|| urgent);
+    }
+
     /// The next client to serve, with a token to hold while doing so. `None` once the port is to close.
     pub async fn admit(&self, listener: &TcpListener) -> Option<(TcpStream, SocketAddr, TaskTrackerToken)> {
         loop {
-            let (client, peer) = self.closed.run_until_cancelled(accept(listener)).await?;
+            if let Some((client, peer)) = self.recalled.lock().pop() {
+                return Some((client, peer, self.served.token()));
+            }
+            let (client, peer) = tokio::select! {
+                accepted = accept(listener) => accepted,
+                () = self.has_recalled.notified() => continue,
+                () = self.closed.cancelled() => return None,
+            };
             let token = self.served.token();
             if !self.draining.is_cancelled() {
                 return Some((client, peer, token));
             }
             drop(token);
             let gate = self.clone();
-            self.forwarded.spawn(async move { gate.forward(client).await.ok() });
+            self.forwarded.spawn(async move { gate.park(client, peer).await.ok() });
             while self.forwarded.len() >= MAX_FORWARDED {
                 self.closed.run_until_cancelled(sleep(CONNECT_PAUSE)).await?;
             }
@@ -126,7 +193,21 @@ impl Gate {
         self.closed.cancel();
     }
 
-    async fn forward(&self, mut client: TcpStream) -> Result<()> {
+    /// Holds a client until there is a successor to pass it on to, unless it is urgent.
+    async fn park(&self, mut client: TcpStream, peer: SocketAddr) -> Result<()> {
+        let is_urgent = match self.urgent.get() {
+            Some(urgent) => tokio::select! {
+                biased;
+                _ = self.successor.wait() => false,
+                is_urgent = urgent.is_met_by(&client) => is_urgent?,
+            },
+            None => false,
+        };
+        if is_urgent {
+            self.recalled.lock().push((client, peer));
+            self.has_recalled.notify_one();
+            return Ok(());
+        }
         let mut successor = self.connect().await?;
         successor.set_nodelay(true)?;
         tokio::io::copy_bidirectional(&mut client, &mut successor).await?;

@@ -72,15 +72,24 @@ impl Database {
 
     /// Oldest first.
     pub fn queries(&self, user: &User) -> Vec<QueryStatus> {
-        self.coordinator.queries().into_iter().filter_map(|query| as_seen_by(user, query)).collect()
+        let is_doubted = self.coordinator.may_have_been_replaced();
+        self.coordinator
+            .queries()
+            .into_iter()
+            .filter_map(|query| as_seen_by(user, query, is_doubted))
+            .collect()
     }
 
     /// Another user's query gets the same error as one that never was.
     pub fn query(&self, user: &User, id: QueryId) -> Result<QueryDetail> {
+        let is_doubted = self.coordinator.may_have_been_replaced();
         let query = self.coordinator.query(id).and_then(|QueryDetail { status, stages }| {
-            let shows_stages = user.role == Role::Administer || !status.is_confidential;
+            let shows_stages = match is_doubted {
+                true => status.user_id == user.id && !status.is_confidential,
+                false => user.role == Role::Administer || !status.is_confidential,
+            };
             Some(QueryDetail {
-                status: as_seen_by(user, status)?,
+                status: as_seen_by(user, status, is_doubted)?,
                 stages: if shows_stages { stages } else { Vec::new() },
             })
         });
@@ -112,8 +121,14 @@ impl Database {
     }
 }
 
-fn as_seen_by(user: &User, query: QueryStatus) -> Option<QueryStatus> {
+/// `is_doubted` says that an administrator may have been dropped without our knowing.
+fn as_seen_by(user: &User, query: QueryStatus, is_doubted: bool) -> Option<QueryStatus> {
+    const HIDDEN: &str = "<hidden while the catalog cannot be read>";
     match user.role {
+        Role::Administer if is_doubted && query.user_id != user.id => {
+            let error = query.error.as_ref().map(|error| error.kind.with(HIDDEN));
+            Some(QueryStatus { sql: HIDDEN.into(), error, ..query }.redacted())
+        }
         Role::Administer => Some(query),
         _ => (query.user_id == user.id).then(|| query.redacted()),
     }

@@ -1,6 +1,7 @@
 //! From a statement to a running query: make it visible, pin its tables, bind it, and hand it over.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::datatypes::DataType;
 use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle, planning};
@@ -26,6 +27,9 @@ const MAX_TABLES: usize = 1000;
 
 /// One can be as large as the history of queries, and is charged to its reader only once it is made.
 static SYSTEM_TABLES_AT_ONCE: Semaphore = Semaphore::const_new(4);
+
+/// A statement that waits for the catalog for longer than this is listed as a query, and can be cancelled.
+const UNLISTED_WAIT: Duration = Duration::from_millis(250);
 
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
@@ -60,6 +64,9 @@ impl Session {
     ) -> Result<Description> {
         self.database.users().refresh(&self.user)?;
         self.check_transaction(statement)?;
+        if statement.needs_the_catalog() {
+            self.database.coordinator().confirm_epoch_recently().await?;
+        }
         if statement.takes_a_snapshot() {
             self.catalog.check_changes_still_apply()?;
         }
@@ -169,6 +176,27 @@ impl Session {
         self.begin_query_of(statement.parsed.text())
     }
 
+    /// Makes sure that the catalog is current. Every statement passes here before it takes its snapshot.
+    pub(crate) async fn confirm_catalog(&self, statement: &Statement) -> Result<()> {
+        // The first statement of such a block takes the snapshot of them all.
+        let fixes_a_snapshot = self.is_in_repeatable_block() && !self.catalog.has_snapshot();
+        if !statement.needs_the_catalog() && !fixes_a_snapshot {
+            return Ok(());
+        }
+        let coordinator = self.database.coordinator();
+        // A batch of inserts only gathers rows for a commit, which is fenced by itself.
+        let is_batched = statement.inserts_only_values() && !self.ingestions.is_empty();
+        let mut confirm =
+            if is_batched { coordinator.confirm_epoch_recently() } else { coordinator.confirm_epoch() };
+        if let Ok(confirmed) = tokio::time::timeout(UNLISTED_WAIT, &mut confirm).await {
+            return confirmed;
+        }
+        let (handle, deadline) = self.begin_query_of(&statement.text_without_secrets())?;
+        handle.attend(confirm).await?;
+        *self.early_query.lock() = Some((handle, deadline));
+        Ok(())
+    }
+
     /// If `work` has to wait, the statement can be seen and cancelled meanwhile.
     pub(crate) async fn wait_cancellably<T>(
         &self,
@@ -185,6 +213,9 @@ impl Session {
     }
 
     pub(crate) fn begin_query_of(&self, sql: &str) -> Result<(QueryHandle, Deadline)> {
+        if let Some(begun) = self.early_query.lock().take() {
+            return Ok(begun);
+        }
         let mut handle =
             self.database.coordinator().begin_in_session(&self.user.name, self.allowance(), sql)?;
         handle.tune(self.settings.tuning());
@@ -306,12 +337,7 @@ impl Session {
         pinned: &mut Pinned,
         facts: &mut Facts,
     ) -> Result<Option<Table>> {
-        let coordinator = self.database.coordinator();
-        // The cluster's state is left out, so that it can be looked at while a store is away.
         let is_ours = name.origin == Origin::Cluster;
-        if name.schema != system::SCHEMA || !is_ours {
-            coordinator.confirm_epoch().await?;
-        }
         if is_ours && pg_catalog::SCHEMAS.contains(&name.schema.as_str()) {
             return match pg_catalog::view(name) {
                 Some(text) => Ok(Some(Table::View(View::new(text)))),

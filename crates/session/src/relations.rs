@@ -74,7 +74,6 @@ impl Session {
 
     /// In order of schema and name.
     pub async fn relations(&self) -> Result<Vec<Relation>> {
-        self.database.coordinator().confirm_epoch().await?;
         let catalog = &self.catalog;
         let lookups = catalog.tables().into_iter().chain(catalog.views()).map(|name| self.relation(name));
         let lookups: Vec<_> = lookups.collect();

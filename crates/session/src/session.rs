@@ -6,15 +6,17 @@ use std::sync::Arc;
 use chrono::{DateTime, Utc};
 use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction};
 use crossdock_coordinator::ExplainFormat;
-use crossdock_coordinator::{Allowance, Seat};
+use crossdock_coordinator::{Allowance, QueryHandle, Seat};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, UserChange, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 
 use crate::audit::Details;
 use crate::cursors::Cursors;
+use crate::query::Deadline;
 use crate::settings::Settings;
 use crate::tables::Ingestion;
 use crate::transaction::{Block, Moment};
@@ -44,6 +46,8 @@ pub struct Session {
     pub(crate) warnings: Vec<String>,
     pub(crate) seat: Seat,
     allowance: Allowance,
+    /// Was begun while the statement waited for the catalog, and becomes its first query.
+    pub(crate) early_query: Mutex<Option<(QueryHandle, Deadline)>>,
     /// Of the latest statement, for its entry in the audit trail.
     pub(crate) details: Details,
 }
@@ -75,6 +79,7 @@ impl Session {
             catalog: database.transaction(&user),
             seat: Seat::default(),
             allowance: database.allowance(&user),
+            early_query: Mutex::default(),
             details: Details::default(),
             ingestions: HashMap::new(),
             backend: database.backends().register(user.clone(), canceller.clone()),
@@ -162,6 +167,7 @@ impl Session {
     pub(crate) fn begin_entry(&mut self, action: &'static str) -> Entry {
         let entry = self.database.audit().begin(action, &self.user);
         self.details = entry.details.clone();
+        self.early_query.get_mut().take();
         if self.block.is_none() {
             self.catalog.forget_reliances();
         }
@@ -190,13 +196,16 @@ impl Session {
         }
         let outcome = async {
             if statement.takes_a_snapshot() {
-                self.settle_earlier_commits(statement).await?;
+                self.confirm_catalog(statement).await?;
                 self.take_snapshot()?;
             }
             self.dispatch(&self.qualify(statement), parameters).await
         };
         let outcome = outcome.await;
         self.release_snapshot();
+        if let Some((unused, _)) = self.early_query.get_mut().take() {
+            unused.succeed().ok();
+        }
         outcome
     }
 

@@ -245,12 +245,18 @@ impl Statement {
         )
     }
 
-    /// Whether it neither reads nor changes anything that is kept in the catalog.
-    pub(crate) fn needs_only_cluster_state(&self) -> bool {
-        let tables = crossdock_sql::table_references(&self.parsed, &Default::default());
-        matches!(self.parsed.kind, StatementKind::CancelQuery(_))
-            || matches!(self.syntax(), Some(ast::Statement::Query(_)))
-                && tables.iter().all(system::shows_cluster_state)
+    /// Whether it may read or change anything that is kept in the catalog. The cluster's state is not, so that
+    /// it can be looked at while a store is away.
+    pub(crate) fn needs_the_catalog(&self) -> bool {
+        use ast::Statement::{Close, Deallocate, Discard, Fetch, Query, UNLISTEN};
+        match self.syntax() {
+            Some(Query(_)) => {
+                let tables = crossdock_sql::table_references(&self.parsed, &Default::default());
+                !tables.iter().all(system::shows_cluster_state)
+            }
+            Some(Close { .. } | Deallocate { .. } | Discard { .. } | Fetch { .. } | UNLISTEN { .. }) => false,
+            _ => self.takes_a_snapshot() && !matches!(self.parsed.kind, StatementKind::CancelQuery(_)),
+        }
     }
 
     pub(crate) fn inserts_only_values(&self) -> bool {

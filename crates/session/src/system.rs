@@ -35,7 +35,9 @@ pub(crate) fn table(name: &str, database: &Database, user: &User) -> Result<Opti
 }
 
 pub(crate) fn shows_cluster_state(table: &TableRef) -> bool {
-    table.schema == SCHEMA && ["operators", "queries", "stages", "tasks", "workers"].contains(&&*table.name)
+    table.origin == crossdock_plan::Origin::Cluster
+        && table.schema == SCHEMA
+        && ["operators", "queries", "stages", "tasks", "workers"].contains(&&*table.name)
 }
 
 /// The tables that are read from the catalog, and so may wait for the store.
@@ -61,7 +63,6 @@ pub(crate) async fn catalog_table(
     if name != "table_versions" {
         return Ok(None);
     }
-    database.coordinator().confirm_epoch().await?;
     let (catalog, mut versions) = (database.coordinator().catalog(), Vec::new());
     for table in catalog.tables().into_iter().filter(|table| rights.may_see(table)) {
         match catalog.history(&table).await {

@@ -144,16 +144,6 @@ impl Session {
         Ok(())
     }
 
-    /// Whoever looks for a write that ended in doubt must see its final outcome. The cluster's state
-    /// is exempt, so that it can be looked at while a store is away.
-    pub(crate) async fn settle_earlier_commits(&self, statement: &Statement) -> Result<()> {
-        let catalog = self.database.coordinator().catalog();
-        if catalog.is_settled() || statement.needs_only_cluster_state() && !self.is_in_repeatable_block() {
-            return Ok(());
-        }
-        self.wait_cancellably(statement, catalog.settle()).await
-    }
-
     /// A statement reads all its tables in one snapshot, so it never sees half of a transaction.
     pub(crate) fn take_snapshot(&mut self) -> Result<()> {
         if !(self.is_in_repeatable_block() && self.catalog.has_snapshot()) {
@@ -190,7 +180,7 @@ impl Session {
         }
     }
 
-    fn is_in_repeatable_block(&self) -> bool {
+    pub(crate) fn is_in_repeatable_block(&self) -> bool {
         self.block.as_ref().is_some_and(|block| block.repeatable_read)
     }
 

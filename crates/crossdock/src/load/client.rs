@@ -1,5 +1,7 @@
 //! The client's side of the coordinator's `/api/loads` routes.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use anyhow::{Context, Result, anyhow};
 use crossdock_plan::TableColumn;
 use crossdock_resources::AbortOnDropHandle;
@@ -24,6 +26,7 @@ pub struct Load<'a> {
     pub columns: Option<Vec<TableColumn>>,
     /// `None` if the files go through the coordinator.
     store: Option<Store>,
+    has_been_refused: AtomicBool,
     /// The lease has ended.
     lapsed: CancellationToken,
     /// It has ended with an error of the connection, and not because the load is over.
@@ -74,7 +77,11 @@ impl<'a> Load<'a> {
             Some(probe) => Store::reach(&probe, &login.server).await,
             None => None,
         };
-        Ok(Self { api, id, columns, store, lapsed, broken, _lease: lease })
+        Ok(Self { api, id, columns, store, has_been_refused: false.into(), lapsed, broken, _lease: lease })
+    }
+
+    pub fn go_through_the_coordinator(&self) {
+        self.has_been_refused.store(true, Relaxed);
     }
 
     pub async fn upload(
@@ -84,7 +91,7 @@ impl<'a> Load<'a> {
     ) -> Result<()> {
         let route = format!("/{}/files/{number}", self.id);
         let send = async {
-            match &self.store {
+            match self.store.as_ref().filter(|_| !self.has_been_refused.load(Relaxed)) {
                 Some(store) => self.upload_to(store, &route, chunks).await,
                 None => {
                     let body = Body::wrap_stream(chunks.map(anyhow::Ok));

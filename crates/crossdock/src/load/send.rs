@@ -17,6 +17,7 @@ use super::csv;
 use super::csv_parts::Part;
 use super::hive::Folders;
 use super::parquet::ParquetFile;
+use super::store::SignatureRefused;
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// Encoders pass errors on as text, so this one is known by its words.
@@ -38,6 +39,16 @@ pub enum Upload {
 
 impl Sender<'_> {
     pub async fn send(&self, number: usize, upload: &Upload) -> Result<()> {
+        match self.send_once(number, upload).await {
+            Err(error) if error.is::<SignatureRefused>() => {
+                self.load.go_through_the_coordinator();
+                self.send_once(number, upload).await
+            }
+            sent => sent,
+        }
+    }
+
+    async fn send_once(&self, number: usize, upload: &Upload) -> Result<()> {
         let (path, sent) = match upload {
             Upload::Csv(part) => (&part.file.path, self.send_csv(number, part.clone()).await),
             Upload::Parquet(path) => (path, self.send_parquet(number, path).await),

@@ -15,6 +15,16 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Store(Client);
 
+/// A store does not take the coordinator's signature, as when one of their clocks is wrong.
+#[derive(Debug)]
+pub struct SignatureRefused;
+
+impl std::fmt::Display for SignatureRefused {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a store refused a signed URL")
+    }
+}
+
 impl Store {
     /// `None` if the store cannot be reached from here, or not as safely as the coordinator at `server`.
     pub async fn reach(probe: &str, server: &str) -> Option<Self> {
@@ -46,6 +56,9 @@ impl Store {
                         .context("the store gave no ETag")?
                         .to_str()?
                         .to_owned());
+                }
+                Ok(answer) if answer.status() == StatusCode::FORBIDDEN => {
+                    return Err(anyhow!(SignatureRefused));
                 }
                 Ok(answer) => {
                     let status = answer.status();

@@ -55,6 +55,7 @@ impl Service {
     }
 
     async fn metadata(&self, command: Command, request: Request<Ticket>) -> Reply<Messages> {
+        self.database.coordinator().confirm_epoch().await.map_err(status)?;
         let batch = metadata::answer(&mut self.session(&request)?, command).await.map_err(status)?;
         send_batch(batch).map(Response::new).map_err(status)
     }

@@ -133,7 +133,10 @@ async fn upload(
     body: Body,
 ) -> Result<(), HttpError> {
     let load = loads.find(id, &user)?;
-    load.claim(number)?;
+    // A client whose signed URL was refused sends the file this way instead.
+    if load.direct.lock().remove(&number).is_none() {
+        load.claim(number)?;
+    }
     let _turn = loads.uploads.acquire().await;
     let path = load.path_of(number);
     let mut upload = database.coordinator().storage().upload(&path)?;

@@ -103,6 +103,7 @@ pub(crate) async fn authenticate(headers: &HeaderMap, peer: IpAddr, database: &D
     let (name, password) = basic_credentials(header).ok_or_else(|| {
         ErrorKind::Authentication.with("a login is required").with_hint("Use HTTP Basic authentication.")
     })?;
+    database.coordinator().confirm_epoch_for_login().await?;
     let user = database.users().log_in(&name, password, peer).await;
     user.inspect_err(|error| tracing::warn!(%peer, error = ?error.message, "refused a login"))
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{HeaderValue, Request, StatusCode, header};
-use axum::middleware::{from_fn, map_response, map_response_with_state};
+use axum::middleware::{Next, from_fn, from_fn_with_state, map_response, map_response_with_state};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
@@ -34,6 +34,7 @@ pub(crate) use self::error::HttpError;
 use self::login::Peer;
 pub(crate) use self::login::{LoggedIn, authenticate};
 use crate::Handover;
+use crate::handover::Urgent;
 use crate::sockets::{Socket, Tls, serve_each};
 
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -44,11 +45,15 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
     require-trusted-types-for 'script'; trusted-types 'none'";
 
 fn router(database: Database, has_tls: bool) -> Router {
-    Router::new()
-        .merge(console::files())
-        .route("/health", get(async || "ok\n"))
+    let from_the_catalog = Router::new()
         .merge(load::routes())
         .merge(iceberg::routes(&database, has_tls))
+        .route("/api/tables", get(status::tables))
+        .route_layer(from_fn_with_state(database.clone(), confirm_epoch));
+    // The others show the cluster's state, or go through a session, which confirms for itself.
+    from_the_catalog
+        .merge(console::files())
+        .route("/health", get(async || "ok\n"))
         .route("/ready", get(ready))
         .route("/metrics", get(metrics::render))
         .route("/api/login", post(login::issue_token))
@@ -56,7 +61,6 @@ fn router(database: Database, has_tls: bool) -> Router {
         .route("/api/queries/{id}", get(status::query))
         .route("/api/queries/{id}/cancel", post(status::cancel))
         .route("/api/sql", post(sql::run))
-        .route("/api/tables", get(status::tables))
         .route("/api/load", get(status::load))
         .route("/api/workers", get(status::workers))
         .layer(map_response_with_state(database.clone(), error::diagnose))
@@ -68,6 +72,7 @@ fn router(database: Database, has_tls: bool) -> Router {
 /// Serves until dropped, which closes every connection.
 pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, handover: &Handover) {
     let router = router(database, tls.is_some()).layer(Extension(handover.loads.clone()));
+    handover.http.let_through(Urgent::WatchingAndCancelling);
     let closing = handover.http.closing.clone();
     let attend = move |socket, peer| attend(socket, peer, router.clone(), closing.clone());
     serve_each(listener, tls, b"http/1.1", &handover.http, attend).await;
@@ -78,10 +83,14 @@ async fn attend(socket: Socket, peer: IpAddr, router: Router, closing: Cancellat
         request.extensions_mut().insert(Peer(peer));
         TowerToHyperService::new(router.clone()).call(request)
     });
+    // One that is let in during a drain gets a single answer.
+    let is_late = closing.is_cancelled();
+    let closing = if is_late { CancellationToken::new() } else { closing };
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_header_size(MAX_HEADER_BYTES)
+        .keep_alive(!is_late)
         .serve_connection(TokioIo::new(socket), service);
     let mut connection = std::pin::pin!(connection);
     let ended = match closing.run_until_cancelled(connection.as_mut()).await {
@@ -92,6 +101,16 @@ async fn attend(socket: Socket, peer: IpAddr, router: Router, closing: Cancellat
         }
     };
     Ok(ended.map_err(std::io::Error::other)?)
+}
+
+/// A coordinator that has been replaced serves no name, right or file that it knew.
+async fn confirm_epoch(
+    State(database): State<Database>,
+    request: axum::extract::Request,
+    next: Next,
+) -> Result<Response, HttpError> {
+    database.coordinator().confirm_epoch().await?;
+    Ok(next.run(request).await)
 }
 
 async fn ready(State(database): State<Database>) -> (StatusCode, &'static str) {

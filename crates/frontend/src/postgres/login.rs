@@ -113,6 +113,7 @@ async fn authenticate(server: &Server, wire: &mut Wire, name: &str, peer: IpAddr
     if server.tls.as_ref().is_some_and(|tls| scram.configure_certificate(tls.certificate_pem()).is_ok()) {
         mechanisms.insert(0, "SCRAM-SHA-256-PLUS".to_owned());
     }
+    server.database.coordinator().confirm_epoch_for_login().await?;
     let (user, verifier) = server.database.users().challenge(name);
     let secret = ScramSecret::Verifier {
         salt: verifier.salt,

@@ -32,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 use self::cancel::CancelKeys;
 use self::connection::Connection;
 use self::login::Greeting;
-use crate::handover::Gate;
+use crate::handover::{Gate, Urgent};
 use crate::presence::while_present;
 use crate::sockets::{Tls, too_late_to_log_in};
 
@@ -51,6 +51,7 @@ struct Server {
 
 /// Serves until dropped, which closes every connection.
 pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, gate: &Gate) {
+    gate.let_through(Urgent::CancelRequests { has_tls: tls.is_some() });
     let sessions = Semaphore::new(MAX_SESSIONS);
     let server = Arc::new(Server {
         database,

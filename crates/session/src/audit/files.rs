@@ -43,6 +43,7 @@ pub(super) struct Files {
     /// Caches rely on no path ever having two contents, even in a cluster that was made anew.
     random: u64,
     retention: Duration,
+    started: (SystemTime, Instant),
     waiting: Mutex<Waiting>,
     has_waiting: Notify,
     has_full_batch: Notify,
@@ -94,6 +95,7 @@ impl Files {
             epoch: coordinator.epoch(),
             random: rand::random(),
             retention,
+            started: (SystemTime::now(), Instant::now()),
             waiting: Mutex::default(),
             has_waiting: Notify::new(),
             has_full_batch: Notify::new(),
@@ -201,18 +203,29 @@ impl Files {
 
     async fn delete_waste(&self) -> Result<()> {
         let (live, merged) = self.list().await?;
-        // Ages are by the store's clock, so that a wrong one here deletes nothing early.
-        let Some(now) = live.iter().map(|file| file.object.modified).max() else { return Ok(()) };
+        let Some(now) = self.present(&live) else { return Ok(()) };
         let is_older =
             |moment: SystemTime, age: Duration| now.duration_since(moment).is_ok_and(|found| found > age);
-        let waste = merged
+        let merged = merged
             .iter()
             .filter(|(_, merged_at)| is_older(*merged_at, MERGED_FILES_KEPT_FOR.min(self.retention)))
             .map(|(file, _)| file);
-        for file in waste.chain(live.iter().filter(|file| is_older(file.object.modified, self.retention))) {
+        // Files are listed in the order of their writing. One that looks older than an earlier one has a wrong time.
+        let dated = live.iter().filter(|file| file.object.modified <= now);
+        let expired = dated.take_while(|file| is_older(file.object.modified, self.retention));
+        let waste: Vec<_> = merged.chain(expired).collect();
+        for file in waste {
             self.storage.delete(&file.object.path).await?;
         }
         Ok(())
+    }
+
+    /// The earliest of three opinions of the time, so that no one clock can make files look old: that of the store
+    /// when it took our latest file, our own, and ours at the start plus the time since.
+    fn present(&self, live: &[Listed]) -> Option<SystemTime> {
+        let latest = live.last().filter(|file| file.epoch == self.epoch.0)?;
+        let (time, instant) = self.started;
+        Some(latest.object.modified.min(SystemTime::now()).min(time + instant.elapsed()))
     }
 
     /// The files to read, and those that were merged into one of them, with the time of that merge.

@@ -47,7 +47,6 @@ impl Session {
             return Err(ErrorKind::Syntax.with("COPY FROM needs the name of a table"));
         };
         self.permit_change()?;
-        self.database.coordinator().confirm_epoch().await?;
         self.begin_implicit_block();
         let columns: Vec<_> = columns.iter().map(identifier).collect();
         let load = self.begin_load(&self.resolve(table_name)?, &columns, statement.parsed.text()).await?;

@@ -144,7 +144,6 @@ impl Session {
             Some(ast::Statement::CreateSchema { .. }) => self.catalog.require_creation(&table.parent()),
             _ => self.catalog.require(Privilege::Alter, &table),
         }?;
-        self.database.coordinator().confirm_epoch().await?;
         let catalog = self.database.coordinator().catalog().attached(catalog)?;
         let tag = match statement.syntax() {
             Some(ast::Statement::Insert(insert)) if !insert.overwrite && insert.on.is_none() => {

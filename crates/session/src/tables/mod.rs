@@ -56,7 +56,6 @@ impl Session {
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
         self.permit_change()?;
-        self.database.coordinator().confirm_epoch().await?;
         self.require_on_target(statement)?;
         let tag = match (&statement.parsed.kind, statement.syntax()) {
             (StatementKind::Rights(change), _) => self.change_rights(change)?.into(),

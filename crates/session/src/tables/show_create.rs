@@ -13,7 +13,6 @@ use crate::table_builder::TableBuilder;
 impl Session {
     /// One row, whose statements end in semicolons.
     pub(crate) async fn show_create(&self, name: &ast::ObjectName) -> Result<RecordBatch> {
-        self.database.coordinator().confirm_epoch().await?;
         let name = self.resolve(name)?;
         let statements = match self.catalog.view(&name) {
             Some(view) => self.catalog.require_sight(&name).map(|()| view_statements(&name, &view))?,

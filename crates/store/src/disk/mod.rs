@@ -4,7 +4,7 @@
 //! objects/KEY      one file for each object; a folder exists only while it holds one
 //! incoming/        files being written, which a rename publishes; removed at start
 //! uploads/ID/N     the parts of multipart uploads
-//! ballast          empty room, which is given up when the catalog needs it
+//! ballast          empty room, which shrinks when the catalog needs it
 //! identity         a random number, chosen when the folder is first used
 //! ```
 
@@ -129,7 +129,11 @@ impl Disk {
     /// Begins an object that will take `bytes`.
     pub fn draft(&self, key: Key, bytes: u64) -> Outcome<Draft> {
         let claim = self.space.claim(&key, bytes)?;
-        Ok(Draft { file: NamedTempFile::new_in(&self.incoming)?, key, claim })
+        let file = NamedTempFile::new_in(&self.incoming)?;
+        if key.is_catalog() {
+            self.space.allocate(file.as_file(), bytes)?;
+        }
+        Ok(Draft { file, key, claim })
     }
 
     pub fn publish(&self, draft: Draft, condition: &Condition) -> Outcome<Stamp> {
@@ -149,6 +153,10 @@ impl Disk {
         self.move_into_place(file, &path).inspect_err(|_| self.prune_folders(&path))?;
         claim.keep();
         self.space.release(&key, current.map_or(0, |replaced| replaced.bytes));
+        if key.is_mutable() {
+            // If this fails, it is tried again at intervals.
+            self.space.restore_ballast().ok();
+        }
         self.sync_folders(&key)?;
         Ok(stamp)
     }

@@ -3,7 +3,8 @@
 //! Each kind of object must leave some of the disk free, and the more is needed to get out of trouble,
 //! the less it leaves. Large table files stop first, then the spool, then small table files. The
 //! catalog may take the rest, so a table can always be dropped and a coordinator can always start. In
-//! case another program fills the disk, a file holds some room back for the catalog.
+//! case another program fills the disk, a file holds some room back for the catalog. It gives up only what
+//! one object needs, and takes back what a replaced one frees, since that program would take any more.
 //!
 //! Of the spool's room, one query may take most but not all, so a runaway query is refused while the
 //! others can go on.
@@ -15,12 +16,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 
 use super::{Failure, Key, Outcome, ignore_missing};
 
 const MAX_RESERVED_BYTES: u64 = 512 << 20;
 const MAX_BALLAST_BYTES: u64 = 16 << 20;
 const SMALL_OBJECT_BYTES: u64 = 1 << 20;
+/// Beyond its bytes, a file may need the rest of its last block, and blocks for new folders.
+const FILE_OVERHEAD_BYTES: u64 = 16 << 10;
 /// A query may hold this many times what it leaves free.
 const GREED: u64 = 7;
 
@@ -31,6 +36,8 @@ pub struct Space {
     held: Mutex<HashMap<String, u64>>,
     /// Bytes of large table files that are on their way, which the disk's free space does not show yet.
     arriving: Mutex<u64>,
+    /// Held to change the ballast's size.
+    resizing: Mutex<()>,
 }
 
 /// Room for an object, given back when dropped unless the object was kept.
@@ -51,7 +58,13 @@ struct Room {
 
 impl Space {
     pub fn new(folder: PathBuf, limit_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { folder, limit_bytes, held: Mutex::default(), arriving: Mutex::default() })
+        Arc::new(Self {
+            folder,
+            limit_bytes,
+            held: Mutex::default(),
+            arriving: Mutex::default(),
+            resizing: Mutex::default(),
+        })
     }
 
     pub fn claim(self: &Arc<Self>, key: &Key, bytes: u64) -> Outcome<Claim> {
@@ -71,11 +84,7 @@ impl Space {
                 )));
             }
             add(&mut held, owner, bytes);
-        } else if key.is_catalog() {
-            if free < bytes.saturating_add(reserved / 8) {
-                ignore_missing(fs::remove_file(self.ballast()))?;
-            }
-        } else {
+        } else if !key.is_catalog() {
             let is_large = bytes > SMALL_OBJECT_BYTES;
             let left_free = reserved / 2 + if is_large { reserved + *all_arriving } else { 0 };
             if free < bytes.saturating_add(left_free) {
@@ -89,17 +98,41 @@ impl Space {
         Ok(Claim { space: self.clone(), key: key.clone(), bytes, arriving })
     }
 
-    /// Holds room back for the catalog, unless that is done already or the disk is nearly full.
+    /// Gives a new `file` of the catalog room for `bytes`, out of the ballast if the disk has none.
+    pub fn allocate(&self, file: &File, bytes: u64) -> io::Result<()> {
+        let _resizing = self.resizing.lock();
+        let needed = bytes.saturating_add(FILE_OVERHEAD_BYTES);
+        loop {
+            let shortfall = needed.saturating_sub(self.room()?.free);
+            let has_shrunk = shortfall > 0 && self.shrink_ballast(shortfall)?;
+            match fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes.max(1)) {
+                // Another program was quicker to take what the ballast gave up.
+                Err(Errno::NOSPC) if has_shrunk || self.shrink_ballast(needed)? => {}
+                // If there really is no room, the write will say so.
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    /// Returns whether it had any room to give.
+    fn shrink_ballast(&self, bytes: u64) -> io::Result<bool> {
+        let Some(ballast) = ignore_missing(File::options().write(true).open(self.ballast()))? else {
+            return Ok(false);
+        };
+        let held = ballast.metadata()?.len();
+        ballast.set_len(held.saturating_sub(bytes))?;
+        Ok(held > 0)
+    }
+
+    /// Holds as much room back for the catalog as there is, up to the ballast's full size.
     pub fn restore_ballast(&self) -> io::Result<()> {
+        let _resizing = self.resizing.lock();
         let Room { free, reserved } = self.room()?;
-        if free > reserved && !self.ballast().try_exists()? {
-            let bytes = (reserved / 2).min(MAX_BALLAST_BYTES);
-            rustix::fs::fallocate(
-                File::create(self.ballast())?,
-                rustix::fs::FallocateFlags::empty(),
-                0,
-                bytes,
-            )?;
+        let held = ignore_missing(fs::metadata(self.ballast()))?.map_or(0, |ballast| ballast.len());
+        let bytes = (reserved / 2).min(MAX_BALLAST_BYTES).saturating_sub(held).min(free);
+        if bytes > 0 {
+            let ballast = File::options().write(true).create(true).truncate(false).open(self.ballast())?;
+            fallocate(ballast, FallocateFlags::empty(), held, bytes)?;
         }
         Ok(())
     }

@@ -186,7 +186,6 @@ async fn list_tables(
     LoggedIn(user): LoggedIn,
     Path(schema): Path<String>,
 ) -> Answer {
-    database.coordinator().confirm_epoch().await?;
     require_schema(&database, &schema)?;
     let tables = database.transaction(&user).tables().into_iter().filter(|table| table.schema == schema);
     let identifiers: Vec<_> =
@@ -215,7 +214,6 @@ async fn load_table(
     Path((schema, name)): Path<(String, String)>,
     headers: HeaderMap,
 ) -> Answer {
-    database.coordinator().confirm_epoch().await?;
     let (name, rights) = (TableRef::current(schema, name), database.transaction(&user));
     let table = catalog(&database).load_foreign(&name).await?;
     let permission = rights.require(Privilege::Select, &Object::relation(&name));
@@ -308,8 +306,7 @@ async fn change(
     let mut entry = database.audit().begin(action, user).watching(&transaction);
     entry.note(match edit(&mut transaction) {
         Ok(()) => transaction.commit().await,
-        // "It does not exist" is an answer too, and a successor may know better.
-        Err(refusal) => database.coordinator().confirm_epoch().await.and(Err(refusal)),
+        Err(refusal) => Err(refusal),
     })
 }
 
