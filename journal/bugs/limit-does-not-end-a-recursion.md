@@ -6,8 +6,8 @@ Hang. Partly fixed.
 
 **Cause.** A correlated limit is applied after the recursion, and a window answered no row before its partition ended.
 
-**Fix.** The step of a correlated recursion counts the rows found for each outer value, and stops at the limit. Under `UNION` it
-can count only one round's. A window of `row_number` and `lag` answers as rows arrive. Refusing the correlated form would have
-broken the many such queries that do end.
+**Fix.** The step of a correlated recursion counts the rows found for each outer value, and stops at the limit. Refusing that form
+would have broken the many such queries that do end. A window that looks only backwards answers as rows arrive. One that looks
+ahead, or collects text or arrays, still waits for its partition.
 
 **Test.** `crates/sql/tests/logic/subqueries.slt`, and for what is left, `tests/known_issues/test_queries.py`

@@ -19,9 +19,9 @@ def test_a_group_takes_the_longest_of_its_alternatives(cluster):
     assert cluster.value("SELECT regexp_match('ab', '(a|a.)(b?)')") == ["ab", ""]
 
 
-@pytest.mark.xfail(strict=True, reason="a LIMIT of several rows does not end an endless correlated recursion with UNION")
-def test_a_limit_ends_a_correlated_recursion_that_drops_duplicates(cluster):
+@pytest.mark.xfail(strict=True, reason="a LIMIT does not end an endless recursion through a window that looks ahead")
+def test_a_limit_ends_a_recursion_below_lead(cluster):
     with cluster.connect() as connection:
         connection.execute("SET statement_timeout = '2s'")
-        sql = "SELECT ARRAY(WITH RECURSIVE t(n) AS (SELECT a UNION SELECT n + 1 FROM t) SELECT n FROM t LIMIT 2) FROM (VALUES (3), (8)) v(a)"
-        assert connection.execute(sql).fetchall() == [([3, 4],), ([8, 9],)]
+        sql = "WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t) SELECT lead(n) OVER () FROM t LIMIT 2"
+        assert connection.execute(sql).fetchall() == [(2,), (3,)]

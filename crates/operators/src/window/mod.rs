@@ -17,9 +17,10 @@ use std::ops::Range;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
-use crossdock_plan::{Batches, Window, WindowCall, WindowFunction, batch_of};
+use crossdock_plan::{Batches, Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction, batch_of};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
+use datafusion_common::ScalarValue;
 
 use self::aggregate::Aggregate;
 use self::derived::Derived;
@@ -48,6 +49,7 @@ pub(crate) fn open(
         resources: resources.clone(),
         partition_starts: VecDeque::new(),
         next_row: 0,
+        early_rows: 0,
         looks_only_back: plan.calls.iter().all(looks_only_back),
         variable_answers: plan.calls.iter().filter(|call| !call.data_type().is_primitive()).count(),
     };
@@ -55,10 +57,22 @@ pub(crate) fn open(
 }
 
 fn looks_only_back(call: &WindowCall) -> bool {
-    let WindowFunction::Positional { function, arguments, ignore_nulls: false, .. } = &call.function else {
-        return false;
-    };
-    function == "row_number" || (function == "lag" && arguments.len() == 1)
+    let Frame { units, end, exclusion, .. } = &call.frame;
+    let ends_here = *units == FrameUnits::Rows
+        && matches!(end, FrameBound::CurrentRow | FrameBound::Preceding(_))
+        && exclusion.is_none();
+    match &call.function {
+        // The batches of a result that grows are sized by the length of the whole partition.
+        WindowFunction::Aggregate(aggregate) => ends_here && aggregate.data_type.is_primitive(),
+        WindowFunction::Positional { function, arguments, .. } => match function.as_str() {
+            "row_number" => true,
+            "lag" => arguments
+                .get(1)
+                .is_none_or(|distance| matches!(distance.as_literal(), Some(ScalarValue::Int64(Some(0..))))),
+            "first_value" | "last_value" | "nth_value" => ends_here,
+            _ => false,
+        },
+    }
 }
 
 /// Consecutive rows that are being answered. Rows are numbered from the start of the input.
@@ -117,6 +131,8 @@ struct Windowing {
     next_row: usize,
     /// Whether rows can be answered before their partition ends, which that of a recursion may never do.
     looks_only_back: bool,
+    /// The rows that are answered so. It doubles each time, since an aggregate starts afresh when its partition grows.
+    early_rows: usize,
     /// How many of the calls give strings or nested values.
     variable_answers: usize,
 }
@@ -134,6 +150,9 @@ impl Windowing {
             let (extended, starts) = self.derived.extend(&batch, arguments)?;
             self.partition_starts.extend(starts.set_indices().map(|row| self.tape.end() + row));
             self.tape.push(extended)?;
+            if self.looks_only_back && self.tape.end() >= 2 * self.early_rows {
+                self.early_rows = self.tape.end();
+            }
         }
         let current = self.take_current()?;
         let mut columns = current.batch.columns()[..self.schema.fields().len() - self.calls.len()].to_vec();
@@ -147,7 +166,7 @@ impl Windowing {
     fn is_ready(&self) -> bool {
         let last_start = self.partition_starts.back().copied().unwrap_or(0);
         self.next_row < self.tape.end()
-            && (self.looks_only_back || self.tape.rows_of_block(self.next_row).end <= last_start)
+            && (self.next_row < self.early_rows || self.tape.rows_of_block(self.next_row).end <= last_start)
     }
 
     fn take_current(&mut self) -> Result<Current> {

@@ -6,8 +6,9 @@
 
 use arrow::datatypes::DataType::Int64;
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, JoinKind};
+use itertools::Itertools;
 
-use crate::tree::{Column, Columns, Node, Operator, Scalar, Source, scalar};
+use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, scalar};
 
 pub fn has_correlated_recursion(node: &Node) -> bool {
     node.nodes().any(|node| matches!(node.operator, Operator::Recursion { .. }) && !node.free().is_empty())
@@ -50,43 +51,68 @@ fn stop_after(node: &mut Node, rows: u64, mut conditions: Vec<Expression>, colum
     }
 }
 
-fn count_in_step(recursion: &mut Node, rows: u64, mut is_wanted: Expression, columns: &mut Columns) {
-    let Node { operator: Operator::Recursion { columns: sources, distinct }, inputs } = recursion else {
-        return;
-    };
-    let own: Vec<_> = sources.iter().map(|(column, _)| *column).collect();
-    let mut round = columns.read(Source::PreviousRound, columns.types_of(&own));
-    is_wanted.rename(&own.into_iter().zip(round.columns).collect());
-    // Each row carries the count of earlier rounds. `UNION` would take that for a difference between rows, so
-    // there only one round is counted.
-    let earlier = if *distinct {
-        columns.compute(&mut round.node, [scalar::bigint(0)])[0]
-    } else {
-        add_column_to_rounds(&mut inputs[1], columns);
-        add_column_to_rounds(&mut round.node, columns).expect("this is a round")
-    };
-    let [latest, found] = [(); 2].map(|()| columns.add(Int64));
-    let count = AggregateCall { filter: Some(is_wanted), ..scalar::aggregate("count", Vec::new(), Int64) };
-    let operands = columns.values(&[earlier, latest]);
-    let sum = Expression { kind: ExpressionKind::Binary(BinaryOperator::Add), operands, data_type: Int64 };
-    let counted = round.node.aggregate(&[earlier], vec![(latest, count)]).map(vec![(found, sum)]);
-    let needs_more = scalar::at_most(columns.value(found), rows - 1);
-    inputs[1] = inputs[1].take().join(JoinKind::Inner, counted, vec![needs_more]);
-    if !*distinct {
-        let none = columns.compute(&mut inputs[0], [scalar::bigint(0)])[0];
-        sources.push((columns.add(Int64), vec![none, found]));
-    }
+/// Besides its rows, each round hands the next a *tally*: how many rows have been found, and in how many rounds.
+/// That is a row of its own, since `UNION` would take a count in every row for a difference between them.
+fn count_in_step(recursion: &mut Node, rows: u64, is_wanted: Expression, columns: &mut Columns) {
+    let Node { operator: Operator::Recursion { columns: sources, .. }, inputs } = recursion else { return };
+    let own = sources.iter().map(|(column, _)| *column).collect_vec();
+    let tally = next_tally(&own, rows, is_wanted, columns);
+    let no_tally = [scalar::null(&Int64), scalar::null(&Int64)];
+    hide_tallies(&mut inputs[1], columns);
+    let step = inputs[1].take().join(JoinKind::Inner, tally.copy(columns).node, Vec::new());
+    let of_step = sources.iter().map(|(_, sources)| columns.value(sources[1])).chain(no_tally.clone());
+    let of_tally =
+        columns.types_of(&own).iter().map(scalar::null).chain(columns.values(&tally.columns)).collect_vec();
+    let parts = vec![columns.project(step, of_step.collect_vec()), columns.project(tally.node, of_tally)];
+    let step = columns.union(parts);
+    let of_seed = columns.compute(&mut inputs[0], no_tally);
+    sources.extend(of_seed.into_iter().map(|none| (columns.add(Int64), vec![none, none])));
+    sources.iter_mut().zip(step.columns).for_each(|((_, sources), column)| sources[1] = column);
+    inputs[1] = step.node;
+    let is_row = scalar::is_null(columns.value(sources[own.len()].0));
+    *recursion = recursion.take().filter(vec![is_row]);
 }
 
-/// Gives one more column to each reader of the previous round. Returns that of the last.
-fn add_column_to_rounds(node: &mut Node, columns: &mut Columns) -> Option<Column> {
+/// The tally after the previous round, whose columns are `own`. It has no row once the recursion should end.
+fn next_tally(own: &[Column], rows: u64, mut is_wanted: Expression, columns: &mut Columns) -> Output {
+    let mut round = columns.read(Source::PreviousRound, [columns.types_of(own), vec![Int64; 2]].concat());
+    is_wanted.rename(&own.iter().copied().zip(round.columns.iter().copied()).collect());
+    let old = columns.values(&round.columns[own.len()..]);
+    let is_row = scalar::is_null(old[0].clone());
+    let count =
+        |filter| AggregateCall { filter: Some(filter), ..scalar::aggregate("count", Vec::new(), Int64) };
+    let calls = [
+        scalar::aggregate("max", vec![old[0].clone()], Int64),
+        scalar::aggregate("max", vec![old[1].clone()], Int64),
+        count(scalar::when(is_row.clone(), is_wanted, scalar::boolean(false))),
+        count(is_row),
+    ]
+    .map(|call| (columns.add(Int64), call));
+    let [found, rounds, wanted, all] = calls.each_ref().map(|(column, _)| columns.value(*column));
+    let plus = |before, more| Expression {
+        kind: ExpressionKind::Binary(BinaryOperator::Add),
+        operands: vec![scalar::coalesce(before, scalar::bigint(0)), more],
+        data_type: Int64,
+    };
+    let found = plus(found, wanted);
+    // With a key, an outer row whose recursion has ended gets no group.
+    let key = columns.compute(&mut round.node, [scalar::bigint(0)]);
+    let goes_on = vec![scalar::not(scalar::at_most(all, 0)), scalar::at_most(found.clone(), rows - 1)];
+    columns.project(
+        round.node.aggregate(&key, calls.into()).filter(goes_on),
+        [found, plus(rounds, scalar::bigint(1))],
+    )
+}
+
+/// Makes the step's own readers of the previous round pass over its tally.
+fn hide_tallies(node: &mut Node, columns: &mut Columns) {
     match &mut node.operator {
         Operator::Read { source: Source::PreviousRound, columns: read } => {
-            let column = columns.add(Int64);
-            read.push((column, read.len()));
-            Some(column)
+            let tally = [(); 2].map(|()| columns.add(Int64));
+            read.extend(tally.into_iter().zip(read.len()..));
+            *node = node.take().filter(vec![scalar::is_null(columns.value(tally[0]))]);
         }
-        Operator::Recursion { .. } => add_column_to_rounds(&mut node.inputs[0], columns),
-        _ => node.inputs.iter_mut().fold(None, |last, input| add_column_to_rounds(input, columns).or(last)),
+        Operator::Recursion { .. } => hide_tallies(&mut node.inputs[0], columns),
+        _ => node.inputs.iter_mut().for_each(|input| hide_tallies(input, columns)),
     }
 }
