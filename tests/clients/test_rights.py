@@ -239,10 +239,28 @@ def test_a_refresh_sees_only_what_the_views_owner_would(scene):
     scene.admin("REFRESH MATERIALIZED VIEW {s}.seen")
     assert scene.sql("TABLE {s}.seen") == [(scene.login[0],)]
     scene.sql("CREATE VIEW {s}.source AS SELECT 'nothing' AS note; CREATE MATERIALIZED VIEW {s}.report AS TABLE {s}.source;"
-              "DROP VIEW {s}.source; ALTER TABLE {s}.pay RENAME TO source")
+              "CREATE VIEW {s}.relay AS TABLE {s}.source")
+    scene.admin("CREATE TABLE {s}.copied AS TABLE {s}.relay")
+    scene.sql("DROP VIEW {s}.source")
     with pytest.raises(errors.InsufficientPrivilege):
-        scene.admin("REFRESH MATERIALIZED VIEW {s}.report")
-    scene.admin("DROP LOCATION {s}")
+        scene.sql("ALTER TABLE {s}.pay RENAME TO source")
+    scene.admin("ALTER TABLE {s}.pay RENAME TO source")
+    for statement in "REFRESH MATERIALIZED VIEW {s}.report", "INSERT INTO {s}.copied TABLE {s}.relay":
+        with pytest.raises(errors.InsufficientPrivilege):
+            scene.admin(statement)
+    scene.admin(f"CREATE OR REPLACE LOCATION {{s}} '{scene.folder}'", "REFRESH MATERIALIZED VIEW {s}.report", "INSERT INTO {s}.copied TABLE {s}.relay",
+                "DROP LOCATION {s}")
+
+
+@pytest.mark.parametrize("query", ["SELECT sql AS note FROM system.queries", "SELECT query AS note FROM pg_stat_activity"])
+def test_nobodys_view_has_an_administrator_store_everyones_queries(scene, query):
+    scene.admin("GRANT ALL ON SCHEMA {s} TO {user}", "CREATE VIEW {s}.source AS SELECT note FROM {t}",
+                "CREATE MATERIALIZED VIEW {s}.report AS TABLE {s}.source")
+    scene.sql(f"CREATE OR REPLACE VIEW {{s}}.source AS {query}")
+    assert scene.admin("TABLE {s}.source")
+    for statement in "REFRESH MATERIALIZED VIEW {s}.report", "CREATE TABLE {s}.copied AS TABLE {s}.source":
+        with pytest.raises(errors.InsufficientPrivilege):
+            scene.admin(statement)
 
 
 def test_only_its_owner_moves_a_table_to_another_schema(scene):

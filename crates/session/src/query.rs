@@ -247,6 +247,9 @@ impl Session {
         let (mut context, pinned, rows_charge) =
             self.pin_tables(statement, parameters, Facts::default()).await?;
         self.note_reads(&context);
+        if self.stores_rows {
+            self.check_reads_of_others_views(&context).await?;
+        }
         if context.rights.as_ref().is_some_and(|rights| !rights.guarded_views.is_empty()) {
             handle.make_confidential();
         }

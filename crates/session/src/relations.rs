@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 
 use crate::tables::declarations::{COMMENT, QUERY, default_of, quoted};
-use crate::{Column, Session, system};
+use crate::{Column, Description, Session, system};
 
 const CONCURRENT_LOOKUPS: usize = 16;
 
@@ -120,12 +120,13 @@ impl Session {
         Relation { schema: name.schema, name: name.name, kind, columns, table, view }
     }
 
+    pub(crate) async fn view_columns(&self, view: &TableRef) -> Option<Vec<Column>> {
+        self.describe_view(view).await.ok()?.columns
+    }
+
     /// Boxed because a view may read the catalog, which lists the views.
-    pub(crate) fn view_columns(&self, view: &TableRef) -> BoxFuture<'_, Option<Vec<Column>>> {
+    pub(crate) fn describe_view(&self, view: &TableRef) -> BoxFuture<'_, Result<Description>> {
         let query = format!("SELECT * FROM {}.{}", quoted(&view.schema), quoted(&view.name));
-        Box::pin(async move {
-            let statement = self.parse(query).await.ok()?.pop()?;
-            self.describe(&statement, Vec::new()).await.ok()?.columns
-        })
+        Box::pin(async move { self.describe(&self.parse(query).await?[0], Vec::new()).await })
     }
 }

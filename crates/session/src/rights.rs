@@ -3,14 +3,17 @@
 //! The catalog keeps the rights, and checks every change to itself. This adds what only a statement can
 //! tell, such as an `UPDATE` from a `DELETE`, and decides with whose rights a view reads.
 
+use std::collections::HashSet;
+
 use arrow::array::RecordBatch;
 use crossdock_catalog::{Object, PUBLIC, Principal, Privilege, READERS, TEMPORARY_SCHEMA, WRITERS};
 use crossdock_plan::{Origin, TableRef};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{
     Context, DATABASE_NAME, ObjectKind, ReadRights, RightsChange, StatementKind, any_table_name, ast,
     identifier,
 };
+use futures::future::BoxFuture;
 
 use crate::table_builder::TableBuilder;
 use crate::{Session, Statement, audit, pg_catalog, system};
@@ -205,6 +208,70 @@ impl Session {
         is_allowed
     }
 
+    /// System tables and locations are opened as the session's user, even through a view. So another user's view
+    /// could copy what only this one may see into the table that is being written.
+    pub(crate) async fn check_reads_of_others_views(&self, context: &Context) -> Result<()> {
+        let Some(rights) = &context.rights else { return Ok(()) };
+        let reads: Vec<_> =
+            rights.may_read.keys().filter_map(|(view, name)| Some((view.as_ref()?, name))).collect();
+        let is_anothers = |view: &&TableRef| {
+            self.reader_for(Some(view))
+                .is_some_and(|owner| owner.id != self.user.id && !owner.is_administrator)
+        };
+        let mut pending: Vec<_> =
+            reads.iter().map(|(view, _)| *view).filter(is_anothers).map(|view| (view, view)).collect();
+        let mut seen = HashSet::new();
+        while let Some((view, name)) = pending.pop() {
+            if !seen.insert(name) || !context.tables.contains_key(name) {
+                continue;
+            }
+            let is_private = match &name.origin {
+                Origin::Cluster if name.schema == system::SCHEMA => {
+                    name.name != "workers" && !audit::TABLES.contains(&name.name.as_str())
+                }
+                Origin::Cluster => {
+                    pg_catalog::SCHEMAS.contains(&name.schema.as_str()) && name.name == "_sessions"
+                }
+                Origin::Files(_) if self.is_administrator() => {
+                    self.open_as_anyone(name).await?;
+                    false
+                }
+                _ => false,
+            };
+            if is_private {
+                let message = format!(
+                    "permission denied: {view} is another user's view, and would store your part of {name}"
+                );
+                return Err(ErrorKind::Forbidden.with(message));
+            }
+            pending.extend(reads.iter().filter(|(reader, _)| *reader == name).map(|(_, read)| (view, *read)));
+        }
+        Ok(())
+    }
+
+    /// Not in the session's transaction, which has pinned the files with an administrator's locations.
+    fn open_as_anyone<'a>(&self, files: &'a TableRef) -> BoxFuture<'a, Result<()>> {
+        let transaction = self.catalog.outside().transaction();
+        Box::pin(async move { transaction.pin_anywhere(files, false).await.map(drop) })
+    }
+
+    /// Another's view keeps its owner under a new name, where it may feed a third. So the user must be able to read it.
+    pub(crate) async fn check_view_may_be_renamed(&self, name: &TableRef) -> Result<()> {
+        let Some(actor) = self.catalog.actor().filter(|_| self.catalog.view(name).is_some()) else {
+            return Ok(());
+        };
+        let owner = self.catalog.acl(&Object::relation(name)).owner;
+        if actor.principal.is_administrator
+            || owner.is_some_and(|owner| actor.principal.roles.contains(&owner))
+        {
+            return Ok(());
+        }
+        match self.describe_view(name).await {
+            Err(error) if error.kind == ErrorKind::Forbidden => Err(Error { position: None, ..error }),
+            _ => Ok(()),
+        }
+    }
+
     /// Tells the audit trail what a query reads or tries to read, through views too.
     pub(crate) fn note_reads(&self, context: &Context) {
         let (Some(actor), Some(rights)) = (self.catalog.actor(), &context.rights) else { return };
@@ -249,6 +316,7 @@ impl Session {
         let mut session = self.database.session(owner);
         session.settings.take_time_zone_of(&self.settings);
         session.statement_began = Some(self.times().0);
+        session.stores_rows = true;
         session.catalog = self.catalog.clone();
         session.catalog.empty_schema(TEMPORARY_SCHEMA)?;
         session.catalog.read_as(users.requester(&session.user).principal);

@@ -50,6 +50,8 @@ pub struct Session {
     pub(crate) early_query: Mutex<Option<(QueryHandle, Deadline)>>,
     /// Of the latest statement, for its entry in the audit trail.
     pub(crate) details: Details,
+    /// Whether the statement keeps what it reads, where others may read it.
+    pub(crate) stores_rows: bool,
 }
 
 pub enum Outcome {
@@ -81,6 +83,7 @@ impl Session {
             allowance: database.allowance(&user),
             early_query: Mutex::default(),
             details: Details::default(),
+            stores_rows: false,
             ingestions: HashMap::new(),
             backend: database.backends().register(user.clone(), canceller.clone()),
             database,
@@ -183,6 +186,8 @@ impl Session {
     ) -> Result<Outcome> {
         let _executing = self.canceller.executing();
         self.warnings.clear();
+        self.stores_rows =
+            statement.changes_tables() || matches!(statement.parsed.kind, StatementKind::Export(_));
         // Statements that are ours alone may hold a password or a key.
         self.backend.begin_statement(if statement.syntax().is_some() || statement.changes_tables() {
             statement.parsed.text()

@@ -28,6 +28,7 @@ impl Session {
             ast::AlterTableOperation::RenameTable { table_name: ast::RenameTableNameKind::To(new_name) },
         ] = alter.operations.as_slice()
         {
+            self.check_view_may_be_renamed(&name).await?;
             return self.catalog.rename(&name, &TableRef { name: simple_name(new_name)?, ..name.clone() });
         }
         for operation in &alter.operations {

@@ -291,7 +291,11 @@ async fn rename_table(
 ) -> Answer<StatusCode> {
     let [from, to] = [rename.source, rename.destination]
         .map(|Identifier { namespace: [schema], name }| TableRef::current(schema, name));
-    change(&database, &user, "rename table", |transaction| transaction.rename(&from, &to)).await?;
+    let rename = |transaction: &mut Transaction| match transaction.view(&from) {
+        Some(_) => Err(ErrorKind::WrongObjectType.with(format!("{from} is a view, not a table"))),
+        None => transaction.rename(&from, &to),
+    };
+    change(&database, &user, "rename table", rename).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
