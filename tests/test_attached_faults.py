@@ -123,8 +123,8 @@ def test_a_table_that_is_created_after_a_failed_attempt_stays(lake):
             connection.execute(FAILING_CREATION)
         connection.execute("CREATE TABLE IF NOT EXISTS lake.sales.t (n bigint)")
         connection.execute("INSERT INTO lake.sales.t VALUES (5)")
-    wait_until(lambda: lake.theirs.list_tables("sales") == [("sales", "t")], "the failed attempt's table to be dropped")
-    assert not lake.catalog.rules[1:], "nothing was dropped"
+    wait_until(lambda: any(method == "DELETE" for method, *_ in lake.catalog.seen), "the failed attempt's table to be dropped")
+    assert lake.theirs.list_tables("sales") == [("sales", "t")]
     assert lake.their_numbers() == [5]
 
 

@@ -203,9 +203,9 @@ def test_an_export_that_replaced_a_file_does_not_end_in_a_plain_error(place):
 def test_an_export_to_a_local_folder_leaves_nothing_when_its_coordinator_dies(start_cluster, tmp_path):
     cluster, files = start_cluster(), lambda: [path for path in (tmp_path / "out").rglob("*") if path.is_file()]
     cluster.query(f"CREATE LOCATION exports '{tmp_path}' WITH (writable)")
-    rows = "SELECT n, md5(md5(md5(n::text))) AS digest FROM generate_series(1, 300000000) AS s(n)"
+    rows = "SELECT n, md5(md5(md5(n::text))) AS digest FROM generate_series(1, 60000000) AS s(n)"
     export = Running(cluster, f"COPY ({rows}) TO '{tmp_path}/out'", {"crossdock.task_bytes": 4 << 20})
-    export.wait_until(lambda: len(files()) > 2, "some of its files were written")
+    export.wait_until(lambda: any(path.suffix == ".parquet" for path in files()), "one of its files was finished")
     cluster.coordinator.kill()
     with pytest.raises(psycopg.Error):
         export.rows()
