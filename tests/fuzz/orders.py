@@ -168,7 +168,7 @@ class Generator:
             lambda: f"SELECT m FROM (SELECT n, lead(n) OVER w AS partner, row_number() OVER w AS place FROM {table}"
                     " WINDOW w AS (ORDER BY random())) s, unnest(ARRAY[n, partner]) m WHERE place % 2 = 1",
             lambda: f"SELECT count(*) = count(DISTINCT draw) FROM (SELECT (SELECT lot FROM (SELECT id, gen_random_uuid() AS lot FROM few) lots"
-                    f" WHERE id <= coalesce(abs({t}.k), 0) LIMIT 1) AS draw FROM {table}) draws"]
+                    f" WHERE id <= abs({t}.n % 3) LIMIT 1) AS draw FROM {table}) draws"]
         is_ordered = self.random.random() < 0.5
         return self.pick(*(ordered if is_ordered else unordered)), is_ordered
 

@@ -187,6 +187,7 @@ impl Binder<'_> {
             return self.grouping(arguments);
         }
         if call.name == "nullif" {
+            self.without_padding(&mut arguments.iter_mut().collect::<Vec<_>>());
             arguments = self.repeatable(arguments);
         }
         match lists_of(&call.name, &arguments)? {

@@ -145,16 +145,24 @@ impl Binder<'_> {
             _ => self.row(right)?,
         };
         // Comparing rows by their order reads a field twice.
-        let [mut left, mut right] =
-            [left, right].map(|row| if row.len() > 1 { self.repeatable(row) } else { row });
-        left.iter_mut().zip(&mut right).for_each(|(left, right)| self.without_padding(&mut [left, right]));
+        let [left, right] = [left, right].map(|row| if row.len() > 1 { self.repeatable(row) } else { row });
         let is_one_row = |side: &[Expression]| matches!(side, [value] if typing::is_row(&value.data_type));
         let as_one = |fields| scalar_call("struct", fields).map(|row| vec![row]);
         match (left.len(), right.len()) {
-            (2.., _) if is_one_row(&right) => subqueries::compare_rows(as_one(left)?, operator, right),
-            (_, 2..) if is_one_row(&left) => subqueries::compare_rows(left, operator, as_one(right)?),
-            _ => subqueries::compare_rows(left, operator, right),
+            (2.., _) if is_one_row(&right) => self.compare_rows(as_one(left)?, operator, right),
+            (_, 2..) if is_one_row(&left) => self.compare_rows(left, operator, as_one(right)?),
+            _ => self.compare_rows(left, operator, right),
         }
+    }
+
+    pub(super) fn compare_rows(
+        &self,
+        mut left: Vec<Expression>,
+        operator: BinaryOperator,
+        mut right: Vec<Expression>,
+    ) -> Result<Expression> {
+        left.iter_mut().zip(&mut right).for_each(|(left, right)| self.without_padding(&mut [left, right]));
+        subqueries::compare_rows(left, operator, right)
     }
 
     fn between(&mut self, value: &Expr, low: &Expr, high: &Expr) -> Result<Expression> {
@@ -162,10 +170,10 @@ impl Binder<'_> {
         let (row, low, high) =
             (self.repeatable_row(value)?, self.repeatable_row(low)?, self.repeatable_row(high)?);
         let within = |low: &[Expression], high: &[Expression]| {
-            let above = subqueries::compare_rows(row.clone(), BinaryOperator::GreaterOrEqual, low.to_vec())?;
+            let above = self.compare_rows(row.clone(), BinaryOperator::GreaterOrEqual, low.to_vec())?;
             Ok(scalar::all([
                 above,
-                subqueries::compare_rows(row.clone(), BinaryOperator::LessOrEqual, high.to_vec())?,
+                self.compare_rows(row.clone(), BinaryOperator::LessOrEqual, high.to_vec())?,
             ]))
         };
         if is_symmetric {
@@ -182,9 +190,9 @@ impl Binder<'_> {
             self.without_padding(&mut operands.iter_mut().collect::<Vec<_>>());
             return operators::in_list(operands);
         }
-        let matches = list
-            .iter()
-            .map(|other| subqueries::compare_rows(row.clone(), BinaryOperator::Equal, self.row(other)?));
+        let matches = list.iter().map(|other| {
+            self.row(other).and_then(|other| self.compare_rows(row.clone(), BinaryOperator::Equal, other))
+        });
         Ok(scalar::any(matches.collect::<Result<Vec<_>>>()?))
     }
 

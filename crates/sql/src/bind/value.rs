@@ -250,11 +250,10 @@ impl Binder<'_> {
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for branch in branches {
             let condition = self.guarded(&conditions, None, |binder| match &operand {
-                Some(operand) => subqueries::compare_rows(
-                    operand.clone(),
-                    BinaryOperator::Equal,
-                    binder.row(&branch.condition)?,
-                ),
+                Some(operand) => {
+                    let candidate = binder.row(&branch.condition)?;
+                    binder.compare_rows(operand.clone(), BinaryOperator::Equal, candidate)
+                }
                 None => binder.condition(&branch.condition, "CASE/WHEN"),
             })?;
             results.push(self.guarded(&conditions, Some(&condition), |binder| binder.value(&branch.result))?);
@@ -299,7 +298,7 @@ impl Binder<'_> {
     ) -> Result<T> {
         let rows = self.query(query)?.output;
         let runs_each_round = self.is_in_step();
-        let is_nested = self.levels.len() > 1;
+        let is_nested = self.levels.len() > 1 || self.view.is_some();
         let (tree, pending) = self.tree_and_pending();
         let first = pending.count();
         let value = join(tree, pending, rows)?;
