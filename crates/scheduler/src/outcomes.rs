@@ -13,7 +13,7 @@ use crate::stage::Winner;
 use crate::task::{Outage, Task};
 use crate::timers::WORKER_PATIENCE;
 use crate::worker::{Attempt, Reach, Worker};
-use crate::{AttemptCause, AttemptState, Command, Failure, Output, Scheduler, WorkerSpec, WorkerState};
+use crate::{AttemptCause, AttemptState, Command, Failure, Output, Scheduler, WorkerSpec};
 
 /// Of errors that may be the worker's own, such as a full disk. Even on one worker a task is tried this often.
 const MIN_FAILURES: usize = 4;
@@ -223,9 +223,9 @@ impl Scheduler {
         let task = self.task(id).expect("the task is unsettled");
         let outage = Outage::after_failure(task.outage, now);
         task.outage = Some(outage);
-        // A worker that misses a store and is still active misses one that is down for everyone.
-        let is_active = self.pool.get(worker).is_some_and(|worker| worker.state == WorkerState::Active);
-        if let Some(input) = input.filter(|_| is_active)
+        // A worker that misses a store, and does not count as cut off for that, misses one that is down for everyone.
+        let is_down = self.pool.get(worker).is_some_and(|worker| worker.health.reaches_stores);
+        if let Some(input) = input.filter(|_| is_down)
             && self.do_without_store(input, outage)
         {
             self.task(id).expect("the task is unsettled").outage = None;

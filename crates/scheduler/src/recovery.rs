@@ -123,10 +123,10 @@ impl Scheduler {
         // New output may contradict rows that were sent, so then it is the last resort.
         let is_due =
             if has_sent_rows { outage.exhausts_patience() } else { outage.length() >= LOST_STORE_PATIENCE };
-        if !is_due || stage.history(task.number).damages == MAX_DAMAGES {
+        if !is_due || stage.history(task.number).lost_stores == MAX_DAMAGES {
             return false;
         }
-        stage.history(task.number).damages += 1;
+        stage.history(task.number).lost_stores += 1;
         // A stage's outputs are dealt to all stores, and finding the lost ones singly would take a round each.
         stage.stored_tasks().into_iter().for_each(|number| self.withdraw(task.stage.task(number)));
         true

@@ -62,6 +62,8 @@ pub(crate) struct History {
     pub(crate) fingerprint: Option<Fingerprint>,
     /// How often its output was in the store and could not be read all the same.
     pub(crate) damages: u32,
+    /// How often it was given up with the store that held it.
+    pub(crate) lost_stores: u32,
 }
 
 #[derive(Clone, Copy)]

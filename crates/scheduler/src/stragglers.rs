@@ -11,7 +11,7 @@ use crossdock_protocol::{AttemptId, WorkerId};
 
 use crate::fairness::Lane;
 use crate::stage::Stage;
-use crate::worker::{Attempt, Need};
+use crate::worker::Attempt;
 use crate::{AttemptCause, Scheduler};
 
 /// A straggler has taken this many times as long as its stage's winners, and `STRAGGLER_SLACK` more.
@@ -40,9 +40,16 @@ impl Scheduler {
         });
         // Each worker takes one. If it has more idle cores, it takes another at the next tick.
         for (id, slow) in stragglers.collect::<Vec<_>>() {
-            let other = idle.iter().position(|&worker| worker != slow).and_then(|index| idle.remove(index));
-            let Some(worker) = other.and_then(|worker| self.pool.get(worker)) else { continue };
-            let (worker, grant) = (worker.spec.id, worker.grant_for(Need::Usual(Lane::Bulk)));
+            let task = self.queries[&id.stage.query].unsettled(id).expect("a straggler is unsettled");
+            let suitable = |(index, &worker): (usize, &WorkerId)| {
+                let host = self.pool.get(worker).filter(|_| worker != slow)?;
+                let grant = host.grant_for(task.need(Lane::Bulk));
+                let is_suitable =
+                    !grant.alone && host.has_room(grant) && !task.has_had_setback_on(&host.spec);
+                is_suitable.then_some((index, worker, grant))
+            };
+            let Some((index, worker, grant)) = idle.iter().enumerate().find_map(suitable) else { continue };
+            idle.remove(index);
             self.task(id).expect("a straggler is unsettled").wanted = Some(AttemptCause::Straggler);
             self.start(id, worker, grant);
         }
@@ -54,11 +61,11 @@ impl Scheduler {
             return false;
         }
         let Some(stage) = self.queries[&id.stage.query].stages.get(&id.stage.number) else { return false };
-        // A task that has had trouble is left alone while it computes: a duplicate would meet the same trouble.
+        // A duplicate would miss the same store, or might kill another worker.
         let may_duplicate = stage.unsettled.get(&id.number).is_some_and(|task| {
             matches!(task.running[..], [(only, _)] if only == attempt.id)
                 && task.wanted.is_none()
-                && task.is_plain()
+                && task.outage.is_none()
                 && !task.is_suspect()
         });
         may_duplicate && stage.is_runnable() && elapsed > time_limit(stage, stage.usual_elapsed())

@@ -94,6 +94,10 @@ impl Task {
         self.setbacks.push((worker.id, worker.home));
     }
 
+    pub(crate) fn has_had_setback_on(&self, worker: &WorkerSpec) -> bool {
+        self.setbacks.iter().any(|&(id, _)| id == worker.id)
+    }
+
     /// Lowest for the worker where its trouble is longest past, so that each gets a turn.
     pub(crate) fn aversion_to(&self, worker: &WorkerSpec) -> (Option<usize>, Option<usize>) {
         let on_its_host = self.setbacks.iter().rposition(|&(_, home)| home == worker.home);

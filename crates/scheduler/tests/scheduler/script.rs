@@ -40,6 +40,7 @@ scripts! {
     worker_cut_off_from_the_stores
     draining_worker
     straggler
+    straggler_that_has_had_trouble
     a_slow_stage_is_not_doubled
     half_the_workers_lost
     task_that_crashes_workers

@@ -197,7 +197,11 @@ impl World {
         while self.unfinished > 0 || !self.scheduler.is_idle() {
             let ((at, _), happening) = self.agenda.pop_first().unwrap();
             self.now = at;
-            assert!(at < DEADLINE, "no progress, long after the last fault: {}", self.describe());
+            assert!(
+                at < DEADLINE + self.partial.long_work,
+                "no progress, long after the last fault: {}",
+                self.describe()
+            );
             self.happen(happening);
         }
         for (what, mut costs) in self.costs {

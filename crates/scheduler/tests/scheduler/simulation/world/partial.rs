@@ -30,6 +30,8 @@ pub(super) struct PartialFaults {
     /// How many of the queries, in a hundred, never end.
     runaway_percent: u32,
     has_second_store: bool,
+    /// The time that queries with long tasks may take even if nothing ever waits in vain. It is added to the deadline.
+    pub(super) long_work: Duration,
     pub(super) is_second_store_lost: bool,
     pub(super) on_lost_store: BTreeSet<AttemptId>,
 }
@@ -94,6 +96,11 @@ impl World {
             query.flaw = Some(Flaw::NeverEnds);
             self.cancel_runaways_if_alone();
             return Some(RUNAWAY_USER);
+        }
+        if query.task_time >= Duration::from_secs(2) {
+            // One task after another, and the last of each stage on a slow worker.
+            let rounds: u32 = query.stages.iter().map(|stage| 2 * stage.tasks + 40).sum();
+            self.partial.long_work += query.task_time * rounds;
         }
         if self.partial.has_second_store && self.random.random_ratio(1, 4) {
             query.flaw = Some(Flaw::NeedsSecondStore);
