@@ -39,6 +39,20 @@ def test_one_column_of_a_file_with_many_row_groups_can_be_summed(watched, tmp_pa
         check_answered(cluster, f"SELECT sum(c0) FROM '{path}'", [(groups * 2000,)])
 
 
+def test_a_file_whose_dictionaries_do_not_all_fit_can_be_read(watched, tmp_path):
+    """Hundreds of columns, as pyarrow and pandas write them by default. Each has a dictionary of a megabyte."""
+    cluster, path, rows = watched(memory_mib=256, cores=1), tmp_path / "features.parquet", 130_000
+    texts = pyarrow.array([None if n % 9 == 0 else f"the text of row {n}" for n in range(rows)])
+    others = {"text": texts, "list": pyarrow.array([[n] * (n % 3) for n in range(rows)])}
+    pyarrow.parquet.write_table(pyarrow.table({f"c{n}": numpy.arange(rows) / 4 + n for n in range(200)} | others), path)
+    assert len(cluster.query(f"SELECT * FROM '{path}' LIMIT 10")) == 10
+    is_right = " AND ".join(f"c{n} = c0 + {n}" for n in range(200))
+    is_right += " AND coalesce(text, '') IN ('', 'the text of row ' || (c0 * 4)::int) AND c0 * 4 = ALL (list)"
+    check_answered(cluster, f"SELECT count_if({is_right}), count(text) FROM '{path}' WHERE (c0 * 4)::int % 2 = 1",
+                   [(rows // 2, sum(n % 9 != 0 for n in range(1, rows, 2)))])
+    path.unlink()
+
+
 def test_a_large_footer_keeps_to_the_budget_and_fails_no_other_query(watched, tmp_path):
     cluster, path = watched(memory_mib=256, cores=2, coordinator_options=["--client-memory", "4GiB"]), tmp_path / "0.parquet"
     write_many_row_groups(path, columns=300, groups=1000)
@@ -250,6 +264,16 @@ def test_an_aggregate_with_a_small_result_spills(watched, call, expected):
     control = "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n), count(DISTINCT n) FROM many"
     check_answered(cluster, control, [(2_000_000, 4_000_000)])
     check_answered(cluster, f"SELECT {call} FROM many", [(expected,)])
+
+
+def test_a_computed_fraction_means_what_a_constant_one_does(cluster):
+    rows = "(SELECT n % 3 AS k, nullif(n * 7 % 11, 0) AS v FROM generate_series(1, 100) s(n)) r"
+    for function in "percentile_cont", "percentile_disc":
+        sql = f"SELECT {function}({{}}::float8) WITHIN GROUP (ORDER BY v DESC) FROM {rows} GROUP BY k ORDER BY k".format
+        for fraction in "0", "0.37", "1", "NULL":
+            assert cluster.query(sql(f"(SELECT {fraction}::float8)")) == cluster.query(sql(fraction))
+        for fraction in "1.5", "-1", "'NaN'":
+            assert outcome(cluster, sql(f"(SELECT {fraction}::float8)")).sqlstate == "22003"
 
 
 def test_a_running_string_agg_over_small_partitions(watched):

@@ -1,21 +1,7 @@
 """Queries that are refused for lack of memory, although they could be run in less."""
-import numpy
-import pyarrow
-import pyarrow.parquet
 import pytest
 
-from harness.memory import check_answered, outcome
-
-
-@pytest.mark.xfail(strict=True, reason="a scan holds a dictionary and a page of every column at once")
-def test_ten_rows_of_a_wide_file_can_be_read(watched, tmp_path):
-    """400 columns of doubles, as pyarrow and pandas write them by default. The worker has the memory that the docs advise."""
-    cluster, path = watched(memory_mib=512, cores=1), tmp_path / "features.parquet"
-    values = pyarrow.array(numpy.arange(130_000) / 4)
-    pyarrow.parquet.write_table(pyarrow.table({f"c{n}": values for n in range(400)}), path)
-    result = outcome(cluster, f"SELECT * FROM '{path}' LIMIT 10")
-    path.unlink()
-    assert isinstance(result, list) and len(result) == 10, result
+from harness.memory import check_answered
 
 
 @pytest.mark.xfail(strict=True, reason="a percentile of more than 128 fractions, or of a computed list, holds its group in memory")

@@ -46,6 +46,8 @@ pub struct Reader {
     cache: TableCache,
     /// Only short queries' readers have one.
     pages: Option<PageCache>,
+    /// The most memory that a scan's task could be given, if it were tried again.
+    largest_share_bytes: usize,
 }
 
 impl Reader {
@@ -55,7 +57,12 @@ impl Reader {
     }
 
     pub fn with_cache(storage: Storage, cache: TableCache) -> Self {
-        Self { storage, cache, pages: None }
+        Self { storage, cache, pages: None, largest_share_bytes: usize::MAX }
+    }
+
+    /// A scan that has about this much and still runs out of memory goes on in a slower way, if there is one.
+    pub fn with_largest_share(self, bytes: usize) -> Self {
+        Self { largest_share_bytes: bytes, ..self }
     }
 
     /// A reader for short queries, whose requests go first. A long query would push out their pages, and

@@ -32,7 +32,8 @@ impl Stores {
         let _on_io_runtime = worker.io.enter();
         let storage =
             Storage::connect(urls, &worker.config.secret)?.expecting(identities).giving_up_on_lost_stores();
-        let reader = Reader::with_cache(storage.with_priority(Priority::Bulk), worker.cache.clone());
+        let reader = Reader::with_cache(storage.with_priority(Priority::Bulk), worker.cache.clone())
+            .with_largest_share(worker.budget.grantable_bytes as usize);
         let foreground_reader = reader.with_page_cache(worker.pages.clone());
         let watch = spawn(storage.clone().watch());
         let membership = Membership::begin(worker, welcome, storage.clone());

@@ -15,6 +15,7 @@ mod library;
 mod page_cache;
 mod pages;
 mod plain;
+pub(crate) mod reopening;
 mod stream;
 
 use std::sync::Arc;
@@ -48,6 +49,7 @@ pub(crate) enum Column {
     Position(u64),
     Flat(Box<flat::Decoder>),
     Library(Box<library::Decoder>),
+    Reopening(Box<reopening::Decoder>),
 }
 
 impl Column {
@@ -85,6 +87,7 @@ impl Column {
             Self::Missing(_) | Self::Position(_) => Ok(count),
             Self::Flat(decoder) => Ok(decoder.rows_within(first, bytes)?.min(count)),
             Self::Library(decoder) => decoder.rows_within(first, count, bytes),
+            Self::Reopening(decoder) => Ok(decoder.rows_in_run(first)?.min(count)),
         }
     }
 
@@ -100,6 +103,7 @@ impl Column {
             }
             Self::Flat(decoder) => decoder.read(rows),
             Self::Library(decoder) => decoder.read(rows),
+            Self::Reopening(decoder) => decoder.read(rows),
         }
     }
 }

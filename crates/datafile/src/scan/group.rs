@@ -20,7 +20,7 @@ use super::indexes::Narrowed;
 use super::summary::{Summary, SummaryBuilder};
 use super::{Job, TestKind};
 use crate::Footer;
-use crate::decode::{Column, Rows};
+use crate::decode::{Column, Rows, reopening};
 use crate::deletes::Deletes;
 use crate::fetch::{Fetcher, ReadAhead};
 use crate::footer::range_of;
@@ -154,8 +154,7 @@ impl Group {
         let bulky = selected.bulky_columns(job);
         let open = |(column, field): (usize, Option<usize>)| {
             let described = selected.split.in_file(&job.columns[column]);
-            let piece_rows =
-                if bulky.contains(&column) { batch_rows.div_ceil(PIECES_OF_A_BATCH) } else { batch_rows };
+            let piece_rows = piece_rows(batch_rows, bulky.contains(&column));
             Ok((column, Column::open(&fetcher, field, &described, piece_rows)?))
         };
         let mut columns: BTreeMap<_, _> = tested.into_iter().map(open).collect::<Result<_>>()?;
@@ -215,7 +214,15 @@ impl Group {
             let summary = self.missing_summary.take().filter(|_| self.live.is_none());
             self.summary = summary.and_then(|summary| summary.begin(job));
         }
-        match self.rows_that_fit(first, end - first).and_then(|rows| self.read_rows(rows, job)) {
+        let read = |group: &mut Self| {
+            group.rows_that_fit(first, end - first).and_then(|rows| group.read_rows(rows, job))
+        };
+        let mut outcome = read(self);
+        if outcome.as_ref().is_err_and(|error| job.needs_last_resort(error)) && !self.is_reopening() {
+            self.begin_reopening(job);
+            outcome = read(self);
+        }
+        match outcome {
             Ok(batch) => {
                 self.has_given_rows |= batch.num_rows() > 0;
                 Ok(Some(batch))
@@ -226,6 +233,27 @@ impl Group {
             }
             Err(error) => Err(error),
         }
+    }
+
+    fn is_reopening(&self) -> bool {
+        self.columns.values().any(|column| matches!(column, Column::Reopening(_)))
+    }
+
+    /// Closes every column's decoder. From here on only one is open at a time.
+    fn begin_reopening(&mut self, job: &Job) {
+        let Selected { split, footer, group, .. } = &self.selected;
+        let fetcher = Fetcher::new(&job.blocks, &job.memory, footer, *group, self.ahead);
+        let run_bytes = job.resources.memory_bytes() / 4 / self.columns.len().max(1);
+        let reopening = |(column, field): (usize, Option<usize>)| {
+            let described = split.in_file(&job.columns[column]);
+            let piece_rows = piece_rows(self.batch_rows, self.bulky.contains(&column));
+            let decoder = reopening::Decoder::new(&fetcher, field, &described, piece_rows, run_bytes);
+            (column, Column::Reopening(Box::new(decoder)))
+        };
+        self.columns = self.selected.fields(job).into_iter().map(reopening).collect();
+        // A batch must end wherever a column's run does.
+        self.bulky = self.columns.keys().copied().collect();
+        self.summary = None;
     }
 
     /// Bytes that were damaged on their way here must not fail every later scan too.
@@ -284,6 +312,10 @@ impl Group {
         let arrays = gather(&mut self.columns, &mut decoded, &job.output, &rows)?;
         batch_of(&job.schema, arrays, rows.wanted_count)
     }
+}
+
+fn piece_rows(batch_rows: usize, is_bulky: bool) -> usize {
+    if is_bulky { batch_rows.div_ceil(PIECES_OF_A_BATCH) } else { batch_rows }
 }
 
 fn decoded_bytes(chunk: &ColumnChunkMetaData) -> usize {

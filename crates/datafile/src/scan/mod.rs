@@ -14,7 +14,7 @@ use arrow::compute::BatchCoalescer;
 use arrow::datatypes::SchemaRef;
 use crossdock_expression::Evaluator;
 use crossdock_plan::{BATCH_ROWS, Expression, FileSplit, KeyFilter, Scan, TableColumn, schema_of};
-use crossdock_protocol::Result;
+use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::Resources;
 use group::{Group, Selected};
 pub use indexes::RARE_VALUE_BYTES;
@@ -143,6 +143,12 @@ impl Iterator for Scanner {
 }
 
 impl Job {
+    /// Whether a failure is for lack of memory that the task would lack in any other try too.
+    fn needs_last_resort(&self, error: &Error) -> bool {
+        error.kind == ErrorKind::OutOfMemory
+            && self.resources.memory_bytes() > self.blocks.reader().largest_share_bytes / 4 * 3
+    }
+
     /// The compressed size of this scan's columns in one row group.
     fn stored_bytes(&self, footer: &Footer, group: usize) -> u64 {
         let chunks = self
