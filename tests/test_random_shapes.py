@@ -103,7 +103,7 @@ def check_operators(cluster, shape, sources, chance):
     check_answered(cluster, f"SELECT sum({shape.count.format('v')}) FROM shaped", [(2 * sum(map(shape.units, range(ROWS))),)])
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ["SHAPE_SEEDS"])) if "SHAPE_SEEDS" in os.environ else [0, 5, 6, 11, 13])
+@pytest.mark.parametrize("seed", range(int(os.environ["SHAPE_SEEDS"])) if "SHAPE_SEEDS" in os.environ else [0, 5, 6, 11, 13, 30])
 def test_uneven_data_harms_no_worker_and_no_other_query(watched, tmp_path, seed):
     cluster, chance, ended = watched(workers=2, memory_mib=256), random.Random(seed), Event()
     cluster.query("CREATE TABLE texts AS SELECT md5(n::text) AS s FROM generate_series(1, 300000) s(n)")

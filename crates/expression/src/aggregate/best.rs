@@ -85,9 +85,13 @@ impl Slots {
         }
     }
 
+    fn bytes_of(&self, groups: Range<usize>) -> usize {
+        self.slots[groups].iter().flatten().map(|slot| slot.length as usize).sum()
+    }
+
     fn array(&self, groups: Range<usize>) -> BinaryViewArray {
         let slots = &self.slots[groups.clone()];
-        let bytes: usize = slots.iter().flatten().map(|slot| slot.length as usize).sum();
+        let bytes = self.bytes_of(groups.clone());
         if bytes > u32::MAX as usize / 2 {
             return groups.map(|group| self.get(group)).collect();
         }
@@ -177,6 +181,10 @@ impl Function for ExtremeBytes {
 
     fn memory_bytes(&self) -> usize {
         self.best.memory_bytes()
+    }
+
+    fn variable_bytes(&self, groups: Range<usize>) -> usize {
+        self.best.bytes_of(groups)
     }
 }
 
@@ -282,5 +290,9 @@ impl Function for BestRow {
 
     fn memory_bytes(&self) -> usize {
         self.ranks.memory_bytes() + self.values.memory_bytes()
+    }
+
+    fn variable_bytes(&self, groups: Range<usize>) -> usize {
+        self.ranks.bytes_of(groups.clone()) + self.values.bytes_of(groups)
     }
 }

@@ -239,6 +239,10 @@ impl Function for Collected {
         capacity_bytes(&self.groups) + COPIES_TO_FINISH * self.row_bytes + INDEX_BYTES * self.rows
     }
 
+    fn variable_bytes(&self, groups: Range<usize>) -> usize {
+        self.groups[groups].iter().map(Vec::len).sum()
+    }
+
     fn largest_group_bytes(&self) -> usize {
         let largest = self.groups.iter().max_by_key(|bytes| bytes.len());
         largest.map_or(0, |bytes| {

@@ -115,6 +115,17 @@ impl Accumulators {
         self.words.memory_bytes() + self.calls.iter().map(|call| call.function.memory_bytes()).sum::<usize>()
     }
 
+    /// The first of `groups`, as many as have about `bytes` of strings and lists together. At least one.
+    pub fn groups_within(&self, mut groups: Range<usize>, bytes: usize) -> Range<usize> {
+        let bytes_of = |groups: &Range<usize>| {
+            self.calls.iter().map(|call| call.function.variable_bytes(groups.clone())).sum::<usize>()
+        };
+        while groups.len() > 1 && bytes_of(&groups) > bytes {
+            groups.end -= groups.len() / 2;
+        }
+        groups
+    }
+
     /// Some group would take at least this much, even if it were alone.
     pub fn largest_group_bytes(&self) -> usize {
         self.calls.iter().map(|call| call.function.largest_group_bytes()).max().unwrap_or(0)
@@ -150,6 +161,11 @@ trait Function: Send {
     fn clear(&mut self);
 
     fn memory_bytes(&self) -> usize;
+
+    /// What the states of `groups` hold beyond their fixed size.
+    fn variable_bytes(&self, _groups: Range<usize>) -> usize {
+        0
+    }
 
     fn largest_group_bytes(&self) -> usize {
         0

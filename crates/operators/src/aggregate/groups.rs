@@ -208,6 +208,8 @@ impl Groups {
         let groups = *position..len.min(*position + rows_within(BATCH_BYTES, used_bytes, len));
         let groups =
             self.table.as_ref().map_or(groups.clone(), |table| table.groups_within(groups, BATCH_BYTES));
+        // The largest groups may all lie together.
+        let groups = self.accumulators.groups_within(groups, 2 * BATCH_BYTES);
         *position = groups.end;
         let keys = self.table.as_ref().map_or(Ok(Vec::new()), |table| table.keys(groups.clone()))?;
         self.batch(keys, groups, form, schema).map(Some)
