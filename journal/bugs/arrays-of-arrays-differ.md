@@ -3,7 +3,7 @@
 Wrong answer. Fixed.
 
 **How it showed.** `a[1]` gave a row of the array, where PostgreSQL gives null. `a[2:3][1]`, an array of empty arrays, and the
-order of such arrays differed too.
+order of such arrays differed too. A literal beside an inner array could not be cast with it.
 
 **Cause.** They are lists of lists in Arrow.
 

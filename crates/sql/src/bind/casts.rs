@@ -90,8 +90,9 @@ impl Binder<'_> {
         let value = match (crate::syntax::unbracketed(value), name) {
             (ast::Expr::Array(array), ast::DataType::Array(ArrayElemTypeDef::SquareBracket(element, _))) => {
                 let elements = self.values(&array.elem)?;
+                let has_arrays = elements.iter().any(|value| arrays::dimensions(&value.data_type) > 0);
                 let cast_element = |value| match value {
-                    Expression { data_type: DataType::List(_), .. } => self.cast(value, name),
+                    _ if has_arrays => self.cast(value, name),
                     _ if matches!(**element, ast::DataType::Array(_)) => Ok(value),
                     _ => self.cast(value, element),
                 };
