@@ -226,7 +226,7 @@ def test_a_constant_array_in_a_case(watched):
 @pytest.mark.parametrize("sql, expected", [
     ("SELECT cardinality(('{' || repeat('1,', 4000000) || a || '}')::text[]) FROM t WHERE a = 1", 4_000_001),
     ("SELECT length(('[' || repeat('1e400,', 1000000) || a || ']')::jsonb::text) FROM t WHERE a = 1", 403_000_003),
-    ("SELECT jsonb_pretty((repeat('[', 190) || repeat('1,', 500000) || a || repeat(']', 190))::jsonb) > '' FROM t WHERE a = 1", True),
+    ("SELECT length(jsonb_pretty((repeat('[', 190) || repeat('1,', 500000) || a || repeat(']', 190))::jsonb)) > 0 FROM t WHERE a = 1", True),
 ], ids=["text_to_array", "text_to_jsonb", "indented_json"])
 def test_a_conversion_that_grows_is_answered_or_refused_without_a_restart(watched, sql, expected):
     check_answered_or_refused(watched(memory_mib=256), sql, [(expected,)])

@@ -70,6 +70,7 @@ def check_answered_or_refused(cluster, sql, expected):
     result = outcome(cluster, sql)
     check_no_restart(cluster, result)
     assert result == expected or is_refusal(result), result
+    assert "the task needs" not in str(result), "only the watchdog stopped it"
 
 
 def numbers(count):
