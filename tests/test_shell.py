@@ -2,6 +2,7 @@
 import json
 import os
 import pty
+import re
 import select
 import signal
 import socket
@@ -155,9 +156,12 @@ def test_a_server_that_does_not_ask_by_scram_gets_neither_the_password_nor_a_sta
             assert process.wait(60) == 1
 
 
+OPEN, FAILED, IDLE = "(in a transaction) ", "(transaction failed) ", ""
+
+
 class Terminal:
     def __init__(self, descriptor):
-        self.descriptor, self.unread = descriptor, b""
+        self.descriptor, self.unread, self.is_at_prompt = descriptor, b"", False
 
     def type(self, keys):
         os.write(self.descriptor, keys.encode())
@@ -169,15 +173,16 @@ class Terminal:
             return text.encode() in self.unread
 
         wait_until(has_appeared, f"{text!r} on the screen")
-        self.unread = self.unread.partition(text.encode())[2]
+        before, _, self.unread = self.unread.partition(text.encode())
+        return before.decode(errors="replace")
 
     def converse(self, *exchanges):
-        """Types each line, and waits for what it should show and then for the prompt that should follow."""
-        for line, shown, prompt in exchanges:
+        """Types each line, and waits for what it should show and then for a prompt in that state."""
+        for line, shown, state in exchanges:
             self.type(f"{line}\r")
             self.expect(shown)
-            self.expect(prompt)
-        self.type("\r")
+            assert re.search(r"(\([a-z ]+\) )?$", self.expect("crossdock> ")).group() == state, line
+        self.is_at_prompt = True
 
 
 @contextmanager
@@ -191,7 +196,8 @@ def shell(cluster, url, home, pager=""):
             terminal = Terminal(ours)
             terminal.expect("crossdock> ")
             yield terminal
-            terminal.expect("crossdock> ")
+            if not terminal.is_at_prompt:
+                terminal.expect("crossdock> ")
             terminal.type("\x04")
             assert process.wait(60) == 0
         finally:
@@ -254,19 +260,19 @@ def test_a_long_result_goes_to_the_pager_and_leaving_that_ends_the_query(cluster
 
 def test_a_commit_that_was_a_rollback_says_so(cluster, url, numbers, tmp_path):
     with shell(cluster, url, tmp_path) as terminal:
-        terminal.converse(("BEGIN;", "Done", "crossdock*> "),
-                          (f"INSERT INTO {numbers} VALUES (6);", "1 row", "crossdock*> "),
-                          ("SELECT 1 / 0;", "[22012]", "crossdock!> "),
-                          ("COMMIT;", "Rolled back", "crossdock> "))
+        terminal.converse(("BEGIN;", "Done", OPEN),
+                          (f"INSERT INTO {numbers} VALUES (6);", "1 row", OPEN),
+                          ("SELECT 1 / 0;", "[22012]", FAILED),
+                          ("COMMIT;", "Rolled back", IDLE))
     assert count(cluster, numbers) == 5
 
 
 def test_leaving_the_pager_keeps_the_transaction(cluster, url, numbers, tmp_path):
     with shell(cluster, url, tmp_path, pager="head -1") as terminal:
-        terminal.converse(("BEGIN;", "Done", "crossdock*> "),
-                          (f"INSERT INTO {numbers} VALUES (6);", "1 row", "crossdock*> "),
-                          ("SELECT n FROM generate_series(1, 1000000) AS s(n);", "Stopped", "crossdock*> "),
-                          ("COMMIT;", "Done", "crossdock> "))
+        terminal.converse(("BEGIN;", "Done", OPEN),
+                          (f"INSERT INTO {numbers} VALUES (6);", "1 row", OPEN),
+                          ("SELECT n FROM generate_series(1, 1000000) AS s(n);", "Stopped", OPEN),
+                          ("COMMIT;", "Done", IDLE))
     assert count(cluster, numbers) == 6
 
 
@@ -279,14 +285,14 @@ def test_nothing_that_was_typed_for_a_lost_connection_runs_on_the_next(start_clu
         cluster.wait_for_workers(1)
 
     with shell(cluster, cluster.url(), tmp_path) as terminal:
-        terminal.converse(("BEGIN;", "Done", "crossdock*> "))
+        terminal.converse(("BEGIN;", "Done", OPEN))
         restart()
-        terminal.converse(("DELETE FROM t;", "not run", "crossdock!> "),
-                          ("DELETE FROM t;", "refused", "crossdock!> "),
-                          ("COMMIT;", "Rolled back", "crossdock> "),
-                          ("SET search_path = elsewhere;", "Done", "crossdock> "))
+        terminal.converse(("DELETE FROM t;", "not run", FAILED),
+                          ("DELETE FROM t;", "refused", FAILED),
+                          ("COMMIT;", "Rolled back", IDLE),
+                          ("SET search_path = elsewhere;", "Done", IDLE))
         restart()
-        terminal.converse(("DELETE FROM t;", "not run", "crossdock> "), ("SELECT 1111 * 3;", "3333", "crossdock> "))
+        terminal.converse(("DELETE FROM t;", "not run", IDLE), ("SELECT 1111 * 3;", "3333", IDLE))
     assert count(cluster, "t") == 1
 
 
@@ -294,8 +300,8 @@ def test_the_history_holds_no_key_and_replaces_nobodys_file(cluster, url, tmp_pa
     (tmp_path / "history").write_text("of the world\n")
     for home in [tmp_path, tmp_path / "home"]:
         with shell(cluster, url, home) as terminal:
-            terminal.converse(("SELECT 'harmless';", "1 row", "crossdock> "),
-                              ("CRATE CREDENTIAL k WITH (access_key_id = 'id', secret_access_key = 'hidden');", "[42601]", "crossdock> "))
+            terminal.converse(("SELECT 'harmless';", "1 row", IDLE),
+                              ("CRATE CREDENTIAL k WITH (access_key_id = 'id', secret_access_key = 'hidden');", "[42601]", IDLE))
     history = (tmp_path / "home/history").read_text()
     assert "harmless" in history and "hidden" not in history
     assert (tmp_path / "history").read_text() == "of the world\n"

@@ -1,4 +1,4 @@
-//! The shell at a terminal. Its prompt shows the state of the transaction, as psql's does.
+//! The shell at a terminal. Its prompt shows the state of the transaction.
 
 use std::time::Instant;
 
@@ -15,7 +15,6 @@ use crate::client::{Client, Reply, Transaction};
 use crate::local::Home;
 
 const HELP: &str = r"End a statement with ;. Ctrl-C cancels it. Tab completes a name.
-The prompt has a * inside a transaction, and a ! once that has failed.
 Long results go through $PAGER, or less. Leaving it ends the query.
   \d                      list the tables
   \d TABLE                list a table's columns
@@ -82,8 +81,8 @@ impl Shell {
     fn prompt(&self) -> &'static str {
         match self.transaction() {
             Transaction::None => "crossdock> ",
-            Transaction::Open => "crossdock*> ",
-            Transaction::Failed => "crossdock!> ",
+            Transaction::Open => "(in a transaction) crossdock> ",
+            Transaction::Failed => "(transaction failed) crossdock> ",
         }
     }
 
