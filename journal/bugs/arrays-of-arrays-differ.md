@@ -1,6 +1,6 @@
 # Arrays of several dimensions are taken for lists of lists
 
-Wrong answer. Fixed.
+Wrong answer. Partly fixed.
 
 **How it showed.** `a[1]` gave a row of the array, where PostgreSQL gives null. `a[2:3][1]`, an array of empty arrays, and the
 order of such arrays differed too. A literal beside an inner array could not be cast with it.
@@ -9,7 +9,8 @@ order of such arrays differed too. A literal beside an inner array could not be 
 
 **Fix.** Too few subscripts, and a slice among several, are refused; `element_at` gives an inner array. An array of empty arrays
 is empty. Comparisons and sorts go by the elements, and then by the shape.
+`min` and `max` of arrays of different shapes do not yet.
 
 **Cost.** `a[1]` of a nested list must be written `element_at(a, 1)`.
 
-**Test.** `crates/sql/tests/logic/syntax.slt`
+**Test.** `crates/sql/tests/logic/syntax.slt`, and for what is left, `tests/known_issues/test_queries.py`

@@ -11,4 +11,4 @@ were rough. A question about keys that could not be planned got no rows.
 such a question is an error. One about functions is still answered as if there were none, since users have none, and tools
 otherwise show no tables.
 
-**Test.** `tests/clients/test_catalog_views.py::test_rewriting_for_the_catalog_changes_no_answer`
+**Test.** `tests/clients/test_catalog_views.py::test_rewriting_for_the_catalog_changes_no_answer`, and for what is left, `tests/known_issues/test_queries.py`

@@ -15,4 +15,4 @@ decimals.
 **Cost.** Queries that relied on such values becoming 0 now fail, and must cast to `double precision`. `round(x::numeric, n)` does
 not.
 
-**Test.** `crates/sql/tests/logic/numbers.slt`
+**Test.** `crates/sql/tests/logic/numbers.slt`, and for what is left, `tests/known_issues/test_queries.py`
