@@ -143,10 +143,13 @@ impl Disk {
     }
 
     pub fn offer_summary(&self, key: Key, contents: &Bytes) {
-        if !self.would_keep(key, contents.len()) || self.queued_bytes.load(Relaxed) >= self.max_queued_bytes {
+        if !self.would_keep(key, contents.len()) {
             return;
         }
-        if let Entry::Vacant(place) = self.unwritten_summaries.lock().entry(key) {
+        let mut summaries = self.unwritten_summaries.lock();
+        // Blocks do not count here, since the last one to be queued may overshoot by all of the summaries' room.
+        let has_room = summaries.values().map(Bytes::len).sum::<usize>() < self.max_queued_bytes;
+        if has_room && let Entry::Vacant(place) = summaries.entry(key) {
             self.queued_bytes.fetch_add(contents.len(), Relaxed);
             place.insert(contents.clone());
         }
