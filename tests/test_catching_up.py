@@ -13,6 +13,7 @@ import pyarrow.parquet
 import pytest
 
 from harness import wait_until
+from harness.clients import http
 
 SEED = int(os.environ.get("SEED", 1))
 ROUNDS = int(os.environ.get("DISK_ROUNDS", 8))
@@ -134,15 +135,20 @@ class Clients:
         assert acknowledged <= set(found) and len(found) == len(set(found)) and not self.refused & set(found)
 
     def repeat(self, step):
-        while not self.is_over.wait(0.05):
-            try:
-                step()
-            except psycopg.Error as error:
-                assert error.sqlstate in (None, "57P01", "58030", "F0000"), error
+        """A client that finds something wrong stops the others too."""
+        try:
+            while not self.is_over.wait(0.05):
+                try:
+                    step()
+                except psycopg.Error as error:
+                    assert error.sqlstate in (None, "57P01", "58030", "F0000"), error
+        finally:
+            self.is_over.set()
 
     def wait_for_a_write(self):
         first = next(self.numbers)
-        wait_until(lambda: max(self.acknowledged.copy(), default=-1) > first, "a new write to be acknowledged", timeout_s=120)
+        has_ended = lambda: self.is_over.is_set() or max(self.acknowledged.copy(), default=-1) > first
+        wait_until(has_ended, "a new write to be acknowledged", timeout_s=120)
 
 
 @pytest.mark.parametrize("stores", [2, 3])
@@ -176,7 +182,8 @@ def test_disks_that_go_back_at_random_under_writes_and_failovers_lose_nothing(st
         try:
             for number in range(ROUNDS):
                 clients.wait_for_a_write()
-                harm(number)
+                if not clients.is_over.is_set():
+                    harm(number)
             clients.wait_for_a_write()
         finally:
             clients.is_over.set()
@@ -189,3 +196,14 @@ def test_disks_that_go_back_at_random_under_writes_and_failovers_lose_nothing(st
     without_caches(cluster)
     clients.read()
     shutil.rmtree(tmp_path)
+
+
+def test_a_table_that_another_tool_created_outlasts_an_old_disk(start_cluster, tmp_path):
+    cluster = start_cluster(workers=0, stores=2)
+    backup = cluster.stores[1].copy_disk(tmp_path / "backup")
+    schema = {"type": "struct", "fields": [{"id": 1, "name": "n", "type": "long", "required": False}]}
+    tables, login = f"{cluster.http_url}/iceberg/v1/namespaces/public/tables", ("admin", cluster.password)
+    assert http(tables, login, json.dumps({"name": "t", "schema": schema}), {"Content-Type": "application/json"})[0] == 200
+    lose_disk(cluster, cluster.stores[1], backup)
+    lose_disk(cluster, cluster.stores[0])
+    assert http(f"{tables}/t", login)[0] == 200

@@ -101,7 +101,7 @@ impl Catalog {
             let metadata = metadata::encode(&metadata, &Value::Null)?;
             return Ok(ForeignTable { metadata_location: None, metadata, is_stored_here: true });
         }
-        self.add_foreign(&name, &folder, &metadata, &Value::Null).await
+        self.add_foreign(&name, &folder, &metadata, &Value::Null, Vec::new()).await
     }
 
     /// Takes over a table whose metadata is at `url`, in some location. Its files stay where they are, and are
@@ -121,8 +121,8 @@ impl Catalog {
         let metadata = metadata::parse(&json)?;
         if let Some(folder) = self.own_folder(&metadata) {
             check_free(&self.shared.ledger.root(), folder)?;
-            self.check_new_snapshots(folder, None, &metadata).await?;
-            return self.add_foreign(name, folder, &metadata, &json).await;
+            let files = self.check_new_snapshots(folder, None, &metadata).await?;
+            return self.add_foreign(name, folder, &metadata, &json, files).await;
         }
         Version::load(files, &metadata, None).await?;
         let current = match metadata.current_snapshot() {
@@ -135,7 +135,7 @@ impl Catalog {
             return Err(ErrorKind::Unsupported
                 .with("a table whose files belong to another of the cluster's cannot be registered"));
         }
-        self.add_foreign(name, &new_table_folder(), &metadata, &json).await
+        self.add_foreign(name, &new_table_folder(), &metadata, &json, Vec::new()).await
     }
 
     /// The folder that is the table's location, if that is one which we could have given it.
@@ -145,20 +145,22 @@ impl Catalog {
         path.filter(|path| path.split_once('/').is_some_and(|(_, id)| is_id(id)))
     }
 
-    /// `source` is the JSON that `metadata` was read from, or null.
+    /// `source` is the JSON that `metadata` was read from, or null. `new_files` are the paths of the table's files in our stores.
     async fn add_foreign(
         &self,
         name: &TableRef,
         folder: &str,
         metadata: &TableMetadata,
         source: &Value,
+        mut new_files: Vec<String>,
     ) -> Result<ForeignTable> {
         // A dry run, so that the usual refusals leave no file behind.
         claim(&mut Root::clone(&self.shared.ledger.root()), name, folder, "")?;
         let path = loose_metadata_path(folder);
         let json = self.shared.files.write_metadata(&path, metadata, source).await?;
         let owner = self.requester.as_ref().map(|requester| requester.principal.id);
-        let commit = self.shared.ledger.commit(|root| {
+        new_files.push(path.clone());
+        let commit = self.shared.ledger.commit_files(&new_files, |root| {
             self.check_requester(root)?;
             root.acls.set(&Object::relation(name), Acl { owner, ..Acl::default() });
             claim(root, name, folder, &path)
@@ -199,8 +201,8 @@ impl Catalog {
         let folder = self
             .own_folder(&metadata)
             .ok_or_else(|| ErrorKind::Unsupported.with("a table cannot be given a location of its own"))?;
-        self.check_new_snapshots(folder, None, &metadata).await?;
-        self.add_foreign(name, folder, &metadata, &Value::Null).await
+        let files = self.check_new_snapshots(folder, None, &metadata).await?;
+        self.add_foreign(name, folder, &metadata, &Value::Null, files).await
     }
 
     /// Fails with `Conflict` if the table is no longer as the client requires.

@@ -187,7 +187,9 @@ impl Scheduler {
                 }
             }
             // One worker may have a wrong key, though the others have the right one.
-            kind if kind.retry_may_help() || kind == ErrorKind::Configuration => {
+            kind if kind.retry_may_help()
+                || matches!(kind, ErrorKind::Configuration | ErrorKind::StoreLostData) =>
+            {
                 task.failures.push((worker, now));
                 if !self.fails_everywhere(id) {
                     return self.retry(id, AttemptCause::Failure);

@@ -161,27 +161,27 @@ impl Storage {
 
     /// The whole of an object that must exist. [`Self::get_versioned`] reads one that may not.
     pub async fn get(&self, path: &str) -> Result<Bytes> {
-        for holder in self.holders_of(path) {
-            if let Some((bytes, _)) = self.store(holder).get_versioned(path).await? {
-                return Ok(bytes);
-            }
-        }
-        Err(missing(path))
+        self.get_at_most(path, u64::MAX).await
     }
 
     /// Refuses a larger object before it is read.
     pub async fn get_at_most(&self, path: &str, most_bytes: u64) -> Result<Bytes> {
-        let (shard, location) = self.locate(path)?;
-        let read = || async {
-            match shard.objects.get(&location).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(Err(missing(path))),
-                Ok(object) if object.meta.size > most_bytes => {
-                    Ok(Err(ErrorKind::TooComplex.with(format!("{path} has more than {most_bytes} bytes"))))
+        let location = parse(path)?;
+        for shard in self.shards_holding(path) {
+            let read = || async {
+                match shard.objects.get(&location).await {
+                    Err(object_store::Error::NotFound { .. }) => Ok(None),
+                    Ok(object) if object.meta.size > most_bytes => Ok(Some(Err(
+                        ErrorKind::TooComplex.with(format!("{path} has more than {most_bytes} bytes"))
+                    ))),
+                    found => Ok(Some(Ok(found?.bytes().await?))),
                 }
-                found => found?.bytes().await.map(Ok),
+            };
+            if let Some(found) = shard.retry(self.read(0), path, read).await? {
+                return found;
             }
-        };
-        shard.retry(self.read(0), path, read).await?
+        }
+        Err(missing(path))
     }
 
     /// `None` if there is no such object.

@@ -137,3 +137,21 @@ async fn numbered_objects_are_dealt_to_the_stores_in_turn() {
         assert_eq!(store.list("spool/q/stage").await.unwrap().len(), 3);
     }
 }
+
+#[tokio::test]
+async fn a_tables_file_is_read_from_whichever_of_its_two_stores_has_it() {
+    let (first, second) = tokio::join!(TestStore::start(), TestStore::start());
+    let storage =
+        crossdock_storage::Storage::connect(&[first.url(), second.url()], &TestStore::secret()).unwrap();
+    let (path, bytes) = ("tables/t/file", noise(100));
+    for store in storage.each_store() {
+        storage.put(path, bytes.clone()).await.unwrap();
+        store.delete(path).await.unwrap();
+        assert_eq!(storage.get(path).await.unwrap(), bytes);
+        assert_eq!(storage.get_at_most(path, 100).await.unwrap(), bytes);
+        assert_eq!(storage.get_range(path, 0..100).await.unwrap(), bytes);
+        assert!(storage.find(path).await.unwrap().is_some());
+    }
+    storage.delete(path).await.unwrap();
+    assert!(storage.list("tables").await.unwrap().is_empty());
+}
