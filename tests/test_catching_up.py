@@ -141,7 +141,7 @@ class Clients:
                 try:
                     step()
                 except psycopg.Error as error:
-                    assert error.sqlstate in (None, "57P01", "58030", "F0000"), error
+                    assert error.sqlstate in (None, "57P01", "58030"), error
         finally:
             self.is_over.set()
 
@@ -207,3 +207,26 @@ def test_a_table_that_another_tool_created_outlasts_an_old_disk(start_cluster, t
     lose_disk(cluster, cluster.stores[1], backup)
     lose_disk(cluster, cluster.stores[0])
     assert http(f"{tables}/t", login)[0] == 200
+
+
+def test_writes_wait_for_a_second_store_that_restarts_in_the_middle_of_them(start_cluster):
+    cluster = start_cluster(workers=0, stores=2)
+    cluster.query("CREATE TABLE t (n int)")
+    is_over, written = threading.Event(), []
+
+    def write():
+        with cluster.connect() as connection:
+            while not is_over.is_set():
+                written.append(connection.execute("INSERT INTO t VALUES (1)"))
+
+    with ThreadPoolExecutor(3) as threads:
+        writers = [threads.submit(write) for _ in range(3)]
+        try:
+            for _ in range(30):
+                before = len(written)
+                cluster.stores[1].restart()
+                wait_until(lambda: len(written) > before + 3 or any(writer.done() for writer in writers), "more writes")
+        finally:
+            is_over.set()
+    for writer in writers:
+        writer.result()

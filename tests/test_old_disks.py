@@ -297,3 +297,10 @@ def test_a_copy_of_the_bucket_under_another_prefix_is_refused_and_left_alone(sta
     trial = start_cluster(start=False, workers=0, store_urls=[f"s3://{tap.bucket}/backup"], environment=tap.environment)
     assert trial.coordinator.start().wait() != 0 and "holds a copy of the cluster" in trial.coordinator.log()
     assert keys("backup/tables/") == copied
+
+
+def test_a_worker_is_listed_as_a_witness_as_soon_as_it_joins(start_cluster):
+    cluster = start_cluster(workers=0)
+    worker, root = cluster.add_worker().start(), cluster.stores[0].dir / "objects/catalog/root.json"
+    # The list is also brought up to date once a minute.
+    wait_until(lambda: json.loads(root.read_text())["workers"] == [worker.host], "the root to list the worker", timeout_s=30)

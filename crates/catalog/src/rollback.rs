@@ -78,9 +78,12 @@ impl Catalog {
         self.shared.ledger.witnesses.file.lock().take().inspect(|file| file.write(checkpoint));
     }
 
-    /// The next commit lists a worker at `host` as a witness.
+    /// Lists a worker at `host` as a witness, by a commit in the background.
     pub fn add_witness(&self, host: String) {
-        self.shared.ledger.witnesses.workers.lock().insert(host);
+        let witnesses = &self.shared.ledger.witnesses;
+        if witnesses.workers.lock().insert(host) {
+            witnesses.needs_commit.notify_one();
+        }
     }
 
     /// Replaces the list of witnesses, and commits it if the root has another.
@@ -165,9 +168,10 @@ pub(crate) async fn keep_root_current(shared: Arc<Shared>) {
     let ledger = &shared.ledger;
     loop {
         ledger.witnesses.needs_commit.notified().await;
-        // Whoever next confirms the catalog reports what is wrong, and asks again.
-        ledger.commit(|_| Ok(())).await.ok();
-        tokio::time::sleep(RETRY_PAUSE).await;
+        // Whoever next confirms the catalog reports what is wrong.
+        if ledger.commit_at_once(|_| Ok(())).await.is_err() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
     }
 }
 

@@ -448,6 +448,11 @@ impl Ledger {
         if let Some(moment) = self.alone_from.filter(|&moment| moment > Instant::now()) {
             tokio::time::sleep_until(moment).await;
         }
+        self.commit_at_once(change).await
+    }
+
+    /// For a change that no client can see, and that a predecessor's answers therefore cannot contradict.
+    pub async fn commit_at_once<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
         self.roots.wait_for_second_store().await?;
         for _ in 0..TRIES {
             let mut queue = self.queue.lock().await;
@@ -633,6 +638,7 @@ fn landed_unsafely(error: Error) -> Error {
     Error { kind, ..error }.with_hint(IN_DOUBT)
 }
 
-fn may_have_landed(error: &Error) -> bool {
+/// Whether `error` tells its client that the change may have been saved.
+pub fn may_have_landed(error: &Error) -> bool {
     error.hint.as_deref() == Some(IN_DOUBT)
 }

@@ -99,7 +99,9 @@ impl RootStore {
     /// Brings the copy up to `root`, which the first store has taken. It never puts the copy back.
     pub async fn write_copy(&self, root: &Root) -> Result<()> {
         let Some(second) = &self.second else { return Ok(()) };
+        let mut tries = 0;
         loop {
+            tries += 1;
             let (copy, version) = self.read_copy().await?.unzip();
             if let Some(copy) = copy.filter(|copy| !root.includes(copy.checkpoint())) {
                 let is_ahead = copy.includes(root.checkpoint());
@@ -107,7 +109,7 @@ impl RootStore {
             }
             let incarnation = version.as_ref().and_then(Version::incarnation);
             match write(second, COPY_PATH, &root.written_in(incarnation), version.as_ref()).await {
-                Err(error) if error.kind == ErrorKind::Conflict => {}
+                Err(error) if stores::is_worth_repeating(&error, tries) => {}
                 outcome => return outcome.map(drop),
             }
         }

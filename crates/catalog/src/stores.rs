@@ -191,14 +191,16 @@ impl Stores {
     }
 
     async fn raise_mark(&self, position: usize, next: Sequence, ours: Checkpoint) -> Result<()> {
+        let mut tries = 0;
         loop {
+            tries += 1;
             let (mark, version) = self.read_mark(position, ours).await?;
             if mark.sequence >= Some(next) {
                 return Ok(());
             }
             let raised = Mark::new(position, mark.stores, Some(next), ours);
             match raised.write(&self.storage.store(position), Some(&version)).await {
-                Err(error) if error.kind == ErrorKind::Conflict => {}
+                Err(error) if is_worth_repeating(&error, tries) => {}
                 outcome => return outcome.map(drop),
             }
         }
@@ -219,6 +221,12 @@ impl Stores {
         }
         Ok((mark, version))
     }
+}
+
+/// For a conditional write that is safe to make again after a fresh read. One that meets a restart of its store fails
+/// its condition, and is reported as a lost race or as having an unknown outcome.
+pub(crate) fn is_worth_repeating(error: &Error, tries: u32) -> bool {
+    error.kind == ErrorKind::Conflict || error.kind == ErrorKind::StoreUnavailable && tries < 4
 }
 
 pub(crate) fn lost(position: usize, cluster: ClusterId) -> Error {

@@ -216,7 +216,7 @@ impl Coordinator {
     pub fn confirm_epoch(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
             self.0.tenure.note_use();
-            self.0.tenure.confirm_now().await?;
+            self.0.tenure.confirm_now().await.map_err(|error| self.for_clients(error))?;
             self.0.catalog.settle().await
         })
     }
@@ -234,7 +234,9 @@ impl Coordinator {
     /// the workers have left too.
     pub fn confirm_epoch_for_login(&self) -> BoxFuture<'_, Result<()>> {
         self.0.tenure.note_use();
-        Box::pin(self.0.tenure.confirm_for_login())
+        Box::pin(
+            async move { self.0.tenure.confirm_for_login().await.map_err(|error| self.for_clients(error)) },
+        )
     }
 
     /// Whether the first store has been silent for so long that a successor may have changed anyone's rights.
@@ -246,11 +248,21 @@ impl Coordinator {
     /// What to tell a client. Nothing is damaged if the files that are missing were swept by a successor.
     pub fn diagnose(&self, error: Error) -> BoxFuture<'_, Error> {
         Box::pin(async move {
-            match error.kind {
+            let error = match error.kind {
                 ErrorKind::Corrupt => self.0.tenure.confirm_with_every_store().await.err().unwrap_or(error),
                 _ => error,
-            }
+            };
+            self.for_clients(error)
         })
+    }
+
+    /// One of several stores that has lost data is put right by a restart. The client needs only to connect again.
+    fn for_clients(&self, error: Error) -> Error {
+        if error.kind != ErrorKind::StoreLostData || self.0.storage.store_count() == 1 {
+            return error;
+        }
+        let hint = error.hint.clone().filter(|_| crossdock_catalog::may_have_landed(&error));
+        Error { kind: ErrorKind::Superseded, hint, ..error }.context("the coordinator must restart")
     }
 
     pub fn allowance(&self, user: UserId) -> Allowance {
