@@ -2,7 +2,8 @@
 
 use std::sync::LazyLock;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{DataType, Field};
 use bytes::Bytes;
 use crossdock_catalog::{Catalog, TABLES_FOLDER};
 use crossdock_plan::TableRef;
@@ -29,7 +30,10 @@ async fn make_table() -> Result<Vec<(String, Bytes)>> {
     let storage = Storage::in_memory();
     let mut load = Catalog::open(storage.clone(), None).await?.begin_load(&table()).await?;
     let batch = RecordBatch::try_from_iter(
-        rows::columns().into_iter().enumerate().map(|(number, column)| (format!("c{number}"), column)),
+        rows::columns()
+            .into_iter()
+            .enumerate()
+            .map(|(number, column)| (format!("c{number}"), as_in_iceberg(column))),
     )?;
     let mut writer = crossdock_datafile::parquet_writer(Vec::new(), batch.schema())?;
     writer.write(&batch)?;
@@ -44,6 +48,13 @@ async fn make_table() -> Result<Vec<(String, Bytes)>> {
     }
     objects.retain(|(path, _)| !path.ends_with(".outline"));
     Ok(objects)
+}
+
+/// Iceberg has a name of its own for a list's element, and a table takes no file with another.
+fn as_in_iceberg(column: ArrayRef) -> ArrayRef {
+    let DataType::List(item) = column.data_type() else { return column };
+    let element = Field::new("element", item.data_type().clone(), true);
+    arrow::compute::cast(&column, &DataType::List(element.into())).expect("only a name changes")
 }
 
 fn original(kind: usize) -> &'static (String, Bytes) {
