@@ -66,6 +66,13 @@ def test_a_merge_evaluates_only_the_clause_that_applies_and_sees_one_side_where_
     assert cluster.query(f"SELECT * FROM {t} ORDER BY id") == [(0, 0, None), (2, 5, "updated"), (3, 0, None), (40, 7, "new")]
 
 
+def test_a_clause_with_one_row_sees_only_that_side_in_subqueries_members_and_joins_too(cluster, t):
+    assert tag(cluster, f"""MERGE INTO {t} AS x USING (VALUES (40, {{'n': 4}})) s (id, place) JOIN (VALUES (5)) r (n) ON true ON s.id = x.id
+        WHEN NOT MATCHED AND EXISTS (SELECT WHERE id = 40) THEN INSERT VALUES (id, (SELECT n) + (place).n, DEFAULT)
+        WHEN NOT MATCHED BY SOURCE AND id IN (SELECT 1 WHERE n = 0) THEN UPDATE SET n = (SELECT id + n + 1), note = ('7')""") == "MERGE 2"
+    assert cluster.query(f"SELECT * FROM {t} WHERE n > 0 ORDER BY id") == [(1, 2, "7"), (40, 9, "new")]
+
+
 def test_volatile_values_are_drawn_once(cluster, t):
     source = "(SELECT id FROM generate_series(0, 59) AS g(id) ORDER BY random() LIMIT 40) s"
     assert tag(cluster, f"""MERGE INTO {t} USING {source} ON s.id = {t}.id
@@ -79,6 +86,10 @@ def test_volatile_values_are_drawn_once(cluster, t):
 
 @pytest.mark.parametrize("sql, expected", [
     ("MERGE INTO {t} USING (VALUES (1), (1)) s (id) ON s.id = {t}.id WHEN MATCHED THEN UPDATE SET n = 1", "21000"),
+    ("MERGE INTO {t} USING (VALUES (1, 5)) s (k, v) ON k = id WHEN NOT MATCHED BY SOURCE THEN UPDATE SET n = v", "42703"),
+    ("MERGE INTO {t} USING (VALUES (1, 5)) s (k, v) ON k = id WHEN NOT MATCHED BY SOURCE AND s.v IS NULL THEN DELETE", "42P01"),
+    ("MERGE INTO {t} AS x USING (VALUES (40)) s (k) ON k = id WHEN NOT MATCHED THEN INSERT VALUES (k, x.n)", "42P01"),
+    ("CREATE OR REPLACE TABLE IF NOT EXISTS {t} (other int)", "0A000"),
     ("UPDATE {t} SET n = unnest(ARRAY[1, 2])", "21000"),
     ("UPDATE {t} SET id = NULL WHERE id = 25", "23502"),
     ("UPDATE {t} SET n = 1 / (id - 25)", "22012"),

@@ -1,4 +1,5 @@
 """Views, materialized views and defaults go on meaning what their author wrote, or fail."""
+import json
 import secrets
 
 import psycopg
@@ -78,3 +79,56 @@ def test_a_view_that_takes_columns_by_position_fails_once_they_have_moved(run, q
     assert run("SELECT price FROM by_name") == [(2,)]
     with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
         run("SELECT * FROM v")
+
+
+@pytest.mark.parametrize("query, change", [
+    ("SELECT id FROM t WHERE id IN (SELECT id FROM u)", "ALTER TABLE u DROP COLUMN id"),
+    ("SELECT id FROM t WHERE id IN (SELECT id FROM u)", "CREATE OR REPLACE TABLE u AS SELECT 1 AS other"),
+    ("SELECT id FROM t WHERE EXISTS (SELECT FROM u WHERE size = price)", "ALTER TABLE u ADD COLUMN price int"),
+    ("SELECT id FROM t WHERE EXISTS (SELECT FROM all_of_u WHERE size = price)", "ALTER TABLE u ADD COLUMN price int"),
+    ("SELECT price + 1 AS gross, gross * 2 AS twice FROM t", "ALTER TABLE t ADD COLUMN gross int"),
+    ("SELECT id FROM t NATURAL JOIN u", "ALTER TABLE u ADD COLUMN price int"),
+    ("SELECT c FROM (SELECT *, 5 FROM t) AS x(a, b, c)", "ALTER TABLE t ADD COLUMN stock int"),
+    ("SELECT id FROM (SELECT *, -id FROM t ORDER BY 3 LIMIT 1) AS x", "ALTER TABLE t ADD COLUMN stock int"),
+    ("SELECT * FROM t EXCEPT SELECT * FROM u", "CREATE OR REPLACE TABLE u AS SELECT size, id FROM u"),
+])
+def test_a_view_fails_rather_than_take_a_name_or_a_position_for_another_column(run, query, change):
+    run("CREATE TABLE t AS SELECT * FROM (VALUES (1, 10), (2, 20)) AS x(id, price)", "CREATE TABLE u AS SELECT 1 AS id, 10 AS size")
+    run("CREATE VIEW all_of_u AS SELECT * FROM u", f"CREATE VIEW v AS {query}", f"CREATE MATERIALIZED VIEW m AS {query}")
+    assert sorted(run("SELECT * FROM v")) == sorted(run(query))
+    run(change)
+    for sql in "SELECT * FROM v", "REFRESH MATERIALIZED VIEW m":
+        with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+            run(sql)
+
+
+def test_a_view_outlasts_changes_to_columns_that_it_does_not_depend_on(run):
+    run("CREATE TABLE t AS SELECT 1 AS unused, 2 AS id", """CREATE VIEW v AS WITH source AS (SELECT * FROM t)
+        SELECT id FROM source s WHERE EXISTS (SELECT FROM (VALUES (2)) AS x(k) WHERE k = id) UNION SELECT 3 ORDER BY 1""")
+    assert run("ALTER TABLE t DROP COLUMN unused, ADD COLUMN k int", "SELECT * FROM v") == [(2,), (3,)]
+
+
+def store_as_an_earlier_version_did(cluster, view, query):
+    """It kept only a view's text."""
+    cluster.query(f"CREATE VIEW {view} AS SELECT 'placeholder' AS text")
+    cluster.coordinator.kill()
+    path = cluster.stores[0].dir / "objects/catalog/root.json"
+    root = json.loads(path.read_text())
+    del root["crossdock-crc32"]
+    root["schemas"]["public"][view] = {"view": {"query": query}}
+    path.write_text(json.dumps(root))
+    cluster.restore()
+
+
+def test_for_update_is_obeyed_in_a_view_that_an_earlier_version_stored(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE other AS SELECT 1 AS n")
+    store_as_an_earlier_version_did(cluster, "locked", "SELECT * FROM t FOR UPDATE")
+    cluster.query("CREATE VIEW above AS SELECT * FROM locked")
+    for read in "SELECT * FROM locked", "SELECT * FROM above", "UPDATE other SET n = locked.n FROM locked":
+        with cluster.connect() as connection:
+            connection.execute(f"BEGIN; {read}")
+            cluster.query("UPDATE t SET n = n + 1")
+            with pytest.raises(psycopg.errors.SerializationFailure):
+                connection.execute("UPDATE t SET n = 0; COMMIT")
+    assert cluster.query("SELECT * FROM locked") == [(4,)]

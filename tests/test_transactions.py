@@ -127,6 +127,7 @@ def test_repeatable_read_keeps_the_versions_of_its_first_query_even_of_a_dropped
     ("INSERT INTO {s}.t VALUES (2)", "ALTER TABLE {s}.t ADD COLUMN m int"),
     ("INSERT INTO {s}.t VALUES (2)", "CREATE OR REPLACE TABLE {s}.t AS SELECT 5 AS n"),
     ("SELECT * FROM {s}.t FOR UPDATE", "UPDATE {s}.t SET n = 2"),
+    ("CREATE VIEW {s}.v AS SELECT * FROM {s}.t; SELECT * FROM {s}.v FOR UPDATE", "UPDATE {s}.t SET n = 2"),
     ("SELECT * FROM {s}.t FOR UPDATE", "SELECT * FROM {s}.t FOR UPDATE; CREATE TABLE {s}.elsewhere (n int)"),
     ("SELECT * FROM {s}.t FOR SHARE", "SELECT * FROM {s}.t FOR UPDATE; CREATE TABLE {s}.elsewhere (n int)"),
     ("CREATE OR REPLACE TABLE {s}.t AS SELECT n::text FROM {s}.t", "INSERT INTO {s}.t VALUES (2)"),
@@ -326,9 +327,42 @@ def test_a_rollback_takes_back_cursors_modes_and_on_commit_drop(a):
     ("CREATE TABLE t (n int); ALTER TABLE t ADD COLUMN m int SET LOCATION elsewhere", "42601"),
     ("CREATE TABLE t (a int, b int); DELETE FROM t AS x(b, a) WHERE x.a = 1", "0A000"),
     ("SET GLOBAL timezone = 'UTC'", "0A000"),
+    ("CREATE OR REPLACE VIEW IF NOT EXISTS v AS SELECT 1", "0A000"),
+    ("CREATE OR REPLACE LOCATION IF NOT EXISTS never 's3://never'", "0A000"),
+    ("CREATE OR ALTER VIEW v AS SELECT 1", "0A000"),
+    ("CREATE GLOBAL TABLE t (n int)", "42601"),
+    ("CREATE TABLE t (n int DEFAULT 1 DEFAULT 2)", "42601"),
+    ("CREATE TABLE t (n int NULL NOT NULL)", "42601"),
+    ("CREATE TABLE t (n int PRIMARY KEY ENFORCED)", "0A000"),
+    ("CREATE TABLE t (n int); ALTER TABLE t ADD UNIQUE (n) ENFORCED", "0A000"),
+    ("CREATE TABLE t (seen timestamp) PARTITION BY (day(seen) FILTER (WHERE false))", "0A000"),
+    ("CREATE TABLE t (n int); CREATE INDEX i ON t (n) INCLUDE (nothing)", "42703"),
+    ("CREATE TABLE t (n int); ANALYZE t (nothing)", "42703"),
+    ("CREATE TABLE t (n int); VACUUM (DRY_RUN) t", "0A000"),
+    ("CREATE TABLE t (n int); CALL expire_versions(t, 1) FILTER (WHERE false)", "42883"),
+    ("CREATE TABLE t (n int); CALL other.expire_versions(t, 1)", "42883"),
+    ("CREATE TABLE t (n int); COPY t FROM STDIN (QUOTE '|')", "0A000"),
+    ("CREATE TABLE t (n int); COPY t FROM STDIN (FORMAT csv, FORCE_NULL (nothing))", "42703"),
+    ("COPY (SELECT 1 AS n) TO STDOUT (FORMAT csv, FORCE_NULL (n))", "0A000"),
+    ("CREATE TABLE t (n int); CREATE VIEW v AS SELECT * FROM t; DROP TABLE t RESTRICT", "2BP01"),
+    ("EXPLAIN (GENERIC_PLAN) SELECT 1", "0A000"),
+    ("EXPLAIN (ANALYSE, BUFFERS) SELECT 1 / n FROM generate_series(0, 1) s(n)", "22012"),
+    ("SHOW EXTERNAL TABLES", "0A000"),
 ])
 def test_a_mode_or_a_clause_is_obeyed_or_refused(a, script, expected):
     assert sqlstate(a, script) == expected
+
+
+def test_clauses_that_tools_send_are_accepted(a):
+    a.execute("CREATE TABLE t (n int PRIMARY KEY NOT ENFORCED, m int, UNIQUE (m) DEFERRABLE); CREATE VIEW v AS SELECT * FROM t")
+    a.execute("CREATE INDEX CONCURRENTLY i ON t USING btree (n DESC) INCLUDE (m) WITH (fillfactor = 70); DROP INDEX i CASCADE")
+    a.execute("ANALYZE t (m); VACUUM (FULL, ANALYZE) t; DESCRIBE SELECT 1; DROP VIEW v RESTRICT")
+    a.execute("EXPLAIN (ANALYZE 'off', COSTS false, FORMAT JSON) SELECT 1 / n FROM generate_series(0, 1) s(n)")
+
+
+def test_a_drop_that_names_a_temporary_table_twice_leaves_the_table_that_it_hid(a):
+    a.execute("CREATE TABLE t AS SELECT 1 AS n; CREATE TEMP TABLE t (n int); DROP TABLE t, t")
+    assert rows(a, "SELECT * FROM t") == [(1,)]
 
 
 def test_a_transaction_can_read_its_own_rows_in_a_table_that_another_has_dropped(cluster, s, a):

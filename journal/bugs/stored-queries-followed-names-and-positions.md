@@ -9,7 +9,14 @@ rounded them. After two renames a view read another column.
 
 **Fix.** A refresh fails unless the query gives the same columns, in types that lose nothing. A view remembers the field ids that it read,
 and fails if such a name has passed to another column of the same table. A table that is replaced as a whole is still found by name.
-One that counts columns, as `SELECT * ... UNION` does, remembers their order too.
+
+Names move between tables too. Once `u.id` was dropped, `id IN (SELECT id FROM u)` read the outer `id` and was always true. An added column
+captured an outer name, joined a `NATURAL JOIN`, or shifted what `ORDER BY 3` meant. So the binder notes each such choice, the view
+keeps them, and it fails if they come out otherwise. A first attempt kept the order of all columns for any view with a `*` and a position.
+It missed added columns, and failed views that a dropped column did not affect.
+
+**Cost.** A view whose `*` is matched by position also fails if one of those columns is merely renamed.
 
 **Test.** `tests/test_stored_sql.py::test_a_refresh_neither_shifts_nor_rounds_a_value`,
-`tests/test_stored_sql.py::test_a_view_fails_rather_than_read_another_column_and_follows_a_table_that_is_replaced`
+`tests/test_stored_sql.py::test_a_view_fails_rather_than_read_another_column_and_follows_a_table_that_is_replaced`,
+`tests/test_stored_sql.py::test_a_view_fails_rather_than_take_a_name_or_a_position_for_another_column`

@@ -1,6 +1,6 @@
 //! Views, as the root keeps them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
@@ -28,9 +28,9 @@ pub struct QueryEnvironment {
     /// By table and name, the field ids of the columns that it read when it was written.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub columns_read: BTreeMap<Uuid, BTreeMap<String, i32>>,
-    /// By table, the field ids of all its columns in order. Only a query that takes columns by position needs them.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub column_orders: BTreeMap<Uuid, Vec<i32>>,
+    /// The binder's choices that depended on which columns its tables had.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub resolutions: Option<BTreeSet<String>>,
     /// The names of its result's columns. Only a materialized view needs them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub column_names: Vec<String>,
@@ -67,7 +67,7 @@ impl View {
     pub(crate) fn bytes(&self) -> usize {
         let columns = self.environment.columns_read.values().flat_map(BTreeMap::keys);
         let texts = self.comments.iter().flat_map(|(column, text)| [column, text]).chain(columns);
-        let orders = self.environment.column_orders.values().map(|ids| size_of_val(&ids[..]));
-        self.query.len() + texts.map(String::len).chain(orders).sum::<usize>()
+        let texts = texts.chain(self.environment.resolutions.iter().flatten());
+        self.query.len() + texts.map(String::len).sum::<usize>()
     }
 }

@@ -23,7 +23,7 @@ use crate::tables::{Insertion, check_columns_read};
 use crate::{Column, Rows, Session, Statement, audit, blocking, system};
 
 /// Counting those that views read.
-const MAX_TABLES: usize = 1000;
+pub(crate) const MAX_TABLES: usize = 1000;
 
 /// One can be as large as the history of queries, and is charged to its reader only once it is made.
 static SYSTEM_TABLES_AT_ONCE: Semaphore = Semaphore::const_new(4);
@@ -369,6 +369,7 @@ impl Session {
             return Ok(Some(Table::View(View {
                 text: view.query.clone(),
                 zone_of_literals: view.environment.time_zone.clone(),
+                resolutions: view.environment.resolutions.clone(),
                 restate: |query| pg_catalog::restate(query).map(drop),
             })));
         }

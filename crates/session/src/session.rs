@@ -257,11 +257,18 @@ impl Session {
                 Ok(Outcome::Rows(rows))
             }
             Sql::Query(_) => self.select(statement, parameters).await.map(Outcome::Rows),
-            Sql::Explain { analyze, options, format, statement: explained, .. }
-                if matches!(**explained, Sql::Query(_)) =>
-            {
-                let analyze = *analyze || options.iter().flatten().any(asks_to_analyze);
-                let format = explain_format(format.as_ref(), options.as_deref().unwrap_or_default())?;
+            Sql::Explain {
+                analyze,
+                options,
+                statement: explained,
+                format: None,
+                query_plan: false,
+                estimate: false,
+                describe_alias: _,
+                // A plan always has all its details.
+                verbose: _,
+            } if matches!(**explained, Sql::Query(_)) => {
+                let (analyze, format) = explain_options(*analyze, options.as_deref().unwrap_or_default())?;
                 self.explain(statement, parameters, analyze, format).await.map(Outcome::Rows)
             }
 
@@ -325,13 +332,7 @@ impl Session {
             // Pools send this to clean a connection. Nobody can listen, so there is nothing to undo.
             Sql::UNLISTEN { .. } => Outcome::done("UNLISTEN"),
 
-            // A table's statistics are those of its files, and so are always up to date.
-            Sql::Analyze(analyze) => {
-                if let Some(name) = &analyze.table_name {
-                    self.table(&self.resolve(name)?).await?;
-                }
-                Outcome::done("ANALYZE")
-            }
+            Sql::Analyze(analyze) => self.analyze(analyze).await,
             Sql::Call(call) => self.call(call).await,
             _ => {
                 let words = statement.parsed.text().split_whitespace().take(2).collect::<Vec<_>>().join(" ");
@@ -381,31 +382,28 @@ impl Session {
     }
 }
 
-fn asks_to_analyze(option: &ast::UtilityOption) -> bool {
-    let off =
-        |value: &ast::Expr| matches!(value.to_string().to_ascii_lowercase().as_str(), "false" | "off" | "0");
-    identifier(&option.name) == "analyze" && !option.arg.as_ref().is_some_and(off)
-}
-
-/// From `EXPLAIN FORMAT JSON`, or from PostgreSQL's `EXPLAIN (FORMAT JSON)`.
-fn explain_format(
-    keyword: Option<&ast::AnalyzeFormatKind>,
-    options: &[ast::UtilityOption],
-) -> Result<ExplainFormat> {
-    let option = options.iter().find(|option| identifier(&option.name) == "format");
-    let name = match (keyword, option.and_then(|option| option.arg.as_ref())) {
-        (Some(ast::AnalyzeFormatKind::Keyword(name) | ast::AnalyzeFormatKind::Assignment(name)), _) => {
-            name.to_string()
-        }
-        (None, Some(name)) => name.to_string(),
-        (None, None) => return Ok(ExplainFormat::Text),
-    };
-    match name.trim_matches('\'').to_ascii_lowercase().as_str() {
-        "text" => Ok(ExplainFormat::Text),
-        "json" => Ok(ExplainFormat::Json),
-        other => {
-            Err(ErrorKind::Unsupported
-                .with(format!("EXPLAIN has the formats text and json, but not {other}")))
+/// Whether to run the query, and in which format to show its plan.
+fn explain_options(mut analyze: bool, options: &[ast::UtilityOption]) -> Result<(bool, ExplainFormat)> {
+    let mut format = ExplainFormat::Text;
+    for option in options {
+        let value = option.arg.as_ref().map_or("true".into(), |value| value.to_string().to_ascii_lowercase());
+        match (identifier(&option.name).as_str(), value.trim_matches(['\'', '"'])) {
+            ("analyze" | "analyse", "true" | "on" | "1") => analyze = true,
+            ("analyze" | "analyse", "false" | "off" | "0") => analyze = false,
+            ("format", "text") => format = ExplainFormat::Text,
+            ("format", "json") => format = ExplainFormat::Json,
+            ("format", other) => {
+                return Err(ErrorKind::Unsupported
+                    .with(format!("EXPLAIN has the formats text and json, but not {other}")));
+            }
+            // Tools send these unasked. They choose among the details of PostgreSQL's plans, and ours have others.
+            ("verbose" | "costs" | "settings" | "buffers" | "wal" | "timing" | "summary", _) => {}
+            _ => {
+                return Err(
+                    ErrorKind::Unsupported.with(format!("EXPLAIN's option {option} is not supported"))
+                );
+            }
         }
     }
+    Ok((analyze, format))
 }

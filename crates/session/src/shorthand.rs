@@ -10,10 +10,20 @@ use crate::tables::declarations::{literal, quoted_name};
 pub(crate) fn expand(statement: &mut Statement) -> Result<()> {
     let StatementKind::Sql(syntax) = &statement.kind else { return Ok(()) };
     let query = match &**syntax {
-        ast::Statement::ShowSchemas { show_options, .. } if show_options.to_string().is_empty() => {
+        ast::Statement::ShowSchemas { show_options, terse: false, history: false }
+            if show_options.to_string().is_empty() =>
+        {
             "SELECT schema_name FROM information_schema.schemata ORDER BY 1".to_owned()
         }
-        ast::Statement::ShowTables { show_options, .. } => {
+        // `FULL` asks for the type of each table, which is always given.
+        ast::Statement::ShowTables {
+            show_options,
+            terse: false,
+            history: false,
+            extended: false,
+            external: false,
+            full: _,
+        } => {
             let Some(condition) = schema_condition(show_options) else { return Ok(()) };
             format!(
                 "SELECT table_schema, table_name, table_type FROM information_schema.tables

@@ -5,16 +5,19 @@
 //! that a client sends together form an implicit block. One that stands alone is a transaction by
 //! itself, and is run again if it loses to another writer.
 
+use std::collections::HashSet;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
 use crossdock_catalog::Transaction;
 use crossdock_coordinator::Charge;
-use crossdock_plan::Origin;
+use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{self, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
 use datafusion_common::ScalarValue;
 
+use crate::query::MAX_TABLES;
 use crate::settings::Settings;
 use crate::{Outcome, Session, Statement};
 
@@ -157,17 +160,36 @@ impl Session {
 
     /// `SELECT ... FOR UPDATE` locks nothing. Its transaction fails instead, if it commits any change after
     /// someone else has written to one of the tables, or has locked one and committed a change.
+    ///
+    /// The clause reaches the tables below a view. A view that an earlier version stored may have one of its own.
     pub(crate) fn watch_tables_read_for_update(&mut self, statement: &Statement) -> Result<()> {
-        let lock = statement.parsed.query().and_then(|query| query.locks.first());
-        let (Some(lock), Some(_)) = (lock, &self.block) else { return Ok(()) };
-        for name in crossdock_sql::table_references(&statement.parsed, &Default::default()) {
-            if name.origin != Origin::Cluster {
-                return Err(ErrorKind::Unsupported
-                    .with(format!("cannot lock rows of {name}, which is kept elsewhere")));
+        let (Some(syntax), Some(_)) = (statement.syntax(), &self.block) else { return Ok(()) };
+        let mut pending = relations_with_lock(&statement.parsed, None);
+        if crate::tables::target_of(syntax).is_some() {
+            let _ = ast::visit_relations(syntax, |name| {
+                pending.push((crossdock_sql::any_table_name(name), None));
+                ControlFlow::<()>::Continue(())
+            });
+        }
+        let mut seen = HashSet::new();
+        while let Some((name, lock)) = pending.pop() {
+            // Binding refuses a query that reads so many.
+            if seen.len() > 3 * MAX_TABLES || !seen.insert((name.clone(), lock)) {
+                continue;
             }
-            // The others are common table expressions, system tables, or errors that binding will report.
-            if self.catalog.contains(&name) {
-                self.catalog.watch(&name, lock.lock_type == ast::LockType::Update)?;
+            if let Some(view) = self.catalog.view(&name) {
+                let mut charge = self.allowance().nothing();
+                // Whatever is wrong with the view is for binding to report, to those who may know.
+                if let Ok(query) =
+                    crossdock_sql::parse_stored_query(&view.query, |bytes| charge.resize(bytes))
+                {
+                    pending.extend(relations_with_lock(&query, lock));
+                }
+            } else if lock.is_some() && name.origin != Origin::Cluster {
+                return Err(ErrorKind::Unsupported.with("cannot lock rows that are kept outside the cluster"));
+            } else if lock.is_some() && self.catalog.contains(&name) {
+                // The others are common table expressions, system tables, or errors that binding will report.
+                self.catalog.watch(&name, lock == Some(ast::LockType::Update))?;
             }
         }
         Ok(())
@@ -451,6 +473,16 @@ impl Modes {
         }
         Ok(found)
     }
+}
+
+/// What a statement's query reads, each with the stronger of the query's own lock and `outer`.
+fn relations_with_lock(
+    statement: &crossdock_sql::Statement,
+    outer: Option<ast::LockType>,
+) -> Vec<(TableRef, Option<ast::LockType>)> {
+    let own = statement.query().and_then(|query| query.locks.first()).map(|lock| lock.lock_type);
+    let names = crossdock_sql::table_references(statement, &Default::default());
+    names.into_iter().map(|name| (name, own.max(outer))).collect()
 }
 
 /// A `ROLLBACK` that ought to have undone something that it could not fails rather than pretend.

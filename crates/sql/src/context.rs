@@ -11,7 +11,7 @@ use datafusion_common::ScalarValue;
 
 use crate::references::references_in;
 use crate::typing::zone;
-use crate::{Statement, parse_stored_query};
+use crate::{Resolutions, Statement, parse_stored_query};
 
 #[derive(Clone, Debug, Default)]
 pub struct Context {
@@ -66,13 +66,15 @@ pub struct View {
     pub text: String,
     /// See [`Context::zone_of_literals`].
     pub zone_of_literals: Option<String>,
+    /// Those of its query when it was written. Without them, it means whatever it binds to now.
+    pub resolutions: Option<Resolutions>,
     /// Rewrites, in the parsed query, the syntax that the binder does not know.
     pub restate: fn(&mut Statement) -> Result<()>,
 }
 
 impl View {
     pub fn new(text: String) -> Self {
-        Self { text, zone_of_literals: None, restate: |_| Ok(()) }
+        Self { text, zone_of_literals: None, resolutions: None, restate: |_| Ok(()) }
     }
 
     /// See [`crate::parse_within`] for `make_room`.

@@ -24,13 +24,14 @@ use crossdock_plan::Query;
 use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
+pub use bind::{Resolutions, meaning_has_changed};
 pub use context::{ColumnStatistics, Context, ReadRights, Table, TableStatistics, View};
 pub use files::READ_FILES;
-pub use references::{
-    DATABASE_NAME, any_table_name, identifier, table_name, table_references, takes_columns_by_position,
-};
+pub use references::{DATABASE_NAME, any_table_name, identifier, table_name, table_references};
 pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, RightsChange};
-pub use syntax::{Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within};
+pub use syntax::{
+    Modifier, Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within,
+};
 pub use syntax::{Script, parse_name, split, with_numbered_parameters};
 pub use syntax::{default_placeholder, position_of_default, written_text};
 pub use typing::names::{char_length, data_type, second_digits};
@@ -43,6 +44,8 @@ pub struct Bound {
     pub column_names: Vec<String>,
     /// For each column, whether it has decimals whose scale was not declared.
     pub derived_scales: Vec<bool>,
+    /// What a stored query must keep beside its text.
+    pub resolutions: Resolutions,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -55,10 +58,10 @@ pub struct Description {
 /// Plans [`Statement::query`].
 pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
     limits::with_deep_stack(|| {
-        let (mut tree, column_names, derived_scales) =
+        let (mut tree, column_names, derived_scales, resolutions) =
             in_zones_of(context, || bind::bind(statement, context))?;
         optimize::optimize(&mut tree)?;
-        Ok(Bound { query: lower::lower(tree)?, column_names, derived_scales })
+        Ok(Bound { query: lower::lower(tree)?, column_names, derived_scales, resolutions })
     })
 }
 

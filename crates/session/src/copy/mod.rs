@@ -50,6 +50,12 @@ impl Session {
         self.begin_implicit_block();
         let columns: Vec<_> = columns.iter().map(identifier).collect();
         let load = self.begin_load(&self.resolve(table_name)?, &columns, statement.parsed.text()).await?;
+        let is_loaded = |name: &String| load.columns().iter().any(|column| column.name == *name);
+        if let Some(name) = format.forced_columns().find(|name| !is_loaded(name)) {
+            return Err(
+                ErrorKind::UndefinedColumn.with(format!("column \"{name}\" is not among those of the COPY"))
+            );
+        }
         Ok(Outcome::CopyIn(Box::new(load), format))
     }
 }
@@ -69,11 +75,23 @@ impl CopyFormat {
                 "To read files, use INSERT INTO name SELECT * FROM read_csv('url'), or psql's \\copy.",
             ));
         };
-        match (&options[..], &legacy_options[..]) {
+        let format = match (&options[..], &legacy_options[..]) {
             ([CopyOption::Format(name)], []) if name.value.eq_ignore_ascii_case("binary") => Ok(Self::Binary),
             ([], [CopyLegacyOption::Binary]) => Ok(Self::Binary),
             _ => LineFormat::of(options, legacy_options).map(Self::Lines),
+        }?;
+        if matches!(statement, ast::Statement::Copy { to: true, .. })
+            && format.forced_columns().next().is_some()
+        {
+            return Err(ErrorKind::Unsupported.with("FORCE_NULL and FORCE_NOT_NULL are only for COPY FROM"));
         }
+        Ok(format)
+    }
+
+    /// Those that `FORCE_NULL` and `FORCE_NOT_NULL` name.
+    fn forced_columns(&self) -> impl Iterator<Item = &String> {
+        let lines = if let Self::Lines(lines) = self { Some(lines) } else { None };
+        lines.into_iter().flat_map(|lines| lines.force_null.iter().chain(&lines.force_not_null))
     }
 }
 
@@ -111,6 +129,12 @@ impl LineFormat {
                 CopyLegacyOption::Null(null) => format.null = Some(null.clone()),
                 other => return Err(unsupported(other)),
             }
+        }
+        let forces = !format.force_null.is_empty() || !format.force_not_null.is_empty();
+        if !format.csv && (forces || format.quote.is_some() || format.escape.is_some()) {
+            return Err(
+                ErrorKind::Unsupported.with("COPY's QUOTE, ESCAPE and FORCE options are only for CSV")
+            );
         }
         let delimiter = format.delimiter();
         if delimiter.is_alphanumeric() || "\n\r\\.".contains(delimiter) || delimiter == format.quote() {

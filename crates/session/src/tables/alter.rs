@@ -120,22 +120,42 @@ impl Session {
     }
 
     pub(super) async fn create_index(&mut self, create: &ast::CreateIndex) -> Result<()> {
-        if create.predicate.is_some() {
+        // No index is built, so it does not matter how one would be.
+        let ast::CreateIndex {
+            name: index,
+            table_name,
+            columns,
+            unique,
+            include,
+            predicate,
+            index_options,
+            alter_options,
+            if_not_exists: _,
+            using: _,
+            with: _,
+            nulls_distinct: _,
+            concurrently: _,
+            r#async: _,
+        } = create;
+        if predicate.is_some() {
             return Err(unsupported("a partial index"));
         }
-        let name = self.resolve(&create.table_name)?;
+        if !index_options.is_empty() || !alter_options.is_empty() {
+            return Err(unsupported("this form of CREATE INDEX"));
+        }
+        let name = self.resolve(table_name)?;
         let key = DeclaredKey {
-            name: create.name.as_ref().map(simple_name).transpose()?,
-            kind: KeyKind::Index { is_unique: create.unique },
-            columns: key_columns(&create.columns)?,
+            name: index.as_ref().map(simple_name).transpose()?,
+            kind: KeyKind::Index { is_unique: *unique },
+            columns: key_columns(columns)?,
         };
         let table = self.table(&name).await?;
+        include.iter().try_for_each(|column| column_of(&table, column).map(drop))?;
         let change = self.added_key(key, &name, &table)?;
         self.catalog.alter_table(&name, vec![change]).await
     }
 
-    pub(super) async fn drop_index(&mut self, index: &ast::ObjectName, if_exists: bool) -> Result<()> {
-        let index = self.resolve(index)?;
+    pub(super) async fn drop_index(&mut self, index: &TableRef, if_exists: bool) -> Result<()> {
         for name in self.catalog.tables().iter().filter(|name| name.schema == index.schema) {
             let Ok(table) = self.table(name).await else { continue };
             let mut keys = Key::all_of(&table).into_iter();

@@ -13,7 +13,7 @@ use crossdock_catalog::Table;
 use crossdock_plan::{Assignment, Origin, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, Expr, MergeClauseKind, TableFactor, TableWithJoins, VisitMut, VisitorMut};
-use crossdock_sql::{DATABASE_NAME, any_table_name, default_placeholder, identifier};
+use crossdock_sql::{DATABASE_NAME, Modifier, any_table_name, default_placeholder, identifier};
 
 use super::declarations::quoted;
 use super::defaults::fill_default;
@@ -124,7 +124,7 @@ impl Target<'_> {
         };
         Ok((
             self.matching_rows(others, &update.selection)?,
-            vec![Action::Write(self.updated_row(&update.assignments)?)],
+            vec![Action::Write(self.updated_row(&update.assignments, None)?)],
         ))
     }
 
@@ -212,47 +212,40 @@ impl Target<'_> {
                 (format!("{position} IS NOT NULL AND {IN_SOURCE}"), None)
             }
             MergeClauseKind::Matched => (format!("{position} IS NOT NULL"), None),
-            MergeClauseKind::NotMatchedBySource => (format!("{IN_SOURCE} IS NULL"), Some(target.as_str())),
+            MergeClauseKind::NotMatchedBySource => {
+                (format!("{IN_SOURCE} IS NULL"), Some(Modifier::OnlyTarget))
+            }
             MergeClauseKind::NotMatched | MergeClauseKind::NotMatchedByTarget => {
-                (format!("{position} IS NULL"), source)
+                (format!("{position} IS NULL"), Some(Modifier::OnlySource))
             }
         };
-        let mut condition = match &clause.predicate {
-            Some(predicate) => filled(&format!("CASE WHEN {test} THEN $1 ELSE false END"), predicate)?,
+        let condition = match &clause.predicate {
+            Some(predicate) => filled(
+                &format!("CASE WHEN {test} THEN $1 ELSE false END"),
+                &on_side(predicate.clone(), side),
+            )?,
             None => parse_expression(&test)?,
         };
-        let mut action = match &clause.action {
+        let action = match &clause.action {
             ast::MergeAction::Update(ast::MergeUpdateExpr {
                 kind: ast::MergeUpdateKind::Set(assignments),
                 ..
-            }) => Action::Write(self.updated_row(assignments)?),
+            }) => Action::Write(self.updated_row(assignments, side)?),
             ast::MergeAction::Insert(ast::MergeInsertExpr {
                 kind: ast::MergeInsertKind::Values(values),
                 columns,
                 ..
-            }) => Action::Write(self.inserted_row(columns, values)?),
+            }) => Action::Write(self.inserted_row(columns, values, side)?),
             ast::MergeAction::Update(_) | ast::MergeAction::Insert(_) => Action::Write(
                 self.row_of(source.ok_or_else(|| unsupported("* with a source that has no name"))?)?,
             ),
             ast::MergeAction::Delete { .. } => Action::Delete,
             ast::MergeAction::DoNothing { .. } => Action::Nothing,
         };
-        if let Some(side) = side {
-            let side = match parse_expression(side)? {
-                Expr::CompoundIdentifier(parts) => parts,
-                Expr::Identifier(name) => vec![name],
-                _ => return Err(ErrorKind::Internal.with(format!("not a name: {side}"))),
-            };
-            let mut qualifier = Qualifier { table: self.table, side, depth: 0 };
-            let Continue(()) = condition.visit(&mut qualifier);
-            if let Action::Write(values) = &mut action {
-                let Continue(()) = values.visit(&mut qualifier);
-            }
-        }
         Ok(Clause { condition, action })
     }
 
-    fn updated_row(&self, assignments: &[ast::Assignment]) -> Result<Vec<Expr>> {
+    fn updated_row(&self, assignments: &[ast::Assignment], side: Option<Modifier>) -> Result<Vec<Expr>> {
         let mut names = Vec::new();
         let mut values = Vec::new();
         for assignment in assignments {
@@ -267,10 +260,15 @@ impl Target<'_> {
                 }
             }
         }
-        self.assigned(self.row_of(&self.qualifier())?, &names, values)
+        self.assigned(self.row_of(&self.qualifier())?, &names, values, side)
     }
 
-    fn inserted_row(&self, names: &[ast::ObjectName], values: &ast::Values) -> Result<Vec<Expr>> {
+    fn inserted_row(
+        &self,
+        names: &[ast::ObjectName],
+        values: &ast::Values,
+        side: Option<Modifier>,
+    ) -> Result<Vec<Expr>> {
         let [values] = values.rows.as_slice() else {
             return Err(ErrorKind::Syntax.with("an INSERT in MERGE takes one row of values"));
         };
@@ -282,6 +280,7 @@ impl Target<'_> {
             (0..self.table.columns().len()).map(default_placeholder).collect(),
             names,
             values.to_vec(),
+            side,
         )
     }
 
@@ -291,11 +290,12 @@ impl Target<'_> {
         mut row: Vec<Expr>,
         names: &[ast::ObjectName],
         values: Vec<Expr>,
+        side: Option<Modifier>,
     ) -> Result<Vec<Expr>> {
         let names = names.iter().map(simple_name).collect::<Result<Vec<_>>>()?;
-        for (position, value) in positions_of(&names, self.table.columns())?.into_iter().zip(values) {
-            row[position] = value;
-            fill_default(&mut row[position], position);
+        for (position, mut value) in positions_of(&names, self.table.columns())?.into_iter().zip(values) {
+            fill_default(&mut value, position);
+            row[position] = on_side(value, side);
         }
         Ok(row)
     }
@@ -396,12 +396,25 @@ fn row_values(row: &Expr, count: usize) -> Result<Vec<Expr>> {
     Ok(values)
 }
 
+/// Has the binder look for the names in `value` on one side of a `MERGE`'s join. A bare constant stays bare.
+fn on_side(value: Expr, side: Option<Modifier>) -> Expr {
+    match (value, side) {
+        (Expr::Nested(inner), _) => on_side(*inner, side),
+        (value @ Expr::Value(_), _) | (value, None) => value,
+        (value, Some(side)) => side.on(value),
+    }
+}
+
 /// Keeps a value from being computed, and perhaps failing, for the rows of other clauses. A bare
 /// constant is left alone, so that it still takes the type of its column.
 fn only_in_clause(value: Expr, clause: usize) -> Result<Expr> {
-    match value {
-        Expr::Nested(inner) => only_in_clause(*inner, clause),
+    match &value {
         Expr::Value(_) | Expr::Identifier(_) | Expr::CompoundIdentifier(_) => Ok(value),
+        Expr::Prefixed { value: name, .. }
+            if matches!(**name, Expr::Identifier(_) | Expr::CompoundIdentifier(_)) =>
+        {
+            Ok(value)
+        }
         _ => filled(&format!("CASE WHEN {CLAUSE} = {clause} THEN $1 END"), &value),
     }
 }
@@ -434,36 +447,6 @@ impl VisitorMut for Filler<'_> {
             self.source.filter(|_| matches!(factor, TableFactor::Table { name, .. } if name.0.len() == 1))
         {
             *factor = source.clone();
-        }
-        Continue(())
-    }
-}
-
-/// Gives the bare names of the table's columns to one side of the join. It leaves subqueries alone.
-struct Qualifier<'a> {
-    table: &'a Table,
-    side: Vec<ast::Ident>,
-    depth: usize,
-}
-
-impl VisitorMut for Qualifier<'_> {
-    type Break = Infallible;
-
-    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Infallible> {
-        self.depth += 1;
-        Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Infallible> {
-        self.depth -= 1;
-        Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Infallible> {
-        if let (Expr::Identifier(name), 0) = (&*expression, self.depth)
-            && self.table.columns().iter().any(|column| column.name == identifier(name))
-        {
-            *expression = Expr::CompoundIdentifier([&self.side[..], std::slice::from_ref(name)].concat());
         }
         Continue(())
     }

@@ -49,13 +49,18 @@ pub(super) fn derived_columns(bound: &Bound) -> Vec<NewColumn> {
 /// Its default and its keys are left to the caller.
 pub(super) fn column(column: &ast::ColumnDef) -> Result<NewColumn> {
     use ast::ColumnOption::{Default, ForeignKey, NotNull, Null, PrimaryKey, Unique};
-    let mut not_null = false;
+    let (mut not_null, mut is_nullable, mut defaults) = (false, false, 0);
     for option in &column.options {
         match &option.option {
             NotNull => not_null = true,
-            Null | Default(_) | PrimaryKey(_) | Unique(_) | ForeignKey(_) => {}
+            Null => is_nullable = true,
+            Default(_) => defaults += 1,
+            PrimaryKey(_) | Unique(_) | ForeignKey(_) => {}
             other => return Err(unsupported(format_args!("{other} on a column"))),
         }
+    }
+    if not_null && is_nullable || defaults > 1 {
+        return Err(ErrorKind::Syntax.with(format!("conflicting declarations for column {}", column.name)));
     }
     Ok(NewColumn {
         not_null,
@@ -150,8 +155,8 @@ impl Session {
 
     fn column_key(&self, option: &ast::ColumnOptionDef, column: &str) -> Result<Option<DeclaredKey>> {
         let kind = match &option.option {
-            ast::ColumnOption::PrimaryKey(_) => KeyKind::Primary,
-            ast::ColumnOption::Unique(_) => KeyKind::Unique,
+            ast::ColumnOption::PrimaryKey(key) => unenforced(KeyKind::Primary, &key.characteristics)?,
+            ast::ColumnOption::Unique(key) => unenforced(KeyKind::Unique, &key.characteristics)?,
             ast::ColumnOption::ForeignKey(key) => self.foreign_key(key)?,
             _ => return Ok(None),
         };
@@ -165,9 +170,11 @@ impl Session {
     pub(super) fn table_key(&self, constraint: &ast::TableConstraint) -> Result<DeclaredKey> {
         let (name, kind, columns) = match constraint {
             ast::TableConstraint::PrimaryKey(key) => {
-                (&key.name, KeyKind::Primary, key_columns(&key.columns)?)
+                (&key.name, unenforced(KeyKind::Primary, &key.characteristics)?, key_columns(&key.columns)?)
             }
-            ast::TableConstraint::Unique(key) => (&key.name, KeyKind::Unique, key_columns(&key.columns)?),
+            ast::TableConstraint::Unique(key) => {
+                (&key.name, unenforced(KeyKind::Unique, &key.characteristics)?, key_columns(&key.columns)?)
+            }
             ast::TableConstraint::ForeignKey(key) => {
                 (&key.name, self.foreign_key(key)?, key.columns.iter().map(identifier).collect())
             }
@@ -188,11 +195,22 @@ impl Session {
             );
         }
         let other = self.resolve(&key.foreign_table)?;
-        Ok(KeyKind::Foreign {
+        let kind = KeyKind::Foreign {
             schema: other.schema,
             table: other.name,
             columns: key.referred_columns.iter().map(identifier).collect(),
-        })
+        };
+        unenforced(kind, &key.characteristics)
+    }
+}
+
+/// A key is never checked, so it does not matter when it would be. But it cannot be `ENFORCED`.
+fn unenforced(kind: KeyKind, characteristics: &Option<ast::ConstraintCharacteristics>) -> Result<KeyKind> {
+    match characteristics {
+        Some(ast::ConstraintCharacteristics { enforced: Some(true), .. }) => {
+            Err(unsupported("enforcing a key"))
+        }
+        _ => Ok(kind),
     }
 }
 
@@ -241,8 +259,24 @@ fn transform_of(key: &ast::Expr) -> Option<(&ast::Expr, Transform)> {
     })
 }
 
+/// `None` if the call has anything but a name and plain arguments.
 pub(super) fn arguments(call: &ast::Function) -> Option<Vec<&ast::Expr>> {
-    let ast::FunctionArguments::List(list) = &call.args else { return None };
+    let ast::Function {
+        args: ast::FunctionArguments::List(list),
+        parameters: ast::FunctionArguments::None,
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group,
+        name: _,
+        uses_odbc_syntax: _,
+    } = call
+    else {
+        return None;
+    };
+    if list.duplicate_treatment.is_some() || !list.clauses.is_empty() || !within_group.is_empty() {
+        return None;
+    }
     let plain = list.args.iter().map(|argument| match argument {
         ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument)) => Some(argument),
         _ => None,

@@ -156,17 +156,29 @@ impl Session {
                     _ => "CREATE TABLE".into(),
                 }
             }
-            Some(ast::Statement::CreateSchema { if_not_exists, or_replace: false, .. }) => {
+            Some(ast::Statement::CreateSchema {
+                if_not_exists,
+                or_replace: false,
+                with: None,
+                options: None,
+                default_collate_spec: None,
+                clone: None,
+                schema_name: _,
+            }) => {
                 let outcome = catalog.create_namespace(&name.schema).await;
                 self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE SCHEMA".into())?
             }
-            Some(ast::Statement::Drop { if_exists, .. }) => match catalog.drop_table(name).await {
-                Err(error) if !(*if_exists && error.kind == ErrorKind::UndefinedTable) => return Err(error),
-                _ => {
-                    self.catalog.unpin(name);
-                    "DROP TABLE".into()
+            Some(ast::Statement::Drop { if_exists, purge: false, temporary: false, table: None, .. }) => {
+                match catalog.drop_table(name).await {
+                    Err(error) if !(*if_exists && error.kind == ErrorKind::UndefinedTable) => {
+                        return Err(error);
+                    }
+                    _ => {
+                        self.catalog.unpin(name);
+                        "DROP TABLE".into()
+                    }
                 }
-            },
+            }
             _ => return Err(unsupported("in another catalog, this form of the statement")),
         };
         tracing::info!(user = %self.user.name, change = tag, "changed another catalog");

@@ -6,6 +6,7 @@ mod changes;
 pub(crate) mod declarations;
 mod defaults;
 mod definition;
+mod drop;
 mod ingest;
 pub(crate) mod lake;
 mod modify;
@@ -17,7 +18,7 @@ mod write;
 
 pub(crate) use alter::schema_comment_key;
 pub(crate) use changes::target_of;
-use crossdock_catalog::{Kind, Object, Privilege, TableLock};
+use crossdock_catalog::{Object, Privilege, TableLock};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast, identifier, table_name};
@@ -132,14 +133,13 @@ impl Session {
                 names,
                 if_exists,
                 cascade,
-                restrict: _,
+                restrict,
+                // A dropped table's files are always deleted.
                 purge: _,
                 temporary: false,
                 table: None,
             } => {
-                for name in names {
-                    self.drop(*object_type, name, *if_exists, *cascade).await?;
-                }
+                self.drop(*object_type, names, *if_exists, *cascade, *restrict).await?;
                 format!("DROP {object_type}")
             }
             Sql::AlterTable(alter) => self.alter_table(alter).await.map(|()| "ALTER TABLE".into())?,
@@ -187,39 +187,26 @@ impl Session {
         }
     }
 
-    async fn drop(
-        &mut self,
-        what: ast::ObjectType,
-        name: &ast::ObjectName,
-        if_exists: bool,
-        cascade: bool,
-    ) -> Result<()> {
-        match what {
-            ast::ObjectType::Table => self.catalog.drop(Kind::Table, &[self.resolve(name)?], if_exists),
-            ast::ObjectType::View => self.catalog.drop(Kind::View, &[self.resolve(name)?], if_exists),
-            ast::ObjectType::MaterializedView => {
-                let name = self.resolve(name)?;
-                if self
-                    .catalog
-                    .pin(&name)
-                    .await?
-                    .is_some_and(|table| !table.properties().contains_key(declarations::QUERY))
-                {
-                    return Err(replace::not_materialized(&name));
-                }
-                self.catalog.drop(Kind::Table, &[name], if_exists)
-            }
-            ast::ObjectType::Index => self.drop_index(name, if_exists).await,
-            ast::ObjectType::Schema => {
-                let schema = simple_name(name)?;
-                if if_exists && !self.catalog.has_schema(&schema) {
-                    return Ok(());
-                }
-                self.comment_on_schema(&schema, None)?;
-                self.catalog.drop_schema(&schema, cascade)
-            }
-            _ => Err(unsupported(format_args!("DROP {what}"))),
+    /// A table's statistics are those of its files, and so are always up to date. This only checks the names.
+    pub(crate) async fn analyze(&self, analyze: &ast::Analyze) -> Result<Outcome> {
+        let ast::Analyze {
+            table_name,
+            columns,
+            partitions: None,
+            cache_metadata: false,
+            noscan: _,
+            for_columns: _,
+            compute_statistics: _,
+            has_table_keyword: _,
+        } = analyze
+        else {
+            return Err(unsupported("this form of ANALYZE"));
+        };
+        if let Some(name) = table_name {
+            let names: Vec<_> = columns.iter().map(identifier).collect();
+            write::positions_of(&names, self.table(&self.resolve(name)?).await?.columns())?;
         }
+        Outcome::done("ANALYZE")
     }
 
     /// `CALL expire_versions(table, versions_to_keep)` and `CALL register_table(table, url)` are the procedures.
@@ -229,7 +216,9 @@ impl Session {
             let error = ErrorKind::UndefinedFunction.with(format!("procedure {call} does not exist"));
             error.with_hint("To keep a table's newest 3 versions: CALL expire_versions(orders, 3)")
         };
-        let (procedure, arguments) = (table_name(&call.name)?.name, definition::arguments(call));
+        let (procedure, arguments) = (table_name(&call.name)?, definition::arguments(call));
+        let is_ours = matches!(procedure.schema.as_str(), "public" | "pg_catalog" | crate::system::SCHEMA);
+        let procedure = is_ours.then_some(procedure.name).ok_or_else(usage)?;
         let ("expire_versions" | "register_table", Some([table, second])) =
             (procedure.as_str(), arguments.as_deref())
         else {

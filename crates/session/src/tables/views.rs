@@ -12,7 +12,7 @@ use crossdock_catalog::{
 use crossdock_coordinator::{Pinned, planning};
 use crossdock_plan::{Origin, Relation, TableColumn, TableRef, has_part};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_sql::{ast, identifier};
+use crossdock_sql::{ast, identifier, meaning_has_changed};
 
 use super::declarations::{QUERY, QUERY_ENVIRONMENT, quoted};
 use super::replace::{not_materialized, urls_of};
@@ -73,15 +73,15 @@ impl Session {
             );
         }
         let named = crossdock_sql::table_references(&stored.parsed, &context);
-        let is_positional = stored.parsed.query().is_some_and(crossdock_sql::takes_columns_by_position);
         let bound = planning(&self.allowance(), move || crossdock_sql::bind(&stored.parsed, &context)).await;
         let (bound, _) = bound.map_err(without_position)?;
         let time_zone = Some(self.time_zone_to_store());
-        let mut environment =
-            QueryEnvironment { time_zone, column_names: bound.column_names, ..Default::default() };
-        for (_, table) in pinned.iter().filter(|(name, _)| is_positional && has_field_ids(name)) {
-            environment.column_orders.insert(table.uuid(), field_ids(table));
-        }
+        let mut environment = QueryEnvironment {
+            time_zone,
+            column_names: bound.column_names,
+            resolutions: Some(bound.resolutions),
+            ..Default::default()
+        };
         for node in bound.query.nodes() {
             if let Relation::Scan(scan) = node
                 && named.contains(&scan.table)
@@ -140,6 +140,9 @@ impl Session {
             check_result_fits(name, &table, &environment, &reader.table_for(&source).await?)?;
             let types = table.columns().iter().map(|column| column.assignment()).collect();
             let (bound, pinned) = reader.bind(&handle, &source, Vec::new(), Some(types)).await?;
+            if environment.resolutions.as_ref().is_some_and(|first| *first != bound.resolutions) {
+                return Err(meaning_has_changed(name));
+            }
             check_columns_read(name, &environment, &pinned).map(|()| (bound, pinned))
         });
         let (bound, pinned) = plan.await.map_err(without_position)?;
@@ -160,25 +163,17 @@ fn has_field_ids(table: &TableRef) -> bool {
     table.version.is_none() && !matches!(table.origin, Origin::Files(_))
 }
 
-fn field_ids(table: &Table) -> Vec<i32> {
-    table.columns().iter().map(|column| column.field_id).collect()
-}
-
-/// Fails if a name or a position that the view's query reads has passed to another column of the same table.
+/// Fails if a name that the view's query reads has passed to another column of the same table.
 pub(crate) fn check_columns_read(
     view: &TableRef,
     environment: &QueryEnvironment,
     pinned: &Pinned,
 ) -> Result<()> {
-    for (name, table) in pinned.iter().filter(|(name, _)| has_field_ids(name)) {
-        let (read, order) =
-            (environment.columns_read.get(&table.uuid()), environment.column_orders.get(&table.uuid()));
-        let is_other = |column: &TableColumn| read?.get(&column.name).filter(|&&id| id != column.field_id);
-        let has_moved =
-            order.is_some_and(|order| order.iter().zip(field_ids(table)).any(|(&was, is)| was != is));
-        if has_moved || table.columns().iter().any(|column| is_other(column).is_some()) {
-            let message = format!("a column of {name} that view {view} reads has been replaced by another");
-            return Err(ErrorKind::UndefinedColumn.with(message).with_hint("Create the view again."));
+    for (_, table) in pinned.iter().filter(|(name, _)| has_field_ids(name)) {
+        let Some(read) = environment.columns_read.get(&table.uuid()) else { continue };
+        let is_other = |column: &TableColumn| read.get(&column.name).is_some_and(|&id| id != column.field_id);
+        if table.columns().iter().any(is_other) {
+            return Err(meaning_has_changed(view));
         }
     }
     Ok(())

@@ -11,7 +11,7 @@ use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
 use super::column_names::column_name;
 use super::scales::Scale;
-use super::scope::{Clause, Field, FromItem, Level, rename_columns};
+use super::scope::{Clause, Field, FromItem, Level};
 use super::{Binder, Named, unsupported};
 use crate::references::{name_parts, requested_version};
 
@@ -100,7 +100,8 @@ impl Binder<'_> {
                 }
                 _ => return Err(unsupported(format!("{factor} in FROM"))),
             };
-            Ok(binder.with_presence(aliased(item, alias)?))
+            let item = binder.aliased(item, alias)?;
+            Ok(binder.with_presence(item))
         })
     }
 
@@ -210,11 +211,16 @@ impl Binder<'_> {
             take(&mut self.common_tables),
             take(&mut self.parameters),
         );
+        let outer_resolutions = take(&mut self.resolutions);
         let earlier_columns = self.tree.columns.count();
         let result =
             typing::zone::reading_literals_in(view.zone_of_literals.as_deref(), || self.query(query));
         (self.view, self.levels, self.common_tables, self.parameters) = outer;
+        let resolutions = std::mem::replace(&mut self.resolutions, outer_resolutions);
         let mut result = result?;
+        if view.resolutions.as_ref().is_some_and(|first| *first != resolutions) {
+            return Err(super::meaning_has_changed(name));
+        }
         if self.context.rights.as_ref().is_some_and(|rights| rights.guarded_views.contains(name)) {
             result.output.node = result.output.node.behind_barrier();
             self.tree.columns.guard_since(earlier_columns);
@@ -229,16 +235,16 @@ impl Binder<'_> {
         };
         ErrorKind::Forbidden.with(format!("permission denied for table {table}")).with_hint(hint)
     }
-}
 
-fn aliased(mut item: FromItem, alias: &Option<ast::TableAlias>) -> Result<FromItem> {
-    if let Some(alias) = alias {
-        item.fields.retain(|field| !field.is_merged);
-        for field in &mut item.fields {
-            field.table = Some(identifier(&alias.name));
-            field.schema = Arc::default();
+    fn aliased(&mut self, mut item: FromItem, alias: &Option<ast::TableAlias>) -> Result<FromItem> {
+        if let Some(alias) = alias {
+            item.fields.retain(|field| !field.is_merged);
+            for field in &mut item.fields {
+                field.table = Some(identifier(&alias.name));
+                field.schema = Arc::default();
+            }
+            self.rename_columns(item.fields.iter_mut().map(|field| &mut field.name), alias)?;
         }
-        rename_columns(item.fields.iter_mut().map(|field| &mut field.name), alias)?;
+        Ok(item)
     }
-    Ok(item)
 }

@@ -27,6 +27,9 @@ impl Binder<'_> {
             return Err(ErrorKind::UndefinedTable.with(message));
         }
         let (shared_names, alias) = shared_names(constraint, &left.fields, &right.fields);
+        if *constraint == JoinConstraint::Natural {
+            self.note_natural_join(&shared_names);
+        }
         // The times of an `ASOF JOIN` differ, and the left one is shown.
         let shown = if nearest.is_some() { JoinKind::Left } else { kind };
         let merged =

@@ -17,6 +17,7 @@ mod patterns;
 mod pivot;
 mod predicates;
 mod query;
+mod resolutions;
 mod scales;
 mod scope;
 mod select;
@@ -40,17 +41,18 @@ use crate::sugar::sets::literal_behind;
 use crate::tree::{Column, ColumnSet, Output, Scalar, Tree, scalar};
 use crate::typing::{self, TEXT};
 use crate::{Context, Description, Statement, StatementKind, limits, syntax};
+pub use resolutions::{Resolutions, meaning_has_changed};
 use scope::Level;
 
 /// As in PostgreSQL's protocol.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
 
-/// The tree, the names of its result's columns, and whether each has a scale that nobody declared.
-pub fn bind(statement: &Statement, context: &Context) -> Result<(Tree, Vec<String>, Vec<bool>)> {
+/// The tree, the names of its result's columns, whether each has a scale that nobody declared, and the choices made.
+pub fn bind(statement: &Statement, context: &Context) -> Result<(Tree, Vec<String>, Vec<bool>, Resolutions)> {
     let mut binder = Binder::new(context, &context.parameters);
     let (names, derived_scales) = binder.statement(statement)?;
     numeric_text::drop_added_zeros(&mut binder.tree);
-    Ok((binder.tree, names, derived_scales))
+    Ok((binder.tree, names, derived_scales, binder.resolutions))
 }
 
 /// Binds twice: to see what each untyped parameter is converted to, and then with those types.
@@ -81,6 +83,8 @@ struct Binder<'a> {
     context: &'a Context,
     /// The one being bound. Its text is not the client's, so an error in it has no position, and it has no parameters.
     view: Option<TableRef>,
+    /// Those of the view that is being bound, or else of the statement.
+    resolutions: Resolutions,
     tree: Tree,
     levels: Vec<Level>,
     /// The common table expressions in scope, innermost last.
@@ -131,6 +135,7 @@ impl<'a> Binder<'a> {
         Self {
             context,
             view: None,
+            resolutions: Resolutions::new(),
             tree: Tree::new(),
             levels: Vec::new(),
             common_tables: Vec::new(),

@@ -68,6 +68,7 @@ impl Binder<'_> {
             }
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
                 let (Named { output, names }, right) = (binder.body(left)?, binder.body(right)?);
+                binder.note_pairs(&names, &right.names);
                 let columns = &mut binder.tree.columns;
                 let mut sides = sets::align(columns, vec![output, right.output], &op.to_string())?;
                 let kind = if *op == SetOperator::Intersect { JoinKind::Semi } else { JoinKind::Anti };
@@ -97,7 +98,9 @@ impl Binder<'_> {
         let Named { output, names } = self.body(body)?;
         let mut inputs = vec![output];
         for body in later.into_iter().rev() {
-            inputs.push(self.body(body)?.output);
+            let input = self.body(body)?;
+            self.note_pairs(&names, &input.names);
+            inputs.push(input.output);
         }
         Ok(Named { output: self.unite(inputs, all)?, names })
     }

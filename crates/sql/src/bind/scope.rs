@@ -147,6 +147,21 @@ impl Binder<'_> {
         result
     }
 
+    /// Binds a value of a `MERGE` among the columns of only its target, or of only its source.
+    pub(super) fn on_one_side(&mut self, syntax: &ast::Expr, is_target: bool) -> Result<Expression> {
+        let all = self.levels.iter().map(|level| level.fields.clone()).collect_vec();
+        // The target is the last table of the join, and has a column that says where each row is stored.
+        let position = TableColumn::row_position().name;
+        let target = all.iter().flatten().rfind(|field| field.name == position);
+        let target = target.map(|field| (&field.table, &field.schema));
+        for level in &mut self.levels {
+            level.fields.retain(|field| (Some((&field.table, &field.schema)) == target) == is_target);
+        }
+        let value = self.value(syntax);
+        self.levels.iter_mut().zip(all).for_each(|(level, fields)| level.fields = fields);
+        value
+    }
+
     /// `column`, `table.column` or `schema.table.column`. Any parts after the column name a struct's fields.
     pub(super) fn column(&mut self, parts: &[ast::Ident]) -> Result<Expression> {
         let names = parts.iter().map(identifier).collect_vec();
@@ -163,6 +178,9 @@ impl Binder<'_> {
             _ if table.is_empty() && rest.len() > 1 => return Err(missing_table(&names[..names.len() - 1])),
             _ => return Err(self.missing_column(table, &rest[0])),
         };
+        if table.is_empty() {
+            self.note_scope_of(&parts[0]);
+        }
         value.add_reads(&mut self.named_columns);
         rest[1..].iter().try_fold(value, |value, field| typing::member(value, field))
     }
@@ -236,19 +254,4 @@ impl Binder<'_> {
 
 fn missing_table(table: &[String]) -> Error {
     ErrorKind::UndefinedTable.with(format!("missing FROM-clause entry for table \"{}\"", table.join(".")))
-}
-
-/// Gives the first of `names` those in an alias's list.
-pub fn rename_columns<'a>(
-    names: impl ExactSizeIterator<Item = &'a mut String>,
-    alias: &ast::TableAlias,
-) -> Result<()> {
-    if alias.columns.len() > names.len() {
-        let (table, available, given) = (identifier(&alias.name), names.len(), alias.columns.len());
-        return Err(ErrorKind::UndefinedColumn.with(format!(
-            "table \"{table}\" has {available} columns available but {given} columns specified"
-        )));
-    }
-    names.zip(&alias.columns).for_each(|(name, column)| *name = identifier(&column.name));
-    Ok(())
 }

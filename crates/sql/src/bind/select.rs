@@ -249,7 +249,14 @@ impl Binder<'_> {
     ) -> Result<usize> {
         let value =
             match self.within(key, |_| selected_item(&clauses.items[..clauses.selected], key, clause))? {
-                Some(index) => return Ok(index),
+                Some(index) => {
+                    if let (ast::Expr::Value(number), Item { name, syntax: None, .. }) =
+                        (unbracketed(key), &clauses.items[index])
+                    {
+                        self.note_numbered_key(number, name);
+                    }
+                    return Ok(index);
+                }
                 None => self.value(key)?,
             };
         Ok(clauses.items.iter().position(|item| item.value == value).unwrap_or_else(|| {

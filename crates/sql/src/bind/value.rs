@@ -12,6 +12,7 @@ use super::predicates::comparison;
 use super::{Binder, unsupported};
 use crate::references::name_parts;
 use crate::sugar::{pending::Pending, subqueries};
+use crate::syntax::Modifier;
 use crate::syntax::unbracketed;
 use crate::tree::{Node, Output, Tree, scalar};
 use crate::typing::{self, calls::scalar_call, literals, operators};
@@ -77,6 +78,8 @@ impl Binder<'_> {
             }
             Expr::Subquery(query) => self.subquery(query, subqueries::scalar_value),
             Expr::Function(call) => self.call(call),
+            _ if let Some(value) = Modifier::OnlyTarget.strip(syntax) => self.on_one_side(value, true),
+            _ if let Some(value) = Modifier::OnlySource.strip(syntax) => self.on_one_side(value, false),
             _ => self.test(syntax),
         }
     }

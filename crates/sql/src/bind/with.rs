@@ -10,7 +10,6 @@ use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator};
 
 use super::query::is_unordered;
-use super::scope::rename_columns;
 use super::{Binder, Named, unsupported};
 use crate::identifier;
 use crate::references::{may_be_read_again, names_read};
@@ -70,7 +69,7 @@ impl Binder<'_> {
                 }
                 _ => self.query(query)?,
             };
-            rename_columns(names.iter_mut(), &table.alias)?;
+            self.rename_columns(names.iter_mut(), &table.alias)?;
             // With a single reader, materialising changes nothing that can be seen.
             let rows = if output.node.can_be_shared() {
                 let mut order = output.node.order().to_vec();
@@ -152,7 +151,7 @@ impl Binder<'_> {
         all: bool,
     ) -> Result<Named> {
         let Named { output: seed, mut names } = self.body(seed)?;
-        rename_columns(names.iter_mut(), alias)?;
+        self.rename_columns(names.iter_mut(), alias)?;
         let mut types = self.tree.columns.types_of(&seed.columns);
         let (mut rows, is_recursive) = self.step(alias, &names, &types, step)?;
         if !is_recursive || rows.columns.len() != types.len() {

@@ -174,9 +174,7 @@ impl Grammar {
 
     pub fn optimize(&mut self) -> Result<Optimize> {
         if self.eat("vacuum") {
-            self.after("(", |grammar| {
-                grammar.list_until(")", |grammar| grammar.borrow(|parser| Ok(parser.next_token())))
-            })?;
+            self.after("(", |grammar| grammar.list_until(")", Self::vacuum_option))?;
             while self.at_one_of(0, "full freeze verbose analyze") {
                 self.advance();
             }
@@ -198,6 +196,15 @@ impl Grammar {
             condition: self.after("where", Self::expression)?,
             order: if self.at("order by") { self.order_by()? } else { Vec::new() },
         })
+    }
+
+    /// These ask for no more than a compaction does anyway.
+    fn vacuum_option(&mut self) -> Result<()> {
+        if !self.at_one_of(0, "full freeze verbose analyze disable_page_skipping skip_locked") {
+            return Err(self.unsupported("this option of VACUUM"));
+        }
+        self.advance();
+        Ok(())
     }
 
     /// As in PostgreSQL, `ALTER TABLE` renames a view too.

@@ -54,7 +54,8 @@ impl Grammar {
         let kind =
             self.choose([("credential", "CREDENTIAL"), ("location", "LOCATION"), ("catalog", "CATALOG")]);
         let kind = kind.ok_or_else(|| self.expected("CREDENTIAL, LOCATION or CATALOG"))?;
-        let is_conditional = self.eat(if is_creation { "if not exists" } else { "if exists" });
+        let is_conditional =
+            if is_creation { self.if_not_exists(or_replace)? } else { self.eat("if exists") };
         let name = identifier(&self.name()?);
         if !is_creation {
             return Ok(ConnectionStatement {

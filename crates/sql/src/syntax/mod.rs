@@ -31,7 +31,7 @@ use crate::limits::too_deep;
 use grammar::{Grammar, MAX_NESTING, is};
 pub use lake::{ConnectionChange, ConnectionStatement, Export};
 pub use lexer::{Script, parse_name, split, with_numbered_parameters};
-pub(crate) use modifiers::Modifier;
+pub use modifiers::Modifier;
 pub use rights::{ObjectKind, RightsChange};
 pub use users::UserChange;
 

@@ -17,6 +17,9 @@ pub enum Modifier {
     ExcludeTies,
     /// An `ASOF JOIN` that drops the rows without a match, on its `MATCH_CONDITION`.
     Inner,
+    /// On a value in a clause of `MERGE` that has a row of only one side, and so sees only that side's columns.
+    OnlyTarget,
+    OnlySource,
 }
 
 impl Modifier {
@@ -28,6 +31,8 @@ impl Modifier {
             Self::ExcludeGroup => "EXCLUDE GROUP",
             Self::ExcludeTies => "EXCLUDE TIES",
             Self::Inner => "INNER",
+            Self::OnlyTarget => "ONLY TARGET",
+            Self::OnlySource => "ONLY SOURCE",
         }
     }
 

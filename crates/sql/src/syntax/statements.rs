@@ -46,11 +46,26 @@ impl Grammar {
             None if self.at("alter view") || self.at("alter materialized view") => self.rename_view(),
             None if self.at("alter table") => self.alter_table(),
             None if self.at("explain") => self.explain(),
+            None if self.at_one_of(0, "describe desc") && self.at_one_of(1, "select with values (") => {
+                self.explain()
+            }
             None if self.at("declare") => self.declare(),
             None if self.at("copy") => self.copy(),
             None if self.at_creation_of("table") => self.create_table(),
             None if self.at_creation_of("view") => self.create_view(),
-            None => self.borrow(Parser::parse_statement),
+            None => self.library_statement(),
+        }
+    }
+
+    /// The library knows other systems' spellings of our own statements, such as `CREATE SECURE VIEW`. It would
+    /// read their queries by its own rules, and fill fields that nothing here looks at.
+    fn library_statement(&mut self) -> Result<Statement> {
+        use Statement::{AlterTable, CreateTable, CreateView, Delete, Explain, Insert, Merge, Query, Update};
+        let refusal = self.unsupported("this form of the statement");
+        match self.borrow(Parser::parse_statement)? {
+            Query(_) | Insert(_) | Update(_) | Delete(_) | Merge(_) | Explain { .. } => Err(refusal),
+            CreateTable(_) | CreateView(_) | AlterTable(_) => Err(refusal),
+            other => Ok(other),
         }
     }
 
@@ -95,7 +110,7 @@ impl Grammar {
     }
 
     fn explain(&mut self) -> Result<Statement> {
-        self.expect("explain")?;
+        self.advance();
         let has_options = self.at("(") && !self.at_subquery(0);
         Ok(Statement::Explain {
             describe_alias: ast::DescribeAlias::Explain,
@@ -161,8 +176,18 @@ impl Grammar {
     }
 
     fn temporary(&mut self) -> bool {
-        self.choose([("global", ()), ("local", ())]);
+        if self.at_one_of(0, "global local") && self.at_one_of(1, "temporary temp") {
+            self.advance();
+        }
         self.eat("temporary") || self.eat("temp")
+    }
+
+    /// With `OR REPLACE`, the statement would both keep what exists and destroy it.
+    pub fn if_not_exists(&mut self, or_replace: bool) -> Result<bool> {
+        if or_replace {
+            self.refuse("if not exists", "IF NOT EXISTS together with OR REPLACE")?;
+        }
+        Ok(self.eat("if not exists"))
     }
 
     fn options(&mut self) -> Result<CreateTableOptions> {
@@ -178,7 +203,7 @@ impl Grammar {
         let temporary = self.temporary();
         let materialized = self.eat("materialized");
         self.expect("view")?;
-        let if_not_exists = self.eat("if not exists");
+        let if_not_exists = self.if_not_exists(or_replace)?;
         let name = self.qualified_name()?;
         let names = if self.at("(") { self.bracketed_list(Self::name)? } else { Vec::new() };
         let columns =
@@ -214,7 +239,7 @@ impl Grammar {
         self.eat("unlogged");
         let is_external = self.eat("external");
         self.expect("table")?;
-        let if_not_exists = self.eat("if not exists");
+        let if_not_exists = self.if_not_exists(or_replace)?;
         let mut table = CreateTableBuilder::new(self.qualified_name()?)
             .or_replace(or_replace)
             .temporary(temporary)

@@ -1,0 +1,13 @@
+# `DROP ... CASCADE` keeps the views that read what it drops
+
+Broken promise. Open.
+
+**How it showed.** PostgreSQL drops such a view. Here it stays, fails, and works again once a table has that name. No row is wrong or lost.
+
+**Cause.** A view finds its tables by name, and the catalog keeps no dependencies.
+
+**Fix.** For now the statement warns of each plain view that it keeps, and `RESTRICT` refuses the drop. dbt puts `CASCADE` on every drop,
+so it cannot be refused. Nor can it simply be obeyed: dbt learns from `pg_depend`, which is empty here, which views go, and fails when it
+renames one that it believes to exist. If `pg_depend` were filled, dbt would expect views to follow a renamed table, which they do not.
+
+**Test.** `tests/known_issues/test_views.py::test_cascade_drops_the_views_that_read_a_table`

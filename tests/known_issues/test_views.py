@@ -1,0 +1,30 @@
+"""Stored SQL and clauses that do not yet do what they do in PostgreSQL."""
+import pytest
+from test_stored_sql import run, store_as_an_earlier_version_did  # noqa: F401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier version did not store the zone of a view's author")
+def test_a_literal_in_an_old_view_is_one_moment_for_all_readers(start_cluster):
+    cluster = start_cluster(workers=1)
+    store_as_an_earlier_version_did(cluster, "old", "SELECT extract(epoch FROM timestamptz '2024-07-01 00:00') AS seconds")
+    with cluster.connect() as connection:
+        def read_in(zone):
+            connection.execute(f"SET timezone = '{zone}'")
+            return connection.execute("SELECT * FROM old").fetchall()
+
+        assert read_in("Asia/Tokyo") == read_in("Europe/Berlin")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier version did not store which columns a view read")
+def test_an_old_view_does_not_read_a_column_that_has_taken_the_name_of_another(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross")
+    store_as_an_earlier_version_did(cluster, "old", "SELECT net FROM t")
+    cluster.query("ALTER TABLE t RENAME net TO old_net; ALTER TABLE t RENAME gross TO net")
+    assert cluster.query("SELECT * FROM old") != [(2,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DROP TABLE ... CASCADE keeps the views that read the table")
+def test_cascade_drops_the_views_that_read_a_table(run):
+    run("CREATE TABLE t (n int)", "CREATE VIEW v AS SELECT * FROM t", "DROP TABLE t CASCADE")
+    assert run("SELECT table_name FROM information_schema.tables WHERE table_schema = current_schema()") == []
