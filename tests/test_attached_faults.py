@@ -93,6 +93,30 @@ def test_a_commit_whose_answer_was_lost_lands_once_though_its_snapshot_has_expir
     assert lake.their_numbers() == ([1, 3] if is_deleted else [1, 2, 3])
 
 
+def test_the_first_commit_to_a_version_1_table_lands_once_though_its_child_has_lost_its_parent(lake):
+    """PyIceberg's catalogs erase the parent of a snapshot when it expires."""
+    lake.theirs.create_table("sales.t", pa.schema({"n": pa.int64()}), properties={"format-version": "1"})
+
+    def without_parents(request):
+        status, headers, body = request.forward()
+        loaded = json.loads(body)
+        for snapshot in loaded["metadata"]["snapshots"]:
+            snapshot.pop("parent-snapshot-id", None)
+        return status, {}, json.dumps(loaded).encode()
+
+    def answer_late(request):
+        answer = lose_the_answer(request)
+        lake.theirs.load_table("sales.t").delete("n = 2")
+        lake.append([3])
+        expire_all_but_the_newest(lake)
+        lake.catalog.always(lambda request: request.method == "GET" and request.path.endswith("/tables/t"), without_parents)
+        return answer
+
+    lake.catalog.once(is_commit, answer_late)
+    assert admits_doubt(error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (2)"))
+    assert lake.their_numbers() == [3]
+
+
 @pytest.mark.parametrize("name", ["sales.t", "sales.renamed"])
 def test_the_files_of_a_commit_that_a_proxy_sent_twice_are_not_deleted(lake, name):
     lake.make([1])
@@ -170,6 +194,13 @@ def test_a_gateway_without_a_route_does_not_acknowledge_a_drop(lake):
     assert error_of(lake.cluster, "DROP TABLE IF EXISTS lake.sales.t") or lake.theirs.list_tables("sales") == []
 
 
+def test_a_drop_whose_second_copy_is_turned_away_does_not_end_in_a_plain_error(lake):
+    lake.make([1])
+    lake.catalog.once(lambda request: request.method == "DELETE", lambda request: request.forward() and (429, {}, b"{}"))
+    lake.cluster.query("DROP TABLE lake.sales.t")
+    assert lake.theirs.list_tables("sales") == []
+
+
 def test_the_files_of_an_insert_whose_coordinator_dies_are_deleted(lake):
     lake.make([1])
     before, is_dead = lake.warehouse.keys(), threading.Event()
@@ -184,6 +215,35 @@ def test_the_files_of_an_insert_whose_coordinator_dies_are_deleted(lake):
     assert lake.warehouse.keys() > before
     lake.cluster.restore()
     wait_until(lambda: lake.warehouse.keys() == before, "the successor to delete the file")
+
+
+def test_an_insert_that_succeeds_leaves_no_file_of_a_losing_attempt_or_a_lost_race(lake):
+    lake.make([1])
+    lake.catalog.once(is_commit, lambda _: lake.append([3]))
+    lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
+    table, client = lake.theirs.load_table("sales.t"), lake.server.client
+    [ours] = [task.file.file_path for task in table.scan(row_filter="n = 2").plan_files()]
+    # What attempts that had stalled write late.
+    late = ours.removeprefix(f"s3://{lake.bucket}/").replace(".parquet", "-late.parquet")
+    client.put_object(Bucket=lake.bucket, Key=late, Body=b"rows")
+    client.create_multipart_upload(Bucket=lake.bucket, Key=late)
+    lists = lambda: [key for key in lake.warehouse.keys() if "/snap-" in key]
+    wait_until(lambda: late not in lake.warehouse.keys() and len(lists()) == 3, "the files to be deleted")
+    wait_until(lambda: not client.list_multipart_uploads(Bucket=lake.bucket).get("Uploads"), "the upload to be aborted")
+    assert lake.their_numbers() == [1, 2, 3]
+
+
+def test_a_catalog_that_ignores_the_request_to_stage_shows_no_empty_table(lake):
+    def create_at_once(request):
+        request.body = request.body.replace(b'"stage-create":true', b'"stage-create":null')
+
+    lake.catalog.always(lambda request: b'"stage-create":true' in request.body, create_at_once)
+    assert isinstance(error_of(lake.cluster, FAILING_CREATION), psycopg.errors.DivisionByZero)
+    assert ("sales", "t") not in lake.theirs.list_tables("sales")
+    lake.cluster.query("CREATE TABLE lake.sales.t AS SELECT 1::bigint AS n")
+    assert any(path.endswith("/tables/rename") for _, path, _ in lake.catalog.seen)
+    wait_for_cleaning(lake)
+    assert lake.their_numbers() == [1]
 
 
 def test_a_commit_that_is_turned_away_can_be_cancelled_and_shows_as_failed(lake):

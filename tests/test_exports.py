@@ -193,6 +193,17 @@ def test_an_export_whose_coordinator_dies_is_read_whole_or_not_at_all(place):
     assert cluster.value(count) == 100
 
 
+def test_an_export_leaves_no_unfinished_upload(place):
+    def begin_upload(request):
+        key = urllib.parse.unquote(request.path).split("/", 2)[2]
+        place.client.create_multipart_upload(Bucket=place.bucket, Key=key.replace(".parquet", "-killed.parquet"))
+
+    place.proxy.once(lambda request: request.method == "PUT" and "_temporary" in request.path, begin_upload)
+    place.cluster.query(EXPORT.format(place.url))
+    assert not place.proxy.rules
+    wait_until(lambda: not place.client.list_multipart_uploads(Bucket=place.bucket).get("Uploads"), "the upload to be aborted")
+
+
 def test_an_export_that_replaced_a_file_does_not_end_in_a_plain_error(place):
     place.put("report.csv", b"n\n1\n")
     place.proxy.always(lambda request: request.is_copy, lose_the_answer)

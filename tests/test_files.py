@@ -278,6 +278,18 @@ def test_a_declared_timestamptz_is_read_in_any_time_zone(cluster, folder):
         assert connection.execute(read).fetchall() == [("2024-01-01 11:00:00+01",)]
 
 
+def test_a_declared_timestamptz_without_an_offset_is_in_the_sessions_time_zone(cluster, folder):
+    write(folder / "a.csv", 'at,times\n2024-07-01 10:00:00,"{2024-01-01 10:00}"\n')
+    write(folder / "a.json", '{"at": "2024-07-01 10:00:00", "times": ["2024-01-01 10:00"]}\n')
+    with cluster.connect() as connection:
+        for zone, summer, winter in ("Europe/Berlin", "+02", "+01"), ("UTC", "+00", "+00"):
+            connection.execute(f"SET TimeZone = '{zone}'")
+            for file in "a.csv", "a.json":
+                read = f"SELECT at::text, times[1]::text FROM read_files('{folder}/{file}', columns => 'at timestamptz, times timestamptz[]')"
+                assert connection.execute(f"{read} WHERE at = '2024-07-01 10:00'").fetchall() == [
+                    (f"2024-07-01 10:00:00{summer}", f"2024-01-01 10:00:00{winter}")]
+
+
 def test_exports_are_read_back_by_us_and_by_duckdb(cluster, folder):
     query = "SELECT order_id, tracking_ref || ',\"' AS ref, ordered_at, service_level FROM orders"
     expected = cluster.query(f"{query} ORDER BY order_id")

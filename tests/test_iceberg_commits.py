@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 from harness import wait_until
 from harness.clients import http
+from harness.clock import ShiftedClock
 from pyiceberg.exceptions import CommitFailedException, RESTError
 from pyiceberg.manifest import DataFileContent
 from pyiceberg.table.update import SetSnapshotRefUpdate
@@ -183,7 +184,7 @@ def test_a_commit_to_several_tables_changes_all_or_none(cluster, session, s):
         assert [catalog_of(cluster).load_table(f"{s}.{name}").properties["batch"] for name in "xy"] == ["7", "7"]
 
 
-def test_a_drop_deletes_the_files_only_if_it_asks_for_a_purge(cluster, session, s):
+def test_a_drop_deletes_the_files_at_once_only_if_it_asks_for_a_purge(cluster, session, s):
     session.execute("CREATE TABLE t AS SELECT 1 AS n")
     catalog = catalog_of(cluster)
     table = catalog.load_table(f"{s}.t")
@@ -196,6 +197,25 @@ def test_a_drop_deletes_the_files_only_if_it_asks_for_a_purge(cluster, session, 
         catalog.register_table(f"{s}.twice", table.metadata_location)
     catalog.purge_table(f"{s}.again")
     wait_until(lambda: not table.io.new_input(table.metadata_location).exists(), "the files to be deleted")
+
+
+def test_a_table_that_is_dropped_without_a_purge_leaves_no_file_after_an_hour(start_cluster, tmp_path):
+    clock, cluster = ShiftedClock(tmp_path), start_cluster(start=False, workers=1)
+    cluster.coordinator.environment |= clock.environment
+    cluster.restore().query("CREATE TABLE gone AS SELECT 1 AS n; CREATE TABLE back AS SELECT 2 AS n")
+    catalog = catalog_of(cluster)
+    gone, back = (catalog.load_table(f"public.{name}") for name in ["gone", "back"])
+    catalog.drop_table("public.back")
+    catalog.drop_table("public.gone")
+    catalog.register_table("public.back", back.metadata_location)
+    cluster.coordinator.restart()
+    cluster.restore()
+    files_of = lambda table: {path for path in cluster.table_files() if table.location().rsplit("/", 1)[1] in str(path)}
+    kept = files_of(back)
+    assert files_of(gone)
+    clock.move_to(minutes=61)
+    wait_until(lambda: not files_of(gone), "the files to be deleted")
+    assert files_of(back) == kept and cluster.query("SELECT n FROM back") == [(2,)]
 
 
 def avro_file(schema, record):

@@ -98,6 +98,44 @@ def test_a_delete_brings_back_no_row_that_was_deleted_in_a_partition_with_an_awk
     assert cluster.query(f"SELECT id FROM {t}") == [(2,)]
 
 
+def data_file(table, name, ids, region, partition):
+    """Its entry has `partition`, whatever the file holds. Bounds of text are cut to 16 letters."""
+    file = write_parquet(table, name, {("id", 1): pa.array(ids), ("sales region", 2): pa.array([region] * len(ids))})
+    lower, upper = region[:16].encode(), (region if len(region) <= 16 else region[:15] + "~").encode()
+    added = DataFile.from_args(content=DataFileContent.DATA, lower_bounds={2: lower}, upper_bounds={2: upper}, **file | {"partition": Record(partition)})
+    added.spec_id = table.spec().spec_id
+    return added
+
+
+@pytest.mark.parametrize("region", ["north", "north of the northern river"])
+def test_a_file_whose_partition_was_erased_is_not_skipped_and_keeps_its_deletes(cluster, t, region):
+    table = partitioned_by(catalog_of(cluster), f"public.{t}", pa.schema({"id": pa.int64(), "sales region": pa.string()}), ["sales region"])
+    erased = data_file(table, "erased", [1, 2, 3, 4], region, None)
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        append.append_data_file(erased).append_data_file(data_file(table, "whole", [5], "south", "south"))
+    read = lambda: [id for id, in cluster.query(f"""SELECT id FROM {t} WHERE "sales region" = '{region}' ORDER BY id""")]
+    assert read() == [1, 2, 3, 4]
+
+    def delete(name, partition, columns, **description):
+        commit_deletes(table.refresh(), **description, **write_parquet(table, name, columns) | {"partition": Record(partition)})
+
+    # One was written before the partition was erased, and one after.
+    for position, partition in enumerate([region, None]):
+        columns = {("file_path", 2147483546): pa.array([erased.file_path]), ("pos", 2147483545): pa.array([position])}
+        delete(f"positions{position}", partition, columns, content=DataFileContent.POSITION_DELETES)
+    assert read() == [3, 4]
+    for id, partition in (3, region), (4, "south"):
+        delete(f"equal{id}", partition, {("id", 1): pa.array([id])}, content=DataFileContent.EQUALITY_DELETES, equality_ids=[1])
+    if region == "north":
+        assert read() == [4]
+        cluster.query(f"OPTIMIZE {t}")
+        assert read() == [4]
+        assert sorted(table.refresh().inspect.data_files()["partition"].to_pylist(), key=str) == [{"sales region": "north"}, {"sales region": "south"}]
+    else:
+        with pytest.raises(psycopg.errors.DataCorrupted, match="has been erased"):
+            read()
+
+
 def test_a_table_takes_writes_whatever_its_partition_columns_are_called(cluster, t):
     cluster.query(f"""CREATE TABLE {t} (id int, "Order Date" date, "año" numeric(4, 1), "2nd" numeric(4, 1))
                       PARTITION BY (month("Order Date"), "año", "2nd")""")

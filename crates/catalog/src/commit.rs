@@ -287,7 +287,7 @@ impl Changes {
             root.schema_mut(schema)?.insert(name.clone(), entry);
         }
         renamed.iter().for_each(|folder| root.abandon_creations_in(folder));
-        unnamed.values().for_each(|pointer| root.leave_to_sweeper(pointer, self.keeps_dropped_files));
+        unnamed.values().for_each(|pointer| root.leave_to_sweeper(pointer, self.drop_grace));
         Ok(())
     }
 }

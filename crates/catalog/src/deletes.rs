@@ -15,7 +15,7 @@ use crossdock_plan::{DeleteFile, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
-use crate::manifest::{Content, Manifest};
+use crate::manifest::{Content, Erasure, Manifest};
 use crate::table::{Entry, Table};
 use crate::version::ListedManifest;
 
@@ -67,6 +67,20 @@ impl<'a> DeleteIndex<'a> {
         self.applying_to(data).into_iter().map(|delete| delete.file.clone()).collect()
     }
 
+    /// Fails if the partition of the data file is lost, and is what decides whether rows of it were deleted.
+    pub fn check_partition_is_known(&self, data: Entry) -> Result<()> {
+        let file = data.file();
+        if file.erasure == Some(Erasure::Lost)
+            && self.applying_to(data).into_iter().any(Delete::needs_partition)
+        {
+            return Err(ErrorKind::Corrupt.with(format!(
+                "the partition of {} has been erased, so it is unknown which equality deletes apply to it",
+                file.url
+            )));
+        }
+        Ok(())
+    }
+
     /// How many of the data file's rows are sure not to have been deleted.
     pub fn surviving_rows(&self, data: Entry) -> u64 {
         self.applying_to(data).into_iter().fold(data.file().rows, |rows, delete| match delete.file {
@@ -78,8 +92,20 @@ impl<'a> DeleteIndex<'a> {
     fn applying_to<'s>(&'s self, data: Entry<'s>) -> Vec<&'s Delete<'s>> {
         let file = data.file();
         let of_file = self.of_file.get(&*file.url);
-        let of_partition = self.of_partition.get(&(data.listed.spec_id, &*file.partition));
-        let candidates = of_file.into_iter().chain(of_partition).flatten().chain(&self.of_table);
+        let partition = (data.listed.spec_id, &*file.partition);
+        let of_partition = self.of_partition.get(&partition);
+        // Deletes of a file whose partition was erased may be in its true partition or in the null one.
+        let of_others = file.erasure.into_iter().flat_map(|erasure| {
+            let others = self
+                .of_partition
+                .iter()
+                .filter(move |(other, _)| other.0 == partition.0 && **other != partition);
+            others
+                .flat_map(|(_, deletes)| deletes)
+                .filter(move |delete| erasure == Erasure::Lost || !delete.needs_partition())
+        });
+        let candidates =
+            of_file.into_iter().chain(of_partition).flatten().chain(of_others).chain(&self.of_table);
         let mut data_keys = HashMap::new();
         let mut applying: Vec<_> =
             candidates.filter(|delete| delete.applies_to(data, &mut data_keys)).collect();
@@ -110,6 +136,11 @@ impl<'a> Delete<'a> {
             }
         };
         Ok(Self { entry, file, keys })
+    }
+
+    /// A position delete names its data file, so it does no harm to one of another partition.
+    fn needs_partition(&self) -> bool {
+        matches!(self.file, DeleteFile::Equality { .. }) && !self.entry.manifest.is_unpartitioned
     }
 
     /// `data_keys` remembers the data file's ranges, by field id, from one delete file to the next.

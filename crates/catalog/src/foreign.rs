@@ -6,7 +6,7 @@ use std::io::Read;
 use std::time::Duration;
 
 use crossdock_plan::TableRef;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use iceberg::spec::{
     FormatVersion, Schema, SortOrder, TableMetadata, TableMetadataBuilder, UnboundPartitionSpec,
 };
@@ -24,8 +24,9 @@ use crate::sweep::Chore;
 use crate::version::Version;
 use crate::{Acl, Catalog, KEEP_SECONDS, KEEP_VERSIONS, Object, checksum, metadata};
 
-/// Spark reads the versions that it has expired after its commit, to find their files. So we leave them for a while.
-const EXPIRY_GRACE: Duration = Duration::from_secs(60 * 60);
+/// Spark reads the versions that it has expired or dropped after its commit, to find their files. So we leave them
+/// for a while.
+pub(crate) const FOREIGN_GRACE: Duration = Duration::from_secs(60 * 60);
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const INFLATION_STEP_BYTES: u64 = 1 << 20;
 /// Properties that SQL checks before it sets them. Some are SQL that runs with the rights of the table's owner.
@@ -105,7 +106,7 @@ impl Catalog {
     }
 
     /// Takes over a table whose metadata is at `url`, in some location. Its files stay where they are, and are
-    /// never deleted from there. A table of our own that was dropped without its files gets its folder back.
+    /// never deleted from there. A table of our own that was just dropped without a purge gets its folder back.
     /// `make_room` is told, before each step, the most bytes that the metadata may then take.
     pub async fn register_foreign(
         &self,
@@ -201,6 +202,10 @@ impl Catalog {
         let folder = self
             .own_folder(&metadata)
             .ok_or_else(|| ErrorKind::Unsupported.with("a table cannot be given a location of its own"))?;
+        // The folder of a table that was dropped is taken over only by registering that table.
+        if self.shared.ledger.root().chores.contains_key(folder) {
+            return Err(location_in_use());
+        }
         let files = self.check_new_snapshots(folder, None, &metadata).await?;
         self.add_foreign(name, folder, &metadata, &Value::Null, files).await
     }
@@ -243,7 +248,7 @@ impl Catalog {
             updates.push(update);
         }
         turn.commit(&paths, |root| {
-            updates.iter().try_for_each(|update| update.apply(self, root, EXPIRY_GRACE))
+            updates.iter().try_for_each(|update| update.apply(self, root, FOREIGN_GRACE))
         })
         .await?;
         Ok(updates.into_iter().map(|update| self.foreign_table(&update.path, update.json)).collect())
@@ -279,7 +284,10 @@ fn claim(root: &mut Root, name: &TableRef, folder: &str, metadata: &str) -> Resu
     if root.entry(name).is_none() {
         check_free(root, folder)?;
     }
-    root.swap_table(name, None, folder, metadata)
+    root.swap_table(name, None, folder, metadata)?;
+    // A table that is registered again takes its files back from the sweeper.
+    root.chores.remove(folder);
+    Ok(())
 }
 
 /// Fails if a table or a write is using `folder`. The sweeper would delete the files of a shared one.
@@ -288,9 +296,13 @@ fn check_free(root: &Root, folder: &str) -> Result<()> {
         path.starts_with(folder) && matches!(chore, Chore::Open { .. } | Chore::Dropped { .. })
     };
     if root.pointer_in(folder).is_some() || root.chores.iter().any(is_in_use) {
-        return Err(ErrorKind::Unsupported.with("that location belongs to another table"));
+        return Err(location_in_use());
     }
     Ok(())
+}
+
+fn location_in_use() -> Error {
+    ErrorKind::Unsupported.with("that location belongs to another table")
 }
 
 /// The text of a JSON file that may be compressed, once there is room to parse it.

@@ -10,7 +10,9 @@ use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{DeleteFile, Literal, Scan, TableColumn, Transform};
 use crossdock_protocol::{FileVersion, Result};
 use datafusion_common::ScalarValue;
-use iceberg::spec::{ManifestStatus, NestedField, PartitionField, PrimitiveType, Schema, Type};
+use iceberg::spec::{
+    ManifestStatus, NestedField, NestedFieldRef, PartitionField, PrimitiveType, Schema, Type,
+};
 
 use crate::avro::{Container, damaged};
 use crate::entry::{RawEntry, entries};
@@ -39,9 +41,19 @@ pub(crate) struct File {
     pub added_by: Option<i64>,
     /// Equal for two files of one partition spec exactly when they are in the same partition.
     pub partition: Box<[u8]>,
+    pub erasure: Option<Erasure>,
     pub content: Content,
     /// Set if it is one that cannot be read, such as ORC.
     pub foreign_format: Option<Box<str>>,
+}
+
+/// A data file's entry has null for a partition value, although its bounds show that the file has values. Earlier
+/// releases left entries so when they rewrote a manifest whose partition field had a name that Avro does not allow.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Erasure {
+    /// The bounds have given the partition back.
+    Restored,
+    Lost,
 }
 
 pub(crate) enum Content {
@@ -88,12 +100,18 @@ impl Manifest {
         let mut entries = entries(&container, &ids.map(i64::from).collect::<Vec<_>>())?;
         entries.retain(|entry| !entry.is(ManifestStatus::Deleted));
 
+        let erasures: Vec<_> =
+            entries.iter_mut().map(|entry| restore_partition(entry, &spec, &fields)).collect();
+        let is_lost: BooleanBuffer = erasures.iter().map(|&erasure| erasure == Some(Erasure::Lost)).collect();
         let columns = fields.iter().enumerate();
         let columns =
             columns.filter_map(|(index, field)| Some((field.id, column_of(&entries, index, field)?)));
         let partition_types: Vec<_> = spec.iter().map(|field| partition_type(field, &schema)).collect();
+        let files = entries.iter().zip(erasures);
         let mut manifest = Self {
-            files: entries.iter().map(|entry| File::of(entry, &partition_types)).collect::<Result<_>>()?,
+            files: files
+                .map(|(entry, erasure)| File::of(entry, erasure, &partition_types))
+                .collect::<Result<_>>()?,
             columns: columns.collect(),
             partitions: Vec::new(),
             constants: Vec::new(),
@@ -113,11 +131,9 @@ impl Manifest {
                     entries.iter().map(|entry| entry.columns[column].bytes.is_none()).collect();
                 manifest.constants.push(Constants { field_id, values: values.clone(), may_be_left_out });
             }
-            manifest.partitions.push(PartitionBounds {
-                source_id: field_id,
-                transform,
-                bounds: Bounds::exactly(values),
-            });
+            let mut bounds = Bounds::exactly(values);
+            bounds.may_have_values |= &is_lost;
+            manifest.partitions.push(PartitionBounds { source_id: field_id, transform, bounds });
         }
         Ok(manifest)
     }
@@ -166,7 +182,7 @@ impl Manifest {
 }
 
 impl File {
-    fn of(entry: &RawEntry, partition_types: &[Option<Type>]) -> Result<Self> {
+    fn of(entry: &RawEntry, erasure: Option<Erasure>, partition_types: &[Option<Type>]) -> Result<Self> {
         let text = |bytes: Option<&[u8]>| Some(Arc::<str>::from(str::from_utf8(bytes?).ok()?));
         let is_in = |format: &str| entry.format.eq_ignore_ascii_case(format.as_bytes());
         let content = match entry.content {
@@ -195,10 +211,35 @@ impl File {
             sequence: entry.sequence,
             added_by: entry.snapshot_id,
             partition: partition_key(entry, partition_types),
+            erasure,
             content,
             foreign_format: (!is_readable).then(|| entry.format.escape_ascii().to_string().into()),
         })
     }
+}
+
+/// `fields` are those whose metrics the entry has.
+fn restore_partition(
+    entry: &mut RawEntry,
+    spec: &[PartitionField],
+    fields: &[&NestedFieldRef],
+) -> Option<Erasure> {
+    let mut erasure = None;
+    for (value, field) in entry.partition.iter_mut().zip(spec).filter(|_| entry.content == 0) {
+        let Ok(column) = fields.binary_search_by_key(&field.source_id, |source| source.id) else { continue };
+        let metrics = entry.columns[column];
+        let Some(transform) = from_iceberg_transform(field.transform) else { continue };
+        if value.is_some() || metrics.min.is_none() {
+            continue;
+        }
+        if transform == Transform::Identity && metrics.min == metrics.max {
+            *value = metrics.min.map(Into::into);
+            erasure.get_or_insert(Erasure::Restored);
+        } else {
+            erasure = Some(Erasure::Lost);
+        }
+    }
+    erasure
 }
 
 /// Writers disagree on how UUIDs are ordered and spelled.

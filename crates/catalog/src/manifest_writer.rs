@@ -380,17 +380,22 @@ fn avro_type(kind: &Type, id: i32) -> Result<Value> {
 }
 
 /// Avro's names have only letters, digits and underscores. Other characters are spelled as Iceberg's own
-/// writers spell them. Readers find the fields by their ids.
+/// writers spell them.
+pub(crate) fn avro_name(name: &str) -> String {
+    let spelled = name.char_indices().map(|(place, letter)| match letter {
+        '0'..='9' if place == 0 => format!("_{letter}"),
+        _ if letter.is_ascii_alphanumeric() || letter == '_' => letter.to_string(),
+        _ => format!("_x{:X}", u32::from(letter)),
+    });
+    spelled.collect()
+}
+
+/// Readers find the fields by their ids, so any distinct names will do.
 fn name_for_avro(fields: &mut [Value]) {
     let mut taken = HashSet::new();
     for field in fields {
         let Some(Value::String(name)) = field.get_mut("name") else { continue };
-        let spelled = name.char_indices().map(|(place, letter)| match letter {
-            '0'..='9' if place == 0 => format!("_{letter}"),
-            _ if letter.is_ascii_alphanumeric() || letter == '_' => letter.to_string(),
-            _ => format!("_x{:X}", u32::from(letter)),
-        });
-        *name = spelled.collect();
+        *name = avro_name(name);
         while !taken.insert(name.clone()) {
             name.push('_');
         }

@@ -14,6 +14,7 @@ use iceberg::spec::{ManifestFile, TableMetadata};
 
 use crate::layout::from_iceberg_transform;
 use crate::manifest::partition_type;
+use crate::manifest_writer::avro_name;
 use crate::types::{decode_values, from_iceberg};
 
 /// One field of a partition spec.
@@ -36,6 +37,8 @@ pub(crate) fn of_manifests(manifests: &[ManifestFile], metadata: &TableMetadata)
         if matches!(transform, Transform::Truncate(_)) && data_type.is_integer() {
             return None;
         }
+        // Where values may have been erased, a null could stand for one outside the bounds. See `Erasure`.
+        let may_be_erased = avro_name(&field.name) != field.name;
         let summaries = || {
             manifests.iter().map(|manifest| {
                 manifest
@@ -43,6 +46,7 @@ pub(crate) fn of_manifests(manifests: &[ManifestFile], metadata: &TableMetadata)
                     .as_ref()
                     .filter(|_| manifest.partition_spec_id == spec.spec_id())?
                     .get(index)
+                    .filter(|summary| !(may_be_erased && summary.contains_null))
             })
         };
         let bounds = Bounds {

@@ -45,6 +45,9 @@ pub(crate) enum Chore {
     Abandoned,
     /// The folder of a table, which queries that began before `revision` may still be reading.
     Dropped { revision: u64 },
+    /// The folder of a table that was dropped without a purge. It may be registered again until the sweeper makes
+    /// this a `Dropped`, which it does once `not_before` has passed.
+    Unregistered { revision: u64, not_before: i64 },
     /// A table's metadata as it was until `revision`. What only its expired snapshots had is waste.
     Expired {
         table_folder: String,
@@ -80,18 +83,24 @@ impl Chore {
 }
 
 impl Root {
-    /// For a table that has just left the root.
-    pub fn leave_to_sweeper(&mut self, pointer: &Pointer, keeps_files: bool) {
+    /// For a table that has just left the root. Its files stay for at least `grace`.
+    pub fn leave_to_sweeper(&mut self, pointer: &Pointer, grace: Duration) {
         for chore in self.chores.values_mut() {
             if matches!(chore, Chore::Open { table_folder, .. } if *table_folder == pointer.folder) {
                 chore.abandon_if_open();
             }
         }
-        if keeps_files {
-            return;
+        if grace.is_zero() {
+            return self.note_drop(&pointer.folder, self.revision);
         }
-        self.chores.retain(|_, chore| chore.expiry_in(&pointer.folder).is_none());
-        self.chores.insert(pointer.folder.clone(), Chore::Dropped { revision: self.revision });
+        let not_before = now_ms() + grace.as_millis() as i64;
+        self.chores
+            .insert(pointer.folder.clone(), Chore::Unregistered { revision: self.revision, not_before });
+    }
+
+    fn note_drop(&mut self, folder: &str, revision: u64) {
+        self.chores.retain(|_, chore| chore.expiry_in(folder).is_none());
+        self.chores.insert(folder.to_owned(), Chore::Dropped { revision });
     }
 
     /// For a table that has lost its name. A load could otherwise bring that name back, and two tables
@@ -331,7 +340,20 @@ impl Sweeper {
             Chore::Open { .. } => return Ok(false),
             _ if writers.is_using(path) => return Ok(false),
             Chore::Dropped { revision } if ledger.is_pinned_before(path, *revision) => return Ok(false),
-            Chore::Expired { not_before, .. } if *not_before > now_ms() => return Ok(false),
+            Chore::Expired { not_before, .. } | Chore::Unregistered { not_before, .. }
+                if *not_before > now_ms() =>
+            {
+                return Ok(false);
+            }
+            Chore::Unregistered { revision, .. } => {
+                let commit = ledger.commit(|root| {
+                    if root.chores.get(path) == Some(chore) {
+                        root.note_drop(path, *revision);
+                    }
+                    Ok(false)
+                });
+                return commit.await;
+            }
             Chore::Expired { table_folder, successor, revision, .. } => {
                 // An earlier expiry must still read what a later one deletes.
                 let is_earlier =

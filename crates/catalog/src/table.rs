@@ -252,6 +252,7 @@ impl Table {
 
     /// A split of the whole file.
     fn whole(&self, entry: Entry, scan: &Scan, deletes: &DeleteIndex) -> Result<FileSplit> {
+        deletes.check_partition_is_known(entry)?;
         let deletes = self.subset.add_skipped(entry.file(), deletes.files_for(entry));
         let compared = deletes.iter().flat_map(|delete| match delete {
             DeleteFile::Equality { columns, .. } => &columns[..],

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
@@ -16,6 +17,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use crate::draft::Draft;
+use crate::foreign::FOREIGN_GRACE;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::root::{Entry, Pointer, Root};
 use crate::sources::pins::Pins;
@@ -58,7 +60,8 @@ pub(crate) struct Changes {
     pub written_as: BTreeSet<((String, String), String)>,
     /// The folders of temporary tables that were created `ON COMMIT DROP`.
     pub dropped_at_commit: BTreeSet<String>,
-    pub keeps_dropped_files: bool,
+    /// How long the files of the tables that are dropped stay.
+    pub drop_grace: Duration,
 }
 
 /// What stands in for the row locks of `SELECT ... FOR UPDATE` and `FOR SHARE`.
@@ -234,9 +237,9 @@ impl Transaction {
         self.snapshot.iter().chain([&latest]).try_for_each(|root| self.changes.check_against(root))
     }
 
-    /// Leaves the files of the tables that this transaction drops where they are, for another catalog to take.
+    /// Leaves the files of the tables that this transaction drops for a while, in which they can be registered again.
     pub fn keep_dropped_files(&mut self) -> Result<()> {
-        self.changes_mut()?.keeps_dropped_files = true;
+        self.changes_mut()?.drop_grace = FOREIGN_GRACE;
         Ok(())
     }
 

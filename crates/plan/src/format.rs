@@ -15,6 +15,8 @@ pub struct TextFormat {
     pub csv: Option<CsvDialect>,
     /// `None` if each file's name tells.
     pub codec: Option<Codec>,
+    /// In which a `timestamptz` that has no offset is read. `None` stands for UTC.
+    pub time_zone: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +59,7 @@ impl TextFormat {
 impl FileFormat {
     /// How the name of a new file ends.
     pub fn extension(&self) -> String {
-        let Self::Text(TextFormat { csv, codec }) = self else { return ".parquet".to_owned() };
+        let Self::Text(TextFormat { csv, codec, .. }) = self else { return ".parquet".to_owned() };
         let compression = match codec {
             Some(Codec::Gzip) => ".gz",
             Some(Codec::Zstd) => ".zst",

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::datatypes::DataType;
 use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle, planning};
-use crossdock_plan::{Assignment, Origin, TableColumn, TableRef};
+use crossdock_plan::{Assignment, FileFormat, Origin, TableColumn, TableFiles, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_sql::{
@@ -376,7 +376,10 @@ impl Session {
         let Some(table) = self.catalog.pin_anywhere(name, self.is_administrator()).await? else {
             return Ok(None);
         };
-        let found = stored(&table, table.columns());
+        let mut found = stored(&table, table.columns());
+        if let Table::Stored { files: TableFiles { format: FileFormat::Text(text), .. }, .. } = &mut found {
+            text.time_zone = self.time_zone();
+        }
         pinned.insert(name.clone(), table);
         Ok(Some(found))
     }

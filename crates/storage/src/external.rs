@@ -18,6 +18,7 @@ use crate::limiter::Limiter;
 use crate::local::{self, LocalFiles};
 use crate::shard::{self, Objects, Shard};
 use crate::transport::Transport;
+use crate::unfinished::Bucket;
 use crate::urls::split_url;
 use crate::watch::Contact;
 
@@ -66,15 +67,15 @@ impl Client {
             Some(sibling) => sibling.transport.clone(),
             None => Transport::public(contact.clone(), hedger.clone())?,
         };
-        let objects: Arc<dyn Objects> = match bucket.split_once("://") {
-            _ if bucket == local::BUCKET => Arc::new(LocalFiles::default()),
+        let (objects, uploads): (Arc<dyn Objects>, _) = match bucket.split_once("://") {
+            _ if bucket == local::BUCKET => (Arc::new(LocalFiles::default()), None),
             Some(("s3", name)) => {
                 let builder = s3_builder(&grant.settings)?.with_bucket_name(name).with_retry(no_retries());
-                Arc::new(
-                    builder
-                        .with_http_connector(transport.clone())
-                        .build()
-                        .map_err(|error| unusable(bucket, error))?,
+                let client = builder.with_http_connector(transport.clone()).build();
+                let client = client.map_err(|error| unusable(bucket, error))?;
+                (
+                    Arc::new(client.clone()),
+                    Some(Bucket { client, transport: transport.clone(), key_prefix: String::new() }),
                 )
             }
             _ => return Err(unusable(bucket, "that kind of URL is not supported")),
@@ -84,7 +85,7 @@ impl Client {
             root_url: bucket.to_owned(),
             objects,
             bulk: None,
-            bucket: None,
+            bucket: uploads,
             presigner: None,
             contact,
             hedger,

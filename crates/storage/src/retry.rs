@@ -166,7 +166,7 @@ impl Shard {
                 Err(error) if error.kind == ErrorKind::Configuration && self.has_expiring_credentials => {
                     return Err(Error { kind: ErrorKind::StoreUnavailable, ..error });
                 }
-                Err(error) if error.kind == ErrorKind::Configuration && self.bucket.is_some() => {
+                Err(error) if error.kind == ErrorKind::Configuration && self.is_own_bucket() => {
                     drop((place, permit));
                     refusals += 1;
                     if refusals > TRIES_AFTER_A_REFUSAL || self.patience.is_zero() {

@@ -37,7 +37,7 @@ pub(crate) struct Shard {
     pub objects: Arc<dyn Objects>,
     /// Only our own stores have it.
     pub bulk: Option<Bulk>,
-    /// Only other services have it.
+    /// Only other services have it, whether they hold the cluster's files or another party's.
     pub bucket: Option<Bucket>,
     /// `None` if no client outside the cluster could use a signed URL.
     pub presigner: Option<Presigner>,
@@ -58,6 +58,11 @@ pub fn transfer_window() -> Window {
 }
 
 impl Shard {
+    /// Whether it holds the cluster's own files in another service. No other party's bucket is signed for.
+    pub fn is_own_bucket(&self) -> bool {
+        self.bucket.is_some() && self.presigner.is_some()
+    }
+
     /// Only for the cluster's own store.
     pub fn is_encrypted(&self) -> bool {
         self.url.starts_with("https://")

@@ -102,7 +102,7 @@ impl Storage {
         let as_folder = format!("{canonical}/");
         let grant = self.access.grant_for(&as_folder).ok_or_else(|| outside(url))?;
         // Our own stores call their bucket `crossdock`, but no grant can reach them.
-        let mut in_buckets = self.shards.iter().filter(|shard| shard.bucket.is_some());
+        let mut in_buckets = self.shards.iter().filter(|shard| shard.is_own_bucket());
         if in_buckets
             .any(|shard| as_folder.strip_prefix(&shard.root_url).is_some_and(|rest| rest.starts_with('/')))
         {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_plan::{Origin, TableRef};
-use crossdock_protocol::{Access, ErrorKind, Result};
+use crossdock_protocol::{Access, ErrorKind, FileVersion, Result};
 use crossdock_storage::Storage;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -20,6 +20,8 @@ use uuid::Uuid;
 
 use super::export;
 use crate::Shared;
+use crate::expiry::unless_gone;
+use crate::files::Files;
 use crate::root::Root;
 use crate::version::CONCURRENT_READS;
 
@@ -37,6 +39,8 @@ const MAX_WATCHED: usize = 256;
 pub(crate) struct Leftovers {
     /// Nothing else writes to it.
     pub folder: Option<String>,
+    /// The data files that these name are not waste, since a commit that has them may have landed.
+    pub manifests: Vec<String>,
     pub files: Vec<String>,
     /// The folder of an export that is not complete. Its files there have the write's id in their names.
     pub destination: Option<String>,
@@ -185,44 +189,96 @@ async fn retire(shared: &Shared, watched: &HashMap<Uuid, Watch>) -> Result<()> {
 }
 
 async fn clean(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<()> {
-    let attached = match &record.table {
-        Some(table @ TableRef { origin: Origin::Catalog(catalog), .. }) => {
-            Some((shared.attached(catalog)?, table))
-        }
-        _ => None,
-    };
     if let Some(folder) = &record.folder {
         // It is put back only if it works, since its credentials may have expired.
         let remembered = shared.stagings.storages.lock().remove(&id);
-        let storage = match (&remembered, &attached) {
-            (Some(storage), _) => storage.clone(),
-            (None, Some((catalog, table))) => catalog.storage_for(table, folder).await?,
-            (None, None) => {
-                let gone =
-                    || ErrorKind::Forbidden.with(format!("{folder} is no longer in a writable location"));
-                let grant = shared.connections().grant_for(folder, true, true).ok_or_else(gone)?;
-                shared.files.storage.with_access(&Access::to(vec![grant]))
+        let delete = async {
+            let storage = match &remembered {
+                Some(storage) => storage.clone(),
+                None => storage_for(shared, record, folder).await?,
+            };
+            delete_waste(shared, &storage, id, record, folder).await?;
+            if let Err(error) = abort_uploads(&storage, folder).await {
+                tracing::warn!(%error, folder, "cannot abort unfinished uploads");
             }
+            Ok(())
         };
-        let mut files = record.files.clone();
-        if let Some(destination) = &record.destination {
-            let listed =
-                storage.list_files(destination, usize::MAX).await?.into_iter().map(|file| file.id.url);
-            files.extend(listed.filter(|url| export::author_of(url) == Some(id)).map(|url| url.to_string()));
+        match delete.await {
+            Ok(()) => shared.stagings.storages.lock().extend(remembered.map(|storage| (id, storage))),
+            // A writer may lack the right to list or delete. The records of writes that succeed must not pile up.
+            Err(error) if !record.manifests.is_empty() => {
+                tracing::warn!(%error, folder, "cannot delete the files of losing attempts")
+            }
+            Err(error) => return Err(error),
         }
-        let deletions = files.iter().map(|url| async {
-            let (store, path) = storage.resolve(url)?;
-            store.delete(path).await
-        });
-        stream::iter(deletions.collect::<Vec<_>>())
-            .buffer_unordered(CONCURRENT_READS)
-            .try_collect::<()>()
-            .await?;
-        storage.delete_folder(folder).await?;
-        shared.stagings.storages.lock().extend(remembered.map(|storage| (id, storage)));
     }
-    match attached.filter(|_| record.drops_table) {
-        Some((catalog, table)) => catalog.drop_if_exists(table).await.map(drop),
-        None => Ok(()),
+    match &record.table {
+        Some(table @ TableRef { origin: Origin::Catalog(catalog), .. }) if record.drops_table => {
+            shared.attached(catalog)?.drop_if_exists(table).await.map(drop)
+        }
+        _ => Ok(()),
     }
+}
+
+async fn storage_for(shared: &Arc<Shared>, record: &Leftovers, folder: &str) -> Result<Storage> {
+    if let Some(table @ TableRef { origin: Origin::Catalog(catalog), .. }) = &record.table {
+        return shared.attached(catalog)?.storage_for(table, folder).await;
+    }
+    let gone = || ErrorKind::Forbidden.with(format!("{folder} is no longer in a writable location"));
+    let grant = shared.connections().grant_for(folder, true, true).ok_or_else(gone)?;
+    Ok(shared.files.storage.with_access(&Access::to(vec![grant])))
+}
+
+async fn delete_waste(
+    shared: &Shared,
+    storage: &Storage,
+    id: Uuid,
+    record: &Leftovers,
+    folder: &str,
+) -> Result<()> {
+    if !record.manifests.is_empty() {
+        let files = shared.files.with_access(storage.access(), FileVersion::OfTable(id));
+        return delete_all(storage, &unnamed_files(&files, folder, &record.manifests).await?).await;
+    }
+    let mut waste = record.files.clone();
+    if let Some(destination) = &record.destination {
+        let listed = storage.list_files(destination, usize::MAX).await?.into_iter().map(|file| file.id.url);
+        waste.extend(listed.filter(|url| export::author_of(url) == Some(id)).map(|url| url.to_string()));
+    }
+    delete_all(storage, &waste).await?;
+    storage.delete_folder(folder).await
+}
+
+/// A killed worker leaves them behind. The credentials may lack the right to list them.
+async fn abort_uploads(storage: &Storage, folder: &str) -> Result<()> {
+    let (store, path) = storage.resolve(folder)?;
+    for upload in store.unfinished_uploads(path).await? {
+        store.abort_upload(&upload).await?;
+    }
+    Ok(())
+}
+
+/// The data files in `folder` that `manifests` leave out. None if one has expired, since it may have named any.
+async fn unnamed_files(files: &Files, folder: &str, manifests: &[String]) -> Result<Vec<String>> {
+    let mut wanted = HashSet::new();
+    for url in manifests {
+        let Some(manifest) = unless_gone(files.manifest_at(url, 0).await)? else { return Ok(Vec::new()) };
+        wanted.extend(manifest.files.iter().map(|file| file_name(&file.url).to_owned()));
+    }
+    let listed =
+        files.storage.list_files(folder, usize::MAX).await?.into_iter().map(|file| file.id.url.to_string());
+    Ok(listed.filter(|url| url.ends_with(".parquet") && !wanted.contains(file_name(url))).collect())
+}
+
+/// Two URLs of one file may differ in their schemes, but not in this.
+pub(super) fn file_name(url: &str) -> &str {
+    url.rsplit_once('/').map_or(url, |(_, name)| name)
+}
+
+pub(super) async fn delete_all(storage: &Storage, urls: &[String]) -> Result<()> {
+    let deletions = urls.iter().map(|url| async {
+        let (store, path) = storage.resolve(url)?;
+        store.delete(path).await
+    });
+    stream::iter(deletions.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_READS).try_collect().await
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ListArray, MapArray, StringViewArray, StructArray};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
-use arrow::datatypes::{DataType, Fields};
-use crossdock_expression::cast_exactly;
+use arrow::datatypes::{DataType, Field, FieldRef, Fields};
 use crossdock_expression::json::{self, Kind};
+use crossdock_expression::{cast, cast_exactly};
 use crossdock_plan::{Extension, TableColumn, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
@@ -16,27 +16,31 @@ use super::json::Keys;
 
 /// What may happen to a value on its way to its column's type. Anything else is an error.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Conversion {
+pub enum Conversion<'a> {
     /// Into a table, where a fraction may be rounded to the scale that the column was declared with.
     Stored { may_round: bool },
-    /// For a query that has declared the types. Nothing is rounded.
-    Declared,
+    /// For a query that has declared the types. Nothing is rounded. A `timestamptz` without an offset is in `zone`.
+    Declared { zone: Option<&'a str> },
     /// The type is only a guess from a sample. So a value must be one that would have led to the same guess:
     /// `00501` is not the number 501.
     Inferred,
 }
 
-impl Conversion {
+impl Conversion<'_> {
     pub fn into_column(column: &TableColumn) -> Self {
         Self::Stored { may_round: column.assignment().may_round }
     }
 
     pub fn of_text(self, texts: &StringViewArray, target: &DataType) -> Result<ArrayRef> {
-        let values = cast_exactly(
-            &(Arc::new(texts.clone()) as ArrayRef),
-            target,
-            self == Self::Stored { may_round: true },
-        )?;
+        let parsed_as = match self {
+            Self::Declared { zone: Some(zone) } => in_zone(target, zone),
+            _ => target.clone(),
+        };
+        let may_round = self == Self::Stored { may_round: true };
+        let mut values = cast_exactly(&(Arc::new(texts.clone()) as ArrayRef), &parsed_as, may_round)?;
+        if parsed_as != *target {
+            values = cast(&values, target)?;
+        }
         if self == Self::Inferred
             && *target != DataType::Utf8View
             && let Some(text) = texts.iter().flatten().find(|text| !would_keep(target, text))
@@ -129,6 +133,19 @@ impl Conversion {
             _ => false,
         };
         json::as_text(value).filter(|_| fits).ok_or_else(|| misfit(value, target))
+    }
+}
+
+/// A timestamp's type names the zone in which its text is read.
+fn in_zone(data_type: &DataType, zone: &str) -> DataType {
+    let part =
+        |field: &FieldRef| Arc::new(Field::clone(field).with_data_type(in_zone(field.data_type(), zone)));
+    match data_type {
+        DataType::Timestamp(unit, Some(_)) => DataType::Timestamp(*unit, Some(zone.into())),
+        DataType::List(element) => DataType::List(part(element)),
+        DataType::Map(entries, sorted) => DataType::Map(part(entries), *sorted),
+        DataType::Struct(members) => DataType::Struct(members.iter().map(part).collect()),
+        other => other.clone(),
     }
 }
 

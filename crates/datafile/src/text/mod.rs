@@ -131,7 +131,9 @@ impl Scanner {
         let typed = |(column, texts): (&TableColumn, Option<StringViewArray>)| {
             let column = split.in_file(column);
             let Some(texts) = texts else { return defaults(&column, parsed.rows) };
-            let conversion = if column.is_inferred { Conversion::Inferred } else { Conversion::Declared };
+            let zone = self.format.time_zone.as_deref();
+            let conversion =
+                if column.is_inferred { Conversion::Inferred } else { Conversion::Declared { zone } };
             let values = match self.format.csv {
                 Some(_) => conversion.of_text(&texts, &column.data_type),
                 None => conversion.of_json(&texts, &column),

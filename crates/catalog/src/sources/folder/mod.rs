@@ -264,8 +264,11 @@ fn manifest_of(
     let mut constants = Vec::new();
     for column in columns {
         let Some(given) = from_paths.iter().find(|given| given.name == column.name) else { continue };
-        let values =
-            hive::values_of(given.keys.iter().map(Option::as_ref), &column.data_type, Conversion::Declared);
+        let values = hive::values_of(
+            given.keys.iter().map(Option::as_ref),
+            &column.data_type,
+            Conversion::Declared { zone: None },
+        );
         let values = values
             .map_err(|error| error.context(format_args!("the folders of column \"{}\"", column.name)))?;
         if let Some(bounds) = bounds_of(&values, given, column, &listed, shape) {
@@ -285,6 +288,7 @@ fn manifest_of(
         sequence: None,
         added_by: None,
         partition: Box::default(),
+        erasure: None,
         content: Content::Data,
         foreign_format: None,
     });

@@ -187,17 +187,17 @@ impl AttachedCatalog {
         }
         let route = self.route_of(name).await?;
         self.confirm_epoch().await?;
-        let failure = match self.client.change::<Value>(Method::DELETE, &route, None).await {
-            Err(refusal) if refusal.kind != ErrorKind::StoreUnavailable && !is_missing(&refusal) => {
-                return Err(refusal);
-            }
-            outcome => outcome.err(),
-        };
-        let after = self.uuid_of(name).await.map_err(in_doubt)?;
-        if after.is_none() || before.is_ok_and(|before| before != after) {
+        let outcome = self.client.change::<Value>(Method::DELETE, &route, None).await;
+        let after = self.uuid_of(name).await;
+        if after.as_ref().is_ok_and(|after| after.is_none() || before.is_ok_and(|before| before != *after)) {
             return Ok(true);
         }
-        Err(in_doubt(failure.unwrap_or_else(|| unconfirmed(&quoted(name)))))
+        match outcome {
+            Err(refusal) if refusal.kind != ErrorKind::StoreUnavailable && !is_missing(&refusal) => {
+                Err(refusal)
+            }
+            outcome => Err(in_doubt(after.and(outcome).err().unwrap_or_else(|| unconfirmed(&quoted(name))))),
+        }
     }
 }
 

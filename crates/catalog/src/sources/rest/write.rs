@@ -32,7 +32,7 @@ use crate::layout::{built, changing, children_of, columns_of};
 use crate::manifest_writer::added_entries;
 use crate::names::{already_exists, missing, quoted};
 use crate::snapshot::{FILES_IN_A_MANIFEST, new_snapshot_id, snapshot_after};
-use crate::sources::staging::{Leftovers, Staging};
+use crate::sources::staging::{Leftovers, Staging, delete_all, file_name};
 use crate::types::from_iceberg;
 use crate::version::Version;
 use crate::{Table, fit, metadata};
@@ -183,17 +183,17 @@ impl AttachedAppend {
         if rows == 0 && self.creation == Creation::None {
             return Ok(0);
         }
-        if !self.leftovers.drops_table {
-            // From here on only the other catalog can say whether the files are wanted.
-            self.staging.record(&Leftovers::default()).await?;
-        }
         self.write_manifests().await?;
+        let manifests = self.manifests.iter().map(|manifest| manifest.manifest_path.clone()).collect();
+        let of_losing_attempts = Leftovers { manifests, files: Vec::new(), ..self.leftovers.clone() };
+        if !self.leftovers.drops_table {
+            // From here on only the other catalog can say whether the winners' files are wanted.
+            self.staging.record(&of_losing_attempts).await?;
+        }
         self.commit_until_settled().await?;
         if let Creation::Renamed(name) = &self.creation {
             // It stays safe to drop whatever has the temporary name, but not to delete its files.
-            self.staging
-                .record(&Leftovers { folder: None, files: Vec::new(), ..self.leftovers.clone() })
-                .await?;
+            self.staging.record(&of_losing_attempts).await?;
             self.is_renaming = true;
             let outcome = self.catalog.rename(&self.name, name, self.planned.uuid()).await?;
             self.is_renaming = false;
@@ -294,9 +294,11 @@ impl AttachedAppend {
             }
             return Err(if is_staged { missing(&self.name) } else { gone() });
         };
-        if table.snapshot_by_id(self.snapshot_id).is_some()
-            || is_staged && table.uuid() == self.planned.uuid()
-        {
+        if let Some(snapshot) = table.snapshot_by_id(self.snapshot_id) {
+            self.delete_lists_other_than(snapshot.manifest_list());
+            return Ok(Found::Committed);
+        }
+        if is_staged && table.uuid() == self.planned.uuid() {
             return Ok(Found::Committed);
         }
         if table.uuid() != self.planned.uuid() {
@@ -353,7 +355,14 @@ impl AttachedAppend {
         self.parents.insert(sent.parent);
         self.undecided.push(sent);
         match self.catalog.client.change::<Value>(Method::POST, &route, Some(&request)).await {
-            Ok(answer) if answer["metadata"]["current-snapshot-id"] == self.snapshot_id => Ok(()),
+            Ok(answer) if answer["metadata"]["current-snapshot-id"] == self.snapshot_id => {
+                let mut snapshots = answer["metadata"]["snapshots"].as_array().into_iter().flatten();
+                let ours = snapshots.find(|snapshot| snapshot["snapshot-id"] == self.snapshot_id);
+                if let Some(list) = ours.and_then(|snapshot| snapshot["manifest-list"].as_str()) {
+                    self.delete_lists_other_than(list);
+                }
+                Ok(())
+            }
             // Something in between may have answered in the catalog's place.
             Ok(_) => Err(unconfirmed(&quoted(&self.name))),
             Err(failure) => {
@@ -362,6 +371,22 @@ impl AttachedAppend {
                 Err(failure)
             }
         }
+    }
+
+    /// Each try has a manifest list of its own. `landed` is the one that the table has.
+    fn delete_lists_other_than(&self, landed: &str) {
+        let lists = self.leftovers.files[self.manifests.len()..].iter().cloned();
+        let (kept, waste): (Vec<_>, Vec<_>) = lists.partition(|list| file_name(list) == file_name(landed));
+        if kept.is_empty() || waste.is_empty() {
+            return;
+        }
+        let storage = self.files.storage.clone();
+        let delete = async move {
+            if let Err(error) = delete_all(&storage, &waste).await {
+                tracing::warn!(%error, "cannot delete the manifest lists of commits that lost a race");
+            }
+        };
+        crossdock_resources::spawn(delete).detach();
     }
 
     /// Writes the manifest list with which our files follow the current snapshot of `base`.
@@ -431,9 +456,10 @@ impl Try {
         }
         // Version 1 has no sequence numbers. The branch must lead back to our parent through others' snapshots.
         let mut next = table.current_snapshot_id();
-        for _ in 0..=table.snapshots().len() {
+        for steps in 0..=table.snapshots().len() {
             if next == self.parent {
-                return true;
+                // Some catalogs erase the parent of a snapshot when it expires, so having none proves little.
+                return next.is_some() || steps == 0 || self.refusal.is_some();
             }
             let later = next.filter(|id| !self.earlier.contains(id)).and_then(|id| table.snapshot_by_id(id));
             let Some(later) = later else { break };

@@ -1,0 +1,14 @@
+# Other programs can see a part of an export to a folder
+
+Broken promise. Open.
+
+**How it showed.** While the winners' files are copied into place, a program that lists the folder finds some of them. If the export then
+fails, they stay until they are cleaned up. Another Crossdock cluster is such a program, and so can also export to the same empty folder.
+
+**Cause.** The files appear one by one. Only our own cluster's queries know, from the root, to pass over them.
+
+**Why it is open.** S3 cannot make several objects appear at once, and a plain folder has no pointer to swap. Readers should wait for
+`_SUCCESS`, or the rows should go to one file or to an Iceberg table. A lock object would keep two clusters apart, but one that a dead
+cluster left could be broken only by trusting clocks.
+
+**Test.** `tests/known_issues/test_lake.py::test_other_programs_never_see_a_part_of_an_export`

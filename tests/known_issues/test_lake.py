@@ -1,0 +1,40 @@
+"""Known issues of other parties' catalogs and buckets."""
+import pytest
+from harness import wait_until
+from lake.parties import admits_doubt, error_of
+from lake.proxy import is_commit, s3_error
+from test_attached_faults import lake, wait_for_cleaning  # noqa: F401
+from test_exports import EXPORT, is_copy_to, place  # noqa: F401
+
+
+@pytest.mark.xfail(strict=True, reason="REPEATABLE READ pins an attached table when it first reads it, not at its first statement")
+def test_repeatable_read_sees_an_attached_table_as_it_was_at_the_first_statement(lake):
+    lake.make([1])
+    with lake.cluster.connect() as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        lake.append([2])
+        assert connection.execute("SELECT n FROM lake.sales.t").fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, reason="a commit to another catalog that stays in doubt leaves its files, even if it did not land")
+def test_a_commit_in_doubt_that_did_not_land_leaves_no_file(lake):
+    lake.make([1])
+    lake.catalog.once(is_commit, lambda _: lake.theirs.rename_table("sales.t", "sales.renamed") and (504, {}, b"{}"))
+    assert admits_doubt(error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (2)"))
+    wait_for_cleaning(lake)
+    assert lake.their_numbers("sales.renamed") == [1]
+    assert sum(key.endswith(".parquet") and "/later" not in key for key in lake.warehouse.keys()) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="other programs can see a part of an export, even of one that then fails")
+def test_other_programs_never_see_a_part_of_an_export(place):
+    seen = []
+
+    def look_and_fail(_):
+        wait_until(lambda: sum("out/k" in path and status == 200 for _, path, status in place.proxy.seen) == 3, "the other copies")
+        seen.extend(place.visible())
+        return s3_error(400, "InvalidRequest")
+
+    place.proxy.once(is_copy_to("k=3"), look_and_fail)
+    assert error_of(place.cluster, EXPORT.format(place.url))
+    assert not seen
