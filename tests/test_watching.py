@@ -62,6 +62,22 @@ def test_a_statement_that_was_not_understood_leaves_no_secret_in_the_trail(clust
     assert cluster.query("SELECT sql FROM system.audit WHERE concat(sql, error) LIKE '%open' || ' sesame%'") == []
 
 
+def test_a_statement_that_waits_for_the_catalog_shows_no_secret(start_cluster):
+    cluster = start_cluster(workers=1)
+    listed = "SELECT sql FROM system.queries WHERE sql LIKE 'CREATE%'"
+    with cluster.connect() as sender, cluster.connect() as watcher, ThreadPoolExecutor(1) as pool:
+        cluster.stores[0].pause()
+        outcome = pool.submit(sender.execute, "CREATE SECRET keys (TYPE s3, SECRET 'open sesame')")
+        try:
+            wait_until(lambda: watcher.execute(listed).fetchall(), "the statement to wait")
+        finally:
+            cluster.stores[0].resume()
+        with pytest.raises(psycopg.Error):
+            outcome.result()
+    assert cluster.query(listed) == [("CREATE SECRET ...",)]
+    assert "sesame" not in str(cluster.query("SELECT * FROM system.audit"))
+
+
 def test_nobody_crowds_a_statement_or_a_table_out_of_the_trail(start_cluster):
     cluster = start_cluster(workers=1)
     name, password = new_user(cluster, "read")

@@ -15,6 +15,9 @@ abandoned.
 
 **Cost.** Unlike PostgreSQL's, a `COMMIT` fails with 42501 if a right that its changes needed has been revoked since.
 
+Exports and writes to attached catalogs have no commit in our root. They check the user and the right again just before they land
+(`tests/clients/test_rights.py::test_an_export_does_not_land_after_a_demotion`).
+
 **Test.** `tests/clients/test_access.py::test_a_revocation_holds_against_a_user_who_keeps_changing_their_account`,
 `test_a_request_that_was_held_open_changes_nothing_after_a_new_password`,
 `tests/clients/test_rights.py::test_a_change_does_not_commit_after_its_right_was_revoked`

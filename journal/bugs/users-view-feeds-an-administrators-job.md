@@ -11,6 +11,10 @@ renames an external table that is closed to them into its place.
 differs by user or a location for administrators. Renaming another's view needs being able to read it, and the Iceberg catalog renames only
 tables.
 
+That left two ways. A user's view of `information_schema` or `pg_roles` stored the names that only the administrator sees, and is now refused too. And a writer
+could rename an administrator's own view of `system.queries` into place. Only its owner now renames a view that reaches such a table
+(`test_nobody_renames_an_administrators_view_of_everyones_queries`).
+
 **Cost.** When an administrator stores the rows of a user's view of files, those are listed twice.
 
 **Test.** `tests/clients/test_rights.py::test_nobodys_view_has_an_administrator_store_everyones_queries`,

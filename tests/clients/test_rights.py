@@ -2,14 +2,15 @@
 import json
 import re
 import secrets
+from concurrent.futures import ThreadPoolExecutor
 
 import adbc_driver_manager as adbc
 import botocore.exceptions
 import pyarrow
 import pyarrow.parquet
 import pytest
-from harness import crossdock
-from harness.clients import flight, http, new_user, open_http
+from harness import crossdock, wait_until
+from harness.clients import flight, http, new_user, open_http, state_of
 from psycopg import errors
 from test_intruders import s3
 
@@ -252,7 +253,8 @@ def test_a_refresh_sees_only_what_the_views_owner_would(scene):
                 "DROP LOCATION {s}")
 
 
-@pytest.mark.parametrize("query", ["SELECT sql AS note FROM system.queries", "SELECT query AS note FROM pg_stat_activity"])
+@pytest.mark.parametrize("query", ["SELECT sql AS note FROM system.queries", "SELECT query AS note FROM pg_stat_activity",
+                                   "SELECT table_name::text AS note FROM information_schema.columns", "SELECT rolname::text AS note FROM pg_roles"])
 def test_nobodys_view_has_an_administrator_store_everyones_queries(scene, query):
     scene.admin("GRANT ALL ON SCHEMA {s} TO {user}", "CREATE VIEW {s}.source AS SELECT note FROM {t}",
                 "CREATE MATERIALIZED VIEW {s}.report AS TABLE {s}.source")
@@ -261,6 +263,97 @@ def test_nobodys_view_has_an_administrator_store_everyones_queries(scene, query)
     for statement in "REFRESH MATERIALIZED VIEW {s}.report", "CREATE TABLE {s}.copied AS TABLE {s}.source":
         with pytest.raises(errors.InsufficientPrivilege):
             scene.admin(statement)
+
+
+def test_nobody_renames_an_administrators_view_of_everyones_queries(scene):
+    scene.admin("ALTER USER {user} ROLE write", "CREATE VIEW {s}.everything AS SELECT sql AS note FROM system.queries",
+                "CREATE VIEW {s}.relay AS SELECT note FROM {s}.everything, (SELECT n FROM {t}) AS t", "CREATE VIEW {s}.plain AS TABLE {t}", "DROP TABLE {t}")
+    for view in "everything", "relay":
+        with pytest.raises(errors.InsufficientPrivilege):
+            scene.sql(f"ALTER TABLE {{s}}.{view} RENAME TO source")
+    scene.sql("ALTER TABLE {s}.plain RENAME TO source")
+
+
+@pytest.mark.parametrize("replacement", [
+    "CREATE OR REPLACE TABLE {s}.allowed AS SELECT 2 AS n",
+    "DROP TABLE {s}.allowed; CREATE VIEW {s}.allowed AS SELECT 2 AS n",
+    "DROP TABLE {s}.allowed; ALTER TABLE {s}.scratch RENAME TO allowed",
+    "CREATE OR REPLACE VIEW {s}.listed AS SELECT 2 AS n",
+])
+def test_replacing_what_a_view_reads_shows_no_hidden_row(scene, replacement):
+    shown = "SELECT note FROM {t} WHERE n IN (TABLE {s}.listed)"
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n", "CREATE TABLE {s}.scratch AS SELECT 2 AS n", "CREATE VIEW {s}.listed AS TABLE {s}.allowed",
+                f"CREATE VIEW {{s}}.v AS {shown}", f"CREATE MATERIALIZED VIEW {{s}}.m AS {shown}",
+                "GRANT CREATE, ALTER ON SCHEMA {s} TO {user}", "GRANT SELECT ON {s}.v, {s}.m, {s}.scratch TO {user}")
+    scene.sql(replacement)
+    for statement in "TABLE {s}.v", "REFRESH MATERIALIZED VIEW {s}.m":
+        with pytest.raises(errors.InsufficientPrivilege, match="has been replaced"):
+            scene.sql(statement)
+    assert scene.sql("TABLE {s}.m") == [("1",)]
+    assert scene.admin("TABLE {s}.v") == [(SECRET,)]
+
+
+def test_a_view_goes_on_over_a_replacement_that_gains_its_maker_nothing(scene):
+    joined = "CREATE OR REPLACE VIEW {s}.v AS SELECT note FROM {t} JOIN {s}.allowed USING (n)"
+    replace = "CREATE OR REPLACE TABLE {s}.allowed AS SELECT 2 AS n"
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n", "CREATE VIEW {s}.alone AS TABLE {s}.allowed", joined,
+                "GRANT CREATE, ALTER ON SCHEMA {s} TO {user}", "GRANT SELECT ON {s}.v, {s}.alone TO {user}",
+                "ALTER TABLE {s}.allowed OWNER TO {group}")
+    assert scene.sql("TABLE {s}.v") == [("1",)]
+    scene.sql(replace)
+    assert scene.sql("TABLE {s}.alone") == [(2,)]
+    scene.admin(joined)
+    scene.sql(replace)
+    assert scene.sql("TABLE {s}.v") == [(SECRET,)]
+    scene.admin(replace, joined, "GRANT INSERT, DELETE ON SCHEMA {s} TO {user}")
+    scene.sql(replace)
+    assert scene.sql("TABLE {s}.v") == [(SECRET,)]
+
+
+@pytest.mark.parametrize("length", [1000, 300_000])
+def test_a_pattern_that_is_too_complex_meets_no_hidden_row(scene, length):
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n", "CREATE VIEW {s}.v AS SELECT * FROM {t} WHERE n IN (TABLE {s}.allowed)",
+                "INSERT INTO {t} SELECT 3, repeat('z', 100000)", "GRANT SELECT ON {s}.v TO {user}")
+    for like in "LIKE", "ILIKE":
+        assert scene.sql(f"SELECT n FROM {{s}}.v WHERE CASE WHEN note > 'f' THEN note {like} '{'_' * length}' ELSE true END") == [(1,)]
+
+
+@pytest.mark.parametrize("grant, source, revocation", [
+    ("GRANT SELECT ON {t} TO {user}", "{t}", "REVOKE SELECT ON {t} FROM {user}"),
+    ("GRANT SELECT ON {s}.v TO {group}", "{s}.v", "REVOKE {group} FROM {user}"),
+    ("ALTER USER {user} ROLE administer", "system.users", "ALTER USER {user} ROLE write"),
+])
+def test_a_revocation_reaches_the_next_fetch(scene, grant, source, revocation):
+    scene.admin("CREATE VIEW {s}.v AS TABLE {t}", grant)
+    with scene.cluster.connect(*scene.login) as connection:
+        connection.execute(scene.fill(f"DECLARE rows CURSOR WITH HOLD FOR SELECT * FROM {source}"))
+        assert connection.execute("FETCH 1 FROM rows").fetchall()
+        scene.admin(revocation)
+        with pytest.raises(errors.InsufficientPrivilege):
+            connection.execute("FETCH 1 FROM rows")
+
+
+def test_a_cursor_outlasts_its_table(scene):
+    scene.admin("GRANT SELECT ON {t} TO {user}")
+    with scene.cluster.connect(*scene.login) as connection:
+        connection.execute(scene.fill("BEGIN; DECLARE rows CURSOR FOR TABLE {t}"))
+        scene.admin("DROP TABLE {t}")
+        assert len(connection.execute("FETCH ALL FROM rows").fetchall()) == 2
+
+
+def test_an_export_does_not_land_after_a_demotion(start_cluster, tmp_path):
+    scene = Scene(start_cluster(workers=1), tmp_path / "exports")
+    scene.admin("ALTER USER {user} ROLE write", f"CREATE LOCATION exports '{scene.folder}' WITH (writable)")
+    export = scene.fill(f"COPY {{t}} TO '{scene.folder}/rows.csv'")
+    scene.cluster.workers[0].pause()
+    with ThreadPoolExecutor() as pool:
+        outcome = pool.submit(scene.sql, export)
+        wait_until(lambda: state_of(scene.cluster, export) in ("queued", "running"), "the export to be planned")
+        scene.admin("ALTER USER {user} ROLE read")
+        scene.cluster.workers[0].resume()
+        with pytest.raises(errors.InsufficientPrivilege):
+            outcome.result()
+    assert not (scene.folder / "rows.csv").exists()
 
 
 def test_only_its_owner_moves_a_table_to_another_schema(scene):

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crossdock_protocol::UserId;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -34,6 +35,10 @@ pub struct QueryEnvironment {
     /// The names of its result's columns. Only a materialized view needs them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub column_names: Vec<String>,
+    /// By the name of each relation that it reads, the users who could choose that one's rows when it was written.
+    /// See [`crate::Acl::placed_by`].
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub trusted: BTreeMap<String, BTreeSet<UserId>>,
 }
 
 /// Older roots hold only a view's query.
@@ -67,7 +72,8 @@ impl View {
     pub(crate) fn bytes(&self) -> usize {
         let columns = self.environment.columns_read.values().flat_map(BTreeMap::keys);
         let texts = self.comments.iter().flat_map(|(column, text)| [column, text]).chain(columns);
-        let texts = texts.chain(self.environment.resolutions.iter().flatten());
+        let texts =
+            texts.chain(self.environment.resolutions.iter().flatten()).chain(self.environment.trusted.keys());
         self.query.len() + texts.map(String::len).sum::<usize>()
     }
 }

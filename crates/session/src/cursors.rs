@@ -14,7 +14,8 @@ use futures::StreamExt;
 use futures::stream::Fuse;
 use parking_lot::Mutex;
 
-use crate::{Column, Moment, Outcome, Rows, Session, Statement};
+use crate::view_rights::Read;
+use crate::{Column, Moment, Outcome, Role, Rows, Session, Statement};
 
 const MAX_CURSORS: usize = 64;
 
@@ -25,6 +26,10 @@ struct Cursor {
     columns: Vec<Column>,
     declared: Moment,
     outlasts_block: bool,
+    /// Each `FETCH` is a statement, and so needs the rights for these anew.
+    reads: Vec<Read>,
+    /// Whether it may hold what only administrators see.
+    is_administrators: bool,
     /// Its statement's, which covers its name.
     _charge: Arc<Charge>,
     /// A `FETCH` takes this, and puts it back only if it succeeds. So cancelling one cancels the query.
@@ -59,7 +64,7 @@ impl Cursors {
         Outcome::done("CLOSE CURSOR")
     }
 
-    pub fn fetch(&self, name: &ast::Ident, direction: &FetchDirection) -> Result<Outcome> {
+    fn fetch(&self, name: &ast::Ident, direction: &FetchDirection) -> Result<Outcome> {
         let wanted = rows_wanted(direction)?;
         let cursor = self.0.get(&identifier(name)).ok_or_else(|| no_cursor(name))?;
         let remainder = cursor.remainder.lock().take().ok_or_else(|| no_cursor(name))?;
@@ -102,6 +107,16 @@ impl Session {
         self.cursors.0.get(name).map(|cursor| cursor.columns.as_slice())
     }
 
+    pub(crate) fn fetch(&self, name: &ast::Ident, direction: &FetchDirection) -> Result<Outcome> {
+        if let Some(cursor) = self.cursors.0.get(&identifier(name)) {
+            if cursor.is_administrators {
+                self.user.require(Role::Administer)?;
+            }
+            self.require_reads_again(&cursor.reads)?;
+        }
+        self.cursors.fetch(name, direction)
+    }
+
     pub(crate) async fn declare(
         &mut self,
         statement: &Statement,
@@ -134,6 +149,8 @@ impl Session {
                 columns,
                 declared: self.moment,
                 outlasts_block,
+                reads: std::mem::take(self.reads.get_mut()),
+                is_administrators: self.is_administrator(),
                 _charge: statement.charge.clone(),
                 remainder,
             },

@@ -30,6 +30,7 @@ mod transaction;
 mod types;
 mod users;
 mod verifier;
+mod view_rights;
 
 pub use activity::Backend;
 pub use audit::{Audit, Entry};

@@ -20,6 +20,7 @@ use crate::pg_catalog::{self, Facts};
 use crate::statement::PrivateTable;
 use crate::table_builder::TableBuilder;
 use crate::tables::{Insertion, check_columns_read};
+use crate::view_rights::reads_of;
 use crate::{Column, Rows, Session, Statement, audit, blocking, system};
 
 /// Counting those that views read.
@@ -191,7 +192,7 @@ impl Session {
         if let Ok(confirmed) = tokio::time::timeout(UNLISTED_WAIT, &mut confirm).await {
             return confirmed;
         }
-        let (handle, deadline) = self.begin_query_of(&statement.text_without_secrets())?;
+        let (handle, deadline) = self.begin_query_of(&statement.text_while_waiting())?;
         handle.attend(confirm).await?;
         *self.early_query.lock() = Some((handle, deadline));
         Ok(())
@@ -207,7 +208,7 @@ impl Session {
         if let Some(outcome) = work.as_mut().now_or_never() {
             return outcome;
         }
-        let (handle, _deadline) = self.begin_query_of(&statement.text_without_secrets())?;
+        let (handle, _deadline) = self.begin_query_of(&statement.text_while_waiting())?;
         let outcome = handle.attend(work).await?;
         handle.succeed().map(|()| outcome)
     }
@@ -247,6 +248,8 @@ impl Session {
         let (mut context, pinned, rows_charge) =
             self.pin_tables(statement, parameters, Facts::default()).await?;
         self.note_reads(&context);
+        self.check_replaced_sources(statement, &context)?;
+        *self.reads.lock() = reads_of(&context).into_iter().cloned().collect();
         if self.stores_rows {
             self.check_reads_of_others_views(&context).await?;
         }
@@ -266,7 +269,18 @@ impl Session {
 
     /// Gathers what binding needs. A table is pinned once, however often the statement and its
     /// views name it. The charge is for the rows of system tables.
-    pub(crate) async fn pin_tables(
+    ///
+    /// Boxed because the future of a whole statement is otherwise nested too deeply for the compiler.
+    pub(crate) fn pin_tables<'a>(
+        &'a self,
+        statement: &'a Statement,
+        parameters: Vec<ScalarValue>,
+        facts: Facts,
+    ) -> BoxFuture<'a, Result<(Context, Pinned, Charge)>> {
+        Box::pin(self.gather_tables(statement, parameters, facts))
+    }
+
+    async fn gather_tables(
         &self,
         statement: &Statement,
         parameters: Vec<ScalarValue>,

@@ -3,19 +3,17 @@
 //! The catalog keeps the rights, and checks every change to itself. This adds what only a statement can
 //! tell, such as an `UPDATE` from a `DELETE`, and decides with whose rights a view reads.
 
-use std::collections::HashSet;
-
 use arrow::array::RecordBatch;
 use crossdock_catalog::{Object, PUBLIC, Principal, Privilege, READERS, TEMPORARY_SCHEMA, WRITERS};
 use crossdock_plan::{Origin, TableRef};
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{
     Context, DATABASE_NAME, ObjectKind, ReadRights, RightsChange, StatementKind, any_table_name, ast,
     identifier,
 };
-use futures::future::BoxFuture;
 
 use crate::table_builder::TableBuilder;
+use crate::view_rights::Read;
 use crate::{Session, Statement, audit, pg_catalog, system};
 
 impl Session {
@@ -208,68 +206,29 @@ impl Session {
         is_allowed
     }
 
-    /// System tables and locations are opened as the session's user, even through a view. So another user's view
-    /// could copy what only this one may see into the table that is being written.
-    pub(crate) async fn check_reads_of_others_views(&self, context: &Context) -> Result<()> {
-        let Some(rights) = &context.rights else { return Ok(()) };
-        let reads: Vec<_> =
-            rights.may_read.keys().filter_map(|(view, name)| Some((view.as_ref()?, name))).collect();
-        let is_anothers = |view: &&TableRef| {
-            self.reader_for(Some(view))
-                .is_some_and(|owner| owner.id != self.user.id && !owner.is_administrator)
+    /// For a query that is still running. It keeps its snapshot, so a relation that has gone since is no obstacle.
+    pub(crate) fn require_reads_again(&self, reads: &[Read]) -> Result<()> {
+        let has_gone = |name: &TableRef| {
+            name.origin == Origin::Cluster && name.schema != system::SCHEMA && !self.catalog.contains(name)
         };
-        let mut pending: Vec<_> =
-            reads.iter().map(|(view, _)| *view).filter(is_anothers).map(|view| (view, view)).collect();
-        let mut seen = HashSet::new();
-        while let Some((view, name)) = pending.pop() {
-            if !seen.insert(name) || !context.tables.contains_key(name) {
+        for (view, name) in reads {
+            let is_of_system = view.as_ref().is_some_and(|view| view.schema == system::SCHEMA);
+            if is_of_system || has_gone(name) || view.as_ref().is_some_and(has_gone) {
                 continue;
             }
-            let is_private = match &name.origin {
-                Origin::Cluster if name.schema == system::SCHEMA => {
-                    name.name != "workers" && !audit::TABLES.contains(&name.name.as_str())
-                }
-                Origin::Cluster => {
-                    pg_catalog::SCHEMAS.contains(&name.schema.as_str()) && name.name == "_sessions"
-                }
-                Origin::Files(_) if self.is_administrator() => {
-                    self.open_as_anyone(name).await?;
-                    false
-                }
-                _ => false,
-            };
-            if is_private {
-                let message = format!(
-                    "permission denied: {view} is another user's view, and would store your part of {name}"
-                );
-                return Err(ErrorKind::Forbidden.with(message));
+            if !self.reader_for(view.as_ref()).is_some_and(|reader| self.may_read(&reader, name)) {
+                return Err(ErrorKind::Forbidden.with(format!("permission denied for table {name}")));
             }
-            pending.extend(reads.iter().filter(|(reader, _)| *reader == name).map(|(_, read)| (view, *read)));
         }
         Ok(())
     }
 
-    /// Not in the session's transaction, which has pinned the files with an administrator's locations.
-    fn open_as_anyone<'a>(&self, files: &'a TableRef) -> BoxFuture<'a, Result<()>> {
-        let transaction = self.catalog.outside().transaction();
-        Box::pin(async move { transaction.pin_anywhere(files, false).await.map(drop) })
-    }
-
-    /// Another's view keeps its owner under a new name, where it may feed a third. So the user must be able to read it.
-    pub(crate) async fn check_view_may_be_renamed(&self, name: &TableRef) -> Result<()> {
-        let Some(actor) = self.catalog.actor().filter(|_| self.catalog.view(name).is_some()) else {
-            return Ok(());
-        };
-        let owner = self.catalog.acl(&Object::relation(name)).owner;
-        if actor.principal.is_administrator
-            || owner.is_some_and(|owner| actor.principal.roles.contains(&owner))
-        {
-            return Ok(());
-        }
-        match self.describe_view(name).await {
-            Err(error) if error.kind == ErrorKind::Forbidden => Err(Error { position: None, ..error }),
-            _ => Ok(()),
-        }
+    /// For a change that lands outside the catalog, where no commit of ours can ask again.
+    pub(crate) fn require_again(&self, privilege: Privilege, object: &Object) -> Result<()> {
+        let user = self.database.users().refresh(&self.user)?;
+        let mut rights = self.catalog.clone();
+        rights.act_as(self.database.users().requester(&user));
+        rights.require(privilege, object)
     }
 
     /// Tells the audit trail what a query reads or tries to read, through views too.
@@ -325,7 +284,7 @@ impl Session {
 
     /// With whose rights the query of `view` reads, or the statement itself if there is no view.
     /// `None` if the view's owner has been dropped.
-    fn reader_for(&self, view: Option<&TableRef>) -> Option<Principal> {
+    pub(crate) fn reader_for(&self, view: Option<&TableRef>) -> Option<Principal> {
         match view.and_then(|view| self.catalog.acl(&Object::relation(view)).owner) {
             Some(owner) => self.database.users().principal(owner),
             None => self.database.users().principal(self.user.id),
@@ -333,7 +292,7 @@ impl Session {
     }
 
     /// Most system tables are open to all, since each shows a user only their own part.
-    fn may_read(&self, reader: &Principal, name: &TableRef) -> bool {
+    pub(crate) fn may_read(&self, reader: &Principal, name: &TableRef) -> bool {
         match &name.origin {
             Origin::Cluster if name.schema == system::SCHEMA => {
                 reader.is_administrator || !audit::TABLES.contains(&name.name.as_str())

@@ -20,6 +20,7 @@ use crate::query::Deadline;
 use crate::settings::Settings;
 use crate::tables::Ingestion;
 use crate::transaction::{Block, Moment};
+use crate::view_rights::Read;
 use crate::{Backend, Canceller, CopyFormat, Database, Entry, Load, Role, Rows, Statement, User, blocking};
 
 /// Shorter text is parsed sooner than another thread would wake.
@@ -52,6 +53,8 @@ pub struct Session {
     pub(crate) details: Details,
     /// Whether the statement keeps what it reads, where others may read it.
     pub(crate) stores_rows: bool,
+    /// Of the query that was bound last.
+    pub(crate) reads: Mutex<Vec<Read>>,
 }
 
 pub enum Outcome {
@@ -84,6 +87,7 @@ impl Session {
             early_query: Mutex::default(),
             details: Details::default(),
             stores_rows: false,
+            reads: Mutex::default(),
             ingestions: HashMap::new(),
             backend: database.backends().register(user.clone(), canceller.clone()),
             database,
@@ -281,7 +285,7 @@ impl Session {
             Sql::Declare { stmts } if stmts.len() == 1 => {
                 self.declare(statement, &stmts[0], parameters).await
             }
-            Sql::Fetch { name, direction, into: None, position: _ } => self.cursors.fetch(name, direction),
+            Sql::Fetch { name, direction, into: None, position: _ } => self.fetch(name, direction),
             Sql::Close { cursor } => self.cursors.close(cursor),
 
             Sql::Set(ast::Set::SetTransaction { modes, session, snapshot: None }) => {

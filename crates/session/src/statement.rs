@@ -11,6 +11,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{ConnectionChange, Context, StatementKind, UserChange, ast};
 
 use crate::pg_catalog::{self, CatalogQuery};
+use crate::view_rights::Trusted;
 use crate::{Column, PostgresType, copy, set_config, shorthand, system};
 
 /// The wire protocol counts parameters in 16 bits.
@@ -29,6 +30,8 @@ pub struct Statement {
     pub(crate) defaults: HashMap<usize, Expression>,
     /// For a stored query, the time zone of the session that wrote it.
     pub(crate) zone_of_literals: Option<String>,
+    /// Present for the query of a materialized view.
+    pub(crate) trusted: Option<Arc<Trusted>>,
     pub(crate) catalog_query: Option<Arc<CatalogQuery>>,
 }
 
@@ -85,6 +88,7 @@ impl Statement {
             private_tables: Vec::new(),
             defaults: HashMap::new(),
             zone_of_literals: None,
+            trusted: None,
         };
         Ok(parsed.into_iter().zip(findings).map(statement).collect())
     }

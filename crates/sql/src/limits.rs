@@ -14,7 +14,8 @@ pub const MAX_NESTING: usize = 300;
 /// The operators and operands of one expression.
 pub const MAX_EXPRESSION_SIZE: usize = 300_000;
 /// Operators on top of each other in one expression. Aliases, subscripts and casts add to it without any nesting in the text.
-pub const MAX_EXPRESSION_HEIGHT: usize = 700;
+/// One operator of the text may become five, and [`MAX_NESTING`] of those must fit.
+pub const MAX_EXPRESSION_HEIGHT: usize = 1600;
 /// The members and elements of one type, at every level. `{'l': x, 'r': x}` doubles them.
 const MAX_TYPE_SIZE: usize = 20_000;
 /// The same, summed over the types of all the columns of a plan.

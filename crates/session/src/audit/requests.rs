@@ -8,6 +8,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::Entry;
 use crate::pg_catalog::Facts;
+use crate::tables::target_of;
 use crate::{Description, Session, Statement};
 
 /// Parts of the words that come before a secret, in our dialect and in others.
@@ -50,17 +51,32 @@ impl Session {
     }
 }
 
+impl Statement {
+    /// For the history of queries, while it is not yet known whether the statement can be run.
+    pub(crate) fn text_while_waiting(&self) -> String {
+        let text = self.text_without_secrets();
+        if self.is_understood() || !hints_at_a_secret(&text) {
+            text
+        } else {
+            format!("{} ...", first_words(&text))
+        }
+    }
+
+    /// Whether its secrets are known to be left out, or it runs a query, whose text is in the history anyway.
+    fn is_understood(&self) -> bool {
+        self.parsed.query().is_some() || self.syntax().is_none_or(|syntax| target_of(syntax).is_some())
+    }
+}
+
 impl Entry {
     /// Returns whether the statement's text was left out.
     pub(crate) fn note_failure_of(&mut self, statement: &Statement, error: &Error) -> bool {
         let text = statement.text_without_secrets();
-        // The text of a query is in the history of queries anyway.
-        let is_query = statement.parsed.query().is_some() || !self.details.queries.lock().is_empty();
         let is_withheld = match error.kind {
-            _ if is_query || statement.syntax().is_none() => false,
+            _ if statement.is_understood() => false,
             ErrorKind::Forbidden => false,
             ErrorKind::Unsupported | ErrorKind::UndefinedFunction => true,
-            _ => SIGNS_OF_A_SECRET.iter().any(|sign| text.to_ascii_lowercase().contains(sign)),
+            _ => hints_at_a_secret(&text),
         };
         if is_withheld {
             self.withhold(&first_words(&text), error);
@@ -75,6 +91,11 @@ impl Entry {
         self.event.sql = Some(format!("{opening} ..."));
         self.note_error(&error.kind.with("the message is left out, since it may quote a secret"));
     }
+}
+
+fn hints_at_a_secret(text: &str) -> bool {
+    let text = text.to_ascii_lowercase();
+    SIGNS_OF_A_SECRET.iter().any(|sign| text.contains(sign))
 }
 
 fn first_words(text: &str) -> String {

@@ -125,6 +125,7 @@ impl Session {
         let (query, pinned, files) = plan.await?;
         let written = run_for_files(handle, query, pinned).await?;
         let rows: u64 = written.iter().map(|file| file.rows).sum();
+        self.require_again(Privilege::Create, &Object::own_catalog())?;
         files.finish(written, &self.catalog).await?;
         self.changed(format!("COPY {rows}"))
     }
@@ -268,7 +269,15 @@ impl Session {
         mut append: AttachedAppend,
     ) -> Result<u64> {
         let (handle, _deadline) = self.begin_query(statement)?;
-        let rows = match handle.attend(append.commit()).await {
+        let commit = async {
+            let table = Object::relation(name);
+            match statement.syntax() {
+                Some(ast::Statement::Insert(_)) => self.require_again(Privilege::Insert, &table)?,
+                _ => self.require_again(Privilege::Create, &table.parent())?,
+            }
+            append.commit().await
+        };
+        let rows = match handle.attend(commit).await {
             Ok(rows) => rows,
             Err(failure) => return Err(append.give_up(failure)),
         };

@@ -78,6 +78,7 @@ impl Session {
         let time_zone = Some(self.time_zone_to_store());
         let mut environment = QueryEnvironment {
             time_zone,
+            trusted: self.trusted_with(&named),
             column_names: bound.column_names,
             resolutions: Some(bound.resolutions),
             ..Default::default()
@@ -130,6 +131,7 @@ impl Session {
         let environment: QueryEnvironment = environment.transpose().map_err(damaged)?.unwrap_or_default();
         let mut source = statement.with_query(parse_query(query)?)?;
         source.zone_of_literals.clone_from(&environment.time_zone);
+        source.trusted = Some(environment.trusted.clone().into());
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
             let owner = self.session_of_owner(name)?;

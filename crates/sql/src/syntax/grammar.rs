@@ -9,8 +9,9 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use sqlparser::ast::helpers::attached_token::AttachedToken;
 use sqlparser::ast::{Expr, Ident, ObjectName, Value};
 use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Span, Token, TokenWithSpan};
+use sqlparser::tokenizer::{Span, Token, TokenWithSpan, Word};
 
 use super::ByteOffsets;
 use super::lexer::SYMBOLS;
@@ -31,7 +32,14 @@ pub struct Grammar {
     end: u32,
 }
 
-pub fn library_parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
+pub fn library_parser(mut tokens: Vec<TokenWithSpan>) -> Parser<'static> {
+    // The library parses the argument of `position` twice, so its time would double with each one that is nested.
+    // Our own rules go by a word's spelling, and no statement that we support has the library read this one.
+    for token in &mut tokens {
+        if let Token::Word(word @ Word { keyword: Keyword::POSITION, .. }) = &mut token.token {
+            word.keyword = Keyword::NoKeyword;
+        }
+    }
     Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens)
 }
 

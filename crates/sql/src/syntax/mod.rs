@@ -196,7 +196,7 @@ pub fn parse_within(text: &str, mut make_room: impl FnMut(usize) -> Result<()>) 
 
     // `a JOIN b JOIN c ON .. ON ..` nests without brackets, and the library's parser does not count it.
     let joins = tokens.iter().filter(|token| is(&token.token, "join")).count();
-    if joins > MAX_JOINS || has_too_many_dimensions(&tokens) {
+    if joins > MAX_JOINS || has_too_deep_brackets(&tokens) || has_too_many_dimensions(&tokens) {
         return Err(too_deep());
     }
     let nesting = tokens.len().min(MAX_NESTING) + joins;
@@ -213,6 +213,20 @@ fn most_tree_bytes(token: &Token) -> usize {
         Token::Word(_) | Token::LParen => 2 << 10,
         _ => 512,
     }
+}
+
+/// Some of the library's rules reach themselves without counting, such as that for the columns of `JSON_TABLE`.
+/// This bound is loose, since the grammar does not count every bracket towards [`MAX_NESTING`].
+fn has_too_deep_brackets(tokens: &[TokenWithSpan]) -> bool {
+    let mut depth: usize = 0;
+    tokens.iter().any(|token| {
+        match token.token {
+            Token::LParen => depth += 1,
+            Token::RParen => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        depth > 2 * MAX_NESTING
+    })
 }
 
 /// `integer[][]` is parsed in a loop and is no expression, so neither other bound sees its depth.

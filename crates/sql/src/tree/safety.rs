@@ -9,6 +9,7 @@ use crossdock_expression::MIN_SIGNIFICANT_DIGITS;
 use crossdock_keys::has_variants;
 use crossdock_plan::cardinality::number;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension, UnaryOperator};
+use datafusion_common::ScalarValue;
 
 use super::scalar::negated;
 use super::{Column, Scalar};
@@ -16,6 +17,7 @@ use crate::typing::{TEXT, digits, whole_digits};
 
 const INFALLIBLE_FUNCTIONS: [&str; 7] =
     ["array_length", "coalesce", "extension", "get_field", "greatest", "least", "struct"];
+const SAFE_PATTERN_BYTES: usize = 1000;
 
 /// Whether a value is safe to compute for rows that would never have reached it. A volatile one is not.
 pub fn cannot_fail(value: &Expression) -> bool {
@@ -28,7 +30,7 @@ pub fn step_cannot_fail(value: &Expression) -> bool {
     match &value.kind {
         ExpressionKind::Column(_) | ExpressionKind::Literal(_) | ExpressionKind::Case => true,
         ExpressionKind::InList | ExpressionKind::InSet(_) => true,
-        ExpressionKind::Like { .. } => value.operands[1].as_literal().is_some(),
+        ExpressionKind::Like { .. } => value.operands[1].as_literal().is_some_and(is_sure_to_compile),
         ExpressionKind::Unary(operator) => *operator != UnaryOperator::Negate,
         // A decimal result has all the digits that it may need, until it reaches the most that there can be.
         ExpressionKind::Binary(Add | Subtract | Multiply) => {
@@ -39,6 +41,11 @@ pub fn step_cannot_fail(value: &Expression) -> bool {
         ExpressionKind::Cast { .. } => cast_cannot_fail(&value.operands[0].data_type, &value.data_type),
         ExpressionKind::Call { function, .. } => INFALLIBLE_FUNCTIONS.contains(&function.as_str()),
     }
+}
+
+/// A `LIKE` pattern may become a regular expression, whose size is limited.
+fn is_sure_to_compile(pattern: &ScalarValue) -> bool {
+    pattern.try_as_str().flatten().is_none_or(|text| text.len() <= SAFE_PATTERN_BYTES)
 }
 
 /// Dividing a decimal by a constant of at least one makes it no larger, and it must keep enough digits too.

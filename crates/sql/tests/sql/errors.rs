@@ -78,6 +78,10 @@ fn statements_that_are_too_deep_or_would_explode_are_refused() {
     let aliases = (0..20).map(|level| format!("a{level}{} AS a{}", " + 1".repeat(100), level + 1)).join(", ");
     for sql in [
         format!("OPTIMIZE sales WHERE 0 = id{}", " + 1".repeat(100_000)),
+        format!(
+            "SET a = (SELECT 1 FROM JSON_TABLE('', '' COLUMNS ({}",
+            "NESTED PATH '' COLUMNS (".repeat(50_000)
+        ),
         format!("OPTIMIZE sales ORDER BY id{}", " + 1".repeat(100_000)),
         format!("COPY (SELECT 1{}) TO '/a.csv'", " + 1".repeat(100_000)),
         format!("SELECT 1 UNION SELECT 1 UNION SELECT 1{}", " INTERSECT SELECT 1".repeat(100_000)),
@@ -108,6 +112,20 @@ fn statements_that_are_too_deep_or_would_explode_are_refused() {
 fn the_longest_rows_can_be_compared() {
     try_plan(&format!("SELECT ({}) <= ({}) FROM sales", ["id"; 1664].join(", "), ["1"; 1664].join(", ")))
         .unwrap();
+}
+
+#[test]
+fn operators_that_become_several_still_have_their_300_levels() {
+    try_plan(&format!("SELECT (DATE '2020-01-01' + id::int){} FROM sales", " + 1".repeat(290))).unwrap();
+    try_plan(&format!("SELECT to_jsonb(id){} FROM sales", " || to_jsonb(id)".repeat(290))).unwrap();
+}
+
+#[test]
+fn the_time_to_parse_does_not_double_with_each_level() {
+    let calls = format!("{}1{}", "position(".repeat(80), ")".repeat(80));
+    for sql in [format!("SET a = {calls}"), format!("CREATE TABLE t (a int CHECK ({calls}))")] {
+        parse(&sql).unwrap();
+    }
 }
 
 #[test]
