@@ -3,6 +3,7 @@ import json
 import os
 from decimal import Decimal
 
+import psycopg
 import pyarrow as pa
 import pytest
 from lake.files import REFUSED, UUID, answer, lake, table, write  # noqa: F401
@@ -53,6 +54,20 @@ def test_a_file_outside_the_sample_keeps_a_column_that_others_have_in_their_fold
         os.utime(file, (1_700_000_000 + number,) * 2)
     assert lake.query(f"SELECT day FROM read_parquet('{tmp_path}/in', union_by_name => true) WHERE v = -1") == [(777,)]
     assert lake.query(f"SELECT day FROM '{tmp_path}/in' WHERE v = -1") == [(777,)]
+
+
+@pytest.mark.parametrize("name, others_hold_it", [("a.parquet", True), ("a.parquet", False), ("a.csv", False), ("a.json", False)])
+def test_a_file_outside_the_sample_may_not_contradict_a_folder_that_filters_believe(lake, tmp_path, name, others_hold_it):
+    """Otherwise its row would show one day, and a filter for that day would not find it."""
+    for number in range(100, 300):
+        row = {"v": number} | ({"day": 7} if number == 101 else {"day": number} if others_hold_it else {})
+        content = {"a.parquet": pa.Table.from_pylist([row]), "a.json": json.dumps(row),
+                   "a.csv": ",".join(row) + "\n" + ",".join(map(str, row.values()))}[name]
+        os.utime(write(tmp_path / f"in/day={number}" / name, content), (1_700_000_000 + number,) * 2)
+    assert lake.query(f"SELECT v, day FROM '{tmp_path}/in' WHERE day = 102") == [(102, 102)]
+    for condition in "v = 101", "day = 101":
+        with pytest.raises(psycopg.errors.BadCopyFileFormat, match="is 7 in the file, and 101 by its folder"):
+            lake.query(f"SELECT day FROM '{tmp_path}/in' WHERE {condition}")
 
 
 def test_a_declared_column_finds_its_folders_whatever_their_case(lake, table, tmp_path):
@@ -182,9 +197,11 @@ def test_a_local_file_whose_name_ends_in_a_hash_and_a_number_is_not_passed_over(
     assert answer(lake, f"SELECT id FROM read_csv('{tmp_path}/in') ORDER BY id") in (REFUSED, [(1,), (2,)])
 
 
-def test_nanoseconds_are_dropped_only_from_a_column_whose_type_is_declared(lake, tmp_path):
+@pytest.mark.parametrize("layout", [{}, {"use_deprecated_int96_timestamps": True}, {"use_deprecated_int96_timestamps": True, "use_dictionary": False}],
+                         ids=["64 bits", "96 bits", "96 bits without a dictionary"])
+def test_nanoseconds_are_dropped_only_from_a_column_whose_type_is_declared(lake, tmp_path, layout):
     fine, whole = (pa.array([nanoseconds, None], pa.timestamp("ns")) for nanoseconds in (1001, 1000))
-    file = write(tmp_path / "a.parquet", {"fine": fine, "whole": whole, "nested": pa.StructArray.from_arrays([fine], ["at"])})
+    file = write(tmp_path / "a.parquet", {"fine": fine, "whole": whole, "nested": pa.StructArray.from_arrays([fine], ["at"])}, **layout)
     assert answer(lake, f"SELECT fine FROM '{file}'") == answer(lake, f"SELECT nested.at FROM '{file}'") == REFUSED
     for query in f"SELECT max(whole)::text FROM '{file}'", f"SELECT max(fine)::text FROM read_parquet('{file}', columns => 'fine timestamp')":
         assert lake.value(query) == "1970-01-01 00:00:00.000001"

@@ -4,9 +4,10 @@ import uuid
 from decimal import Decimal
 
 import duckdb
+import psycopg
 import pyarrow as pa
 import pytest
-from lake.files import REFUSED, UUID, answer, catalog_of, is_loaded, lake, table, write  # noqa: F401
+from lake.files import REFUSED, UUID, answer, append_unchecked, catalog_of, is_loaded, lake, table, write  # noqa: F401
 from pyiceberg.schema import Schema
 from pyiceberg.types import FixedType, IntegerType, ListType, NestedField, StructType, UUIDType
 
@@ -20,6 +21,39 @@ def test_uuids_that_are_loaded_from_csv_are_kept(lake, table, tmp_path):
     lake.load(table, write(tmp_path / "a.csv", f"id,key\n1,{UUID}\n"))
     assert lake.query(f"SELECT id, key::text FROM {table}") == [(1, UUID)]
     assert lake.value(f"SELECT count(*) FROM {table} WHERE key = '{UUID}'") == 1
+
+
+def test_a_uuid_that_an_earlier_load_stored_as_text_is_read_as_that_uuid(lake, table, tmp_path):
+    lake.query(f"CREATE TABLE {table} (id bigint, key uuid)")
+    lake.load(table, write(tmp_path / "a.csv", "id,key\n0,\n"))
+    append_unchecked(lake, table, {"id": [1, 2, 3], "key": [UUID.encode(), uuid.UUID(UUID).hex.upper().encode(), None]}, write_page_index=True)
+    append_unchecked(lake, table, {"id": [4], "key": [b"not a UUID"]})
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation, match="not a UUID"):
+        lake.query(f"SELECT count(key) FROM {table}")
+    lake.query(f"UPDATE {table} SET key = NULL WHERE id = 4")
+    for _ in "before", "after":
+        assert lake.query(f"SELECT id, key::text FROM {table} ORDER BY id") == [(0, None), (1, UUID), (2, UUID), (3, None), (4, None)]
+        assert lake.value(f"SELECT count(*) FROM {table} WHERE key = '{UUID}'") == 2
+        lake.query(f"OPTIMIZE {table} ORDER BY id")
+    assert catalog_of(lake).load_table(f"public.{table}").scan().to_arrow()["key"].to_pylist()[1] == uuid.UUID(UUID)
+
+
+def test_json_that_an_earlier_load_did_not_check_is_checked_when_it_is_read(lake, table, tmp_path):
+    lake.query(f"CREATE TABLE {table} (id bigint, body jsonb)")
+    lake.load(table, write(tmp_path / "a.json", '{"id": 0, "body": {"a": 2, "b": 1}}'))
+    append_unchecked(lake, table, {"id": [1], "body": ['{"b":1,"a":0,  "a":2}']})
+    assert lake.query(f"SELECT DISTINCT body::text FROM {table}") == [('{"a": 2, "b": 1}',)]
+    append_unchecked(lake, table, {"id": [2], "body": ["ada"]})
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation, match="ada"):
+        lake.query(f"SELECT body ->> 'a' FROM {table}")
+    lake.query(f"ALTER TABLE {table} ALTER COLUMN body TYPE text")
+    assert lake.value(f"SELECT body FROM {table} WHERE id = 2") == "ada"
+
+
+def test_a_loaded_map_may_not_have_a_key_twice(lake, table, tmp_path):
+    lake.query(f"CREATE TABLE {table} (v MAP(int, int))")
+    assert not is_loaded(lake, table, write(tmp_path / "a.json", '{"v": {"1": 1, "01": 2}}'))
+    assert is_loaded(lake, table, write(tmp_path / "a.json", '{"v": {"1": 1}}\n{"v": {"1": 2}}'))
 
 
 @pytest.mark.parametrize("declared, text", [("jsonb", '{"b":1,   "a":2}'), ("timestamp(0)", "2024-01-01 10:00:00.7")])

@@ -64,6 +64,29 @@ def test_a_column_that_a_query_made_rounds_only_to_a_scale_that_was_declared(clu
         cluster.query(f"CREATE OR REPLACE TABLE {table} AS SELECT * FROM {table}")
 
 
+@pytest.mark.parametrize("query, stored", [
+    ("SELECT p::numeric AS v, p FROM prices", "1.239"), ("SELECT p AS v, p::numeric FROM prices", "1.24"),
+    ("SELECT 0::numeric AS v, 0::numeric(10, 0) AS other", "1.239"), ("SELECT v FROM (SELECT p::numeric AS v, p FROM prices) AS t", "1.239"),
+    ("SELECT p AS v FROM prices UNION SELECT p FROM prices", "1.24"), ("SELECT p AS v FROM prices EXCEPT SELECT 2::numeric", "1.239"),
+    ("SELECT * FROM (VALUES (1::numeric(9, 2))) AS t(v)", "1.24"), ("SELECT a.p AS v FROM prices AS a, prices AS b", "1.24"),
+])
+def test_a_column_that_a_query_made_rounds_where_postgresql_would(cluster, table, query, stored):
+    cluster.query(f"CREATE TABLE {table} AS WITH prices AS (SELECT n::numeric(9, 2) AS p FROM generate_series(1, 1) AS s(n)) {query}")
+    cluster.query(f"UPDATE {table} SET v = 1.239")
+    assert cluster.value(f"SELECT v FROM {table}") == Decimal(stored)
+
+
+def test_a_declared_scale_rounds_even_if_it_is_that_of_plain_numeric(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (v numeric(38, 16)); INSERT INTO {table} VALUES (1.000000000000000001)")
+    assert cluster.value(f"SELECT v FROM {table}") == 1
+
+
+def test_an_ingestion_ignores_what_lies_under_a_null(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (v STRUCT(n int))")
+    ingest(cluster, table, v=pa.StructArray.from_arrays([[1.5, 2.0]], ["n"], mask=pa.array([True, False])))
+    assert cluster.query(f"SELECT v.n FROM {table} ORDER BY 1") == [(2,), (None,)]
+
+
 def test_the_members_of_a_struct_are_matched_by_name(cluster, table):
     cluster.query(f"CREATE TABLE {table} (place STRUCT(lat float8, lon float8))")
     ingest(cluster, table, place=pa.StructArray.from_arrays([[10.1], [54.3]], ["lon", "lat"]))
@@ -80,6 +103,7 @@ def test_an_ingested_struct_of_one_string_becomes_a_json_object(cluster, table):
 
 
 @pytest.mark.parametrize("declared, value", [("timestamp[]", [1_700_000_000]), ("int", 1.5), ("int[]", [Decimal("1.5")]), ("float8", 2**53 + 1),
+                                             ("float8", Decimal(2**53 + 1)),
                                              ("date", datetime.datetime(2024, 1, 2, 13, 30)), ("time", datetime.datetime(2024, 1, 2, 13, 30))])
 def test_an_ingestion_refuses_what_its_column_would_change(cluster, table, declared, value):
     cluster.query(f"CREATE TABLE {table} (v {declared})")

@@ -7,8 +7,8 @@ Wrong answer. Fixed.
 **Cause.** Our timestamps have microseconds, and the decoder dropped the rest.
 
 **Fix.** Such a value is an error, unless the query declares the column's type. A load still drops nanoseconds, as tables.md
-says.
+says. The 96-bit timestamps of Hive and Impala are checked in their pages, since the library drops the nanoseconds itself.
 
-**Cost.** Such files need `columns`. Spark's 96-bit timestamps, which it fills only to the microsecond, are not checked.
+**Cost.** Such files need `columns`.
 
 **Test.** `tests/test_file_values.py::test_nanoseconds_are_dropped_only_from_a_column_whose_type_is_declared`

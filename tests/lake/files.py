@@ -6,6 +6,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.typedef import Record
 
 UUID = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
 REFUSED = "refused"
@@ -54,3 +56,15 @@ def is_loaded(cluster, table, *paths):
 def catalog_of(cluster):
     login = {"type": "basic", "basic": {"username": "admin", "password": cluster.password}}
     return RestCatalog("crossdock", uri=f"{cluster.http_url}/iceberg", auth=login)
+
+
+def append_unchecked(cluster, name, columns, **options):
+    """Adds a file without field ids to a table that has been loaded before, as a load that checked no value would."""
+    table = catalog_of(cluster).load_table(f"public.{name}")
+    rows, url = pa.table(columns), f"{table.location()}/data/{secrets.token_hex(4)}.parquet"
+    with table.io.new_output(url).create() as output:
+        pq.write_table(rows, output, **options)
+    file = DataFile.from_args(content=DataFileContent.DATA, file_path=url, file_format=FileFormat.PARQUET, partition=Record(),
+                              record_count=len(rows), file_size_in_bytes=len(table.io.new_input(url)), spec_id=table.spec().spec_id)
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        append.append_data_file(file)

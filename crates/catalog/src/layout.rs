@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Assignment, Extension, Literal, PartitionKey, TableColumn, Transform};
+use crossdock_plan::{
+    Assignment, Extension, Literal, PartitionKey, TableColumn, Transform, has_plain_numeric,
+};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use iceberg::spec::{
     FormatVersion, MappedField, NameMapping, NestedField, NestedFieldRef, Operation, PartitionSpec,
@@ -46,16 +48,16 @@ impl NewColumn {
     pub fn new(name: impl Into<String>, data_type: DataType) -> Self {
         Self {
             name: name.into(),
+            has_derived_scale: has_plain_numeric(&data_type),
             data_type,
             not_null: false,
             second_digits: None,
             char_length: None,
-            has_derived_scale: false,
         }
     }
 
     pub fn assignment(&self) -> Assignment {
-        Assignment::new(self.data_type.clone(), self.has_derived_scale)
+        Assignment { data_type: self.data_type.clone(), may_round: !self.has_derived_scale }
     }
 
     /// Fields inside it get ids after `last_id`.
@@ -72,8 +74,8 @@ impl NewColumn {
     /// Iceberg has no type for JSON, for a rounded time or for a number without a declared scale. So a property
     /// says what such a column is to us.
     pub(crate) fn type_property(&self, id: i32) -> Option<(String, String)> {
-        if self.has_derived_scale {
-            return Some((scale_property_name(id), true.to_string()));
+        if self.has_derived_scale != has_plain_numeric(&self.data_type) {
+            return Some((scale_property_name(id), self.has_derived_scale.to_string()));
         }
         if let Some(length) = self.char_length {
             return Some((length_property_name(id), length.to_string()));
@@ -220,7 +222,8 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
                 char_length: (metadata.properties().get(&length_property_name(field.id)))
                     .filter(|_| column.data_type == DataType::Utf8View)
                     .and_then(|length| length.parse().ok()),
-                has_derived_scale: metadata.properties().contains_key(&scale_property_name(field.id)),
+                has_derived_scale: (metadata.properties().get(&scale_property_name(field.id)))
+                    .map_or(column.has_derived_scale, |is_derived| is_derived == "true"),
                 ..column
             })
             .map_err(|error| error.context(format_args!("column \"{}\"", field.name)))

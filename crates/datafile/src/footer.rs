@@ -267,11 +267,11 @@ impl Footer {
         if column.field_id == TableColumn::ROW_POSITION_ID {
             return Bounds::unknown(&column.data_type, count);
         }
-        let Some(field) = self.locate(column) else {
+        let Some(field) = self.locate(column).filter(|_| column.folder_value().is_none()) else {
             return defaults(column, count)
                 .map_or_else(|_| Bounds::unknown(&column.data_type, count), Bounds::exactly);
         };
-        if !fits(self.fields()[field].data_type(), column) {
+        if !fits(self.fields()[field].data_type(), column) || self.needs_validation(field, column) {
             return Bounds::unknown(&column.data_type, count);
         }
         let stored = self.bounds[field].get_or_init(|| {

@@ -38,6 +38,7 @@ pub use table::{
 };
 pub use task::{KeyRange, Partitioning, Source, Task};
 pub use types::{
-    Assignment, Extension, NUMERIC, has_part, is_row, map_of, map_parts, matching_members, member_names,
+    Assignment, Extension, NUMERIC, has_part, has_plain_numeric, is_row, map_of, map_parts, matching_members,
+    member_names,
 };
 pub use values::{Literal, Rows};

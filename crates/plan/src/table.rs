@@ -8,7 +8,7 @@ use crossdock_protocol::{Access, FileId, Result};
 use datafusion_common::ScalarValue;
 use serde::{Deserialize, Serialize};
 
-use crate::{Assignment, Expression, Extension, FileFormat, Literal, SourceId};
+use crate::{Assignment, Expression, Extension, FileFormat, Literal, SourceId, has_plain_numeric};
 
 /// A table, by the name under which the query pinned it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -88,7 +88,7 @@ pub struct TableColumn {
     /// The `n` of `char(n)`. Trailing spaces count for nothing there, so new values are stored without them.
     #[serde(default)]
     pub char_length: Option<u64>,
-    /// Whether the scale of its numbers came from a query, and was not declared. See [`Assignment`].
+    /// Whether the scale of its numbers was not declared, but came from a query or is that of plain `numeric`. See [`Assignment`].
     #[serde(default)]
     pub has_derived_scale: bool,
     /// The length of every value, for Iceberg's `fixed` and `uuid`.
@@ -103,6 +103,9 @@ pub struct TableColumn {
     /// Whether its type is our guess from a sample of files, which a later value may prove wrong.
     #[serde(default)]
     pub is_inferred: bool,
+    /// Whether files are skipped by what their folders' names say of it. See [`Self::folder_value`].
+    #[serde(default)]
+    pub is_pruned_by_folders: bool,
     /// The names to look for in a file that carries no ids. A rename adds one.
     pub stored_names: Vec<String>,
     /// The members of a struct, the element of a list, or the key and the value of a map.
@@ -118,7 +121,13 @@ impl TableColumn {
     }
 
     pub fn assignment(&self) -> Assignment {
-        Assignment::new(self.sql_type(), self.has_derived_scale)
+        Assignment { data_type: self.sql_type(), may_round: !self.has_derived_scale }
+    }
+
+    /// The value that every row of a file must have, for a column that [`FileSplit::in_file`] gave.
+    pub fn folder_value(&self) -> Option<&ScalarValue> {
+        let value = &self.initial_default.as_ref()?.0;
+        (self.is_pruned_by_folders && !value.is_null()).then_some(value)
     }
 
     /// The ids that Iceberg reserves for two columns that no file stores, and every scan can give.
@@ -147,15 +156,16 @@ impl TableColumn {
         Self {
             field_id,
             name,
+            has_derived_scale: has_plain_numeric(&data_type),
             data_type,
             extension: None,
             second_digits: None,
             char_length: None,
-            has_derived_scale: false,
             fixed_bytes: None,
             is_required: false,
             ignores_case: false,
             is_inferred: false,
+            is_pruned_by_folders: false,
             stored_names,
             children: Vec::new(),
             initial_default: None,

@@ -96,17 +96,14 @@ pub const NUMERIC: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 16)
 #[derive(Clone, Debug, PartialEq)]
 pub struct Assignment {
     pub data_type: DataType,
-    /// Whether a number is rounded to the column's scale. If not, one with more digits is an error.
+    /// Whether a number is rounded to the column's scale, which is so only if the user chose that scale. If not, a
+    /// number with more digits is an error.
     pub may_round: bool,
 }
 
-impl Assignment {
-    /// Only a scale that the user chose may round. A plain `numeric` has ours, and so has a column that took its
-    /// scale from a query.
-    pub fn new(data_type: DataType, has_derived_scale: bool) -> Self {
-        let may_round = !has_derived_scale && !has_part(&data_type, &|part| *part == NUMERIC);
-        Self { data_type, may_round }
-    }
+/// Whether a type has the digits of plain `numeric` anywhere in it.
+pub fn has_plain_numeric(data_type: &DataType) -> bool {
+    has_part(data_type, &|part| *part == NUMERIC)
 }
 
 /// Whether a type, or any type inside it, passes `test`.

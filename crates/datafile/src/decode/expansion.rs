@@ -61,15 +61,7 @@ fn delta_bytes(page: &Page, column: &ColumnDescriptor, values: usize) -> Result<
         Encoding::DELTA_BYTE_ARRAY => 2,
         _ => return Ok(0),
     };
-    let mut body = &page.buffer()[..];
-    if let Page::DataPageV2 { rep_levels_byte_len, def_levels_byte_len, .. } = page {
-        take(&mut body, *rep_levels_byte_len as usize + *def_levels_byte_len as usize)?;
-    } else {
-        for _ in [column.max_rep_level(), column.max_def_level()].into_iter().filter(|&level| level > 0) {
-            let length = body.try_get_u32_le().map_err(|_| too_short())?;
-            take(&mut body, length as usize)?;
-        }
-    }
+    let mut body = after_levels(page, column)?;
     let most = page.num_values() as usize;
     let mut string_bytes = 0;
     // A page of nulls may leave its lists out.
@@ -82,6 +74,20 @@ fn delta_bytes(page: &Page, column: &ColumnDescriptor, values: usize) -> Result<
     // They are written to a buffer that grows by doubling.
     let spelled_bytes = if lists == 2 { string_bytes.saturating_mul(2) } else { 0 };
     Ok(spelled_bytes.saturating_add(most * lists * size_of::<i32>()))
+}
+
+/// A page's encoded values. Its levels must be in the usual encoding, `RLE`.
+pub(super) fn after_levels<'a>(page: &'a Page, column: &ColumnDescriptor) -> Result<&'a [u8]> {
+    let mut body = &page.buffer()[..];
+    if let Page::DataPageV2 { rep_levels_byte_len, def_levels_byte_len, .. } = page {
+        take(&mut body, *rep_levels_byte_len as usize + *def_levels_byte_len as usize)?;
+    } else if let Page::DataPage { .. } = page {
+        for _ in [column.max_rep_level(), column.max_def_level()].into_iter().filter(|&level| level > 0) {
+            let length = body.try_get_u32_le().map_err(|_| too_short())?;
+            take(&mut body, length as usize)?;
+        }
+    }
+    Ok(body)
 }
 
 /// Reads one list of lengths in the encoding `DELTA_BINARY_PACKED`, which may have `most` of them. Returns

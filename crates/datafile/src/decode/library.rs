@@ -15,7 +15,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
-use parquet::basic::{Compression, Type as PhysicalType};
+use parquet::basic::{Compression, Encoding, Type as PhysicalType};
 use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
@@ -24,9 +24,9 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnDescPtr;
 
 use super::evolution::evolved;
-use super::expansion::{HEADER_START_BYTES, decoded_bytes, decompressed_bytes};
+use super::expansion::{HEADER_START_BYTES, after_levels, decoded_bytes, decompressed_bytes};
 use super::inflate::Inflater;
-use super::{Rows, damaged, uneven};
+use super::{Rows, damaged, too_fine, uneven};
 use crate::calendar::LegacyCalendar;
 use crate::fetch::{ChunkBytes, Fetcher};
 use crate::footer::range_of;
@@ -56,7 +56,7 @@ impl Decoder {
         let source = Source(Arc::new(Mutex::new(state)));
         let schema = footer.arrow.parquet_schema();
         let mask = ProjectionMask::leaves(schema, footer.leaves_for(field, column));
-        let group = OneRowGroup { fetcher, source: &source, batch_rows };
+        let group = OneRowGroup { fetcher, source: &source, batch_rows, is_inferred: column.is_inferred };
         let batches = parquet_to_arrow_field_levels(schema, mask, Some(footer.fields()))
             .and_then(|levels| {
                 ParquetRecordBatchReader::try_new_with_row_groups(&levels, &group, batch_rows, None)
@@ -154,6 +154,8 @@ struct OneRowGroup<'a> {
     fetcher: &'a Fetcher<'a>,
     source: &'a Source,
     batch_rows: usize,
+    /// See [`TableColumn::is_inferred`].
+    is_inferred: bool,
 }
 
 impl OneRowGroup<'_> {
@@ -184,6 +186,7 @@ impl RowGroups for OneRowGroup<'_> {
             source: self.source.clone(),
             column: chunk.column_descr_ptr(),
             values_left: chunk.num_values(),
+            refuses_nanoseconds: self.is_inferred && chunk.column_type() == PhysicalType::INT96,
             batch_rows: self.batch_rows,
             held: self.source.keeping_failure(self.fetcher.memory.hold(0))?,
             batch: 0,
@@ -225,6 +228,7 @@ struct ReservingPages {
     column: ColumnDescPtr,
     /// How many values the footer promises in the pages that have not been read.
     values_left: i64,
+    refuses_nanoseconds: bool,
     batch_rows: usize,
     held: Held,
     /// The number of the batch that took the latest page, and what all of that batch's pages take.
@@ -257,6 +261,27 @@ impl ReservingPages {
         self.held.grow_to(self.batch_bytes.min(isize::MAX as usize))
     }
 
+    /// The `parquet` crate drops the nanoseconds of 96-bit timestamps as it decodes them, so only the page shows them.
+    fn check_nanoseconds(&self, page: &Page) -> Result<()> {
+        let holds_plain_values = match page {
+            Page::DictionaryPage { .. } => true,
+            Page::DataPage { def_level_encoding, .. } if *def_level_encoding != Encoding::RLE => {
+                page.encoding() == Encoding::PLAIN && self.column.max_def_level() == 0
+            }
+            _ => page.encoding() == Encoding::PLAIN,
+        };
+        if !self.refuses_nanoseconds || !holds_plain_values {
+            return Ok(());
+        }
+        // Each is the nanosecond of a day in eight bytes, and then the day in four.
+        let (values, _) = after_levels(page, &self.column)?.as_chunks::<12>();
+        let mut nanoseconds = values.iter().filter_map(|value| value.first_chunk());
+        if nanoseconds.any(|bytes| i64::from_le_bytes(*bytes) % 1000 != 0) {
+            return Err(too_fine(&self.column.path().string()));
+        }
+        Ok(())
+    }
+
     /// A page's header has no checksum, and with too low a count of values it would shorten a list unnoticed.
     fn count_values(&mut self, page: &Page) -> Result<(), ParquetError> {
         if page.is_dictionary_page() || self.column.max_rep_level() == 0 {
@@ -276,7 +301,7 @@ impl PageReader for ReservingPages {
     fn get_next_page(&mut self) -> Result<Option<Page>, ParquetError> {
         let Some(mut page) = self.pages.get_next_page()? else { return Ok(None) };
         let reserved = self.inflate(&mut page).and_then(|()| self.reserve_for(&page));
-        self.source.keeping_failure(reserved)?;
+        self.source.keeping_failure(reserved.and_then(|()| self.check_nanoseconds(&page)))?;
         self.count_values(&page).map(|()| Some(page))
     }
 

@@ -17,6 +17,7 @@ mod pages;
 mod plain;
 pub(crate) mod reopening;
 mod stream;
+mod validation;
 
 use std::sync::Arc;
 
@@ -30,6 +31,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 pub use self::evolution::widens;
 pub(crate) use self::evolution::{defaults, evolved, field_id, fits};
 pub use self::page_cache::{PageCache, PageFiller};
+pub(crate) use self::validation::check_against_folder;
 use crate::calendar::LegacyCalendar;
 use crate::fetch::Fetcher;
 
@@ -50,6 +52,8 @@ pub(crate) enum Column {
     Flat(Box<flat::Decoder>),
     Library(Box<library::Decoder>),
     Reopening(Box<reopening::Decoder>),
+    /// See [`validation`].
+    Validated(Box<Column>, TableColumn),
 }
 
 impl Column {
@@ -75,10 +79,14 @@ impl Column {
             );
             return Err(ErrorKind::TypeMismatch.with(message));
         }
-        Ok(match flat::Decoder::open(fetcher, field, column)? {
+        let decoder = match flat::Decoder::open(fetcher, field, column)? {
             Some(decoder) => Self::Flat(Box::new(decoder)),
             None => Self::Library(Box::new(library::Decoder::open(fetcher, field, column, piece_rows)?)),
-        })
+        };
+        if fetcher.footer.needs_validation(field, column) {
+            return Ok(Self::Validated(Box::new(decoder), column.clone()));
+        }
+        Ok(decoder)
     }
 
     /// How many of the `count` rows from `first` on can be read in about `bytes`. At least one.
@@ -88,6 +96,7 @@ impl Column {
             Self::Flat(decoder) => Ok(decoder.rows_within(first, bytes)?.min(count)),
             Self::Library(decoder) => decoder.rows_within(first, count, bytes),
             Self::Reopening(decoder) => Ok(decoder.rows_in_run(first)?.min(count)),
+            Self::Validated(decoder, _) => decoder.rows_within(first, count, bytes),
         }
     }
 
@@ -104,16 +113,14 @@ impl Column {
             Self::Flat(decoder) => decoder.read(rows),
             Self::Library(decoder) => decoder.read(rows),
             Self::Reopening(decoder) => decoder.read(rows),
+            Self::Validated(decoder, column) => validation::validated(decoder.read(rows)?, column),
         }
     }
 }
 
 fn converted(array: ArrayRef, column: &TableColumn, calendar: Option<LegacyCalendar>) -> Result<ArrayRef> {
     if column.is_inferred && has_nanoseconds(&array) {
-        let message = format!("column \"{}\" has times that are finer than a microsecond", column.name);
-        let hint =
-            "To read them without their nanoseconds, give columns => 'name type, ...', or load the files.";
-        return Err(ErrorKind::DatetimeOverflow.with(message).with_hint(hint));
+        return Err(too_fine(&column.name));
     }
     let array = if *array.data_type() == column.data_type { array } else { cast(&array, &column.data_type)? };
     match calendar {
@@ -126,6 +133,12 @@ fn has_nanoseconds(array: &ArrayRef) -> bool {
     let is_fine = |value: Option<i64>| value.is_some_and(|nanoseconds| nanoseconds % 1000 != 0);
     array.as_primitive_opt::<TimestampNanosecondType>().is_some_and(|moments| moments.iter().any(is_fine))
         || array.as_primitive_opt::<Time64NanosecondType>().is_some_and(|times| times.iter().any(is_fine))
+}
+
+fn too_fine(column: &str) -> Error {
+    let message = format!("column \"{column}\" has times that are finer than a microsecond");
+    let hint = "To read them without their nanoseconds, give columns => 'name type, ...', or load the files.";
+    ErrorKind::DatetimeOverflow.with(message).with_hint(hint)
 }
 
 fn damaged(reason: impl Into<String>) -> Error {

@@ -190,7 +190,11 @@ impl<'a> Probe<'a> {
         else {
             return None;
         };
-        let field = selected.footer.locate(&job.columns[column])?;
+        let described = selected.split.in_file(&job.columns[column]);
+        let field = selected.footer.locate(&described)?;
+        if selected.footer.needs_validation(field, &described) {
+            return None;
+        }
         let (leaf, chunk) =
             (selected.footer.plain_leaf(field)?, &selected.footer.chunks(selected.group, field)[0]);
         Some(Self { job, selected, predicate, column, field, leaf, chunk })

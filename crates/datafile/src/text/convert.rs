@@ -1,13 +1,14 @@
 //! Makes a column's values from the text of CSV fields or of JSON values, for loads and for files in place.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ListArray, MapArray, StringViewArray, StructArray};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::{DataType, Field, FieldRef, Fields};
 use crossdock_expression::json::{self, Kind};
-use crossdock_expression::{cast, cast_exactly};
+use crossdock_expression::{cast, cast_exactly, shown};
 use crossdock_plan::{Extension, TableColumn, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
@@ -79,6 +80,7 @@ impl Conversion<'_> {
             {
                 let offsets = OffsetBuffer::from_lengths(present().map(|map| json::members(map).count()));
                 let entries = self.of_entries(present(), pair, key, value)?;
+                check_keys(entries.column(0), &offsets)?;
                 Arc::new(MapArray::try_new(field.clone(), offsets, entries, nulls(), *sorted)?)
             }
             _ => {
@@ -147,6 +149,19 @@ fn in_zone(data_type: &DataType, zone: &str) -> DataType {
         DataType::Struct(members) => DataType::Struct(members.iter().map(part).collect()),
         other => other.clone(),
     }
+}
+
+/// JSON may repeat a key, or spell one in two ways, and a map may not.
+fn check_keys(keys: &ArrayRef, offsets: &OffsetBuffer<i32>) -> Result<()> {
+    let keys = shown(keys)?;
+    for span in offsets.windows(2) {
+        let mut seen = HashSet::new();
+        let mut own = (span[0]..span[1]).map(|place| keys.value(place as usize));
+        if let Some(key) = own.find(|key| !seen.insert(*key)) {
+            return Err(ErrorKind::InvalidArgument.with(format!("a map has the key {key:.200} twice")));
+        }
+    }
+    Ok(())
 }
 
 fn misfit(text: &str, target: &DataType) -> Error {

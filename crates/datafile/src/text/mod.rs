@@ -26,7 +26,7 @@ use input::Input;
 pub use sample::Sample;
 pub(crate) use write::write;
 
-use crate::decode::defaults;
+use crate::decode::{check_against_folder, defaults};
 
 /// A batch ends once it has taken this much text.
 const BATCH_BYTES: usize = 2 << 20;
@@ -138,14 +138,15 @@ impl Scanner {
                 Some(_) => conversion.of_text(&texts, &column.data_type),
                 None => conversion.of_json(&texts, &column),
             };
-            let values = values.map_err(|error| {
+            let mut values = values.map_err(|error| {
                 let hint = "Types are inferred from the first rows. To choose them, give columns => 'name type, ...'.";
                 error.context(format_args!("column \"{}\"", column.name)).with_hint(hint)
             })?;
             // An object that lacks the key takes the value of its folder.
             if self.format.csv.is_none() && column.initial_default.is_some() && texts.null_count() > 0 {
-                return Ok(zip(&is_null(&texts)?, &defaults(&column, parsed.rows)?, &values)?);
+                values = zip(&is_null(&texts)?, &defaults(&column, parsed.rows)?, &values)?;
             }
+            check_against_folder(&values, &column)?;
             Ok(values)
         };
         let arrays = self.scan.columns.iter().zip(parsed.columns).map(typed).collect::<Result<_>>()?;

@@ -34,7 +34,7 @@ fn check(given: &ArrayRef, converted: &ArrayRef, may_round: bool) -> Result<()> 
             return check(&cast(given, &DataType::new_list(Utf8View, true))?, converted, may_round);
         }
         (List(_), List(_)) => {
-            return check(given.as_list::<i32>().values(), converted.as_list::<i32>().values(), may_round);
+            return check(&elements(given), &elements(converted), may_round);
         }
         (Map(..), Map(..)) => {
             check(given.as_map().keys(), converted.as_map().keys(), may_round)?;
@@ -42,14 +42,22 @@ fn check(given: &ArrayRef, converted: &ArrayRef, may_round: bool) -> Result<()> 
         }
         (Struct(_), Struct(_)) => {
             let places = matching_members(source, target).unwrap_or_default();
-            let mut members = places.into_iter().zip(converted.as_struct().columns());
-            return members
-                .try_for_each(|(place, member)| check(given.as_struct().column(place), member, may_round));
+            // What lies under a null is no value.
+            let [given, converted] = [given, converted].map(|structs| structs.as_struct().flatten().1);
+            let mut members = places.into_iter().zip(&converted);
+            return members.try_for_each(|(place, member)| check(&given[place], member, may_round));
         }
         (Utf8View, _) => first_cut_text(given.as_string_view(), converted, may_round)?,
         _ => first_changed_value(given, converted, may_round)?,
     };
     lost.map_or(Ok(()), |row| Err(not_whole(&given.slice(row, 1), target)))
+}
+
+/// Those of these lists alone, which may be a slice of more.
+fn elements(lists: &ArrayRef) -> ArrayRef {
+    let lists = lists.as_list::<i32>();
+    let first = lists.offsets()[0] as usize;
+    lists.values().slice(first, lists.offsets()[lists.len()] as usize - first)
 }
 
 fn first_cut_text(texts: &StringViewArray, converted: &ArrayRef, may_round: bool) -> Result<Option<usize>> {
@@ -132,7 +140,10 @@ fn first_changed_value(given: &ArrayRef, converted: &ArrayRef, may_round: bool) 
         (Float32, &Decimal128(_, scale)) => first_float(&|value| fits_scale(&format!("{value:.5e}"), scale)),
         (Float64, &Decimal128(_, scale)) => first_float(&|value| fits_scale(&format!("{value:.14e}"), scale)),
         (Float32 | Float64, integer) if integer.is_integer() => first_float(&|value| value.fract() == 0.0),
-        (Float32 | Decimal128(..), Float32 | Float64) | (Date32 | Timestamp(..), Timestamp(..)) => Ok(None),
+        // A decimal without a fraction may be an id, as an integer may.
+        (Float32 | Decimal128(_, 1..), Float32 | Float64) | (Date32 | Timestamp(..), Timestamp(..)) => {
+            Ok(None)
+        }
         (source, _) => {
             let changed = distinct(given, &try_cast(converted, source)?)?;
             Ok(changed.values().set_indices().next())

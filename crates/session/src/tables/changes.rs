@@ -86,7 +86,7 @@ impl Session {
         };
 
         let leading = [DataType::Utf8View, DataType::Int64, DataType::Int32];
-        let mut types = Vec::from(leading.map(|data_type| Assignment::new(data_type, false)));
+        let mut types = Vec::from(leading.map(|data_type| Assignment { data_type, may_round: true }));
         let mut writing_clauses = Vec::new();
         for (number, action) in (0..).zip(clauses) {
             let Action::Write(values) = action else { continue };

@@ -6,7 +6,7 @@ use crossdock_catalog::{NewColumn, TableDefinition};
 use crossdock_plan::{PartitionKey, TableColumn, Transform};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
-use crossdock_sql::{Bound, ast, char_length, data_type, identifier, second_digits};
+use crossdock_sql::{Bound, ast, char_length, data_type, declares_scale, identifier, second_digits};
 
 use super::declarations::{Key, KeyKind, properties_of};
 use super::unsupported;
@@ -62,11 +62,13 @@ pub(super) fn column(column: &ast::ColumnDef) -> Result<NewColumn> {
     if not_null && is_nullable || defaults > 1 {
         return Err(ErrorKind::Syntax.with(format!("conflicting declarations for column {}", column.name)));
     }
+    let typed = NewColumn::new(identifier(&column.name), data_type(&column.data_type)?);
     Ok(NewColumn {
         not_null,
+        has_derived_scale: typed.has_derived_scale && !declares_scale(&column.data_type),
         second_digits: second_digits(&column.data_type),
         char_length: char_length(&column.data_type),
-        ..NewColumn::new(identifier(&column.name), data_type(&column.data_type)?)
+        ..typed
     })
 }
 

@@ -42,6 +42,7 @@ use crate::tree::{Column, ColumnSet, Output, Scalar, Tree, scalar};
 use crate::typing::{self, TEXT};
 use crate::{Context, Description, Statement, StatementKind, limits, syntax};
 pub use resolutions::{Resolutions, meaning_has_changed};
+pub use scales::declares_scale;
 use scope::Level;
 
 /// As in PostgreSQL's protocol.
@@ -94,7 +95,8 @@ struct Binder<'a> {
     starred_names: BTreeSet<String>,
     /// The columns that names have stood for, since the innermost aggregate's arguments began.
     named_columns: ColumnSet,
-    /// For the columns of tables and of select lists.
+    /// Whether the query is that of `CREATE TABLE AS`, which alone needs `scales`.
+    creates_table: bool,
     scales: BTreeMap<Column, scales::Scale>,
     /// The columns of tables that were declared as `char(n)`.
     blank_padded: ColumnSet,
@@ -142,6 +144,7 @@ impl<'a> Binder<'a> {
             bare_names: BTreeSet::new(),
             starred_names: BTreeSet::new(),
             named_columns: ColumnSet::new(),
+            creates_table: false,
             scales: BTreeMap::new(),
             blank_padded: ColumnSet::new(),
             parameters: parameters.iter().map(canonical).collect(),
@@ -155,12 +158,12 @@ impl<'a> Binder<'a> {
     fn statement(&mut self, statement: &Statement) -> Result<(Vec<String>, Vec<bool>)> {
         let query = statement.query().ok_or_else(|| unsupported("planning a statement that has no query"))?;
         self.note_row_names(query);
+        self.creates_table = matches!(&statement.kind, StatementKind::Sql(syntax) if matches!(**syntax, sqlparser::ast::Statement::CreateTable(_)));
         let wanted = self.context.result_types.as_deref();
         let Named { output, names } = match wanted {
             Some(wanted) => self.inserted(query, wanted)?,
             None => self.query(query)?,
         };
-        let is_shown = !matches!(&statement.kind, StatementKind::Sql(syntax) if matches!(**syntax, sqlparser::ast::Statement::CreateTable(_)));
         let values = (0..names.len()).map(|position| {
             let value = self.tree.columns.value(output.columns[position]);
             match wanted.and_then(|types| types.get(position)) {
@@ -168,8 +171,8 @@ impl<'a> Binder<'a> {
                     typing::assign_to_column(literal_behind(&output, position).unwrap_or(value), column)
                 }
                 None if value.data_type == DataType::Null => typing::convert(value, &TEXT),
-                None if is_shown => Ok(typing::zone::local(value)),
-                None => Ok(self.as_stored(output.columns[position])),
+                None if self.creates_table => Ok(self.as_stored(output.columns[position])),
+                None => Ok(typing::zone::local(value)),
             }
         });
         let values = values.collect::<Result<Vec<_>>>()?;

@@ -6,6 +6,7 @@ use datafusion_common::ScalarValue;
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
+use super::scales::{common_scale, written_scale};
 use super::scope::{Clause, Level};
 use super::{Binder, Named, unsupported};
 use crate::sugar::sets;
@@ -69,16 +70,19 @@ impl Binder<'_> {
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
                 let (Named { output, names }, right) = (binder.body(left)?, binder.body(right)?);
                 binder.note_pairs(&names, &right.names);
+                let sides = vec![output, right.output];
+                let scales = binder.common_scales(&sides);
                 let columns = &mut binder.tree.columns;
-                let mut sides = sets::align(columns, vec![output, right.output], &op.to_string())?;
+                let mut sides = sets::align(columns, sides, &op.to_string())?;
                 let kind = if *op == SetOperator::Intersect { JoinKind::Semi } else { JoinKind::Anti };
-                let output = sets::intersect_or_except(
+                let mut output = sets::intersect_or_except(
                     columns,
                     sides.remove(0),
                     kind,
                     sides.remove(0),
                     *set_quantifier == SetQuantifier::All,
                 );
+                binder.note_scales(&mut output, scales);
                 Ok(Named { output, names })
             }
 
@@ -102,7 +106,10 @@ impl Binder<'_> {
             self.note_pairs(&names, &input.names);
             inputs.push(input.output);
         }
-        Ok(Named { output: self.unite(inputs, all)?, names })
+        let scales = self.common_scales(&inputs);
+        let mut output = self.unite(inputs, all)?;
+        self.note_scales(&mut output, scales);
+        Ok(Named { output, names })
     }
 
     pub(super) fn unite(&mut self, inputs: Vec<Output>, all: bool) -> Result<Output> {
@@ -117,6 +124,7 @@ impl Binder<'_> {
         if width == 0 || rows.rows.iter().any(|row| row.len() != width) {
             return Err(ErrorKind::Syntax.with("VALUES lists must all be the same length"));
         }
+        let mut scales = Vec::new();
         let (mut columns, mut level) =
             self.in_level(Level::new(Vec::new(), Clause::Plain("VALUES")), |binder| {
                 let column = |position: usize| {
@@ -125,7 +133,12 @@ impl Binder<'_> {
                         Some(column) => {
                             values.into_iter().map(|value| typing::assign_to_column(value, column)).collect()
                         }
-                        None => typing::unify(values, "VALUES"),
+                        None => {
+                            let written = rows.rows.iter().map(|row| written_scale(&row[position]));
+                            let types = values.iter().map(|value| value.data_type.clone());
+                            scales.push(common_scale(written.zip(types).collect()));
+                            typing::unify(values, "VALUES")
+                        }
                     }
                 };
                 (0..width).map(column).collect::<Result<Vec<Vec<Expression>>>>()
@@ -145,6 +158,7 @@ impl Binder<'_> {
             self.tree.columns.union(rows)
         };
         output.node = output.node.sort(output.columns.drain(width..).map(ascending).collect());
+        self.note_scales(&mut output, scales);
         Ok(Named { output, names: (1..=width).map(|number| format!("column{number}")).collect() })
     }
 

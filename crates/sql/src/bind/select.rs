@@ -86,8 +86,8 @@ impl Binder<'_> {
             binder.clauses(select, order)
         })?;
         let scales = clauses.items.iter().map(|item| self.scale_of(item)).collect_vec();
-        let result = self.stack(node, clauses, level)?;
-        self.scales.extend(result.output.columns.iter().copied().zip(scales));
+        let mut result = self.stack(node, clauses, level)?;
+        self.note_scales(&mut result.output, scales);
         Ok(result)
     }
 

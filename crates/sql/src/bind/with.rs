@@ -10,6 +10,7 @@ use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator};
 
 use super::query::is_unordered;
+use super::scales::Scale;
 use super::{Binder, Named, unsupported};
 use crate::identifier;
 use crate::references::{may_be_read_again, names_read};
@@ -19,6 +20,7 @@ use crate::typing::{self, names::NUMERIC};
 pub struct CommonTable {
     name: String,
     column_names: Vec<String>,
+    scales: Vec<Scale>,
     rows: Rows,
 }
 
@@ -70,6 +72,7 @@ impl Binder<'_> {
                 _ => self.query(query)?,
             };
             self.rename_columns(names.iter_mut(), &table.alias)?;
+            let scales = self.scales_of(&output);
             // With a single reader, materialising changes nothing that can be seen.
             let rows = if output.node.can_be_shared() {
                 let mut order = output.node.order().to_vec();
@@ -88,6 +91,7 @@ impl Binder<'_> {
             self.common_tables.push(CommonTable {
                 name: identifier(&table.alias.name),
                 column_names: names,
+                scales,
                 rows,
             });
         }
@@ -116,7 +120,7 @@ impl Binder<'_> {
             .iter()
             .any(|table| matches!(table.rows, Rows::PreviousRound { .. }));
         let table = &mut self.common_tables[index];
-        let output = match &mut table.rows {
+        let mut output = match &mut table.rows {
             Rows::Shared { id, order } => {
                 let Output { node, mut columns } = self.tree.read_shared(*id);
                 let keys = order.iter().zip(columns.split_off(table.column_names.len()));
@@ -140,7 +144,10 @@ impl Binder<'_> {
                 self.tree.columns.read(Source::PreviousRound, types.clone())
             }
         };
-        Ok(Some(Named { output, names: table.column_names.clone() }))
+        let names = table.column_names.clone();
+        let scales = table.scales.clone();
+        self.note_scales(&mut output, scales);
+        Ok(Some(Named { output, names }))
     }
 
     fn recursion(
@@ -196,6 +203,7 @@ impl Binder<'_> {
         self.common_tables.push(CommonTable {
             name: identifier(&alias.name),
             column_names: names.to_vec(),
+            scales: Vec::new(),
             rows,
         });
         let output = self.body(step)?.output;

@@ -71,7 +71,13 @@ impl Engine {
             panic!("{name} is a view")
         };
         self.context.result_types = Some(
-            old.columns().iter().map(|column| Assignment::new(column.data_type().clone(), false)).collect(),
+            old.columns()
+                .iter()
+                .map(|column| Assignment {
+                    data_type: column.data_type().clone(),
+                    may_round: !crossdock_plan::has_plain_numeric(column.data_type()),
+                })
+                .collect(),
         );
         let new = self.query(statement);
         self.context.result_types = None;

@@ -74,12 +74,15 @@ impl Folder {
             }
             let mut shape = Shape::of(&files, &listed, format, &given).await?;
             let mut from_paths = path_columns(&listed, &given)?;
-            let columns = self.columns(&mut shape, &mut from_paths)?;
+            let mut columns = self.columns(&mut shape, &mut from_paths)?;
             if given.flag(FILENAME, false)? && shape.has(FILENAME) {
                 return Err(ErrorKind::DuplicateColumn
                     .with(format!("the files have a column \"{FILENAME}\" already")));
             }
             let manifest = manifest_of(listed, &shape, &columns, &from_paths)?;
+            for column in &mut columns {
+                column.is_pruned_by_folders = manifest.columns.contains_key(&column.field_id);
+            }
             let statistics = statistics_of(&manifest, &shape, &columns);
             let version =
                 Version::of_files(columns, manifest, statistics, shape.format, shape.has_one_line_records);
@@ -229,6 +232,7 @@ fn path_columns(listed: &[ListedFile], given: &Given) -> Result<Vec<PathColumn>>
 ///
 /// A file that holds the column itself is read for it. Its folder is then believed only if the sampled footers all
 /// bear theirs out, as those of our own exports do, and never when it says null, which some writers say for `''`.
+/// Once the folders are believed, it is an error to read a value that contradicts its own.
 fn bounds_of(
     values: &ArrayRef,
     given: &PathColumn,

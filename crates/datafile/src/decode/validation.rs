@@ -1,0 +1,80 @@
+//! Columns whose stored values cannot be taken as they are, and are checked as they are read.
+//!
+//! - `crossdock load` once stored the text of a UUID in place of its 16 bytes, and any text as JSON. Tables still hold
+//!   such files.
+//! - A file in a folder such as `day=1` may hold a column `day` of its own, with other values.
+//!
+//! The file's bounds and indexes describe what is stored, so they are not used for such a column.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BinaryViewArray, StringViewArray};
+use arrow::compute::kernels::cmp::distinct;
+use arrow::datatypes::DataType;
+use crossdock_expression::{cast, shown};
+use crossdock_plan::{Extension, TableColumn};
+use crossdock_protocol::{ErrorKind, Result};
+
+use crate::Footer;
+
+const UUID_BYTES: usize = 16;
+
+impl Footer {
+    /// Whether the values of `field` must go through [`validated`] to become those of `column`.
+    pub(crate) fn needs_validation(&self, field: usize, column: &TableColumn) -> bool {
+        match column.extension {
+            Some(Extension::Uuid) => *self.fields()[field].data_type() == DataType::BinaryView,
+            // Statements write field ids, and loads do not.
+            Some(Extension::Json | Extension::Jsonb) => self.field_id(field).is_none(),
+            None => column.folder_value().is_some(),
+        }
+    }
+}
+
+pub(super) fn validated(values: ArrayRef, column: &TableColumn) -> Result<ArrayRef> {
+    let Some(extension) = column.extension else {
+        return check_against_folder(&values, column).map(|()| values);
+    };
+    let (stored, hint) = match extension {
+        Extension::Uuid => (parsed_uuids(&values), "UPDATE or DELETE its row, by way of other columns."),
+        _ => (
+            cast(&values, &extension.data_type()).and_then(|json| cast(&json, &column.data_type)),
+            "To read it as it is, change the column's type to text.",
+        ),
+    };
+    stored.map_err(|error| {
+        error
+            .context(format_args!("column \"{}\" holds a value of another type", column.name))
+            .with_hint(hint)
+    })
+}
+
+/// A value that has another length than a UUID is taken for the text of one.
+fn parsed_uuids(values: &ArrayRef) -> Result<ArrayRef> {
+    let values = values.as_binary_view();
+    let texts: StringViewArray = values
+        .iter()
+        .map(|value| value.filter(|bytes| bytes.len() != UUID_BYTES).map(String::from_utf8_lossy))
+        .collect();
+    let uuids = cast(&(Arc::new(texts) as ArrayRef), &Extension::Uuid.data_type())?;
+    let parsed = cast(&uuids, &DataType::BinaryView)?;
+    let merged = parsed.as_binary_view().iter().zip(values).map(|(parsed, stored)| parsed.or(stored));
+    Ok(Arc::new(merged.collect::<BinaryViewArray>()))
+}
+
+/// Filters skip a file by its folder's value. If a query showed another value, a filter for that would miss its row.
+pub(crate) fn check_against_folder(values: &ArrayRef, column: &TableColumn) -> Result<()> {
+    let Some(expected) = column.folder_value() else { return Ok(()) };
+    let differences = distinct(values, &expected.to_scalar()?)?;
+    let Some(row) = differences.values().set_indices().next() else { return Ok(()) };
+    let text = |value: &ArrayRef| -> Result<_> {
+        Ok(shown(value)?.iter().flatten().next().unwrap_or("null").to_owned())
+    };
+    let message = format!(
+        "column \"{}\" is {:.200} in the file, and {} by its folder",
+        column.name,
+        text(&values.slice(row, 1))?,
+        text(&expected.to_array()?)?
+    );
+    Err(ErrorKind::BadFile.with(message).with_hint("To ignore the folders, give hive_partitioning => false."))
+}
