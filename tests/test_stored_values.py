@@ -8,7 +8,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 from adbc_driver_manager import Error as FlightError
-from harness.clients import Wire, flight, message
+from harness.clients import Wire, flight, http, message
 from lake.files import table  # noqa: F401
 from psycopg.errors import NumericValueOutOfRange
 
@@ -156,7 +156,7 @@ def test_a_session_in_cet_has_summer_time(cluster, zone, summer):
 @pytest.mark.parametrize("options, data, rows", [
     ("(FORMAT csv, HEADER)", b"name\rada\rbob\r", ["ada", "bob"]), ("", b"ada\rbob", ["ada", "bob"]),
     ("", b"ada\nbob\\\r\n", ["ada", "bob\r"]), ("", b"ada\nb\rob\n", []), ("(FORMAT csv)", b"ada\n\\.\nbob\n", []),
-    ("(FORMAT binary)", binary_copy(b"ada") + binary_copy(b"bob"), [])], ids=range(6))
+    ("(FORMAT binary)", binary_copy(b"ada") + binary_copy(b"bob"), []), ("(FORMAT csv, HEADER)", b'"name\nada\n', [])], ids=range(7))
 def test_copy_reads_every_line_or_none(cluster, table, options, data, rows):
     cluster.query(f"CREATE TABLE {table} (name text)")
     if rows:
@@ -206,6 +206,7 @@ def test_text_is_never_given_a_zero_byte(cluster, table):
         assert wire.tags() == "1[22P02]"
     with flight(cluster) as connection, connection.cursor() as cursor, pytest.raises(FlightError, match="zero byte"):
         cursor.execute("SELECT $1::text", ["a\0b"])
+    assert "zero byte" in str(http(f"{cluster.http_url}/api/sql", ("admin", cluster.password), f"INSERT INTO {table} VALUES ('a\0b')"))
 
 
 def test_flight_leaves_a_question_mark_in_a_string_alone(cluster):

@@ -8,6 +8,6 @@ ignored.
 **Cause.** Only a line feed ended a line, and the end of the data was believed whatever came after.
 
 **Fix.** The first line shows how lines end, and a bare carriage return in other data is an error. So are data after a binary
-trailer, or after `\.` in CSV.
+trailer, or after `\.` in CSV. A header whose quote is never closed is an error too: at first this fix took all the data for it.
 
 **Test.** `tests/test_stored_values.py::test_copy_reads_every_line_or_none`

@@ -6,6 +6,6 @@ Lost data. Fixed.
 
 **Cause.** Only literals were checked.
 
-**Fix.** Those refuse it, and so does `convert_from`. Files and Arrow data that hold one are still taken whole.
+**Fix.** Those refuse it, and so do `convert_from` and a statement from the console. Files and Arrow data that hold one are still taken whole.
 
 **Test.** `tests/test_stored_values.py::test_text_is_never_given_a_zero_byte`

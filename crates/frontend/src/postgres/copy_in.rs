@@ -187,6 +187,10 @@ impl CopyIn {
             );
         };
         let Some(line) = format.first_line(rest, last) else { return Ok(None) };
+        // No other code looks inside the header, which would have swallowed every row.
+        if line.has_open_quote && self.awaits_header {
+            return Err(ErrorKind::BadFile.with("COPY, line 1: unterminated CSV quoted field"));
+        }
         let is_return = line.ending == b"\r";
         if !line.ending.is_empty() && *self.ends_lines_in_return.get_or_insert(is_return) != is_return {
             let found = if is_return { "carriage return" } else { "newline" };

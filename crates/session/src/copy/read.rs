@@ -29,6 +29,8 @@ pub struct Line<'a> {
     pub text: &'a [u8],
     /// A line feed, a carriage return or both. The last line may have none.
     pub ending: &'a [u8],
+    /// Whether the data ends inside its quotes.
+    pub has_open_quote: bool,
 }
 
 impl Line<'_> {
@@ -64,6 +66,7 @@ impl LineFormat {
                     return Some(Line {
                         text,
                         ending: &rest[..if rest.starts_with(b"\r\n") { 2 } else { 1 }],
+                        has_open_quote: false,
                     });
                 }
                 b'\\' if !self.csv => index += 1,
@@ -73,7 +76,7 @@ impl LineFormat {
                 _ => {}
             }
         }
-        (last && !bytes.is_empty()).then_some(Line { text: bytes, ending: &[] })
+        (last && !bytes.is_empty()).then_some(Line { text: bytes, ending: &[], has_open_quote: is_quoted })
     }
 
     /// `bytes` are whole lines, of which the last may lack its line break.

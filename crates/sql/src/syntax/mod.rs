@@ -190,6 +190,9 @@ pub fn parse_within(text: &str, mut make_room: impl FnMut(usize) -> Result<()>) 
     if text.len() > MAX_TEXT_BYTES {
         return Err(ErrorKind::TooComplex.with(format!("statement is longer than {MAX_TEXT_BYTES} bytes")));
     }
+    if text.contains('\0') {
+        return Err(ErrorKind::InvalidText.with("a statement cannot hold a zero byte"));
+    }
     make_room(text.len() * TOKENIZING_BYTES)?;
     let tokens = lexer::tokenize(text)?;
     make_room(4 * text.len() + tokens.iter().map(|token| most_tree_bytes(&token.token)).sum::<usize>())?;
