@@ -41,8 +41,9 @@ def test_a_uuid_that_an_earlier_load_stored_as_text_is_read_as_that_uuid(lake, t
 def test_json_that_an_earlier_load_did_not_check_is_checked_when_it_is_read(lake, table, tmp_path):
     lake.query(f"CREATE TABLE {table} (id bigint, body jsonb)")
     lake.load(table, write(tmp_path / "a.json", '{"id": 0, "body": {"a": 2, "b": 1}}'))
-    append_unchecked(lake, table, {"id": [1], "body": ['{"b":1,"a":0,  "a":2}']})
-    assert lake.query(f"SELECT DISTINCT body::text FROM {table}") == [('{"a": 2, "b": 1}',)]
+    loose = '{"b":1,"a":0,  "a":2}'
+    append_unchecked(lake, table, {"id": [1], "body": [loose]}, bounds={2: loose.encode()})
+    assert lake.value(f"SELECT count(*) FROM {table} WHERE body::text = %s", ['{"a": 2, "b": 1}']) == 2
     append_unchecked(lake, table, {"id": [2], "body": ["ada"]})
     with pytest.raises(psycopg.errors.InvalidTextRepresentation, match="ada"):
         lake.query(f"SELECT body ->> 'a' FROM {table}")

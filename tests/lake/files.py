@@ -58,13 +58,14 @@ def catalog_of(cluster):
     return RestCatalog("crossdock", uri=f"{cluster.http_url}/iceberg", auth=login)
 
 
-def append_unchecked(cluster, name, columns, **options):
+def append_unchecked(cluster, name, columns, bounds=None, **options):
     """Adds a file without field ids to a table that has been loaded before, as a load that checked no value would."""
     table = catalog_of(cluster).load_table(f"public.{name}")
     rows, url = pa.table(columns), f"{table.location()}/data/{secrets.token_hex(4)}.parquet"
     with table.io.new_output(url).create() as output:
         pq.write_table(rows, output, **options)
     file = DataFile.from_args(content=DataFileContent.DATA, file_path=url, file_format=FileFormat.PARQUET, partition=Record(),
-                              record_count=len(rows), file_size_in_bytes=len(table.io.new_input(url)), spec_id=table.spec().spec_id)
+                              record_count=len(rows), file_size_in_bytes=len(table.io.new_input(url)), spec_id=table.spec().spec_id,
+                              lower_bounds=bounds, upper_bounds=bounds)
     with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
         append.append_data_file(file)

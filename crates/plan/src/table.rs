@@ -124,6 +124,12 @@ impl TableColumn {
         Assignment { data_type: self.sql_type(), may_round: !self.has_derived_scale }
     }
 
+    /// Whether the bounds in manifests hold for its values as they are read. Those of `jsonb` may be of text that
+    /// was loaded as it came, and is made canonical only by the scan.
+    pub fn obeys_stored_bounds(&self) -> bool {
+        self.extension != Some(Extension::Jsonb)
+    }
+
     /// The value that every row of a file must have, for a column that [`FileSplit::in_file`] gave.
     pub fn folder_value(&self) -> Option<&ScalarValue> {
         let value = &self.initial_default.as_ref()?.0;
