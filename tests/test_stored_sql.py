@@ -132,3 +132,14 @@ def test_for_update_is_obeyed_in_a_view_that_an_earlier_version_stored(start_clu
             with pytest.raises(psycopg.errors.SerializationFailure):
                 connection.execute("UPDATE t SET n = 0; COMMIT")
     assert cluster.query("SELECT * FROM locked") == [(4,)]
+
+
+def test_a_view_that_an_earlier_version_stored_reads_no_column_that_takes_the_name_of_another(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross")
+    store_as_an_earlier_version_did(cluster, "old", "SELECT net FROM t")
+    cluster.query("ALTER TABLE t ADD COLUMN note text")
+    assert cluster.query("SELECT * FROM old") == [(1,)]
+    cluster.query("ALTER TABLE t RENAME net TO old_net; ALTER TABLE t RENAME gross TO net")
+    with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+        cluster.query("SELECT * FROM old")

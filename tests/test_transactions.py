@@ -134,6 +134,7 @@ def test_repeatable_read_keeps_the_versions_of_its_first_query_even_of_a_dropped
     ("CREATE VIEW {s}.v AS SELECT * FROM {s}.t; CREATE TABLE {s}.new AS SELECT * FROM {s}.v; DROP TABLE {s}.t", "INSERT INTO {s}.t VALUES (2)"),
     ("CREATE TABLE {s}.new AS SELECT * FROM {s}.t; ALTER TABLE {s}.t RENAME TO old; ALTER TABLE {s}.new RENAME TO t", "INSERT INTO {s}.t VALUES (2)"),
     ("ALTER TABLE {s}.t ADD COLUMN m text; UPDATE {s}.t SET m = n; ALTER TABLE {s}.t DROP COLUMN n", "INSERT INTO {s}.t VALUES (2)"),
+    ("ALTER TABLE {s}.t ADD COLUMN m text; UPDATE {s}.t SET m = n; ALTER TABLE {s}.t RENAME n TO old; ALTER TABLE {s}.t RENAME m TO n", "INSERT INTO {s}.t VALUES (2)"),
     ("ALTER TABLE {s}.t ADD COLUMN m int; UPDATE {s}.t SET m = 5", "ALTER TABLE {s}.t ADD COLUMN gone text; ALTER TABLE {s}.t DROP COLUMN gone"),
     ("DROP TABLE {s}.t", "CREATE OR REPLACE TABLE {s}.t AS SELECT 5 AS n"),
     ("DROP SCHEMA {s} CASCADE", "CREATE TABLE {s}.new (n int)"),
@@ -228,6 +229,7 @@ def test_the_console_refuses_what_it_would_forget_before_the_next_run(cluster, s
     ("INSERT INTO t VALUES (2)", "ALTER TABLE t RENAME TO u"),
     ("CREATE OR REPLACE TABLE t AS SELECT 5 AS n", "INSERT INTO t VALUES (2)"),
     ("SELECT * FROM t; ALTER TABLE t RENAME TO u", "INSERT INTO t VALUES (2)"),
+    ("SELECT * FROM t; ALTER TABLE t RENAME n TO m", "INSERT INTO t VALUES (2)"),
 ])
 def test_transactions_that_rely_on_nothing_of_each_others_both_commit(cluster, s, a, ours, theirs):
     a.execute("CREATE TABLE t AS SELECT 1 AS n; SELECT * FROM t")

@@ -8,6 +8,7 @@ Broken promise. Open.
 
 **Fix.** For now the statement warns of each plain view that it keeps, and `RESTRICT` refuses the drop. dbt puts `CASCADE` on every drop,
 so it cannot be refused. Nor can it simply be obeyed: dbt learns from `pg_depend`, which is empty here, which views go, and fails when it
-renames one that it believes to exist. If `pg_depend` were filled, dbt would expect views to follow a renamed table, which they do not.
+renames one that it believes to exist. We tried it with a hook that drops a seed's view: `dbt build --full-refresh` then fails.
+If `pg_depend` were filled, dbt would expect views to follow a renamed table, which they do not.
 
 **Test.** `tests/known_issues/test_views.py::test_cascade_drops_the_views_that_read_a_table`

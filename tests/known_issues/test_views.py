@@ -1,4 +1,7 @@
 """Stored SQL and clauses that do not yet do what they do in PostgreSQL."""
+import json
+
+import psycopg
 import pytest
 from test_stored_sql import run, store_as_an_earlier_version_did  # noqa: F401
 
@@ -15,13 +18,19 @@ def test_a_literal_in_an_old_view_is_one_moment_for_all_readers(start_cluster):
         assert read_in("Asia/Tokyo") == read_in("Europe/Berlin")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier version did not store which columns a view read")
-def test_an_old_view_does_not_read_a_column_that_has_taken_the_name_of_another(start_cluster):
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an earlier version did not store which columns a materialized view read")
+def test_an_old_materialized_view_reads_no_column_that_takes_the_name_of_another(start_cluster):
     cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross")
-    store_as_an_earlier_version_did(cluster, "old", "SELECT net FROM t")
-    cluster.query("ALTER TABLE t RENAME net TO old_net; ALTER TABLE t RENAME gross TO net")
-    assert cluster.query("SELECT * FROM old") != [(2,)]
+    cluster.query("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross; CREATE MATERIALIZED VIEW old AS SELECT net FROM t")
+    cluster.coordinator.kill()
+    for path in (cluster.stores[0].dir / "objects/tables").rglob("*.json"):
+        metadata = json.loads(path.read_text())
+        if metadata.get("properties", {}).pop("crossdock.query-environment", None):
+            del metadata["crossdock-crc32"]
+            path.write_text(json.dumps(metadata))
+    cluster.restore().query("ALTER TABLE t RENAME net TO old_net; ALTER TABLE t RENAME gross TO net")
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        cluster.query("REFRESH MATERIALIZED VIEW old")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="DROP TABLE ... CASCADE keeps the views that read the table")

@@ -169,7 +169,8 @@ impl Changes {
             };
             (reads.contains_key(folder) && is_replaced()).then_some(folder)
         });
-        let narrowed = self.drafts.values().filter(|draft| draft.drops_a_column()).map(|draft| &draft.folder);
+        let narrowed =
+            self.drafts.values().filter(|draft| draft.replaces_a_column()).map(|draft| &draft.folder);
         for folder in replaced.chain(narrowed) {
             if let Some((read, current)) = reads.get(folder).zip(root.pointer_in(folder))
                 && current.metadata != *read

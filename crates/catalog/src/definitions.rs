@@ -11,8 +11,8 @@ use crate::names::{already_exists, check_name, missing, missing_schema, not_a_ta
 use crate::root::{Entry, Pointer};
 use crate::transaction::Change;
 use crate::{
-    Acl, Catalog, ColumnChange, DEFAULT_SCHEMA, Object, Privilege, TEMPORARY_SCHEMA, TableChange,
-    TableDefinition, Transaction, View,
+    Acl, Catalog, ColumnChange, DEFAULT_SCHEMA, Object, Privilege, QueryEnvironment, TEMPORARY_SCHEMA,
+    TableChange, TableDefinition, Transaction, View,
 };
 
 /// Views are kept in the root, which is rewritten by every commit.
@@ -100,6 +100,19 @@ impl Transaction {
             None => self.own_new(&object)?,
         }
         self.bind(name, Some(Entry::View(Arc::new(view))))
+    }
+
+    /// The views that an earlier version stored as bare text, whoever may see them.
+    pub fn views_without_environment(&self) -> Vec<TableRef> {
+        self.names(|entry| {
+            matches!(entry, Entry::View(view) if view.environment.resolutions.is_none() && !view.is_external_table)
+        })
+    }
+
+    /// For one of those. It needs no right, since the view goes on meaning what it does now.
+    pub fn set_environment(&mut self, name: &TableRef, environment: QueryEnvironment) -> Result<()> {
+        let view = self.view(name).ok_or_else(|| missing(name))?;
+        self.bind(name, Some(Entry::View(Arc::new(View { environment, ..View::clone(&view) }))))
     }
 
     /// A table's files stay until the queries that pinned it have ended.

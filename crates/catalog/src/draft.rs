@@ -128,10 +128,18 @@ impl Draft {
         self.created.is_some()
     }
 
-    pub fn drops_a_column(&self) -> bool {
-        self.changes
-            .iter()
-            .any(|change| matches!(change, TableChange::Column { change: ColumnChange::Drop, .. }))
+    /// Whether it drops a column, or gives the name of one to another.
+    pub fn replaces_a_column(&self) -> bool {
+        let mut freed = HashSet::new();
+        self.changes.iter().any(|change| match change {
+            TableChange::Column { change: ColumnChange::Drop, .. } => true,
+            TableChange::Column { name, change: ColumnChange::Rename(new_name) } => {
+                freed.insert(name);
+                freed.contains(new_name)
+            }
+            TableChange::AddColumn(column) => freed.contains(&column.name),
+            _ => false,
+        })
     }
 
     /// Takes files out of the table, whether they were committed or are this draft's own.

@@ -200,7 +200,7 @@ impl Transaction {
         self.changes.check_watched(&self.catalog.shared.ledger.root())
     }
 
-    /// If this transaction drops the table or a column of it, or gives its name to another, it may have
+    /// If this transaction drops the table or a column of it, or gives the name of either to another, it may have
     /// copied the values first. So the commit then fails if anyone else has written to the table since this snapshot.
     pub fn note_read(&self, name: &TableRef) {
         if let Ok((folder, Some(pointer))) = self.locate(name) {

@@ -31,6 +31,14 @@ impl Session {
             self.check_view_may_be_renamed(&name).await?;
             return self.catalog.rename(&name, &TableRef { name: simple_name(new_name)?, ..name.clone() });
         }
+        use ast::AlterTableOperation::{AddColumn, DropColumn, RenameColumn};
+        if alter
+            .operations
+            .iter()
+            .any(|step| matches!(step, AddColumn { .. } | DropColumn { .. } | RenameColumn { .. }))
+        {
+            self.settle_old_views_of(&name).await?;
+        }
         for operation in &alter.operations {
             let table = self.table(&name).await?;
             let changes = self.changes_for(operation, &name, &table).await?;

@@ -9,6 +9,7 @@ use crossdock_sql::ast::{ObjectName, ObjectType};
 
 use super::declarations::QUERY;
 use super::replace::not_materialized;
+use super::views::may_name;
 use super::{simple_name, unsupported};
 use crate::Session;
 
@@ -77,11 +78,7 @@ impl Session {
                 read.any(|table| names.contains(&TableRef { version: None, ..table }))
             })
         };
-        // Most views need not be parsed.
-        let mentions_one = |query: &str| {
-            let query = query.to_ascii_lowercase();
-            names.iter().any(|name| query.contains(&name.name.to_ascii_lowercase().replace('"', "\"\"")))
-        };
+        let mentions_one = |query: &str| names.iter().any(|name| may_name(query, name));
         let mut views = self.catalog.views();
         views.retain(|name| {
             self.catalog.view(name).is_some_and(|view| mentions_one(&view.query) && reads_one(&view.query))

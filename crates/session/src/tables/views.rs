@@ -95,6 +95,23 @@ impl Session {
         Ok(environment)
     }
 
+    /// An earlier version kept only a view's text. Before the columns of `table` change, each such view that
+    /// may read it is told which columns it reads now.
+    pub(super) async fn settle_old_views_of(&mut self, table: &TableRef) -> Result<()> {
+        for name in self.catalog.views_without_environment() {
+            let Some(view) = self.catalog.view(&name).filter(|view| may_name(&view.query, table)) else {
+                continue;
+            };
+            // A view that fails already is left as it is.
+            let Ok(owner) = self.session_of_owner(&name) else { continue };
+            if let Ok(found) = owner.as_ref().unwrap_or(self).check_view(&name, &view.query, false).await {
+                let environment = QueryEnvironment { time_zone: None, column_names: Vec::new(), ..found };
+                self.catalog.set_environment(&name, environment)?;
+            }
+        }
+        Ok(())
+    }
+
     /// A materialized view is a table that remembers its query. Returns the number of its rows.
     async fn create_materialized_view(
         &mut self,
@@ -153,6 +170,11 @@ impl Session {
             .await?;
         self.catalog.replace(append, urls_of(&table.data_files(None).await?), Rewrite::Exclusive)
     }
+}
+
+/// Rules out most queries without parsing them.
+pub(super) fn may_name(query: &str, table: &TableRef) -> bool {
+    query.to_ascii_lowercase().contains(&table.name.to_ascii_lowercase().replace('"', "\"\""))
 }
 
 /// A position would count from the start of the view's query, not of the statement.
