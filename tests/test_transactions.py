@@ -350,6 +350,10 @@ def test_a_rollback_takes_back_cursors_modes_and_on_commit_drop(a):
     ("EXPLAIN (GENERIC_PLAN) SELECT 1", "0A000"),
     ("EXPLAIN (ANALYSE, BUFFERS) SELECT 1 / n FROM generate_series(0, 1) s(n)", "22012"),
     ("SHOW EXTERNAL TABLES", "0A000"),
+    ("BEGIN READ ONLY; SELECT 1; SET TRANSACTION READ WRITE", "25001"),
+    ("BEGIN READ ONLY; SAVEPOINT s; BEGIN READ WRITE", "25001"),
+    ("CREATE TABLE t (n int, m int); CREATE VIEW v AS SELECT n FROM t; ALTER TABLE t DROP n RESTRICT", "2BP01"),
+    ("CREATE TABLE IF NOT EXISTS t (n int CONSTRAINT k UNIQUE, m int CONSTRAINT k UNIQUE)", "22023"),
 ])
 def test_a_mode_or_a_clause_is_obeyed_or_refused(a, script, expected):
     assert sqlstate(a, script) == expected
@@ -358,7 +362,7 @@ def test_a_mode_or_a_clause_is_obeyed_or_refused(a, script, expected):
 def test_clauses_that_tools_send_are_accepted(a):
     a.execute("CREATE TABLE t (n int PRIMARY KEY NOT ENFORCED, m int, UNIQUE (m) DEFERRABLE); CREATE VIEW v AS SELECT * FROM t")
     a.execute("CREATE INDEX CONCURRENTLY i ON t USING btree (n DESC) INCLUDE (m) WITH (fillfactor = 70); DROP INDEX i CASCADE")
-    a.execute("ANALYZE t (m); VACUUM (FULL, ANALYZE) t; DESCRIBE SELECT 1; DROP VIEW v RESTRICT")
+    a.execute("ANALYZE t (m); VACUUM (FULL, ANALYZE) t; DESCRIBE SELECT 1; DROP VIEW v RESTRICT; ALTER TABLE t DROP m RESTRICT")
     a.execute("EXPLAIN (ANALYZE 'off', COSTS false, FORMAT JSON) SELECT 1 / n FROM generate_series(0, 1) s(n)")
 
 

@@ -2,7 +2,7 @@
 
 Broken promise. Fixed.
 
-**How it showed.** `SET TRANSACTION SNAPSHOT`, a change of isolation after the first query, `BEGIN READ ONLY` inside a block, and other
+**How it showed.** `SET TRANSACTION SNAPSHOT`, a change of isolation or to `READ WRITE` after the first query, `BEGIN READ ONLY` inside a block, and other
 systems' clauses such as `CREATE SCHEMA ... CLONE`. Likewise `ENFORCED` on a key, `DROP ... RESTRICT`, options of `EXPLAIN`, `VACUUM` and
 `COPY`, the columns of `ANALYZE`, and a `FILTER` on `CALL`.
 

@@ -432,8 +432,13 @@ impl Session {
 impl Block {
     fn set(&mut self, modes: &Modes) -> Result<()> {
         let repeatable_read = modes.repeatable_read.unwrap_or(self.repeatable_read);
-        if repeatable_read != self.repeatable_read && (self.has_read || !self.savepoints.is_empty()) {
+        let is_under_way = self.has_read || !self.savepoints.is_empty();
+        if repeatable_read != self.repeatable_read && is_under_way {
             let message = "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint";
+            return Err(ErrorKind::ActiveTransaction.with(message));
+        }
+        if self.read_only && modes.read_only == Some(false) && is_under_way {
+            let message = "transaction read-write mode must be set before any query or savepoint";
             return Err(ErrorKind::ActiveTransaction.with(message));
         }
         self.repeatable_read = repeatable_read;

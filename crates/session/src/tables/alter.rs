@@ -64,7 +64,11 @@ impl Session {
             RenameColumn { old_column_name, new_column_name } => {
                 vec![of_column(old_column_name, ColumnChange::Rename(identifier(new_column_name)))]
             }
-            DropColumn { column_names, if_exists, .. } => {
+            DropColumn { column_names, if_exists, drop_behavior, has_column_keyword: _ } => {
+                if let Some(behavior) = drop_behavior {
+                    let views = self.views_that_read_columns(table, column_names);
+                    self.keep_views(&views, *behavior == ast::DropBehavior::Restrict)?;
+                }
                 let names = column_names.iter().filter(|name| !if_exists || exists(name));
                 names.map(|name| of_column(name, ColumnChange::Drop)).collect()
             }

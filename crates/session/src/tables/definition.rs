@@ -142,8 +142,13 @@ impl Session {
         for constraint in &create.constraints {
             declared.push(self.table_key(constraint)?);
         }
-        let mut keys = Vec::new();
+        let mut keys: Vec<Key> = Vec::new();
         for key in declared {
+            // `IF NOT EXISTS` would take `AlreadyExists` to be about the table.
+            if let Some(name) = key.name.as_ref().filter(|&name| keys.iter().any(|other| other.name == *name))
+            {
+                return Err(ErrorKind::InvalidArgument.with(format!("two keys are named \"{name}\"")));
+            }
             keys.push(key.resolve(table, &numbered, &keys)?);
         }
         for key in keys.iter().filter(|key| key.kind == KeyKind::Primary) {

@@ -2,10 +2,11 @@
 //!
 //! A view finds its tables by name, so it may outlive them. Only `CASCADE` and `RESTRICT` look for such views.
 
-use crossdock_catalog::Kind;
+use crossdock_catalog::{Kind, Table, View};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::ast::{ObjectName, ObjectType};
+use crossdock_sql::ast::{Ident, ObjectName, ObjectType};
+use crossdock_sql::identifier;
 
 use super::declarations::QUERY;
 use super::replace::not_materialized;
@@ -44,14 +45,28 @@ impl Session {
         if what == ObjectType::Index || !(cascade || restrict) {
             return Ok(());
         }
-        for view in self.views_that_read(&existing) {
-            if restrict {
-                return Err(ErrorKind::HasDependents.with(format!("cannot drop what view {view} reads")));
-            }
-            self.warnings
-                .push(format!("view {view} is kept, and fails until what it reads is created again"));
+        self.keep_views(&self.views_that_read(&existing), restrict)
+    }
+
+    /// `views` read what is being dropped. `RESTRICT` refuses that, and `CASCADE` says that they stay.
+    pub(super) fn keep_views(&mut self, views: &[TableRef], restrict: bool) -> Result<()> {
+        if let Some(view) = views.first().filter(|_| restrict) {
+            return Err(ErrorKind::HasDependents.with(format!("cannot drop what view {view} reads")));
         }
+        self.warnings
+            .extend(views.iter().map(|view| format!("view {view} is kept, although what it reads is gone")));
         Ok(())
+    }
+
+    /// Only those that the user may see.
+    pub(super) fn views_that_read_columns(&self, table: &Table, columns: &[Ident]) -> Vec<TableRef> {
+        let reads_one = |view: &View| {
+            let read = view.environment.columns_read.get(&table.uuid());
+            read.is_some_and(|read| columns.iter().any(|column| read.contains_key(&identifier(column))))
+        };
+        let mut views = self.catalog.views();
+        views.retain(|name| self.catalog.view(name).is_some_and(|view| reads_one(&view)));
+        views
     }
 
     fn drop_schema(&mut self, schema: &str, if_exists: bool, cascade: bool) -> Result<()> {
