@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Reading, wait_until
+from harness import Reading, Running, wait_until
 
 SERIES = "generate_series(1, 100000000000) x(a)"
 IN_A_JOIN = f"SELECT max(a * b % 1009) FROM {SERIES}, generate_series(1, 100000) y(b) WHERE a < 1000000000000"
@@ -162,3 +162,19 @@ def test_pg_cancel_backend_stops_a_fetch_from_a_cursor_that_is_not_the_latest_qu
     assert cluster.value(f"SELECT pg_cancel_backend({pid})")
     assert_nothing_is_left(cluster)
     assert client.read_all().sqlstate == "57014"
+
+
+def test_every_statement_that_cancels_is_served_while_the_store_is_away(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS id")
+    others = "FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND query = '{sql}'"
+    ways = ["CANCEL QUERY '{query}'", "SELECT pg_cancel_backend({pid})", "SELECT pg_terminate_backend({pid})",
+            f"SELECT pg_cancel_backend(pid) {others}", f"SELECT pg_terminate_backend(pid) {others}"]
+    cluster.stores[0].pause()
+    for number, way in enumerate(ways):
+        sql = f"SELECT id + {number} FROM t"
+        job = Running(cluster, sql)
+        [query] = wait_until(lambda: cluster.query("SELECT query_id FROM system.queries WHERE sql = %s", [sql]), "it to wait")[0]
+        cluster.query(way.format(query=query, sql=sql, pid=job.connection.info.backend_pid))
+        wait_until(job.is_done, "the statement to end")
+        assert job.error and job.error.sqlstate in (None, "57014"), way

@@ -151,9 +151,10 @@ class Clients:
         wait_until(has_ended, "a new write to be acknowledged", timeout_s=120)
 
 
-@pytest.mark.parametrize("stores", [2, 3])
-def test_disks_that_go_back_at_random_under_writes_and_failovers_lose_nothing(start_cluster, tmp_path, stores):
-    """One disk at a time is emptied, or is given any earlier state of its own, also one from before an earlier repair."""
+@pytest.mark.parametrize("stores, relapses", [(2, 0), (3, 0), (2, 2)])
+def test_disks_that_go_back_at_random_under_writes_and_failovers_lose_nothing(start_cluster, tmp_path, stores, relapses):
+    """One disk at a time is emptied, or is given any earlier state of its own, also one from before an earlier repair.
+    With `relapses`, that happens to it again while it is being repaired."""
     cluster, rng = start_cluster(start=False, stores=stores, coordinator_options=["--standby"]), random.Random(SEED + stores)
     standby = cluster.add_node("coordinator", list(cluster.coordinator.options))
     coordinators = [cluster.coordinator, standby]
@@ -165,6 +166,10 @@ def test_disks_that_go_back_at_random_under_writes_and_failovers_lose_nothing(st
     standby.start()
     clients, backups = Clients(cluster, coordinators), {store: [] for store in cluster.stores}
 
+    def go_back(store):
+        disk = rng.choice([None, backups[store][-1], rng.choice(backups[store])])
+        store.swap_disk(disk).start() if disk else store.restart(wipe_disk=True)
+
     def harm(number):
         store = rng.choice(cluster.stores)
         backups[store].append(store.copy_disk(tmp_path / str(number)))
@@ -172,10 +177,13 @@ def test_disks_that_go_back_at_random_under_writes_and_failovers_lose_nothing(st
         crashed = [node for node in coordinators if rng.random() < 0.3]
         for node in crashed:
             node.kill(wipe_disk=rng.random() < 0.5)
-        disk = rng.choice([None, backups[store][-1], rng.choice(backups[store])])
-        store.swap_disk(disk).start() if disk else store.restart(wipe_disk=True)
+        go_back(store)
         for node in crashed:
             node.start()
+        for relapse in range(relapses):
+            time.sleep(rng.random())
+            backups[store].append(store.copy_disk(tmp_path / f"{number}.{relapse}"))
+            go_back(store)
 
     with ThreadPoolExecutor(5) as threads:
         running = [threads.submit(clients.repeat, step) for step in [clients.insert] * 2 + [clients.count] + [clients.read] * 2]
@@ -230,3 +238,45 @@ def test_writes_wait_for_a_second_store_that_restarts_in_the_middle_of_them(star
             is_over.set()
     for writer in writers:
         writer.result()
+
+
+def test_files_that_were_deleted_while_a_disk_was_away_go_when_it_catches_up(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, stores=2)
+    store, other = cluster.stores
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    backup = store.copy_disk(tmp_path / "backup")
+    expired = {file for file in files_of(store) if file.suffix == ".parquet"}
+    cluster.query("INSERT OVERWRITE t SELECT 2")
+    cluster.query("CALL expire_versions(t, 1)")
+    has_expiry = lambda: "expired" in (other.dir / "objects/catalog/root-copy.json").read_text()
+    wait_until(lambda: not has_expiry() and not expired & files_of(store), "the expired file to be swept")
+    lose_disk(cluster, store, backup)
+    assert expired and not expired & files_of(store)
+    lose_disk(cluster, other)
+    assert without_caches(cluster).query("SELECT n FROM t") == [(2,)]
+
+
+def test_the_audit_trail_is_copied_back_to_a_store_that_lacks_no_table_file(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, stores=2)
+    store = cluster.stores[1]
+    backup = store.copy_disk(tmp_path / "backup")
+    cluster.query("CREATE SCHEMA noted")
+    assert cluster.value("SELECT count(*) FROM system.audit WHERE sql = 'CREATE SCHEMA noted'") == 1
+    trail = list(store.dir.glob("objects/history/*"))
+    store.swap_disk(backup).start()
+    wait_until(lambda: trail and all(file.exists() for file in trail), "the trail to have two copies again")
+
+
+def test_a_store_that_is_emptied_while_the_coordinator_starts_catches_up(start_cluster):
+    cluster = start_cluster(workers=1, stores=2, coordinator_options=["--witness-seconds", 600])
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    cluster.coordinator.kill()
+    cluster.workers[0].kill()
+    for store in cluster.stores:
+        store.restart()
+    cluster.coordinator.start()
+    wait_until(lambda: "waiting for workers" in cluster.coordinator.log().rpartition("starting role")[2], "the stores to be read")
+    cluster.stores[0].restart(wipe_disk=True)
+    cluster.workers[0].start()
+    cluster.wait_for_workers(1)
+    assert cluster.value("SELECT n FROM t") == 1 and files_of(cluster.stores[0]) == files_of(cluster.stores[1])

@@ -169,6 +169,33 @@ def test_a_cluster_that_no_worker_has_joined_gives_way_to_one_that_a_worker_reme
     assert cluster.coordinator.wait() != 0 and "a worker remembers cluster" in this_life_of(cluster.coordinator)
 
 
+def test_a_young_cluster_gives_way_to_one_that_was_on_its_stores_before_it(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS id")
+    *emptied, witness = cluster.nodes
+    for node in cluster.nodes:
+        node.kill()
+    for node in emptied:
+        node.dir.rename(tmp_path / node.name)
+        node.start()
+    cluster.wait_for_workers(1)
+    cluster.query("CREATE TABLE u (id int)")
+    cluster.coordinator.restart()
+    cluster.wait_for_workers(1)
+    witness.start()
+    assert cluster.coordinator.wait() != 0 and "a worker remembers cluster" in this_life_of(cluster.coordinator)
+    assert cluster.coordinator.start().wait() != 0
+
+    # The worker that joined the accidental cluster cannot stop the true one.
+    for node in cluster.coordinator, cluster.stores[0]:
+        node.swap_disk(tmp_path / node.name)
+    for node in cluster.stores[0], cluster.coordinator, *cluster.workers:
+        node.restart()
+    wait_until(lambda: "refused a worker" in this_life_of(cluster.coordinator), "that worker to be heard")
+    cluster.wait_for_workers(1)
+    assert cluster.value("SELECT id FROM t") == 1
+
+
 def with_a_standby(start_cluster, tmp_path):
     """Returns a cluster that has no worker, its standby, and a backup from before the last commit."""
     cluster = start_cluster(workers=0, coordinator_options=["--standby"])

@@ -209,3 +209,19 @@ def test_a_query_can_be_cancelled_during_a_handover(start_cluster, way):
         job.cancel()
     with pytest.raises(psycopg.errors.QueryCanceled):
         job.rows()
+
+
+def test_a_handover_waits_for_the_parts_of_a_result_that_have_not_been_asked_for(start_cluster):
+    cluster = start_cluster(workers=1, coordinator_options=["--standby", "--drain-seconds", 600])
+    sql, idle = "SELECT n FROM generate_series(1, 1000) AS s(n)", cluster.connect()
+    in_parts = {"adbc.flight.sql.rpc.call_header.crossdock-connections": "2"}
+    with flight(cluster, **in_parts) as connection, connection.cursor() as cursor:
+        [part], _ = cursor.adbc_execute_partitions(sql)
+    cluster.coordinator.terminate()
+    with pytest.raises(psycopg.errors.AdminShutdown):
+        wait_until(lambda: not idle.execute("SELECT 1"), "idle connections to be closed")
+    with flight(cluster, **in_parts) as connection, connection.cursor() as cursor:
+        assert cursor.execute(sql).fetch_arrow_table().num_rows == 1000
+        cursor.adbc_read_partition(part)
+        assert cursor.fetch_arrow_table().num_rows == 1000
+    assert cluster.coordinator.wait() == 0

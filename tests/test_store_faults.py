@@ -164,6 +164,19 @@ def test_tables_can_be_dropped_and_a_coordinator_started_on_a_disk_that_is_wholl
     assert cluster.value("SELECT sum(n) FROM kept") == 6
 
 
+def test_a_coordinator_starts_though_a_full_store_lacks_a_file_of_the_audit_trail(start_cluster, small_disk):
+    cluster = start_cluster(workers=1, stores=2, start=False)
+    full, other = cluster.stores
+    full.dir = small_disk / "store"
+    cluster.restore().query("CREATE TABLE t (n int)")
+    cluster.coordinator.kill()
+    (other.dir / "objects/history").mkdir(exist_ok=True)
+    with open(other.dir / "objects/history/large", "wb") as file:
+        file.truncate(shutil.disk_usage(full.dir).total)
+    cluster.restore().query("DROP TABLE t")
+    assert "have only one copy" in cluster.coordinator.log()
+
+
 def test_a_table_can_be_dropped_while_another_program_keeps_the_disk_full(start_cluster, small_disk):
     """A log that grows takes whatever room is freed."""
     cluster = start_cluster(start=False, workers=1)

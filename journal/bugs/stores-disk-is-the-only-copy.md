@@ -15,8 +15,7 @@ write races with the copying. With one store there is no second disk, and no fix
 
 **Cost.** Tables take twice the space, and twice the traffic to write. A loaded file's second copy passes through the coordinator.
 Every commit needs the first two stores, and one that adds files needs all. Statements in flight fail when a store is found to be
-behind, and nothing is served until it has caught up. The first start of an existing cluster copies all its files once. Files that were
-deleted while a disk was away stay on that disk.
+behind, and nothing is served until it has caught up. The first start of an existing cluster copies all its files once.
 On two stores, with debug builds on one overloaded machine, the median `INSERT` of one row went from 55 ms to 134 ms.
 
 **Test.** `tests/test_catching_up.py::test_every_store_in_turn_may_lose_its_disk`, and the rest of that file.

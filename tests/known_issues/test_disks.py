@@ -9,7 +9,7 @@ from harness import Relay, Running, wait_until
 from harness.clients import silent_query, wait_for_state
 
 
-@pytest.mark.xfail(strict=True, reason="if the first worker to be heard has lost its disk too, emptied stores are taken for new ones")
+@pytest.mark.xfail(strict=True, reason="if the only workers to be heard have lost their disks too, emptied stores are taken for new ones")
 def test_emptied_stores_are_not_served_while_one_worker_of_two_remembers(start_cluster):
     cluster = start_cluster(workers=2)
     cluster.query("CREATE TABLE t AS SELECT 1 AS id")
@@ -52,3 +52,15 @@ def test_an_encrypted_cancel_is_served_during_a_handover(start_cluster, tmp_path
     wait_until(lambda: "draining" in cluster.coordinator.log(), "the drain to begin")
     time.sleep(1)
     job.connection.cancel_safe(timeout=5)
+
+
+@pytest.mark.xfail(strict=True, reason="CANCEL QUERY needs a new session, which waits until a handover is over")
+def test_cancel_query_is_served_during_a_handover(start_cluster):
+    cluster = start_cluster(workers=1, coordinator_options=["--standby", "--drain-seconds", 600])
+    sql, idle = silent_query(), cluster.connect()
+    Running(cluster, sql)
+    query = wait_for_state(cluster, sql, "running")
+    cluster.coordinator.terminate()
+    with pytest.raises(psycopg.errors.AdminShutdown):
+        wait_until(lambda: not idle.execute("SELECT 1"), "idle connections to be closed")
+    psycopg.connect(cluster.url(), connect_timeout=3).execute(f"CANCEL QUERY '{query}'")

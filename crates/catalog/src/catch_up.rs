@@ -2,9 +2,10 @@
 //!
 //! It happens between a takeover and the first answer, so no write that could still commit is under way. A store's
 //! mark is raised last, and only if the store has not restarted meanwhile, so an interrupted run is simply repeated.
-//! Nothing is deleted: a file that only an old disk has is waste, but harmless.
+//! It also loses the files that were deleted while its disk was away.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use crossdock_protocol::{Epoch, ErrorKind, Result};
 use crossdock_storage::{HISTORY_FOLDER, Storage, TABLES_FOLDER};
@@ -12,12 +13,15 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use uuid::Uuid;
 
-use crate::expiry::unless_gone;
+use crate::Shared;
 use crate::root::Root;
 use crate::stores::{self, Mark, Marks, Sequence};
 
 /// Each holds up to about 15 MiB.
 const CONCURRENT_COPIES: usize = 16;
+
+/// The size of each file in a folder of one store, by path.
+type Listing = HashMap<String, u64>;
 
 /// Returns the sequence that every mark has then reached.
 pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
@@ -36,15 +40,22 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
         };
         pending.push((position, version));
     }
-    if count > 1 {
-        // The audit trail is written without commits, so the marks say nothing of it.
-        copy_missing(storage, HISTORY_FOLDER, &vec![true; count]).await?;
-    }
+    copy_history(storage).await?;
     if count > 1 && !pending.is_empty() {
-        copy_missing(storage, TABLES_FOLDER, &is_behind).await?;
-        if stores_behind(&Marks::read(storage).await?, root)? != is_behind {
-            return Err(ErrorKind::Conflict.with("the stores have changed while files were copied"));
-        }
+        let before = Marks::read(storage).await?;
+        let check_unchanged = async || {
+            let now = Marks::read(storage).await?;
+            let is_same =
+                stores_behind(&now, root)? == is_behind && now.incarnations() == before.incarnations();
+            is_same
+                .then_some(())
+                .ok_or_else(|| ErrorKind::Conflict.with("a store has changed while it was read"))
+        };
+        let listings = list_each(storage, TABLES_FOLDER).await?;
+        check_unchanged().await?;
+        delete_waste(storage, &listings, &is_behind).await?;
+        copy_missing(storage, &listings, &is_behind).await?;
+        check_unchanged().await?;
     }
     let caught_up = Sequence::first_of(root.epoch);
     for (position, version) in pending {
@@ -75,13 +86,57 @@ pub(crate) fn stores_behind(marks: &Marks, root: &Root) -> Result<Vec<bool>> {
     }
 }
 
-/// Fills `folder` on each store that `is_target` names.
-async fn copy_missing(storage: &Storage, folder: &str, is_target: &[bool]) -> Result<()> {
+/// A store that restarts may have lost files of the audit trail, though its mark is up to date.
+pub(crate) async fn keep_history_copied(shared: Arc<Shared>) {
+    loop {
+        shared.ledger.until_a_store_restarts().await;
+        if let Err(error) = copy_history(&shared.files.storage).await {
+            tracing::warn!(%error, "cannot compare the copies of the audit trail");
+        }
+    }
+}
+
+/// The audit trail is written without commits, so the marks say nothing of it.
+async fn copy_history(storage: &Storage) -> Result<()> {
+    if storage.store_count() == 1 {
+        return Ok(());
+    }
+    let listings = list_each(storage, HISTORY_FOLDER).await?;
+    match copy_missing(storage, &listings, &vec![true; listings.len()]).await {
+        // Only a coordinator that serves can make room.
+        Err(error) if error.kind == ErrorKind::DiskFull => {
+            tracing::warn!(%error, "some files of the audit trail have only one copy");
+            Ok(())
+        }
+        outcome => outcome,
+    }
+}
+
+async fn list_each(storage: &Storage, folder: &str) -> Result<Vec<Listing>> {
     let listings = storage.each_store().map(|store| async move {
         let files = store.list(folder).await?.into_iter();
-        Result::<HashMap<_, _>>::Ok(files.map(|file| (file.path, file.bytes)).collect())
+        Ok(files.map(|file| (file.path, file.bytes)).collect())
     });
-    let listings = try_join_all(listings).await?;
+    try_join_all(listings).await
+}
+
+/// A store that is not behind has every committed file. So one that it should hold, and lacks, is waste on its neighbour.
+async fn delete_waste(storage: &Storage, listings: &[Listing], is_behind: &[bool]) -> Result<()> {
+    let mut deletions = Vec::new();
+    for position in (0..listings.len()).filter(|&position| is_behind[position]) {
+        // If we are slow, a successor may by then have a new file under a name that can be used again.
+        for path in listings[position].keys().filter(|path| !may_have_been_reused(path)) {
+            let lacks_it = |holder: usize| !is_behind[holder] && !listings[holder].contains_key(path);
+            if storage.holders_of(path).any(lacks_it) {
+                deletions.push(async move { storage.store(position).delete(path).await });
+            }
+        }
+    }
+    stream::iter(deletions).buffer_unordered(CONCURRENT_COPIES).try_collect().await
+}
+
+/// Gives each store that `is_target` names the files that it should hold, and that only others have.
+async fn copy_missing(storage: &Storage, listings: &[Listing], is_target: &[bool]) -> Result<()> {
     let mut copies = Vec::new();
     for (from, listing) in listings.iter().enumerate() {
         for (path, &bytes) in listing {
@@ -89,18 +144,25 @@ async fn copy_missing(storage: &Storage, folder: &str, is_target: &[bool]) -> Re
                 let may_differ = !is_target[from] && may_have_been_reused(path);
                 to != from && is_target[to] && (may_differ || !listings[to].contains_key(path))
             };
-            for to in storage.holders_of(path).filter(is_needed_by) {
-                // A file that has gone since it was listed was waste, which a predecessor was still sweeping.
-                copies.push(async move {
-                    unless_gone(storage.copy_between(from, to, path, bytes).await).map(drop)
-                });
-            }
+            let targets = storage.holders_of(path).filter(is_needed_by);
+            copies.extend(targets.map(|to| copy(storage, from, to, path, bytes)));
         }
     }
     if !copies.is_empty() {
-        tracing::warn!(folder, files = copies.len(), "copying files to the stores that lack them");
+        tracing::warn!(files = copies.len(), "copying files to the stores that lack them");
     }
     stream::iter(copies).buffer_unordered(CONCURRENT_COPIES).try_collect().await
+}
+
+async fn copy(storage: &Storage, from: usize, to: usize, path: &str, bytes: u64) -> Result<()> {
+    match storage.copy_between(from, to, path, bytes).await {
+        // Something is missing: either the file, which was waste that is being swept, or our unfinished upload.
+        Err(error) if error.kind == ErrorKind::Corrupt => match storage.store(from).find(path).await? {
+            None => Ok(()),
+            Some(_) => Err(ErrorKind::Conflict.with(format!("the copy of {path} was cut short: {error}"))),
+        },
+        outcome => outcome,
+    }
 }
 
 /// Each of our own writes has a folder that is named by a UUID. Other tools may use a deleted file's name again.

@@ -28,6 +28,7 @@ mod fit;
 mod foreign;
 mod foreign_files;
 mod foreign_snapshots;
+mod founding;
 mod history;
 mod layout;
 mod lineage;
@@ -150,6 +151,7 @@ impl Catalog {
         sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;
         let background = join(sweep::run(shared.clone()), rollback::keep_root_current(shared.clone()));
         let background = join(background, sources::staging::keep_cleaning(shared.clone()));
+        let background = join(background, catch_up::keep_history_copied(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
         let writer = shared.clone();
         let commits =

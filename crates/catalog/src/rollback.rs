@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result};
+use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result};
 use crossdock_resources::CheckpointFile;
 use crossdock_storage::Storage;
 use parking_lot::Mutex;
@@ -19,7 +19,7 @@ use crate::lineage::Lineage;
 use crate::root::Root;
 use crate::root_store::{Latest, RootStore};
 use crate::stores::Marks;
-use crate::{Catalog, Shared};
+use crate::{Catalog, Shared, founding};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -36,7 +36,7 @@ pub(crate) struct Witnesses {
 /// Whom a new coordinator must hear from before it may believe the stores.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Awaited {
-    /// The stores are empty. Any worker can say whether they are new.
+    /// The stores are empty. A worker that remembers a cluster can say that they are not new.
     AnyWorker,
     /// The hosts of the workers that may remember more than the stores do.
     Workers(BTreeSet<String>),
@@ -102,6 +102,13 @@ impl Catalog {
         ledger.root().has_had_no_worker && ledger.witnesses.workers.lock().is_empty()
     }
 
+    /// Whether a worker that remembers the `other` cluster shows that our stores were not new, but emptied.
+    pub fn must_give_way_to(&self, other: ClusterId) -> bool {
+        self.has_had_no_worker()
+            || self.epoch() == Epoch(1) && self.tables().is_empty()
+            || founding::has_displaced(self.cluster(), other)
+    }
+
     pub async fn awaited_witnesses(storage: &Storage) -> Result<Awaited> {
         Ok(match RootStore::new(storage).latest().await? {
             None => Awaited::AnyWorker,
@@ -114,7 +121,9 @@ impl Catalog {
     pub async fn is_contradicted_by(storage: &Storage, commit: Checkpoint) -> Result<bool> {
         Ok(match RootStore::new(storage).read_first().await? {
             Some((root, _)) if root.cluster == commit.cluster => !root.includes(commit),
-            Some((root, _)) => root.has_had_no_worker,
+            Some((root, _)) => {
+                root.has_had_no_worker || founding::has_displaced(root.cluster, commit.cluster)
+            }
             None => true,
         })
     }

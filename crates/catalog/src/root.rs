@@ -122,11 +122,11 @@ impl Pointer {
 }
 
 impl Root {
-    pub fn first() -> Self {
+    pub fn first(cluster: ClusterId) -> Self {
         Self {
             _checksum: IgnoredAny,
             format: FORMAT,
-            cluster: ClusterId(Uuid::new_v4()),
+            cluster,
             epoch: Epoch(0),
             revision: 0,
             lineage: Some(Lineage::default()),
@@ -610,6 +610,10 @@ impl Ledger {
             self.witnesses.needs_commit.notify_one();
         }
         Ok(())
+    }
+
+    pub async fn until_a_store_restarts(&self) {
+        self.stores.has_restarted.notified().await;
     }
 
     fn install(&self, root: Root) {

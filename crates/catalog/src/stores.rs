@@ -15,6 +15,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use uuid::Uuid;
 
 use crate::checksum;
@@ -108,6 +109,11 @@ impl Marks {
         })
     }
 
+    /// Which life of each store answered.
+    pub fn incarnations(&self) -> Vec<Option<u64>> {
+        self.0.iter().map(|found| found.as_ref()?.1.incarnation()).collect()
+    }
+
     /// Fails if any mark is that of another cluster, or of another place in the list.
     pub fn check_places(&self, cluster: ClusterId) -> Result<()> {
         let mut marks =
@@ -134,11 +140,22 @@ pub(crate) struct Stores {
     /// Counts the commits that have asked for the marks to be raised.
     requests: AtomicU64,
     raising: tokio::sync::Mutex<()>,
+    /// Which life of each store answered the last check.
+    incarnations: Mutex<Vec<Option<u64>>>,
+    /// Told when those change, and at the first check.
+    pub has_restarted: Notify,
 }
 
 impl Stores {
     pub fn new(storage: Storage, reached: Sequence) -> Self {
-        Self { storage, reached: Mutex::new(reached), requests: 0.into(), raising: Default::default() }
+        Self {
+            storage,
+            reached: Mutex::new(reached),
+            requests: 0.into(),
+            raising: Default::default(),
+            incarnations: Mutex::default(),
+            has_restarted: Notify::new(),
+        }
     }
 
     pub fn reached(&self) -> Sequence {
@@ -147,9 +164,13 @@ impl Stores {
 
     /// Fails with `StoreLostData` if a store is not as we left it, and with `Superseded` if we are asked to yield.
     pub async fn check(&self, ours: Checkpoint) -> Result<()> {
-        try_join_all((0..self.storage.store_count()).map(|position| self.read_mark(position, ours)))
-            .await
-            .map(drop)
+        let marks = (0..self.storage.store_count()).map(|position| self.read_mark(position, ours));
+        let found: Vec<_> =
+            try_join_all(marks).await?.iter().map(|(_, version)| version.incarnation()).collect();
+        if std::mem::replace(&mut *self.incarnations.lock(), found.clone()) != found {
+            self.has_restarted.notify_one();
+        }
+        Ok(())
     }
 
     /// Says which of the files at `paths` is missing. If none is, every copy of each is on a disk whose mark has got

@@ -10,7 +10,7 @@ use crate::expiry::unless_gone;
 use crate::root::Root;
 use crate::root_store::{Latest, RootStore};
 use crate::stores::{self, Marks, Sequence};
-use crate::{catch_up, rollback};
+use crate::{catch_up, founding, rollback};
 
 /// After losing this many races, a successor asks its predecessor to stop committing.
 const TRIES_BEFORE_ASKING: u32 = 3;
@@ -60,7 +60,7 @@ async fn take_next_epoch(
     let (root, version) = match (roots.latest().await?, witnesses.first()) {
         (Some(Latest { root, version, .. }), _) => (root, version),
         (None, Some(witness)) => return Err(stores::lost(0, witness.cluster)),
-        (None, None) => (Root::first(), None),
+        (None, None) => (Root::first(founding::new_cluster(storage)), None),
     };
     check_location(storage, &root, &location).await?;
     if let Some(witness) = witnesses.iter().find(|witness| witness.cluster != root.cluster) {

@@ -14,7 +14,7 @@ use crossdock_planner::{Outputs, Stage};
 use crossdock_protocol::messages::{
     Assignment, Registration, Stores, ToCoordinator, ToWorker, Usage, Welcome,
 };
-use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result, Secret, WorkerId};
+use crossdock_protocol::{Checkpoint, ClusterId, Error, ErrorKind, Result, Secret, WorkerId};
 use crossdock_resources::essential;
 use crossdock_scheduler::TICK;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
@@ -133,22 +133,29 @@ impl Reception {
     }
 
     /// A coordinator whose own disk is empty or old cannot tell that the stores' are too, but a worker can.
-    /// Waits for the `awaited` workers for up to `patience`, and for a moment for any other.
+    /// Waits for the `awaited` workers for up to `patience`, and for a moment for any other. A worker that remembers
+    /// nothing may have lost its disk too, so after one of those the others are still given a moment.
     pub(crate) async fn hear_witnesses(mut self, awaited: Awaited, patience: Duration) -> Self {
         let mut absent = match &awaited {
             Awaited::AnyWorker => BTreeSet::from(["any".to_owned()]),
             Awaited::Workers(hosts) => hosts.clone(),
         };
         let began = Instant::now();
+        let mut last_arrival = began;
         let mut has_said_why = false;
         let mut arriving = FuturesUnordered::new();
-        while self.early.is_empty() || !absent.is_empty() {
-            let deadline = began + if has_said_why { patience } else { FIRST_WORKER_WAIT };
+        while !absent.is_empty() || self.early.values().all(|(_, worker)| worker.checkpoint.is_none()) {
+            let deadline = match has_said_why && !absent.is_empty() {
+                true => began + patience,
+                false => (last_arrival + FIRST_WORKER_WAIT).min(began + patience.max(FIRST_WORKER_WAIT)),
+            };
             tokio::select! {
                 connection = self.listener.accept() => arriving.push(registration(connection, None)),
                 Some(arrived) = arriving.next() => if let Some((connection, registration)) = arrived {
                     absent.retain(|host| awaited != Awaited::AnyWorker && *host != registration.host);
-                    self.early.insert(registration.incarnation, (connection, registration));
+                    if self.early.insert(registration.incarnation, (connection, registration)).is_none() {
+                        last_arrival = Instant::now();
+                    }
                 },
                 () = sleep_until(deadline) => {
                     if absent.is_empty() || deadline >= began + patience {
@@ -265,10 +272,7 @@ impl Host {
             if matches!(refusal.kind, ErrorKind::StoreLostData | ErrorKind::Superseded) {
                 self.control.close(refusal);
             }
-        } else if self.catalog.has_had_no_worker()
-            || self.catalog.epoch() == Epoch(1) && self.catalog.tables().is_empty()
-        {
-            // Nothing speaks for this cluster against the worker's: the stores were not new, but emptied.
+        } else if self.catalog.must_give_way_to(remembered.cluster) {
             self.catalog.record_last_checkpoint(remembered);
             self.control.close(refusal);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crossdock_catalog::{Awaited, Catalog};
 use crossdock_protocol::messages::Registration;
-use crossdock_protocol::{Checkpoint, ErrorKind, Result};
+use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result};
 use crossdock_resources::CheckpointFile;
 use crossdock_storage::Storage;
 
@@ -44,6 +44,19 @@ pub(crate) async fn open_catalog(
     let catalog = Catalog::open(storage.clone(), remembered).await?;
     catalog.record_checkpoints_in(file);
     Ok(catalog)
+}
+
+/// A store that loses its disk during a start can be refilled by the next, like one that had lost it before.
+pub(crate) async fn explain_failed_start(storage: &Storage, error: Error) -> Error {
+    let is_loss = |error: &Error| error.kind == ErrorKind::StoreLostData;
+    if !is_loss(&error) || storage.store_count() == 1 {
+        return error;
+    }
+    // This fails if a store is not the one that first answered at its address.
+    match wait_for_stores(storage).await {
+        Err(changed) if is_loss(&changed) => Error { kind: ErrorKind::StoreUnavailable, ..changed },
+        _ => error,
+    }
 }
 
 /// Workers are listed as they join. This takes out those that have left.

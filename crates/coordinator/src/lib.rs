@@ -137,7 +137,8 @@ struct Parts {
 }
 
 impl Coordinator {
-    /// Waits for the stores, takes the next epoch, and starts listening for workers.
+    /// Waits for the stores, takes the next epoch, and starts listening for workers. After `StoreUnavailable`,
+    /// another start may succeed.
     pub async fn start(config: CoordinatorConfig) -> Result<Self> {
         let CoordinatorConfig {
             address,
@@ -157,12 +158,18 @@ impl Coordinator {
         let reception = threads.run(Reception::open(address, secret)).await??;
         let address = reception.address();
 
-        identity::wait_for_stores(&storage).await?;
-        let file = CheckpointFile::in_folder(&folder);
-        let awaited = identity::awaited_workers(&storage, &file).await?;
-        let reception = threads.run(reception.hear_witnesses(awaited, witness_patience)).await?;
-        let catalog =
-            identity::open_catalog(&storage, file, &reception.early_workers(), restore_revision).await?;
+        let open = async {
+            identity::wait_for_stores(&storage).await?;
+            let file = CheckpointFile::in_folder(&folder);
+            let awaited = identity::awaited_workers(&storage, &file).await?;
+            let reception = threads.run(reception.hear_witnesses(awaited, witness_patience)).await?;
+            let workers = reception.early_workers();
+            Ok((identity::open_catalog(&storage, file, &workers, restore_revision).await?, reception))
+        };
+        let (catalog, reception) = match open.await {
+            Ok(opened) => opened,
+            Err(error) => return Err(identity::explain_failed_start(&storage, error).await),
+        };
         tracing::info!(cluster = %catalog.cluster(), epoch = %catalog.epoch(), %address, "coordinating");
 
         let peers = Peers::new(links, catalog.epoch(), None);
@@ -217,7 +224,7 @@ impl Coordinator {
         Box::pin(async move {
             self.0.tenure.note_use();
             self.0.tenure.confirm_now().await.map_err(|error| self.for_clients(error))?;
-            self.0.catalog.settle().await
+            self.0.catalog.settle().await.map_err(|error| self.for_clients(error))
         })
     }
 
@@ -225,8 +232,8 @@ impl Coordinator {
     pub fn confirm_epoch_recently(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
             self.0.tenure.note_use();
-            self.0.tenure.confirm_unless_recent().await?;
-            self.0.catalog.settle().await
+            self.0.tenure.confirm_unless_recent().await.map_err(|error| self.for_clients(error))?;
+            self.0.catalog.settle().await.map_err(|error| self.for_clients(error))
         })
     }
 

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(3);
 const LAST_RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
 
-/// A store has lost data while we served, and there are others that it may catch up from. That takes a new start.
+/// A store has lost data since we started, and there are others that it may catch up from. That takes a new start.
 #[derive(Debug)]
 pub struct MustCatchUp;
 
@@ -32,14 +32,21 @@ async fn deposed(coordinator: &Coordinator) -> anyhow::Error {
     }
 }
 
+async fn start(config: CoordinatorConfig) -> Result<Coordinator> {
+    let has_several_stores = config.stores.len() > 1;
+    Coordinator::start(config).await.map_err(|error| match error.kind {
+        ErrorKind::StoreUnavailable if has_several_stores => anyhow::Error::new(error).context(MustCatchUp),
+        _ => error.into(),
+    })
+}
+
 /// Serves as the only coordinator, deposing any other. On `shutdown`, queries in flight fail.
 pub async fn alone(
     config: CoordinatorConfig,
     frontend: FrontendConfig,
     shutdown: &CancellationToken,
 ) -> Result<()> {
-    let Some(coordinator) = shutdown.run_until_cancelled(Coordinator::start(config)).await.transpose()?
-    else {
+    let Some(coordinator) = shutdown.run_until_cancelled(start(config)).await.transpose()? else {
         return Ok(());
     };
     let handover = frontend.handover.clone();
@@ -79,7 +86,7 @@ pub async fn with_standbys(
     let release = CancellationToken::new();
     let mut holding = AbortOnDropHandle::new(lease_thread.spawn(essential(hold(lease??, release.clone()))));
     let coordinator = tokio::select! {
-        coordinator = Coordinator::start(config) => coordinator?,
+        coordinator = start(config) => coordinator?,
         lost = &mut holding => return lost?.map(drop),
         () = shutdown.cancelled() => return Ok(()),
     };

@@ -40,6 +40,8 @@ pub struct Handover {
     pub(crate) http: Gate,
     /// A load opens new connections as it goes, so the HTTP port stays open until the last one has ended.
     pub(crate) loads: TaskTracker,
+    /// The same for the Flight port, and results that are sent in parts.
+    pub(crate) parted_results: TaskTracker,
     pub(crate) audit: Arc<Mutex<Option<Audit>>>,
 }
 
@@ -113,12 +115,11 @@ async fn peek<const BYTES: usize>(client: &TcpStream) -> std::io::Result<[u8; BY
 impl Handover {
     /// Returns once every connection that was being served has ended.
     pub async fn drain(&self) {
-        let http = async {
-            self.loads.close();
-            self.loads.wait().await;
-            self.http.drain().await;
-        };
-        tokio::join!(self.postgres.drain(), self.flight.drain(), http);
+        tokio::join!(
+            self.postgres.drain(),
+            self.flight.drain_after(&self.parted_results),
+            self.http.drain_after(&self.loads)
+        );
     }
 
     /// The last thing that a coordinator writes. It gives up soon if the store is away.
@@ -183,6 +184,12 @@ impl Gate {
         timeout(GRACE, self.served.wait()).await.ok();
         self.closing.cancel();
         self.served.wait().await;
+    }
+
+    async fn drain_after(&self, work: &TaskTracker) {
+        work.close();
+        work.wait().await;
+        self.drain().await;
     }
 
     async fn forward_to(&self, successor: String) {

@@ -256,7 +256,9 @@ impl Statement {
         match self.syntax() {
             Some(Query(_)) => {
                 let tables = crossdock_sql::table_references(&self.parsed, &Default::default());
-                !tables.iter().all(system::shows_cluster_state)
+                !tables
+                    .iter()
+                    .all(|table| system::shows_cluster_state(table) || pg_catalog::shows_sessions(table))
             }
             Some(Close { .. } | Deallocate { .. } | Discard { .. } | Fetch { .. } | UNLISTEN { .. }) => false,
             _ => self.takes_a_snapshot() && !matches!(self.parsed.kind, StatementKind::CancelQuery(_)),

@@ -110,6 +110,11 @@ impl Storage {
         Self { priority, ..self.clone() }
     }
 
+    /// The stores' addresses, as the operator wrote them.
+    pub fn urls(&self) -> impl Iterator<Item = &str> {
+        self.shards.iter().map(|shard| shard.url.as_str())
+    }
+
     pub fn store_count(&self) -> usize {
         self.shards.len()
     }

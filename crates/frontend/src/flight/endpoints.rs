@@ -23,6 +23,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 use uuid::Uuid;
 
 use super::options::Options;
@@ -38,8 +40,11 @@ const QUEUED_BYTES: usize = 64 << 20;
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The results that are being sent in parts. All connections share it.
-#[derive(Default)]
-pub struct PartedResults(Mutex<HashMap<Uuid, PartedResult>>);
+pub struct PartedResults {
+    results: Mutex<HashMap<Uuid, PartedResult>>,
+    /// A successor would not know their tickets, so a handover waits for them.
+    under_way: TaskTracker,
+}
 
 struct PartedResult {
     owner: UserId,
@@ -47,6 +52,7 @@ struct PartedResult {
     /// `None` for a part that has been asked for.
     unclaimed: Vec<Option<Part>>,
     _sending: AbortOnDropHandle<()>,
+    _place: TaskTrackerToken,
 }
 
 enum Item {
@@ -71,9 +77,19 @@ struct Receipts {
 }
 
 impl PartedResults {
+    pub fn new(under_way: TaskTracker) -> Self {
+        Self { results: Mutex::default(), under_way }
+    }
+
+    /// `None` once a handover has begun. The result is then sent whole, which any coordinator can do.
+    pub fn reserve(&self) -> Option<TaskTrackerToken> {
+        Some(self.under_way.token()).filter(|_| !self.under_way.is_closed())
+    }
+
     /// Runs the query until it is known whether the result has more than one part, and returns its endpoints.
     pub async fn start(
         self: &Arc<Self>,
+        place: TaskTrackerToken,
         rows: Rows,
         options: &Options,
         owner: UserId,
@@ -99,7 +115,7 @@ impl PartedResults {
         let id = Uuid::new_v4();
         let registry = Arc::downgrade(self);
         // The lock is taken first, so that the task cannot remove its entry before that is there.
-        let mut results = self.0.lock();
+        let mut results = self.results.lock();
         let sending = spawn(async move {
             let others_are_taken = Notify::new();
             let sent = tokio::try_join!(
@@ -112,7 +128,7 @@ impl PartedResults {
             drop(charge);
             forget(&registry, id);
         });
-        results.insert(id, PartedResult { owner, schema, unclaimed, _sending: sending });
+        results.insert(id, PartedResult { owner, schema, unclaimed, _sending: sending, _place: place });
 
         let locations = options.locations.iter().cycle().take(count);
         let endpoints = locations.zip(0u32..).map(|(location, number)| {
@@ -130,7 +146,7 @@ impl PartedResults {
         let claim = || {
             let (id, number) = ticket.value.split_first_chunk().filter(|_| ticket.type_url == TICKET_TYPE)?;
             let number = u32::from_le_bytes(number.try_into().ok()?) as usize;
-            let mut results = self.0.lock();
+            let mut results = self.results.lock();
             let result = results.get_mut(&Uuid::from_bytes(*id)).filter(|result| result.owner == user)?;
             Some((result.schema.clone(), result.unclaimed.get_mut(number)?.take()?))
         };
@@ -145,7 +161,7 @@ impl PartedResults {
 
 fn forget(registry: &Weak<PartedResults>, id: Uuid) {
     if let Some(registry) = registry.upgrade() {
-        registry.0.lock().remove(&id);
+        registry.results.lock().remove(&id);
     }
 }
 

@@ -36,7 +36,7 @@ use self::endpoints::PartedResults;
 use self::options::Options;
 use self::service::Service;
 use crate::bodies;
-use crate::handover::Gate;
+use crate::handover::Handover;
 use crate::http::authenticate;
 use crate::sockets::{Rationed, Socket, Tls, serve_each, too_late_to_log_in};
 
@@ -52,9 +52,10 @@ struct Door {
 }
 
 /// Serves until dropped, which closes every connection.
-pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, gate: &Gate) {
+pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, handover: &Handover) {
+    let gate = &handover.flight;
     let closing = gate.closing.clone();
-    let parted = Arc::new(PartedResults::default());
+    let parted = Arc::new(PartedResults::new(handover.parted_results.clone()));
     serve_each(listener, tls, b"h2", gate, move |socket, peer| {
         attend(socket, peer, database.clone(), parted.clone(), closing.clone())
     })

@@ -70,13 +70,13 @@ impl Service {
                 update(session, handle).await?;
                 return Ok(no_tickets().try_with_schema(&Schema::empty())?);
             }
-            if options.locations.is_empty() {
+            let Some(place) = self.parted.reserve().filter(|_| !options.locations.is_empty()) else {
                 return Ok(ticket_for(TicketStatementQuery { statement_handle: handle.encode()? }.as_any()));
-            }
+            };
             let allowance = session.allowance();
             let rows = query(session, &statement, &handle).await?;
             let info = no_tickets().try_with_schema(&schema_of(rows.columns()))?.with_ordered(true);
-            Ok(info.with_endpoints(self.parted.start(rows, &options, owner, &allowance).await?))
+            Ok(info.with_endpoints(self.parted.start(place, rows, &options, owner, &allowance).await?))
         };
         submit.await.map(Response::new).map_err(status)
     }

@@ -103,6 +103,11 @@ pub(crate) fn view(name: &TableRef) -> Option<String> {
     DEFINITIONS.get(name).map(|definition| definition.text.clone())
 }
 
+/// Whether a client may need it to find a session to cancel. Nothing in these is kept in the catalog.
+pub(crate) fn shows_sessions(name: &TableRef) -> bool {
+    ["pg_stat_activity", "_session"].iter().any(|table| *name == TableRef::current(SCHEMAS[0], *table))
+}
+
 fn is_always_empty(name: &ast::ObjectName) -> bool {
     table_name(name).is_ok_and(|name| DEFINITIONS.get(&name).is_some_and(|definition| definition.is_empty))
 }
