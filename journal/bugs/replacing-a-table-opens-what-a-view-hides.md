@@ -10,7 +10,8 @@ Security hole. Fixed.
 A view notes who could choose the rows of each relation that it names. If the first is not among the second, and may not read what the view
 combines that relation with, the view is refused to those from whom it hides something, and a materialized one is not refreshed.
 
-**Cost.** Two new members of the root. A view that an earlier version wrote has no such note, and is protected only once it is created again.
+**Cost.** Two new members of the root. A view that an earlier version wrote has no such note, so it does not trust even a table's
+owner to replace it until the view is created again.
 
 **Test.** `tests/clients/test_rights.py::test_replacing_what_a_view_reads_shows_no_hidden_row`,
 `test_a_view_goes_on_over_a_replacement_that_gains_its_maker_nothing`

@@ -83,11 +83,13 @@ impl Session {
         name: &TableRef,
     ) -> Option<UserId> {
         let placer = self.catalog.acl(&Object::relation(name)).placed_by?;
+        // A view that an earlier version wrote trusts nobody.
         let trusted = match view {
-            Some(view) => self.catalog.view(view)?.environment.trusted.get(&name.to_string())?.clone(),
-            None => statement.trusted.as_ref()?.get(&name.to_string())?.clone(),
+            Some(view) => self.catalog.view(view)?.environment.trusted.get(&name.to_string()).cloned(),
+            None => statement.trusted.as_ref()?.get(&name.to_string()).cloned(),
         };
-        self.database.users().principal(placer)?.roles.is_disjoint(&trusted).then_some(placer)
+        let roles = self.database.users().principal(placer)?.roles;
+        trusted.is_none_or(|trusted| roles.is_disjoint(&trusted)).then_some(placer)
     }
 
     /// Fails if another user's view would copy what only this one may see into the table that is being written.
