@@ -143,3 +143,33 @@ def test_a_view_that_an_earlier_version_stored_reads_no_column_that_takes_the_na
     cluster.query("ALTER TABLE t RENAME net TO old_net; ALTER TABLE t RENAME gross TO net")
     with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
         cluster.query("SELECT * FROM old")
+
+
+def test_views_cannot_grow_the_catalog_without_bound(start_cluster):
+    cluster = start_cluster(workers=0)
+    with cluster.connect() as connection:
+        def create(prefix, count):
+            connection.execute("BEGIN")
+            for number in range(count):
+                connection.execute(f"CREATE VIEW {prefix}{number} AS SELECT '{'x' * 250_000}' AS a")
+
+        with pytest.raises(psycopg.Error, match="all views together"):
+            create("a", 140)
+        connection.execute("ROLLBACK")
+        create("a", 10)
+        connection.execute("COMMIT")
+        create("b", 130)
+        with pytest.raises(psycopg.Error, match="all views together"):
+            connection.execute("COMMIT")
+        connection.execute("DROP VIEW a0; CREATE VIEW small AS SELECT 1")
+
+
+def test_comments_on_schemas_cannot_grow_the_catalog_without_bound(start_cluster):
+    cluster = start_cluster(workers=0)
+    schema = lambda number: f"CREATE SCHEMA s{number}; COMMENT ON SCHEMA s{number} IS '{'x' * 4096}';"
+    with cluster.connect() as connection:
+        connection.execute("BEGIN")
+        for first in range(0, 2100, 100):
+            connection.execute("".join(map(schema, range(first, first + 100))))
+        with pytest.raises(psycopg.Error, match="together may have at most"):
+            connection.execute("COMMIT")

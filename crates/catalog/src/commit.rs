@@ -12,6 +12,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::definitions::check_size_of_views;
 use crate::draft::{Applied, Draft};
 use crate::names::{already_exists, changed_meanwhile};
 use crate::root::{Entry, Pointer, Root};
@@ -233,6 +234,11 @@ impl Changes {
             }
         }
         self.move_names(root)?;
+        let before = self.names.values().flat_map(|change| &change.before).map(Entry::view_bytes);
+        let after = self.names.values().flat_map(|change| &change.after).map(Entry::view_bytes);
+        if after.sum::<usize>() > before.sum() {
+            check_size_of_views(root.schemas.values().flat_map(|entries| entries.values()))?;
+        }
         for table in tables {
             let name = root.name_of(&table.folder).ok_or_else(|| changed_meanwhile(&table.name))?;
             root.point(&name, &table.folder, &table.applied.path)?;
@@ -242,9 +248,24 @@ impl Changes {
                 return Err(schema_changed(schema));
             }
         }
+        self.change_values(root)
+    }
+
+    fn change_values(&self, root: &mut Root) -> Result<()> {
+        /// They are kept in the root, which every commit rewrites.
+        const ALL_VALUES_BYTES: usize = 8 << 20;
+        let mut has_grown = false;
         for (key, change) in &self.values {
-            let value = change(root.values.get(key).map(String::as_str))?;
+            let old = root.values.get(key).map(String::as_str);
+            let value = change(old)?;
+            has_grown |= value.len() > old.map_or(0, str::len);
             root.values.insert(key.clone(), value);
+        }
+        if has_grown && root.values.values().map(String::len).sum::<usize>() > ALL_VALUES_BYTES {
+            let mib = ALL_VALUES_BYTES >> 20;
+            let message =
+                format!("comments on schemas, users and connections together may have at most {mib} MiB");
+            return Err(ErrorKind::TooComplex.with(message));
         }
         Ok(())
     }

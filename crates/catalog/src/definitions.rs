@@ -17,6 +17,17 @@ use crate::{
 
 /// Views are kept in the root, which is rewritten by every commit.
 const LONGEST_VIEW_BYTES: usize = 256 << 10;
+/// Of the views in the root, and again of those that one transaction holds.
+const ALL_VIEWS_BYTES: usize = 32 << 20;
+
+/// For a change that adds to the views. One that only removes some is always allowed.
+pub(crate) fn check_size_of_views<'a>(entries: impl Iterator<Item = &'a Entry>) -> Result<()> {
+    if entries.map(Entry::view_bytes).sum::<usize>() > ALL_VIEWS_BYTES {
+        let message = format!("all views together may have at most {} MiB", ALL_VIEWS_BYTES >> 20);
+        return Err(ErrorKind::TooComplex.with(message));
+    }
+    Ok(())
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -88,6 +99,7 @@ impl Transaction {
             let message = format!("a view may have at most {LONGEST_VIEW_BYTES} bytes");
             return Err(ErrorKind::TooComplex.with(message));
         }
+        check_size_of_views(self.changes.names.values().filter_map(|change| change.after.as_ref()))?;
         let object = Object::relation(name);
         match self.entry(name) {
             Some(Entry::View(old)) if replace => {

@@ -270,6 +270,13 @@ impl Root {
 }
 
 impl Entry {
+    pub fn view_bytes(&self) -> usize {
+        match self {
+            Self::Table(_) => 0,
+            Self::View(view) => view.bytes(),
+        }
+    }
+
     pub fn pointer(&self) -> Option<&Arc<Pointer>> {
         match self {
             Self::Table(pointer) => Some(pointer),
