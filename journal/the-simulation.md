@@ -40,7 +40,7 @@ Those faults are all or nothing, and they pass, so the simulation missed every h
 kind of run harms up to half of 2 to 16 workers for good: disks and uploads hang, keys are wrong, workers flap, peers and stores are lost together.
 Besides, any two workers may be cut off from each other, one may be larger, a second store may be lost, and one user's tasks may never
 end. Those are cancelled only when every other query has ended, and each must end well within ten minutes,
-and the time that any long tasks need.
+not counting the time that the winners of long tasks ran.
 
 CI runs 3,000 of these too. A million take about an hour of CPU:
 

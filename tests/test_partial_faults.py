@@ -23,34 +23,38 @@ def rows_of(job):
     return job.rows()
 
 
+# The first two workers that touch their disks once the folder TICKETS exists each take a ticket there, and hang for good.
 HANGING_DISK = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
+static volatile int is_hung;
 int open64(const char *path, int flags, int mode) {
-    while (strstr(path, "/spill") && access(getenv("HANG_WHILE"), F_OK) == 0) usleep(100000);
+    for (int number = 0; strstr(path, "/spill") && !is_hung && number < 2; number++) {
+        char ticket[4096];
+        snprintf(ticket, sizeof ticket, "%s/%d", getenv("TICKETS"), number);
+        if (mkdir(ticket, 0700) == 0) is_hung = 1;
+    }
+    while (strstr(path, "/spill") && is_hung) sleep(1);
     return ((int (*)(const char *, int, int))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
 }"""
 
 
 def test_a_task_whose_duplicate_hangs_on_a_bad_disk_too_is_run_by_a_healthy_worker(start_cluster, tmp_path):
-    cluster = start_cluster(workers=4, cores=1, start=False)
-    environment = preloading(tmp_path, HANGING_DISK) | {"HANG_WHILE": str(tmp_path / "hang")}
-    for worker in cluster.workers[:2]:
+    cluster, tickets = start_cluster(workers=4, cores=1, start=False), tmp_path / "tickets"
+    environment = preloading(tmp_path, HANGING_DISK) | {"TICKETS": str(tickets)}
+    for worker in cluster.workers:
         worker.environment |= environment
-    for node in [cluster.coordinator, *cluster.stores]:
-        node.start()
-    # Of idle workers, the one that joined first gets a task.
-    for number, worker in enumerate(cluster.workers, 1):
-        worker.start()
-        cluster.wait_for_workers(number)
-    (tmp_path / "hang").touch()
+    cluster.restore()
+    tickets.mkdir()
     # Its one task writes a copy of its output to the disk.
     job = Running(cluster, "SELECT md5(n::text) FROM generate_series(1, 400000) s(n)", {"crossdock.task_bytes": 1 << 40})
     assert len(rows_of(job)) == 400_000
-    assert tasks(cluster, "cause = 'straggler'") >= 2
+    assert len(list(tickets.iterdir())) == 2 and tasks(cluster, "state <> 'committed'") >= 2
 
 
 def test_an_output_is_uploaded_by_another_worker_if_its_producer_cannot(network, start_cluster):

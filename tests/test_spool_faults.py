@@ -1,8 +1,12 @@
 """The spool loses what a result rests on, or one of its stores is away. Only rows that were sent limit what can be redone."""
+import subprocess
+from contextlib import ExitStack
+
 import pytest
 
-from harness import Reading, Running, wait_until
-from harness.exchange import ANSWER, EXPORT, JOIN, ROWS, SMALL_TASKS, numbers_and_error, paused_reader, tasks
+from harness import Reading, Running, require, wait_until
+from harness.exchange import (ANSWER, EXPORT, JOIN, ROWS, SMALL_TASKS, committed_spool_files, numbers_and_error, paused_reader,
+                              tasks)
 
 # With no other machine to hold a second copy, every output goes to the spool at once.
 ONE_MACHINE = {"worker_options": ["--machine", "one"]}
@@ -25,6 +29,19 @@ def test_a_result_that_is_lost_while_it_is_read_is_computed_again(start_cluster,
     assert tasks(cluster, "cause = 'recomputation'")
 
 
+@pytest.mark.parametrize("clauses, numbers", [
+    ("LIMIT 2000000", range(1, 2_000_001)),
+    ("ORDER BY n DESC LIMIT 2000000 OFFSET 5", range(ROWS - 5, ROWS - 2_000_005, -1)),
+], ids=["unordered", "ordered"])
+def test_a_limited_result_that_is_lost_while_it_is_read_is_computed_again(start_cluster, clauses, numbers):
+    """Its input stops once it has enough rows, which must be after the same tasks both times."""
+    cluster = start_cluster(workers=2, cores=2)
+    client = paused_reader(cluster, f"{EXPORT} {clauses}")
+    lose_the_spool_and_the_copies(cluster)
+    assert numbers_and_error(client) == (list(numbers), None)
+    assert tasks(cluster, "cause = 'recomputation'")
+
+
 def test_a_partly_sent_task_that_comes_out_differently_fails_its_query(start_cluster):
     cluster = start_cluster(workers=2, cores=1)
     client = paused_reader(cluster, f"{EXPORT} WHERE random() < 0.9", {"crossdock.task_bytes": 1 << 40})
@@ -44,7 +61,7 @@ def test_a_query_whose_client_has_no_row_yet_outlasts_a_loss_in_the_spool(start_
     wait_until(lambda: tasks(cluster, "stage = 2"), "the second stage to begin")
     for worker in cluster.workers:
         worker.kill()
-    cluster.spool_files()[0].unlink()
+    committed_spool_files(cluster, stage=1)[0].unlink()
     cluster.restore()
     assert client.read_all().error is None
     rows = client.rows or cluster.query("SELECT * FROM t")
@@ -56,18 +73,35 @@ def test_spooled_data_on_a_store_that_is_gone_is_computed_again(start_cluster):
     """The query reads no table. The store that is left has the catalog."""
     cluster = start_cluster(workers=2, cores=1, stores=2, **ONE_MACHINE)
     job = Running(cluster, JOIN, SMALL_TASKS)
-    job.wait_until(lambda: tasks(cluster, "stage = 1 AND state = 'committed'") >= 8, "some output was committed")
-    cluster.workers[0].kill()
-    cluster.stores[1].kill()
+    lost_store = cluster.stores[1]
+    job.wait_until(lambda: any(file.is_relative_to(lost_store.dir) for file in committed_spool_files(cluster, stage=1)),
+                   "the second store had some committed output")
+    # Either worker may have made that output, and so have a copy of it.
+    for node in [*cluster.workers, lost_store]:
+        node.kill()
+    cluster.workers[1].start()
     wait_until(job.is_done, "the query to end", timeout_s=90)
     assert job.rows() == ANSWER
     assert tasks(cluster, "cause = 'recomputation'")
+
+
+def test_the_spool_moves_on_from_a_store_that_is_full(start_cluster, tmp_path):
+    require(subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "none", tmp_path]).returncode == 0, "the right to mount")
+    with ExitStack() as stack:
+        stack.callback(subprocess.run, ["umount", "--lazy", tmp_path])
+        cluster = start_cluster(workers=2, cores=1, stores=2, start=False, **ONE_MACHINE)
+        cluster.stores[1].dir = tmp_path / "store"
+        cluster.restore()
+        with pytest.raises(OSError, match="No space"):
+            (tmp_path / "ballast").write_bytes(bytes(8 << 20))
+        assert Running(cluster, JOIN, SMALL_TASKS).rows() == ANSWER
 
 
 def test_queries_that_wait_for_a_lost_store_hold_up_none_that_does_not_need_it(start_cluster):
     """They are all one user's, so sharing among users is of no help."""
     cluster = start_cluster(workers=2, cores=2, stores=2, worker_options=["--cache-limit", "0"])
     assert Reading(cluster, f"CREATE TABLE t AS {EXPORT}", SMALL_TASKS).read_all().complete
+    assert any(file.is_relative_to(cluster.stores[1].dir) and file.suffix == ".parquet" for file in cluster.table_files())
     # The coordinator then knows the table's files.
     cluster.query("EXPLAIN SELECT max(digest || 'x') FROM t")
     cluster.stores[1].pause()

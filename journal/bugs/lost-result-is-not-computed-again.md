@@ -9,7 +9,6 @@ Broken promise. Fixed.
 **Fix.** The task runs again, and reading goes on at the first row that was not sent. If the client has a part of that task, the new output
 must be the same byte for byte. On a store that is lost, this happens after the two minutes of waiting for it.
 
-A task that is computed again gets no more memory than it won with, since that decides where its segments are cut. If the worker
-has less to give, the bytes may differ and the query fails, though the rows are the same.
+Whether it is the same [depends on the task's memory](partly-sent-task-gets-other-memory.md).
 
 **Test.** `tests/test_spool_faults.py::test_a_result_that_is_lost_while_it_is_read_is_computed_again`, and the test after it.

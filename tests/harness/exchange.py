@@ -16,6 +16,13 @@ def tasks(cluster, condition):
     return cluster.value(f"SELECT count(*) FROM system.tasks WHERE {condition}")
 
 
+def committed_spool_files(cluster, stage):
+    """The files of that stage's winners. Those of other attempts are never read, so their loss is no fault."""
+    winners = cluster.query(f"""SELECT query_id, task, attempt FROM system.tasks WHERE stage = {stage} AND state = 'committed'""")
+    patterns = [f"{query}/{stage}/{task}.{attempt}.*" for query, task, attempt in winners]
+    return [file for file in cluster.spool_files() if any(map(file.match, patterns))]
+
+
 def paused_when(cluster, sql, condition):
     """Start a query. Return it with every worker paused, at a moment when some task meets `condition`."""
     job = Running(cluster, sql, SMALL_TASKS)

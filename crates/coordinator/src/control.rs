@@ -187,6 +187,9 @@ impl Control {
         let summary = outcome.as_ref().map(summarise).map_err(failure);
         let event = Event::Finished { worker, attempt, outcome: summary, cpu: usage.cpu };
         let state = &mut *self.state.lock();
+        if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::OutOfMemory) {
+            state.change_run(attempt.query(), |run| run.lift_memory_cap(attempt.task));
+        }
         self.apply(state, event, Some(Report { outcome: outcome.map(Arc::new), usage, profile }));
         self.enforce_limits(state, attempt.query());
     }

@@ -187,6 +187,7 @@ impl Run {
 
     /// How much of its grant an attempt may use. A task's memory decides where its output is cut into
     /// segments, so one that is computed again gets no more than it won with, and may write the same bytes.
+    /// That holds for each of its attempts, since a duplicate or a retry may be the one that wins.
     pub(crate) fn usable_bytes(
         &mut self,
         attempt: AttemptId,
@@ -196,7 +197,7 @@ impl Run {
         let won_with = self.stages[&attempt.task.stage.number].winning_bytes.get(&attempt.task.number);
         let usable_bytes = match (cause, won_with) {
             (AttemptCause::First, _) => granted_bytes.min(self.first_attempt_bytes),
-            (AttemptCause::Recomputation, Some(&bytes)) => granted_bytes.min(bytes),
+            (_, Some(&bytes)) => granted_bytes.min(bytes),
             _ => granted_bytes,
         };
         self.running.entry(attempt).and_modify(|running| running.memory_bytes = usable_bytes);
@@ -223,6 +224,13 @@ impl Run {
         if let Some(known) = self.running.get_mut(&attempt) {
             self.running_spooled_bytes -= std::mem::replace(&mut known.spooled_bytes, bytes);
             self.running_spooled_bytes += bytes;
+        }
+    }
+
+    /// An attempt has run out of memory, so the task's next ones may use their whole grants.
+    pub(crate) fn lift_memory_cap(&mut self, task: TaskId) {
+        if let Some(stage) = self.stages.get_mut(&task.stage.number) {
+            stage.winning_bytes.remove(&task.number);
         }
     }
 

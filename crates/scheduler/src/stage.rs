@@ -64,6 +64,8 @@ pub(crate) struct History {
     pub(crate) damages: u32,
     /// How often it was given up with the store that held it.
     pub(crate) lost_stores: u32,
+    /// The largest grant that proved too small before its latest winner. A recomputation begins above it.
+    outgrown_bytes: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -85,6 +87,19 @@ struct Winners {
     commits: u32,
     cpu: Duration,
     elapsed: Duration,
+}
+
+impl Winners {
+    /// The leading tasks must have that many rows.
+    fn fewest_tasks_with(&self, rows: u64) -> u32 {
+        let mut missing = rows;
+        let is_needed = |winner: &&Winner| {
+            let is_needed = missing > 0;
+            missing = missing.saturating_sub(winner.rows);
+            is_needed
+        };
+        self.by_task.values().take_while(is_needed).count() as u32
+    }
 }
 
 /// A stage has just become complete.
@@ -228,7 +243,8 @@ impl Stage {
         self.last_begun = now;
         let is_first = self.history(task).attempts == 0;
         let cause = if is_first { AttemptCause::First } else { AttemptCause::Recomputation };
-        self.unsettled.entry(task).or_insert_with(|| Task::new(cause));
+        let outgrown_bytes = self.history(task).outgrown_bytes;
+        self.unsettled.entry(task).or_insert_with(|| Task::new(cause, outgrown_bytes));
         self.spec.id.task(task)
     }
 
@@ -260,6 +276,7 @@ impl Stage {
         let number = winner.attempt.task.number;
         let task = self.unsettled.remove(&number).expect("a task has only one winner at a time");
         self.take_from_line(number);
+        self.history(number).outgrown_bytes = task.outgrown_bytes;
         let winners = &mut self.winners;
         winners.by_task.insert(number, winner);
         winners.rows += winner.rows;
@@ -316,17 +333,19 @@ impl Stage {
     }
 
     /// `None` unless the stage has just got what it needs. Only leading tasks count, so that an
-    /// ordered stage yields its first rows.
+    /// ordered stage yields its first rows. It keeps as few of them as have enough rows. Then the
+    /// output does not depend on which task finished first, and is the same if it is computed again.
     pub(crate) fn complete(&mut self) -> Option<Completion> {
-        let tasks = self.winners.leading;
-        let has_enough = self.spec.enough_rows.is_some_and(|enough| self.winners.leading_rows >= enough);
-        if self.is_complete || !(has_enough || tasks == self.spec.tasks) {
+        let enough = self.spec.enough_rows.filter(|&enough| self.winners.leading_rows >= enough);
+        if self.is_complete || (enough.is_none() && self.winners.leading < self.spec.tasks) {
             return None;
         }
+        let tasks = enough.map_or(self.spec.tasks, |rows| self.winners.fewest_tasks_with(rows));
+        let abandoned = self.abandon_from(tasks);
         self.is_complete = true;
         let has_changed = self.output_tasks.is_some_and(|before| before != tasks);
         self.output_tasks = Some(tasks);
         self.begun = tasks;
-        Some(Completion { tasks, has_changed, abandoned: self.abandon_from(tasks) })
+        Some(Completion { tasks, has_changed, abandoned })
     }
 }

@@ -55,8 +55,8 @@ pub(crate) struct Task {
 }
 
 impl Task {
-    pub(crate) fn new(cause: AttemptCause) -> Self {
-        Self { wanted: Some(cause), ..Self::default() }
+    pub(crate) fn new(cause: AttemptCause, outgrown_bytes: Option<u64>) -> Self {
+        Self { wanted: Some(cause), outgrown_bytes, ..Self::default() }
     }
 
     /// Whether any worker with room will do for it.

@@ -2,11 +2,11 @@
 
 use crossdock_coordinator::{AttemptCause, AttemptState};
 use crossdock_plan::Task;
-use crossdock_protocol::messages::{Assignment, ToWorker};
+use crossdock_protocol::messages::{Assignment, Registration, ToWorker};
 use crossdock_protocol::{ErrorKind, Manifest};
 use futures::{StreamExt, TryStreamExt};
 
-use crate::rig::{Puppet, Rig, numbers, series, sorted, until};
+use crate::rig::{Puppet, Rig, numbers, registration, series, sorted, until};
 
 /// Well-formed output with the wrong rows, so that the answer shows if anyone reads it.
 async fn forge(worker: &Puppet, assignment: &Assignment) -> Manifest {
@@ -166,6 +166,31 @@ async fn a_result_that_has_gone_from_the_spool_is_computed_again_and_is_an_error
         let expected = if losses < 4 { Ok(counting(10)) } else { Err(ErrorKind::Corrupt) };
         assert_eq!(client.await.unwrap().map_err(|error| error.kind), expected);
     }
+}
+
+/// Memory decides where output is cut, and a client that has a part of it can go on only with the same bytes.
+#[tokio::test(flavor = "multi_thread")]
+async fn every_attempt_at_a_lost_result_has_the_memory_that_it_won_with_until_one_runs_out() {
+    let rig = Rig::start().await;
+    let small = Registration { grantable_bytes: 256 << 20, ..registration(None) };
+    let mut first = Puppet::join(&rig.coordinator, small).await.unwrap();
+    let (_, client) = rig.run(series(10));
+    let original = first.assignment().await;
+    let manifest = first.execute(&original).await;
+    rig.store.storage().delete_prefix("spool").await.unwrap();
+    first.report(original.attempt, Ok(manifest)).await;
+    assert_eq!(first.assignment().await.memory_bytes, original.memory_bytes);
+
+    let mut larger = rig.worker().await;
+    drop(first);
+    let retry = larger.assignment().await;
+    assert_eq!(retry.memory_bytes, original.memory_bytes);
+
+    larger.report(retry.attempt, Err(ErrorKind::OutOfMemory.with("too little"))).await;
+    let last = larger.assignment().await;
+    assert!(last.memory_bytes > original.memory_bytes);
+    larger.complete(&last).await;
+    assert_eq!(client.await.unwrap().unwrap(), counting(10));
 }
 
 /// Trap 22.

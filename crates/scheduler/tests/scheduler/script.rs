@@ -71,6 +71,7 @@ scripts! {
     worker_cut_off_from_its_peers
     damage_after_the_first_row
     damage_before_the_first_row
+    recomputation_keeps_its_larger_grant
     waiting_for_a_store_gives_up_the_place
     spool_on_a_lost_store
     silence_during_an_outage

@@ -256,13 +256,15 @@ impl Checker {
                 }
             }
             Command::Stop { worker, attempt } => {
-                // Wanted work may be stopped only to make room, and the last of a query's only if it is a long one.
+                // Wanted work may be stopped only to make room, and the last of a query's only if it is a long one
+                // and another query is there to use the room.
                 let goes_on =
                     |(&other, running): (&AttemptId, &Running)| other != attempt && !running.stopped;
                 let is_long =
                     self.running.get(&attempt).is_some_and(|running| now - running.started > MIN_LONE_RUN);
+                let has_rival = self.queries.iter().any(|(&id, &ended)| id != attempt.query() && !ended);
                 let makes_room = matches!(event, Event::Tick)
-                    && (is_long || self.attempts_of(attempt.query()).any(goes_on));
+                    && ((is_long && has_rival) || self.attempts_of(attempt.query()).any(goes_on));
                 let is_discarded = self.stages[&attempt.task.stage].deleted;
                 assert!(
                     makes_room || is_discarded || !self.is_wanted(attempt.task),

@@ -315,6 +315,7 @@ impl World {
     }
 
     fn carry_out(&mut self, command: Command) {
+        self.note_long_work(&command);
         match command {
             Command::Start { worker, attempt, memory_bytes, .. } => {
                 let query = &self.queries[&attempt.query()];

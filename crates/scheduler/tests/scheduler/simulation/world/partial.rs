@@ -3,11 +3,11 @@
 //! Up to half of the workers are harmed for good. Besides, any two may be cut off from each other, they may
 //! differ in size, a second store may be lost, and one user's tasks may never end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crossdock_protocol::{AttemptId, ErrorKind, QueryId, UserId, WorkerId};
-use crossdock_scheduler::Event;
+use crossdock_protocol::{AttemptId, ErrorKind, QueryId, TaskId, UserId, WorkerId};
+use crossdock_scheduler::{AttemptState, Command, Event};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -18,6 +18,8 @@ use crate::simulation::rows::Variation;
 /// As on a real worker: how often a stalled attempt is reported, and how long one may ignore a stop.
 const STALL_PERIOD: Duration = Duration::from_secs(3);
 const WATCHDOG_PATIENCE: Duration = Duration::from_secs(30);
+
+const LONG_TASK: Duration = Duration::from_secs(2);
 
 const RUNAWAY_USER: UserId = UserId(9);
 
@@ -30,7 +32,12 @@ pub(super) struct PartialFaults {
     /// How many of the queries, in a hundred, never end.
     runaway_percent: u32,
     has_second_store: bool,
-    /// The time that queries with long tasks may take even if nothing ever waits in vain. It is added to the deadline.
+    /// When each attempt at a long task started.
+    long_attempts: BTreeMap<AttemptId, Duration>,
+    /// How many winners each long task has had.
+    long_winners: BTreeMap<TaskId, u32>,
+    /// How long their first winners ran, and their second if a store has been lost. A few hundred of those on one
+    /// slot outlast the deadline even if nothing ever waits in vain, so this is added to it. Waiting earns no time.
     pub(super) long_work: Duration,
     pub(super) is_second_store_lost: bool,
     pub(super) on_lost_store: BTreeSet<AttemptId>,
@@ -89,18 +96,13 @@ impl World {
         }
         let query = self.queries.get_mut(&id).unwrap();
         if self.random.random_ratio(1, 20) {
-            query.task_time = query.task_time.max(Duration::from_secs(2));
+            query.task_time = query.task_time.max(LONG_TASK);
         }
         // The first query is always finite, so that there is something to wait for.
         if id.number > 0 && self.random.random_ratio(self.partial.runaway_percent, 100) {
             query.flaw = Some(Flaw::NeverEnds);
             self.cancel_runaways_if_alone();
             return Some(RUNAWAY_USER);
-        }
-        if query.task_time >= Duration::from_secs(2) {
-            // One task after another, and the last of each stage on a slow worker.
-            let rounds: u32 = query.stages.iter().map(|stage| 2 * stage.tasks + 40).sum();
-            self.partial.long_work += query.task_time * rounds;
         }
         if self.partial.has_second_store && self.random.random_ratio(1, 4) {
             query.flaw = Some(Flaw::NeedsSecondStore);
@@ -109,6 +111,26 @@ impl World {
             query.flaw = None;
         }
         None
+    }
+
+    pub(super) fn note_long_work(&mut self, command: &Command) {
+        match *command {
+            Command::Start { attempt, .. }
+                if self.scenario.has_partial_faults
+                    && self.queries[&attempt.query()].task_time >= LONG_TASK =>
+            {
+                self.partial.long_attempts.insert(attempt, self.now);
+            }
+            Command::Ended { attempt, state: AttemptState::Committed } => {
+                let Some(started) = self.partial.long_attempts.remove(&attempt) else { return };
+                let winners = self.partial.long_winners.entry(attempt.task).or_default();
+                *winners += 1;
+                if *winners <= 1 + u32::from(self.partial.is_second_store_lost) {
+                    self.partial.long_work += self.now - started;
+                }
+            }
+            _ => {}
+        }
     }
 
     /// Queries that never end are cancelled only once every other has ended.
