@@ -23,6 +23,11 @@ def rows_of(job):
     return job.rows()
 
 
+def received_bytes(node):
+    with open(f"/proc/{node.process.pid}/net/dev") as counts:
+        return next(int(line.split(":")[1].split()[0]) for line in counts if "wire:" in line)
+
+
 # The first two workers that touch their disks once the folder TICKETS exists each take a ticket there, and hang for good.
 HANGING_DISK = r"""
 #define _GNU_SOURCE
@@ -85,6 +90,17 @@ def test_large_tasks_do_not_cost_the_workers_their_leases(network, start_cluster
     assert tasks(cluster, "state = 'lost'") == 0
 
 
+def test_large_reports_do_not_cost_the_workers_their_leases(network, start_cluster):
+    """Each query's rows travel inside its one task's report. The coordinator's link carries them all in 8 s."""
+    cluster = start_cluster(workers=3, cores=8, memory_mib=2048, network=network)
+    network.cap_receiving(cluster.coordinator, mbit=20)
+    sql = "SELECT gen_random_uuid()::text FROM generate_series(1, 500000) s(n) WHERE n % 10 = 0"
+    jobs = [Running(cluster, sql, {"crossdock.task_bytes": 1 << 40}) for _ in range(24)]
+    assert all(len(rows_of(job)) == 50_000 for job in jobs)
+    assert received_bytes(cluster.coordinator) > len(jobs) * 50_000 * 15, "the reports were small"
+    assert tasks(cluster, "state = 'lost'") == 0
+
+
 def test_our_clients_notice_a_coordinator_whose_machine_went_while_they_were_sending(network, start_cluster, tmp_path):
     """The shell sends a statement just after the loss, and a load is in the middle of its upload. They share the wait."""
     cluster, (keyboard, terminal), screen = start_cluster(workers=1, network=network), pty.openpty(), bytearray()
@@ -95,10 +111,6 @@ def test_our_clients_notice_a_coordinator_whose_machine_went_while_they_were_sen
             screen.extend(os.read(keyboard, 1 << 16))
         return text in screen
 
-    def received_bytes():
-        with open(f"/proc/{cluster.coordinator.process.pid}/net/dev") as counts:
-            return next(int(line.split(":")[1].split()[0]) for line in counts if "wire:" in line)
-
     (tmp_path / "t.csv").write_text("n,pad\n" + "".join(f"{n},{os.urandom(16).hex()}\n" for n in range(1_000_000)))
     network.cap_receiving(cluster.coordinator, mbit=10)
     shell = subprocess.Popen([BINARY, "sql", "--url", cluster.url(), "--home", tmp_path], env=cluster.environment | {"TERM": "dumb"},
@@ -106,11 +118,11 @@ def test_our_clients_notice_a_coordinator_whose_machine_went_while_they_were_sen
     with ExitStack() as stack:
         stack.callback(shell.kill)
         wait_until(lambda: shows(b"crossdock>"), "the prompt")
-        before = received_bytes()
+        before = received_bytes(cluster.coordinator)
         load = subprocess.Popen([BINARY, "load", "--server", cluster.http_url, "--through-coordinator", "t", tmp_path / "t.csv"],
                                 env=cluster.environment)
         stack.callback(load.kill)
-        wait_until(lambda: received_bytes() > before + (2 << 20), "the upload to be under way")
+        wait_until(lambda: received_bytes(cluster.coordinator) > before + (2 << 20), "the upload to be under way")
         network.cut(cluster.coordinator, [f"{network.subnet}.254"])
         os.write(keyboard, b"SELECT 1;\n")
         assert load.wait(100) != 0

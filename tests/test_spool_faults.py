@@ -1,5 +1,6 @@
 """The spool loses what a result rests on, or one of its stores is away. Only rows that were sent limit what can be redone."""
 import subprocess
+import time
 from contextlib import ExitStack
 
 import pytest
@@ -83,6 +84,20 @@ def test_spooled_data_on_a_store_that_is_gone_is_computed_again(start_cluster):
     wait_until(job.is_done, "the query to end", timeout_s=90)
     assert job.rows() == ANSWER
     assert tasks(cluster, "cause = 'recomputation'")
+
+
+def test_a_result_waits_for_a_store_that_is_gone_only_once(start_cluster):
+    """That takes two minutes, since rows that are made again might contradict those that were sent."""
+    cluster = start_cluster(workers=2, cores=1, stores=2)
+    client = paused_reader(cluster, EXPORT)
+    for node in [*cluster.workers, cluster.stores[1]]:
+        node.kill()
+    for worker in cluster.workers:
+        worker.start()
+    began = time.monotonic()
+    assert numbers_and_error(client) == (list(range(1, ROWS + 1)), None)
+    assert time.monotonic() - began < 240
+    assert tasks(cluster, "cause = 'recomputation'") >= 2
 
 
 def test_the_spool_moves_on_from_a_store_that_is_full(start_cluster, tmp_path):

@@ -279,8 +279,9 @@ impl Host {
     }
 
     async fn listen(&self, worker: WorkerId, mut receiver: Receiver<ToCoordinator>) -> Error {
+        let mut parts = Vec::new();
         loop {
-            match receiver.receive().await {
+            match receive_whole(&mut receiver, &mut parts).await {
                 Ok(ToCoordinator::Heartbeat(heartbeat)) => self.control.hear(worker, heartbeat),
                 Ok(ToCoordinator::Finished { attempt, outcome, usage, profile, unreadable_input }) => {
                     self.control.finish(worker, attempt, outcome, usage, profile, unreadable_input);
@@ -290,6 +291,9 @@ impl Host {
                 }
                 Ok(ToCoordinator::Register(_) | ToCoordinator::Inquire) => {
                     return ErrorKind::Protocol.with("it registered twice");
+                }
+                Ok(ToCoordinator::Part { .. }) => {
+                    return ErrorKind::Protocol.with("it sent a part of a part");
                 }
                 Err(error) => return error,
             }
@@ -426,4 +430,19 @@ fn another_cluster(ours: ClusterId, theirs: ClusterId) -> Error {
     let message = format!("the stores hold cluster {ours}, but a worker remembers cluster {theirs}");
     let hint = "Restore the stores' data. To start afresh instead, empty the folders of the other nodes too.";
     ErrorKind::StoreLostData.with(message).with_hint(hint)
+}
+
+/// The next message that has come in full. `parts` holds what has come of a large one, which others may pass.
+async fn receive_whole(receiver: &mut Receiver<ToCoordinator>, parts: &mut Vec<u8>) -> Result<ToCoordinator> {
+    loop {
+        let message = receiver.receive().await?;
+        let ToCoordinator::Part { bytes, is_last } = message else { return Ok(message) };
+        if parts.len() + bytes.len() > MAX_MESSAGE_BYTES {
+            return Err(ErrorKind::Protocol.with("the parts of a message are too large"));
+        }
+        parts.extend_from_slice(&bytes);
+        if is_last {
+            return crossdock_link::decode(&std::mem::take(parts));
+        }
+    }
 }

@@ -173,7 +173,9 @@ impl Coordinator {
         tracing::info!(cluster = %catalog.cluster(), epoch = %catalog.epoch(), %address, "coordinating");
 
         let peers = Peers::new(links, catalog.epoch(), None);
-        let exchange = Exchange::new(storage.clone()).with_peers(peers.clone());
+        // A result waits for a lost store once, and not again for each of its outputs there.
+        let spool = storage.clone().giving_up_on_lost_stores(crossdock_scheduler::STORE_PATIENCE);
+        let exchange = Exchange::new(spool).with_peers(peers.clone());
         let control = Arc::new(Control::new(catalog.epoch(), peers, storage.clone()));
         let stores = Stores { urls: stores, identities: storage.identities() };
         threads.serve(reception, control.clone(), catalog.clone(), stores);

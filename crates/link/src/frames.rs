@@ -50,8 +50,7 @@ impl<T: Serialize> Sender<T> {
     fn encode(&mut self, message: &T) -> Result<()> {
         let start = self.queued.len();
         self.queued.extend([0; LENGTH_BYTES]);
-        postcard::to_io(message, &mut self.queued)
-            .map_err(|error| ErrorKind::Internal.with(format!("cannot encode a message: {error}")))?;
+        encode_into(message, &mut self.queued)?;
         let length = checked_length(self.queued.len() - start - LENGTH_BYTES)?;
         self.queued[start..][..LENGTH_BYTES].copy_from_slice(&(length as u32).to_be_bytes());
         Ok(())
@@ -73,9 +72,7 @@ impl<T> Receiver<T> {
 impl<T: DeserializeOwned> Receiver<T> {
     /// The next message. A closed connection is an error. Safe to cancel.
     pub async fn receive(&mut self) -> Result<T> {
-        let frame = self.frame().await?;
-        postcard::from_bytes(&frame)
-            .map_err(|error| ErrorKind::Protocol.with(format!("cannot decode a message: {error}")))
+        decode(&self.frame().await?)
     }
 
     async fn frame(&mut self) -> Result<Bytes> {
@@ -109,6 +106,23 @@ fn checked_length(bytes: usize) -> Result<usize> {
         return Err(ErrorKind::Protocol.with(message));
     }
     Ok(bytes)
+}
+
+fn encode_into(message: &impl Serialize, bytes: &mut Vec<u8>) -> Result<()> {
+    let outcome = postcard::to_io(message, bytes).map(drop);
+    outcome.map_err(|error| ErrorKind::Internal.with(format!("cannot encode a message: {error}")))
+}
+
+/// For a message that travels inside others.
+pub fn encode(message: &impl Serialize) -> Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(checked_length(encoded_bytes(message))?);
+    encode_into(message, &mut bytes)?;
+    Ok(bytes)
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes)
+        .map_err(|error| ErrorKind::Protocol.with(format!("cannot decode a message: {error}")))
 }
 
 /// What `value` takes of a message.

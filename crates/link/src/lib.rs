@@ -15,7 +15,7 @@ use std::net::SocketAddr;
 
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
 pub use fingerprint::{RUNNING_EXECUTABLE, build_fingerprint, is_outdated};
-pub use frames::{MAX_MESSAGE_BYTES, Receiver, Sender, encoded_bytes};
+pub use frames::{MAX_MESSAGE_BYTES, Receiver, Sender, decode, encode, encoded_bytes};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -37,6 +37,8 @@ pub struct Connection<Out, In> {
 
 impl<Out, In> Connection<Out, In> {
     fn new(stream: Stream, peer: SocketAddr) -> Self {
+        // If that fails, urgent messages only wait longer.
+        let _ = socket2::SockRef::from(stream.get_ref().0).set_tcp_notsent_lowat(UNSENT_BYTES);
         let (reader, writer) = tokio::io::split(stream);
         Self { sender: Sender::new(writer), receiver: Receiver::new(reader), peer }
     }
@@ -88,8 +90,6 @@ impl<Out, In> Listener<Out, In> {
             tokio::select! {
                 accepted = self.socket.accept(), if self.handshakes.len() < MAX_HANDSHAKES => match accepted {
                     Ok((socket, peer)) => {
-                        // If that fails, urgent messages only wait longer.
-                        let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
                         let acceptor = self.acceptor.clone();
                         self.handshakes.spawn(async move { (handshake::answer(socket, &acceptor).await, peer) });
                     }

@@ -42,6 +42,11 @@ pub enum ToCoordinator {
         scope: UploadScope,
         outcome: Result<(), Error>,
     },
+    /// The next bytes of a large message, which is sent in parts so that heartbeats can pass it.
+    Part {
+        bytes: Bytes,
+        is_last: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

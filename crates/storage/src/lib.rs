@@ -53,7 +53,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub struct Storage {
     shards: Arc<[Arc<Shard>]>,
     priority: Priority,
-    gives_up_on_lost_stores: bool,
+    lost_store_patience: Option<Duration>,
     /// Bounds the requests of reads that span several stores.
     scattered_requests: Arc<Semaphore>,
     /// Which URLs may be resolved. It does not restrict the calls that take paths.
@@ -97,7 +97,7 @@ impl Storage {
         Self {
             shards,
             priority: Priority::default(),
-            gives_up_on_lost_stores: false,
+            lost_store_patience: None,
             scattered_requests: Arc::new(Semaphore::new(ranges::MAX_SCATTERED_REQUESTS)),
             access: Access::default(),
             external: Arc::default(),

@@ -18,8 +18,6 @@ pub(crate) const USUAL_PATIENCE: Duration = Duration::from_secs(15);
 const THROTTLED_PATIENCE: Duration = Duration::from_secs(10 * 60);
 /// S3 refuses a token that has just expired, and the next request has a new one. These tries take about a second.
 const TRIES_AFTER_A_REFUSAL: u32 = 8;
-/// See [`Storage::giving_up_on_lost_stores`].
-const LOST_STORE_PATIENCE: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
@@ -35,19 +33,20 @@ pub(crate) struct Demand {
     pub is_write: bool,
     /// Zero if it is small or not known.
     pub bytes: u64,
-    pub gives_up_if_lost: bool,
+    /// See [`Storage::giving_up_on_lost_stores`].
+    pub lost_store_patience: Option<Duration>,
 }
 
 impl Storage {
-    /// A handle whose requests fail soon, once [`Self::watch`] has lost their store and there are others.
-    /// Its user can then get on with work that needs only those.
-    pub fn giving_up_on_lost_stores(self) -> Self {
-        Self { gives_up_on_lost_stores: self.shards.len() > 1, ..self }
+    /// A handle whose requests fail at once if [`Self::watch`] has missed their store for `patience`, and there
+    /// are others. Its user can then get on with work that needs only those.
+    pub fn giving_up_on_lost_stores(self, patience: Duration) -> Self {
+        Self { lost_store_patience: (self.shards.len() > 1).then_some(patience), ..self }
     }
 
-    /// Whether some of this handle's requests now fail at once, or soon will.
+    /// Whether some of this handle's requests now fail at once, or will when its patience ends.
     pub fn gives_up_on_some_store(&self) -> bool {
-        self.gives_up_on_lost_stores && !self.unreachable_stores().is_empty()
+        self.lost_store_patience.is_some() && !self.unreachable_stores().is_empty()
     }
 
     pub(crate) fn read(&self, bytes: u64) -> Demand {
@@ -55,7 +54,7 @@ impl Storage {
             priority: self.priority,
             is_write: false,
             bytes,
-            gives_up_if_lost: self.gives_up_on_lost_stores,
+            lost_store_patience: self.lost_store_patience,
         }
     }
 
@@ -122,9 +121,10 @@ impl Shard {
         demand: Demand,
         request: impl FnMut() -> F,
     ) -> Result<T> {
+        let lost = demand.lost_store_patience.map(|patience| self.contact.until_lost_for(patience));
         tokio::select! {
             biased;
-            () = self.contact.until_lost_for(LOST_STORE_PATIENCE), if demand.gives_up_if_lost => {
+            Some(()) = OptionFuture::from(lost) => {
                 Err(ErrorKind::StoreUnavailable.with(format!("store {} cannot be reached", self.url)))
             }
             outcome = self.keep_trying(demand, request) => outcome,

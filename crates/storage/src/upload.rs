@@ -27,7 +27,7 @@ const PARTS_OF_EACH_SIZE: usize = 1000;
 const TOUCH_INTERVAL: Duration = Duration::from_secs(10);
 const TOUCHED_PART: usize = 9999;
 const SMALL_WRITE: Demand =
-    Demand { priority: Priority::Bulk, is_write: true, bytes: 0, gives_up_if_lost: false };
+    Demand { priority: Priority::Bulk, is_write: true, bytes: 0, lost_store_patience: None };
 
 /// Nothing is visible before [`Self::finish`], and dropping the upload removes its parts. It holds
 /// about 10 MiB: one part being filled and one being sent.

@@ -11,12 +11,13 @@ use crossdock_link::{Receiver, Sender};
 use crossdock_protocol::messages::{
     HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker, UploadScope, Vitals,
 };
-use crossdock_protocol::{AttemptId, Error, ErrorKind, Result};
+use crossdock_protocol::{AttemptId, ErrorKind, Result};
 use crossdock_storage::Priority;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
+use crate::send_queue::SendQueue;
 use crate::{Worker, memory, registration::Registered, stalls::Stalls, stores::Stores};
 
 /// Far more than a worker's attempts and a lease's heartbeats can fill.
@@ -47,19 +48,23 @@ pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Store
     tokio::select! {
         biased;
         outcome = lease.run(connection.receiver) => outcome,
-        error = send(outgoing, connection.sender) => Err(error),
+        failure = send(outgoing, connection.sender) => failure,
     }
 }
 
-async fn send(mut outgoing: mpsc::Receiver<ToCoordinator>, mut sender: Sender<ToCoordinator>) -> Error {
-    let mut messages = Vec::new();
-    while outgoing.recv_many(&mut messages, 64).await > 0 {
-        if let Err(error) = sender.send_all(&messages).await {
-            return error;
+/// Returns only with an error.
+async fn send(mut outgoing: mpsc::Receiver<ToCoordinator>, mut sender: Sender<ToCoordinator>) -> Result<()> {
+    let mut queue = SendQueue::default();
+    loop {
+        if queue.is_empty() {
+            let next = outgoing.recv().await;
+            queue.push(next.ok_or_else(|| ErrorKind::Internal.with("the outbox was closed"))?)?;
         }
-        messages.clear();
+        while let Ok(message) = outgoing.try_recv() {
+            queue.push(message)?;
+        }
+        sender.send_all(&queue.take_batch()).await?;
     }
-    ErrorKind::Internal.with("the outbox was closed")
 }
 
 struct Lease<'a> {

@@ -22,6 +22,7 @@ mod memory;
 mod pages;
 mod peers;
 mod registration;
+mod send_queue;
 mod stalls;
 mod stores;
 mod task;

@@ -1,6 +1,7 @@
 //! A registration's way to the stores and to other workers, and watches that tell whether they answer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crossdock_datafile::Reader;
 use crossdock_exchange::Exchange;
@@ -10,6 +11,9 @@ use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_storage::{Priority, Storage};
 
 use crate::{Worker, peers::Membership};
+
+/// An attempt then gives its slot back, and the scheduler waits for the store instead.
+const LOST_STORE_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(crate) struct Stores {
     clients: Arc<Clients>,
@@ -30,8 +34,9 @@ impl Stores {
     pub(crate) fn connect(worker: &Worker, welcome: &Welcome) -> Result<Self> {
         let messages::Stores { urls, identities } = &welcome.stores;
         let _on_io_runtime = worker.io.enter();
-        let storage =
-            Storage::connect(urls, &worker.config.secret)?.expecting(identities).giving_up_on_lost_stores();
+        let storage = Storage::connect(urls, &worker.config.secret)?
+            .expecting(identities)
+            .giving_up_on_lost_stores(LOST_STORE_PATIENCE);
         let reader = Reader::with_cache(storage.with_priority(Priority::Bulk), worker.cache.clone())
             .with_largest_share(worker.budget.grantable_bytes as usize);
         let foreground_reader = reader.with_page_cache(worker.pages.clone());

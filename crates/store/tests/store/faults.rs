@@ -90,7 +90,9 @@ async fn what_a_crash_left_is_removed_at_start() {
     store.storage().put("spool/live/segment", noise(5)).await.unwrap();
     let before = leftovers(&store);
     store.stop().await;
-    std::fs::write(store.folder().join("incoming/.tmpHalf01"), "half").unwrap();
+    let (_, draft) =
+        tempfile::NamedTempFile::new_in(store.folder().join("incoming")).unwrap().keep().unwrap();
+    std::fs::write(draft, "half").unwrap();
     std::fs::create_dir_all(store.folder().join("objects/spool/dead/3")).unwrap();
     store.restart().await;
     assert_eq!(leftovers(&store), before);

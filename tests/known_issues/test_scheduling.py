@@ -1,0 +1,29 @@
+"""Queries that wait or fail, although the workers could finish them."""
+import pytest
+
+from harness import Running, wait_until
+from harness.exchange import EXPORT, ROWS, numbers_and_error, paused_reader, tasks
+
+
+@pytest.mark.xfail(strict=True, reason="a user's endless queries of one task each keep their slots against that user's other heavy ones")
+def test_a_users_heavy_query_gets_a_slot_beside_their_own_endless_ones(start_cluster):
+    cluster = start_cluster(workers=1, cores=1)
+    endless = "WITH RECURSIVE r(n) AS (SELECT n::bigint FROM generate_series(1, 100) s(n) UNION ALL SELECT n FROM r) SELECT count(*) FROM r"
+    runaways = [Running(cluster, endless) for _ in range(2)]
+    wait_until(lambda: tasks(cluster, "state = 'running'") == len(runaways), "the runaways to start")
+    wait_until(lambda: cluster.value("SELECT min(elapsed_seconds) FROM system.queries WHERE sql = %s", [endless]) > 3, "the runaways to prove long")
+    job = Running(cluster, "SELECT count(*) FROM generate_series(1, 2000000000) s(n) WHERE n % 7 = 0")
+    job.wait_until(lambda: tasks(cluster, "state = 'committed'"), "a task of the heavy query had ended")
+
+
+@pytest.mark.xfail(strict=True, reason="with less memory a task cuts the same rows into other blocks, and so is taken to have other rows")
+def test_a_partly_sent_task_is_computed_again_by_a_smaller_worker(start_cluster):
+    cluster = start_cluster(workers=1, cores=1, memory_mib=1024)
+    worker = cluster.workers[0]
+    client = paused_reader(cluster, EXPORT, {"crossdock.task_bytes": 1 << 40})
+    for file in cluster.spool_files():
+        file.unlink()
+    worker.options[worker.options.index("--memory") + 1] = "192MiB"
+    worker.restart()
+    numbers, error = numbers_and_error(client)
+    assert error is None and numbers == list(range(1, ROWS + 1))
