@@ -140,5 +140,6 @@ def test_trailing_spaces_do_not_count_in_a_char_column(cluster):
         with connection.cursor().copy("COPY padded_codes FROM STDIN") as copy:
             copy.write("DE \tDE \n")
         connection.execute("INSERT INTO padded_codes VALUES ('DE', 'DE')")
-        for condition, count in ("code = 'DE'", 2), ("code = 'DE '", 2), ("code IN ('FR ', 'DE ')", 2), ("name = 'DE'", 1):
+        for condition, count in [("code = 'DE'", 2), ("code = 'DE '", 2), ("code IN ('FR ', 'DE ')", 2), ("name = 'DE'", 1),
+                                 ("(SELECT code) = 'DE '", 2), ("code LIKE 'DE_'", 2), ("code = name::varchar", 2)]:
             assert connection.execute(f"SELECT count(*) FROM padded_codes WHERE {condition}").fetchone() == (count,), condition

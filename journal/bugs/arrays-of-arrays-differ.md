@@ -9,7 +9,7 @@ order of such arrays differed too. A literal beside an inner array could not be 
 
 **Fix.** Too few subscripts, and a slice among several, are refused; `element_at` gives an inner array. An array of empty arrays
 is empty. Comparisons and sorts go by the elements, and then by the shape.
-`min` and `max` of arrays of different shapes do not yet.
+So do the aggregates `min` and `max`. Over a window they do not yet, nor do `least` and `greatest`, for arrays of different shapes.
 
 **Cost.** `a[1]` of a nested list must be written `element_at(a, 1)`.
 

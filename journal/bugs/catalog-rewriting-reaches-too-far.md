@@ -9,6 +9,7 @@ were rough. A question about keys that could not be planned got no rows.
 
 **Fix.** Those names count only in a statement that reads the catalog. The two functions follow PostgreSQL. If there are keys,
 such a question is an error. One about functions is still answered as if there were none, since users have none, and tools
-otherwise show no tables.
+otherwise show no tables. `indkey[n]` counted from 0 but `generate_subscripts(indkey, 1)` and `array_upper` from 1, so a usual question about a
+primary key lost its first column. All now count from 0.
 
 **Test.** `tests/clients/test_catalog_views.py::test_rewriting_for_the_catalog_changes_no_answer`, and for what is left, `tests/known_issues/test_queries.py`

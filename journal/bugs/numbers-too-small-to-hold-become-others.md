@@ -12,7 +12,10 @@ has must fit whole. A power must not vanish. The last digits of a quotient, of a
 places: refusing that would refuse `1 / 3.0` and `random()::numeric`, and a scale for each value is beyond Arrow's and Iceberg's
 decimals.
 
-**Cost.** Queries that relied on such values becoming 0 now fail, and must cast to `double precision`. `round(x::numeric, n)` does
-not.
+At first these errors also stopped ordinary reports: `round(amount / sum(amount) OVER (), 4)` failed on one cent of a large total, and so did
+`round(size / 1024.0 / 1024 / 1024 / 1024, 2)` on a small file. `optimize/small_digits.rs` now works out how many places of each value
+can affect the answer, and lets a value be rounded if it has more.
+
+**Cost.** A query that shows or sorts by a rounded quotient below 10⁻¹⁰ now fails, and must round it or cast an operand to `double precision`.
 
 **Test.** `crates/sql/tests/logic/numbers.slt`, and for what is left, `tests/known_issues/test_queries.py`

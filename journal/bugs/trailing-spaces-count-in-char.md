@@ -1,14 +1,19 @@
 # Trailing spaces count in `char(n)`
 
-Wrong answer. Fixed.
+Wrong answer. Partly fixed.
 
 **How it showed.** The padded values of a dump matched nothing.
 
 **Cause.** The column was plain text.
 
-**Fix.** Such a column stores its values without trailing spaces, and a literal that is compared with it, or with a cast to
-`char(n)`, loses its own. Columns that were made earlier are text, since nothing recorded how they were declared.
+**Fix.** Such a column stores its values without trailing spaces. Text that is compared with it, or with a cast to `char(n)`, loses
+its own, and `LIKE` sees it padded. The first fix forgot the type after `WITH`, `UNION`, an aggregate or a subquery, so a padded literal
+matched nothing there. `bind/origins.rs` now follows it through the whole plan.
+
+Three cases are left. `text` cannot be told from `varchar`, so its trailing spaces are ignored too, where PostgreSQL counts them. A copy made by
+`CREATE TABLE AS` is text. So are columns that were made earlier, since nothing recorded how they were declared.
 
 **Cost.** A table property, `crossdock.char-length.ID`, for each such column.
 
-**Test.** `tests/test_types.py::test_trailing_spaces_do_not_count_in_a_char_column`
+**Test.** `tests/test_types.py::test_trailing_spaces_do_not_count_in_a_char_column`, `crates/sql/tests/logic/text.slt`, and for what is left,
+`tests/known_issues/test_queries.py`

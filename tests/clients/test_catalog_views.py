@@ -74,6 +74,10 @@ def test_rewriting_for_the_catalog_changes_no_answer(cluster):
         ("20 kB", "-20 kB", "32 TB")]
     cluster.query("CREATE TABLE has_a_key (id int PRIMARY KEY)")
     try:
+        assert cluster.query("""
+            SELECT place, indkey[place], array_upper(indkey, 1)
+            FROM (SELECT indkey, generate_subscripts(indkey, 1) AS place FROM pg_index WHERE indrelid = 'has_a_key'::regclass) i
+            """) == [(0, 1, 0)]
         with pytest.raises(psycopg.errors.FeatureNotSupported):
             cluster.query("SELECT conname FROM pg_constraint WHERE length(to_tsvector('simple', conname::text)) > 0")
     finally:

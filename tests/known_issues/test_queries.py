@@ -32,9 +32,45 @@ def test_a_limit_ends_a_recursion_below_lead(cluster):
         assert connection.execute(sql).fetchall() == [(2,), (3,)]
 
 
-@pytest.mark.xfail(strict=True, reason="min and max compare arrays of several dimensions and different shapes as lists of lists")
-def test_the_greatest_array_goes_by_its_elements(cluster):
-    assert cluster.value("SELECT max(a)::text FROM (VALUES (ARRAY[[1, 2]]), (ARRAY[[1], [3]])) t(a)") == "{{1},{3}}"
+@pytest.mark.xfail(strict=True, reason="a LIMIT does not end a series or a recursion whose rows go through a subquery")
+@pytest.mark.parametrize("sql", [
+    "SELECT n FROM generate_series(1, 1000000000000) n WHERE n NOT IN (SELECT count(*) FROM orders) LIMIT 2",
+    "WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t) SELECT (SELECT max(m) FROM generate_series(1, 5) m WHERE m <= n) FROM t LIMIT 2"])
+def test_a_limit_ends_a_long_query_above_a_subquery(cluster, sql):
+    with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '2s'")
+        assert connection.execute(sql).fetchall() == [(1,), (2,)]
+
+
+@pytest.mark.xfail(strict=True, reason="a subquery in the select list loses the order of a recursion or of a UNION ALL")
+@pytest.mark.parametrize("steps", ["SELECT 3 UNION ALL SELECT n - 1 FROM t WHERE n > 1", "SELECT 3 UNION ALL SELECT 2 UNION ALL SELECT 1"])
+def test_a_subquery_keeps_the_order_of_a_recursion(cluster, steps):
+    odd = "SELECT id FROM generate_series(1, 100000, 2) id WHERE id = n"
+    assert cluster.query(f"WITH RECURSIVE t(n) AS ({steps}) SELECT n, ({odd}) FROM t") == [(3, 3), (2, None), (1, 1)]
+
+
+@pytest.mark.xfail(strict=True, reason="greatest, and max over a window, compare arrays of different shapes as lists of lists")
+@pytest.mark.parametrize("greatest", ["max(a) OVER ()", "greatest(a, ARRAY[[1], [3]])"])
+def test_the_greatest_array_goes_by_its_elements(cluster, greatest):
+    assert cluster.value(f"SELECT ({greatest})::text FROM (VALUES (ARRAY[[1, 2]]), (ARRAY[[1], [3]])) t(a) LIMIT 1") == "{{1},{3}}"
+
+
+@pytest.mark.xfail(strict=True, reason="a plain numeric has 16 places in the text of an array, a row or a JSON object")
+def test_a_plain_numeric_has_no_added_zeros_inside_another_value(cluster):
+    cluster.query("CREATE TABLE nested_zeros (code numeric)")
+    cluster.query("INSERT INTO nested_zeros VALUES (42)")
+    assert cluster.value("SELECT ARRAY[code]::text FROM nested_zeros") == "{42}"
+
+
+@pytest.mark.xfail(strict=True, reason="CREATE TABLE AS makes text of a char(n)")
+def test_a_copy_of_a_char_column_ignores_padding(cluster):
+    cluster.query("CREATE TABLE copied_codes AS SELECT 'DE '::char(3) AS code")
+    assert cluster.value("SELECT code = 'DE ' FROM copied_codes")
+
+
+@pytest.mark.xfail(strict=True, reason="text loses its trailing spaces beside a char(n), as only varchar should")
+def test_trailing_spaces_of_text_count_beside_a_char(cluster):
+    assert not cluster.value("SELECT 'DE'::char(3) = 'DE '::text")
 
 
 @pytest.mark.xfail(strict=True, reason="a question about functions that cannot be planned is answered as if there were none")

@@ -28,7 +28,8 @@ pub use cast::{
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{
     AS_CHAR, AS_NUMERIC, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, Function, Functions,
-    ORDER_BUCKET, Resolved, SERIES_PART_VALUES, WITH_SECOND_DIGITS, functions, with_second_digits,
+    ORDER_BUCKET, ROUGH_AVERAGE, ROUGH_EXP, ROUGH_POWER, ROUGH_QUOTIENT, Resolved, SERIES_PART_VALUES,
+    WITH_SECOND_DIGITS, functions, with_second_digits,
 };
 pub use kernels::decimal::MIN_SIGNIFICANT_DIGITS;
 pub use kernels::membership::pack_long_list;

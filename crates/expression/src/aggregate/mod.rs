@@ -198,8 +198,8 @@ fn streaming(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Functio
         (_, None) => None,
         (SUM_LOW_BITS | SUM_CARRY, _) => sum::in_halves(function, &call.arguments),
         ("sum", _) if call.arguments.len() == 2 => sum::in_halves(function, &call.arguments),
-        ("sum" | "avg" | "mean", Some(argument)) => {
-            sum::sum_or_average(argument, function != "sum", &call.data_type)
+        ("sum" | "avg" | "mean" | crate::ROUGH_AVERAGE, Some(argument)) => {
+            sum::sum_or_average(function, argument, &call.data_type)
         }
         ("min" | "max", Some(argument)) => match fold::extreme(argument, function == "max") {
             Some(primitive) => Some(primitive),

@@ -37,10 +37,11 @@ const EMPTY: i64 = i64::MIN;
 const COUNT: Count = Count { arguments: 1 };
 
 pub(super) fn sum_or_average(
+    function: &str,
     argument: &DataType,
-    average: bool,
     result: &DataType,
 ) -> Option<Box<dyn Function>> {
+    let (average, is_rough) = (function != "sum", function == crate::ROUGH_AVERAGE);
     let sum = match *argument {
         DataType::Null | DataType::Float32 | DataType::Float64 => return Some(moments::float_sum(average)),
         DataType::Interval(_) => {
@@ -55,7 +56,7 @@ pub(super) fn sum_or_average(
         _ => return None,
     };
     let scale = if let DataType::Decimal128(_, scale) = *result { scale } else { sum.scale.max(18) };
-    Some(if average { Box::new(Average { sum, count: COUNT, scale }) } else { Box::new(sum) })
+    Some(if average { Box::new(Average { sum, count: COUNT, scale, is_rough }) } else { Box::new(sum) })
 }
 
 /// `sum`, [`SUM_LOW_BITS`] or [`SUM_CARRY`], of decimals and perhaps of what they carry.
@@ -244,6 +245,8 @@ struct Average {
     count: Count,
     sum: Sum,
     scale: i8,
+    /// Whether a tiny result may be rounded to few digits or none.
+    is_rough: bool,
 }
 
 impl Function for Average {
@@ -286,7 +289,8 @@ impl Function for Average {
                 match scaled_quotient(total, exponent, count.into()) {
                     // As for a quotient, which is what an average in two levels is.
                     Some(average)
-                        if !has_enough_digits(average)
+                        if !self.is_rough
+                            && !has_enough_digits(average)
                             && scaled_total() != Some(i256::from_i128(average * i128::from(count))) =>
                     {
                         Err(vanished(shape))

@@ -22,6 +22,7 @@ mod math;
 mod number_format;
 mod pattern;
 mod powers;
+mod rough;
 mod series;
 mod signature;
 mod strings;
@@ -35,6 +36,7 @@ pub(crate) use call::Call;
 pub use conversions::{AS_CHAR, AS_NUMERIC, AS_VARCHAR, WITH_SECOND_DIGITS};
 pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET};
 pub(crate) use pattern::Pattern;
+pub use rough::{ROUGH_AVERAGE, ROUGH_EXP, ROUGH_POWER, ROUGH_QUOTIENT};
 pub use series::SERIES_PART_VALUES;
 pub(crate) use strings::in_case;
 
@@ -57,6 +59,7 @@ pub fn functions() -> &'static Functions {
             date_format::all,
             fields::all,
             conversions::all,
+            rough::all,
             internal::all,
             json::all,
             matching::all,

@@ -50,6 +50,14 @@ pub(super) fn exp(arguments: &Arguments) -> Result<ArrayRef> {
     apply(arguments, |value, _| not_vanished(exponential(value), arguments))
 }
 
+pub(super) fn rough_exp(arguments: &Arguments) -> Result<ArrayRef> {
+    apply(arguments, |value, _| Ok(exponential(value)))
+}
+
+pub(super) fn rough_power(arguments: &Arguments) -> Result<ArrayRef> {
+    apply(arguments, raised)
+}
+
 pub(super) fn ln(arguments: &Arguments) -> Result<ArrayRef> {
     apply(arguments, |value, _| checked_logarithm(value))
 }

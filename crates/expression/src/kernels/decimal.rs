@@ -119,6 +119,14 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result_type: &DataType) 
     Ok(Arc::new(results.with_data_type(result_type.clone())))
 }
 
+/// A quotient whose small digits nothing reads, and which may therefore be rounded to few or none.
+pub fn rough_quotient(dividend: i128, divisor: i128, shapes: [Shape; 3]) -> Result<Option<i128>> {
+    if divisor == 0 {
+        return Err(division_by_zero());
+    }
+    Ok(in_general(Divide, dividend, divisor, shapes).filter(|&result| shapes[2].holds(result)))
+}
+
 /// A number that we round, where PostgreSQL would add digits after the point, must keep at least this many.
 pub const MIN_SIGNIFICANT_DIGITS: i8 = 7;
 

@@ -207,6 +207,13 @@ impl Expander {
             Expr::Function(call) => {
                 let Some(name) = local_name(&call.name) else { return Ok(None) };
                 call.name.0.drain(..call.name.0.len() - 1);
+                // The subscripts of a vector start at 0.
+                if self.sees_catalog_columns
+                    && ["array_lower", "array_upper", "generate_subscripts"].contains(&name.as_str())
+                    && arguments(&call.args).first().is_some_and(|list| is_one_of(list, &VECTOR_COLUMNS))
+                {
+                    return self.substitute(&functions::expression("($1 - 1)"), &[expression]).map(Some);
+                }
                 return self.call(&name, &arguments(&call.args));
             }
             _ => {}

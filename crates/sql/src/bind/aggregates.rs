@@ -155,24 +155,40 @@ impl Binder<'_> {
         own.unwrap_or_else(|| pending.compute(&mut tree.columns, if_passed(key, call.filter.as_ref())))
     }
 
+    /// An aggregate of groups, and not of a window.
+    pub(super) fn group_call(&mut self, syntax: &Call) -> Result<AggregateCall> {
+        let call = self.aggregate_call(syntax)?;
+        // Arrays of several dimensions are not in the order of the lists that hold them.
+        if !["min", "max"].contains(&call.function.as_str()) || arrays::dimensions(&call.data_type) < 2 {
+            return Ok(call);
+        }
+        let function = format!("arg_{}", call.function);
+        let arguments = vec![call.arguments[0].clone(); 2];
+        Ok(self.first_by_key(AggregateCall { function, arguments, distinct: false, ..call }))
+    }
+
     /// `arg_max(value, key)` is the value in the row that has the greatest key, of those that have one.
-    fn by_extreme(&mut self, mut call: AggregateCall, syntax: &Call) -> Result<AggregateCall> {
+    fn by_extreme(&mut self, call: AggregateCall, syntax: &Call) -> Result<AggregateCall> {
         refuse([(
             syntax.distinct || !syntax.order.is_empty(),
             "DISTINCT or ORDER BY in arg_max and arg_min",
         )])?;
+        Ok(self.first_by_key(call))
+    }
+
+    fn first_by_key(&mut self, mut call: AggregateCall) -> AggregateCall {
         let key = call.arguments.remove(1);
-        let column = self.sort_column(key, &call);
+        let column = self.sort_column(sortable(key), &call);
         let direction = Direction { descending: call.function == "arg_max", nulls_first: false };
         let filter = scalar::all(
             call.filter.take().into_iter().chain([scalar::is_not_null(self.tree.columns.value(column))]),
         );
-        Ok(AggregateCall {
+        AggregateCall {
             function: "first_value".to_owned(),
             order: vec![direction.key(column)],
             filter: Some(filter),
             ..call
-        })
+        }
     }
 }
 

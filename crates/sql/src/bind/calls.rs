@@ -142,7 +142,7 @@ impl Binder<'_> {
             return finish_aggregate(&call.name, self.window_call(&call, window)?);
         }
         if calls::is_aggregate(&call.name) && call.name != "grouping" {
-            return finish_aggregate(&call.name, self.aggregate(|binder| binder.aggregate_call(&call))?);
+            return finish_aggregate(&call.name, self.aggregate(|binder| binder.group_call(&call))?);
         }
         refuse([(call.ignore_nulls, &format!("IGNORE NULLS in {} without OVER", call.name))])?;
         if hypothetical::FUNCTIONS.contains(&call.name.as_str()) && !call.within_group.is_empty() {
@@ -187,7 +187,6 @@ impl Binder<'_> {
             return self.grouping(arguments);
         }
         if call.name == "nullif" {
-            self.without_padding(&mut arguments.iter_mut().collect::<Vec<_>>());
             arguments = self.repeatable(arguments);
         }
         match lists_of(&call.name, &arguments)? {

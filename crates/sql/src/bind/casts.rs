@@ -66,25 +66,6 @@ impl Binder<'_> {
         )
     }
 
-    /// Whether `value` is a `char(n)`, beside which the trailing spaces of a literal do not count.
-    pub(super) fn is_blank_padded(&self, value: &Expression) -> bool {
-        match &value.kind {
-            ExpressionKind::Call { function, .. } => function == AS_CHAR,
-            _ => value.identity().is_some_and(|column| self.blank_padded.contains(&column)),
-        }
-    }
-
-    /// Readies values to be compared with each other.
-    pub(super) fn without_padding(&self, values: &mut [&mut Expression]) {
-        if values.iter().any(|value| self.is_blank_padded(value)) {
-            for value in values {
-                if let Some(text) = typing::untyped_text(value) {
-                    **value = scalar::text(text.trim_end_matches(' '));
-                }
-            }
-        }
-    }
-
     /// In `ARRAY[1, 'NaN']::float8[]` each element is cast by itself, so they need have no type in common.
     pub(super) fn cast_syntax(&mut self, value: &ast::Expr, name: &ast::DataType) -> Result<Expression> {
         let value = match (crate::syntax::unbracketed(value), name) {

@@ -152,9 +152,6 @@ impl Binder<'_> {
                 let values: Vec<_> =
                     self.tree.columns.values(&output.columns).into_iter().zip(columns).map(typed).collect();
                 let output = self.tree.columns.project(output.node, values);
-                let padded =
-                    output.columns.iter().zip(columns).filter(|(_, stored)| stored.char_length.is_some());
-                self.blank_padded.extend(padded.map(|(column, _)| column));
                 let declared =
                     output.columns.iter().zip(columns).filter(|(_, stored)| !stored.has_derived_scale);
                 self.scales.extend(declared.map(|(&column, _)| (column, Scale::Declared)));

@@ -6,6 +6,7 @@
 mod aggregates;
 mod calls;
 mod casts;
+mod char_padding;
 mod column_names;
 mod from;
 mod grouping;
@@ -13,6 +14,7 @@ mod hypothetical;
 mod joins;
 mod limit;
 mod numeric_text;
+mod origins;
 mod patterns;
 mod pivot;
 mod predicates;
@@ -52,7 +54,8 @@ const MAX_PARAMETERS: usize = u16::MAX as usize;
 pub fn bind(statement: &Statement, context: &Context) -> Result<(Tree, Vec<String>, Vec<bool>, Resolutions)> {
     let mut binder = Binder::new(context, &context.parameters);
     let (names, derived_scales) = binder.statement(statement)?;
-    numeric_text::drop_added_zeros(&mut binder.tree);
+    origins::mend_uses::<numeric_text::AddedZeros>(&mut binder.tree);
+    origins::mend_uses::<char_padding::BlankPadded>(&mut binder.tree);
     Ok((binder.tree, names, derived_scales, binder.resolutions))
 }
 
@@ -98,8 +101,6 @@ struct Binder<'a> {
     /// Whether the query is that of `CREATE TABLE AS`, which alone needs `scales`.
     creates_table: bool,
     scales: BTreeMap<Column, scales::Scale>,
-    /// The columns of tables that were declared as `char(n)`.
-    blank_padded: ColumnSet,
     parameters: Vec<Expression>,
     /// While describing: a made-up column for each parameter whose type is to be found.
     untyped: Option<BTreeMap<usize, Column>>,
@@ -146,7 +147,6 @@ impl<'a> Binder<'a> {
             named_columns: ColumnSet::new(),
             creates_table: false,
             scales: BTreeMap::new(),
-            blank_padded: ColumnSet::new(),
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
             consumed: Vec::new(),

@@ -149,20 +149,10 @@ impl Binder<'_> {
         let is_one_row = |side: &[Expression]| matches!(side, [value] if typing::is_row(&value.data_type));
         let as_one = |fields| scalar_call("struct", fields).map(|row| vec![row]);
         match (left.len(), right.len()) {
-            (2.., _) if is_one_row(&right) => self.compare_rows(as_one(left)?, operator, right),
-            (_, 2..) if is_one_row(&left) => self.compare_rows(left, operator, as_one(right)?),
-            _ => self.compare_rows(left, operator, right),
+            (2.., _) if is_one_row(&right) => subqueries::compare_rows(as_one(left)?, operator, right),
+            (_, 2..) if is_one_row(&left) => subqueries::compare_rows(left, operator, as_one(right)?),
+            _ => subqueries::compare_rows(left, operator, right),
         }
-    }
-
-    pub(super) fn compare_rows(
-        &self,
-        mut left: Vec<Expression>,
-        operator: BinaryOperator,
-        mut right: Vec<Expression>,
-    ) -> Result<Expression> {
-        left.iter_mut().zip(&mut right).for_each(|(left, right)| self.without_padding(&mut [left, right]));
-        subqueries::compare_rows(left, operator, right)
     }
 
     fn between(&mut self, value: &Expr, low: &Expr, high: &Expr) -> Result<Expression> {
@@ -170,10 +160,10 @@ impl Binder<'_> {
         let (row, low, high) =
             (self.repeatable_row(value)?, self.repeatable_row(low)?, self.repeatable_row(high)?);
         let within = |low: &[Expression], high: &[Expression]| {
-            let above = self.compare_rows(row.clone(), BinaryOperator::GreaterOrEqual, low.to_vec())?;
+            let above = subqueries::compare_rows(row.clone(), BinaryOperator::GreaterOrEqual, low.to_vec())?;
             Ok(scalar::all([
                 above,
-                self.compare_rows(row.clone(), BinaryOperator::LessOrEqual, high.to_vec())?,
+                subqueries::compare_rows(row.clone(), BinaryOperator::LessOrEqual, high.to_vec())?,
             ]))
         };
         if is_symmetric {
@@ -186,12 +176,11 @@ impl Binder<'_> {
     fn in_list(&mut self, value: &Expr, list: &[Expr]) -> Result<Expression> {
         let row = self.repeatable_row(value)?;
         if row.len() == 1 {
-            let mut operands = [row, self.values(list)?].concat();
-            self.without_padding(&mut operands.iter_mut().collect::<Vec<_>>());
-            return operators::in_list(operands);
+            return operators::in_list([row, self.values(list)?].concat());
         }
         let matches = list.iter().map(|other| {
-            self.row(other).and_then(|other| self.compare_rows(row.clone(), BinaryOperator::Equal, other))
+            self.row(other)
+                .and_then(|other| subqueries::compare_rows(row.clone(), BinaryOperator::Equal, other))
         });
         Ok(scalar::any(matches.collect::<Result<Vec<_>>>()?))
     }

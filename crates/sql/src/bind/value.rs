@@ -255,7 +255,7 @@ impl Binder<'_> {
             let condition = self.guarded(&conditions, None, |binder| match &operand {
                 Some(operand) => {
                     let candidate = binder.row(&branch.condition)?;
-                    binder.compare_rows(operand.clone(), BinaryOperator::Equal, candidate)
+                    subqueries::compare_rows(operand.clone(), BinaryOperator::Equal, candidate)
                 }
                 None => binder.condition(&branch.condition, "CASE/WHEN"),
             })?;

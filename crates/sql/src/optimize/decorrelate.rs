@@ -17,6 +17,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 
 use super::outer_rows;
+use super::recursion_limits::has_correlated_recursion;
 use crate::limits;
 use crate::tree::{
     Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Tree, counts_rows, safety, scalar,
@@ -36,7 +37,11 @@ fn decorrelated(mut node: Node, tree: &mut Tree) -> Result<Node> {
         node = node.rewrite(&mut |mut node| {
             if let Operator::Filter(conditions) = &mut node.operator {
                 conditions.retain(|condition| {
-                    condition.is_volatile() || !filter_early(&mut node.inputs[0], condition)
+                    let input = &mut node.inputs[0];
+                    let filter = |rows: Node| rows.filter(vec![condition.clone()]);
+                    condition.is_volatile()
+                        || !(filter_early(input, &condition.reads(), &filter)
+                            || search_early(input, condition))
                 });
                 return node.inputs.remove(0).filter(std::mem::take(conditions));
             }
@@ -60,9 +65,29 @@ fn is_risky_subquery(node: &Node) -> bool {
     is_dependent(node) && node.inputs[1].nodes().any(|node| is_risky(&node.operator))
 }
 
-/// Applies `condition` below the lowest risky subquery in `node` that it can do without. One that reads an
+/// Does what [`filter_early`] does for a condition on the `IN` or `EXISTS` that `join` answers, which moves with it.
+fn search_early(join: &mut Node, condition: &Expression) -> bool {
+    let Operator::Join { kind: JoinKind::Mark, mark: Some(mark), .. } = join.operator else { return false };
+    if !condition.reads().contains(&mark)
+        || join.inputs[1].is_volatile()
+        || !has_correlated_recursion(&join.inputs[0])
+    {
+        return false;
+    }
+    let mut left = join.inputs[0].take();
+    let read = &(&join.free() | &condition.reads()) - &ColumnSet::from([mark]);
+    let search = |rows| {
+        Node { operator: join.operator.clone(), inputs: vec![rows, join.inputs[1].clone()] }
+            .filter(vec![condition.clone()])
+    };
+    let has_moved = filter_early(&mut left, &read, &search);
+    *(if has_moved { join } else { &mut join.inputs[0] }) = left;
+    has_moved
+}
+
+/// Applies `filter`, which uses the columns `read`, below the lowest risky subquery in `node` that it can do without. One that reads an
 /// enclosing query also goes below a risky expression. Returns whether there was such a place.
-fn filter_early(node: &mut Node, condition: &Expression) -> bool {
+fn filter_early(node: &mut Node, read: &ColumnSet, filter: &impl Fn(Node) -> Node) -> bool {
     let passes = match node.operator {
         Operator::Join { kind, .. } => kind != JoinKind::Full,
         Operator::Filter(_) | Operator::Map(_) | Operator::Sort(_) | Operator::Unnest(_) => true,
@@ -72,15 +97,15 @@ fn filter_early(node: &mut Node, condition: &Expression) -> bool {
         return false;
     }
     let own = node.defined();
-    if condition.reads_some_of(&(&own - &node.inputs[0].defined())) {
+    if !read.is_disjoint(&(&own - &node.inputs[0].defined())) {
         return false;
     }
-    if filter_early(&mut node.inputs[0], condition) {
+    if filter_early(&mut node.inputs[0], read, filter) {
         return true;
     }
-    let is_place = is_risky_subquery(node) || (is_risky(&node.operator) && !condition.reads_only(&own));
+    let is_place = is_risky_subquery(node) || (is_risky(&node.operator) && !read.is_subset(&own));
     if is_place {
-        node.inputs[0] = node.inputs[0].take().filter(vec![condition.clone()]);
+        node.inputs[0] = filter(node.inputs[0].take());
     }
     is_place
 }

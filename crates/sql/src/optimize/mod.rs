@@ -17,6 +17,7 @@ mod prune;
 mod recursion_limits;
 mod sharing;
 mod simplify;
+mod small_digits;
 mod sorts;
 mod struct_members;
 mod two_passes;
@@ -66,6 +67,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     prune::prune(tree);
     sharing::compact(tree);
     struct_members::narrow_scans(tree);
+    small_digits::round_where_unseen(tree);
     // A pass that met a stop has left the plan incomplete.
     crossdock_expression::check_for_stop()
 }

@@ -230,13 +230,9 @@ fn spare_recursions(node: &mut Node, is_reached: &Expression) {
     }
 }
 
-/// Does what `spare` does for a division or a cast from text that reads none of `outer`.
-fn spare_uncorrelated(
-    value: &mut Expression,
-    outer: &ColumnSet,
-    is_reached: &mut impl FnMut() -> Expression,
-) {
-    let is_risky = match value.kind {
+/// Whether the last step of `value` is a division or a cast from text, which ordinary data makes fail.
+pub(super) fn is_likely_to_fail(value: &Expression) -> bool {
+    match value.kind {
         ExpressionKind::Binary(BinaryOperator::Divide | BinaryOperator::Remainder) => {
             literals::magnitude(&value.operands[1]).is_none_or(|divisor| divisor == 0.0)
         }
@@ -244,7 +240,16 @@ fn spare_uncorrelated(
             value.operands[0].data_type == TEXT && value.data_type != TEXT
         }
         _ => false,
-    };
+    }
+}
+
+/// Does what `spare` does for a division or a cast from text that reads none of `outer`.
+fn spare_uncorrelated(
+    value: &mut Expression,
+    outer: &ColumnSet,
+    is_reached: &mut impl FnMut() -> Expression,
+) {
+    let is_risky = is_likely_to_fail(value);
     if is_risky && !value.reads_some_of(outer) {
         *value = scalar::when(is_reached(), value.clone(), scalar::null(&value.data_type));
     } else if !is_risky {

@@ -6,7 +6,7 @@ use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
-use super::pending::Pending;
+use super::pending::{Pending, is_likely_to_fail};
 use crate::limits::MAX_SELECTED_COLUMNS;
 use crate::tree::{Node, Operator, Output, Tree, scalar};
 use crate::typing::{self, calls, operators};
@@ -70,7 +70,7 @@ pub fn any(
         [value] if operator != BinaryOperator::Equal => {
             compare_with_extremes(tree, pending, value, operator, subquery)?
         }
-        _ if !can_be_read_twice(&mut subquery) => {
+        _ if may_fail_on_unmatched_rows(&subquery.node) || !can_be_read_twice(&mut subquery) => {
             let comparison = compare(tree, &subquery)?;
             compare_in_one_pass(tree, pending, comparison, subquery.node)
         }
@@ -88,6 +88,19 @@ pub fn any(
         }
     };
     Ok(scalar::any([is_true, scalar::all([is_unknown, scalar::null(&DataType::Boolean)])]))
+}
+
+/// As a join key, the select list of a correlated subquery would be computed for rows that no outer row matches.
+fn may_fail_on_unmatched_rows(subquery: &Node) -> bool {
+    fn has_risky_step(value: &Expression) -> bool {
+        is_likely_to_fail(value) || value.operands.iter().any(has_risky_step)
+    }
+    let is_risky = |node: &Node| {
+        matches!(node.operator, Operator::Map(_) | Operator::Aggregate { .. })
+            && node.operator.expressions().into_iter().any(has_risky_step)
+            && !node.inputs[0].free().is_empty()
+    };
+    subquery.nodes().any(is_risky) && !subquery.free().is_empty()
 }
 
 fn can_be_read_twice(subquery: &mut Output) -> bool {

@@ -253,7 +253,7 @@ impl Grammar {
             if self.at("pg_catalog .") && self.at_one_of(3, "(") {
                 self.expect("pg_catalog .")?;
             }
-            return self.borrow(Parser::parse_data_type);
+            return self.borrow(Parser::parse_data_type).map(with_usual_name);
         } else {
             return Err(self.expected("a type"));
         };
@@ -268,5 +268,22 @@ impl Grammar {
     fn struct_field(&mut self) -> Result<ast::StructField> {
         let field_name = Some(self.label()?);
         Ok(ast::StructField { field_name, field_type: self.type_name()?, options: None })
+    }
+}
+
+/// `bpchar(n)` is PostgreSQL's own name for `char(n)`.
+fn with_usual_name(data_type: DataType) -> DataType {
+    match data_type {
+        DataType::Array(ArrayElemTypeDef::SquareBracket(element, size)) => {
+            DataType::Array(ArrayElemTypeDef::SquareBracket(Box::new(with_usual_name(*element)), size))
+        }
+        DataType::Custom(ref name, ref modifiers)
+            if crate::references::name_parts(name) == ["bpchar"]
+                && let [length] = &modifiers[..]
+                && let Ok(length) = length.parse() =>
+        {
+            DataType::Char(Some(ast::CharacterLength::IntegerLength { length, unit: None }))
+        }
+        other => other,
     }
 }

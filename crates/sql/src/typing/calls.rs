@@ -69,15 +69,6 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
                 digits.clone(),
             ]
         }
-        // The digits that the cast may lose are not wanted.
-        ("round", [value, digits @ ..])
-            if let Some(source) = literals::source_of_plain_numeric(value)
-                && digits
-                    .iter()
-                    .all(|digits| literals::magnitude(digits).is_some_and(|digits| digits < 16.0)) =>
-        {
-            [&[scalar::cast(source.clone(), &value.data_type)], digits].concat()
-        }
         ("sha224" | "sha256" | "sha384" | "sha512", [value]) if is_untyped(value) => {
             vec![convert(value.clone(), &DataType::BinaryView)?]
         }

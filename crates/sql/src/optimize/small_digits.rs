@@ -1,0 +1,195 @@
+//! Lets a tiny decimal be rounded where the query cannot see the digits that it loses.
+//!
+//! A quotient, an average, a power and a cast to plain `numeric` have a fixed number of places, where PostgreSQL adds
+//! as many as a tiny result needs. So they fail rather than give such a result. But `round(part / total, 4)` and
+//! `part / total > 0.5` read only a few places, and get the right answer however small the part is.
+
+use std::collections::BTreeMap;
+
+use arrow::datatypes::DataType;
+use crossdock_expression::{
+    AS_NUMERIC, MIN_SIGNIFICANT_DIGITS, ROUGH_AVERAGE, ROUGH_EXP, ROUGH_POWER, ROUGH_QUOTIENT,
+};
+use crossdock_plan::{
+    AggregateCall, BinaryOperator, Expression, ExpressionKind, UnaryOperator, WindowFunction,
+};
+
+use crate::tree::{Column, Node, Operator, Scalar, Source, Tree, safety, scalar};
+use crate::typing::literals::magnitude;
+use crate::typing::{digits, untyped_text, whole_digits};
+
+/// How many places after the point can affect the answer.
+#[derive(Clone, Copy)]
+struct Places {
+    count: f64,
+    /// Any digit may decide a comparison once another number is added, as in `1 + tiny > 1`.
+    is_compared: bool,
+}
+
+const ALL: Places = rounded(f64::INFINITY);
+
+const fn rounded(count: f64) -> Places {
+    Places { count, is_compared: false }
+}
+
+/// The average of values with fewer places is never tiny, short of billions of rows.
+const MIN_PLACES_FOR_TINY_AVERAGE: i8 = 3;
+
+pub fn round_where_unseen(tree: &mut Tree) {
+    let mut wanted = Wanted::default();
+    let outputs = tree.shared.iter().map(|shared| shared.output.columns.clone());
+    wanted.shared = outputs.collect();
+    tree.root.columns.iter().for_each(|&column| wanted.note(column, ALL));
+    wanted.visit(&mut tree.root.node);
+    for id in super::sharing::readers_first(tree) {
+        wanted.visit(&mut tree.shared[id.0].output.node);
+    }
+}
+
+#[derive(Default)]
+struct Wanted {
+    /// The most that any reader so far wants of each column. Readers are visited before what they read.
+    places: BTreeMap<Column, Places>,
+    /// The columns of each shared definition.
+    shared: Vec<Vec<Column>>,
+}
+
+impl Wanted {
+    fn note(&mut self, column: Column, places: Places) {
+        let known = self.places.entry(column).or_insert(places);
+        known.count = known.count.max(places.count);
+        known.is_compared |= places.is_compared;
+    }
+
+    fn of(&self, column: Column) -> Places {
+        self.places.get(&column).copied().unwrap_or(ALL)
+    }
+
+    fn visit(&mut self, node: &mut Node) {
+        node.operator.keys().into_iter().for_each(|key| self.note(key, ALL));
+        match &mut node.operator {
+            Operator::Read { source: Source::Shared(id), columns } => {
+                for (column, position) in columns {
+                    self.note(self.shared[id.0][*position], self.of(*column));
+                }
+            }
+            Operator::Map(columns) => {
+                columns.iter_mut().for_each(|(column, value)| self.value(value, self.of(*column)))
+            }
+            Operator::Aggregate { calls, .. } => {
+                calls.iter_mut().for_each(|(column, call)| self.aggregate(call, self.of(*column)))
+            }
+            Operator::Window { calls, .. } => {
+                for (column, call) in calls {
+                    match &mut call.function {
+                        WindowFunction::Aggregate(call) => self.aggregate(call, self.of(*column)),
+                        WindowFunction::Positional { arguments, .. } => {
+                            arguments.iter_mut().for_each(|value| self.value(value, ALL))
+                        }
+                    }
+                }
+            }
+            operator => operator.expressions_mut().into_iter().for_each(|value| self.value(value, ALL)),
+        }
+        node.inputs.iter_mut().for_each(|input| self.visit(input));
+    }
+
+    fn aggregate(&mut self, call: &mut AggregateCall, places: Places) {
+        let passes_on = !call.distinct && ["sum", "avg", "min", "max"].contains(&call.function.as_str());
+        call.arguments.iter_mut().for_each(|value| self.value(value, if passes_on { places } else { ALL }));
+        call.filter.iter_mut().for_each(|filter| self.value(filter, ALL));
+        call.order.iter().for_each(|key| self.note(Column(key.column), ALL));
+        if call.function == "avg"
+            && !call.distinct
+            && has_spare_places(&call.data_type, places)
+            && matches!(call.arguments[0].data_type, DataType::Decimal128(_, MIN_PLACES_FOR_TINY_AVERAGE..))
+        {
+            call.function = ROUGH_AVERAGE.to_owned();
+        }
+    }
+
+    fn value(&mut self, value: &mut Expression, places: Places) {
+        if let Some(column) = value.identity() {
+            return self.note(column, places);
+        }
+        for index in 0..value.operands.len() {
+            let is_number = value.operands[index].data_type.is_numeric();
+            let of_operand = if is_number { wanted_of_operand(value, index, places) } else { None };
+            self.value(&mut value.operands[index], of_operand.unwrap_or(ALL));
+        }
+        if has_spare_places(&value.data_type, places)
+            && let Some(kind) = rough_form(value, places)
+        {
+            value.kind = kind;
+        }
+    }
+}
+
+fn has_spare_places(data_type: &DataType, places: Places) -> bool {
+    matches!(*data_type, DataType::Decimal128(_, scale) if places.count < f64::from(scale))
+}
+
+fn rough_form(value: &Expression, places: Places) -> Option<ExpressionKind> {
+    let function = match &value.kind {
+        ExpressionKind::Binary(BinaryOperator::Divide) if !safety::step_cannot_fail(value) => ROUGH_QUOTIENT,
+        ExpressionKind::Call { function, .. } => match function.as_str() {
+            "exp" => ROUGH_EXP,
+            "power" => ROUGH_POWER,
+            // Text may have too many digits without being tiny, and then the last can decide a comparison.
+            AS_NUMERIC if !places.is_compared || value.operands[0].data_type.is_floating() => {
+                return Some(ExpressionKind::Cast { null_on_failure: false });
+            }
+            _ => return None,
+        },
+        _ => return None,
+    };
+    Some(ExpressionKind::Call { function: function.to_owned(), volatile: false })
+}
+
+/// The places of a numeric operand that decide `places` of `value`. `None` stands for all of them.
+fn wanted_of_operand(value: &Expression, index: usize, places: Places) -> Option<Places> {
+    use BinaryOperator::{Add, Divide, Multiply, Subtract};
+    let other = || &value.operands[1 - index];
+    let shifted = |by: f64| Some(Places { count: places.count + by, ..places });
+    let beside = |constant| Some(f64::from(MIN_SIGNIFICANT_DIGITS) - power_of_ten(constant)?);
+    match &value.kind {
+        ExpressionKind::Case | ExpressionKind::Unary(UnaryOperator::Negate) => Some(places),
+        ExpressionKind::Binary(Add | Subtract) => (!places.is_compared).then_some(places),
+        ExpressionKind::Binary(Multiply) => {
+            shifted(power_of_ten(other()).or_else(|| Some(whole_digits(digits(&other().data_type)?).into()))?)
+        }
+        ExpressionKind::Binary(Divide) if index == 0 => shifted(-power_of_ten(other())?),
+        // As in `1 / (1 + exp(-x))`, where a tiny term changes only digits that the quotient rounds away.
+        ExpressionKind::Binary(Divide) if value.operands[1].kind == ExpressionKind::Binary(Add) => {
+            value.operands[1].operands.iter().find_map(beside).map(rounded)
+        }
+        ExpressionKind::Binary(operator) if scalar::negated(*operator).is_some() => {
+            Some(Places { count: beside(other())?, is_compared: true })
+        }
+        ExpressionKind::Cast { .. } if value.data_type.is_floating() => Some(places),
+        ExpressionKind::Cast { .. } => {
+            let kept = digits(&value.data_type)?.1;
+            let rounds = digits(&value.operands[0].data_type).is_some_and(|(_, scale)| kept < scale);
+            Some(if rounds { rounded(kept.into()) } else { places })
+        }
+        ExpressionKind::Call { function, .. } => match (function.as_str(), &value.operands[1..]) {
+            ("round" | "trunc", kept) if index == 0 => {
+                let count = kept.first().map_or(Some(0.0), magnitude)?;
+                // To cut a number off is to compare it with the next that has so many places.
+                Some(Places { count, is_compared: function == "trunc" })
+            }
+            ("to_char", [template]) => untyped_text(template)
+                .filter(|template| !template.contains(['E', 'e']))
+                .map(|template| rounded(template.matches(['0', '9']).count() as f64)),
+            ("abs" | "coalesce" | "greatest" | "least", _) => Some(places),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// The size of a literal other than zero.
+fn power_of_ten(value: &Expression) -> Option<f64> {
+    value.as_literal()?;
+    magnitude(value).filter(|&size| size > 0.0).map(f64::log10)
+}
