@@ -1,17 +1,21 @@
 """A standby takes over when the coordinator crashes, pauses, is cut off or hands over, and at no other time."""
+import base64
 import itertools
+import json
 import mmap
 import os
 import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
+from http.client import HTTPConnection
 
 import psycopg
+import pyarrow.parquet
 import pytest
 from harness import BINARY, Reading, Relay, Running, wait_until
-from harness.clients import flight, http, silent_query, wait_for_state
+from harness.clients import flight, http, open_http, silent_query, wait_for_state
 
 FAILOVERS = int(os.environ.get("FAILOVERS", 3))
 
@@ -224,4 +228,27 @@ def test_a_handover_waits_for_the_parts_of_a_result_that_have_not_been_asked_for
         assert cursor.execute(sql).fetch_arrow_table().num_rows == 1000
         cursor.adbc_read_partition(part)
         assert cursor.fetch_arrow_table().num_rows == 1000
+    assert cluster.coordinator.wait() == 0
+
+
+def test_a_handover_waits_for_a_load_that_was_still_being_opened(start_cluster, tmp_path):
+    file = tmp_path / "rows.parquet"
+    pyarrow.parquet.write_table(pyarrow.table({"n": [1]}), file)
+    cluster = start_cluster(workers=1, coordinator_options=["--standby", "--drain-seconds", 600])
+    cluster.query("CREATE TABLE t (n bigint)")
+    login, idle = ("admin", cluster.password), cluster.connect()
+    headers = {"Authorization": f"Basic {base64.b64encode(':'.join(login).encode()).decode()}"}
+    with closing(HTTPConnection(cluster.http_url.removeprefix("http://"))) as lease:
+        lease.request("GET", "/api/workers", headers=headers)
+        lease.getresponse().read()
+        cluster.stores[0].pause()
+        lease.request("POST", "/api/loads?table=t", headers=headers)
+        cluster.coordinator.terminate()
+        with pytest.raises(psycopg.errors.AdminShutdown):
+            wait_until(lambda: not idle.execute("SELECT 1"), "idle connections to be closed")
+        cluster.stores[0].resume()
+        with lease.getresponse() as pulses:
+            load = json.loads(pulses.readline())["id"]
+            with open_http(f"{cluster.http_url}/api/loads/{load}/files/0", login, file.read_bytes(), method="PUT") as answer:
+                assert answer.status == 200
     assert cluster.coordinator.wait() == 0

@@ -38,10 +38,6 @@ pub struct Handover {
     pub(crate) postgres: Gate,
     pub(crate) flight: Gate,
     pub(crate) http: Gate,
-    /// A load opens new connections as it goes, so the HTTP port stays open until the last one has ended.
-    pub(crate) loads: TaskTracker,
-    /// The same for the Flight port, and results that are sent in parts.
-    pub(crate) parted_results: TaskTracker,
     pub(crate) audit: Arc<Mutex<Option<Audit>>>,
 }
 
@@ -52,6 +48,9 @@ pub(crate) struct Gate {
     /// Open connections are to end as soon as they are idle.
     pub closing: CancellationToken,
     closed: CancellationToken,
+    /// Loads, and results that are sent in parts. They open new connections as they go, and a successor would
+    /// not know them. So new clients are served for as long as there is one.
+    pub under_way: TaskTracker,
     served: TaskTracker,
     forwarded: TaskTracker,
     successor: Arc<SetOnce<String>>,
@@ -115,11 +114,7 @@ async fn peek<const BYTES: usize>(client: &TcpStream) -> std::io::Result<[u8; BY
 impl Handover {
     /// Returns once every connection that was being served has ended.
     pub async fn drain(&self) {
-        tokio::join!(
-            self.postgres.drain(),
-            self.flight.drain_after(&self.parted_results),
-            self.http.drain_after(&self.loads)
-        );
+        tokio::join!(self.postgres.drain(), self.flight.drain(), self.http.drain());
     }
 
     /// The last thing that a coordinator writes. It gives up soon if the store is away.
@@ -166,7 +161,9 @@ impl Gate {
                 () = self.closed.cancelled() => return None,
             };
             let token = self.served.token();
-            if !self.draining.is_cancelled() {
+            // A load may have begun since the drain did, on a connection that was open.
+            let is_awaited = !self.under_way.is_empty() && !self.successor.initialized();
+            if !self.draining.is_cancelled() || is_awaited {
                 return Some((client, peer, token));
             }
             drop(token);
@@ -179,17 +176,13 @@ impl Gate {
     }
 
     async fn drain(&self) {
+        self.under_way.close();
+        self.under_way.wait().await;
         self.draining.cancel();
         self.served.close();
         timeout(GRACE, self.served.wait()).await.ok();
         self.closing.cancel();
         self.served.wait().await;
-    }
-
-    async fn drain_after(&self, work: &TaskTracker) {
-        work.close();
-        work.wait().await;
-        self.drain().await;
     }
 
     async fn forward_to(&self, successor: String) {

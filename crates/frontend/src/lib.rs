@@ -60,7 +60,7 @@ pub fn serve(config: FrontendConfig, coordinator: Coordinator) -> BoxFuture<'sta
         tracing::info!(%host, postgres_port, http_port, flight_port, tls = tls.is_some(), "serving clients");
         tokio::join!(
             postgres::serve(postgres, database.clone(), tls.clone(), &handover.postgres),
-            flight::serve(flight, database.clone(), tls.clone(), &handover),
+            flight::serve(flight, database.clone(), tls.clone(), &handover.flight),
             http::serve(http, database, tls, &handover),
         );
         Ok(())

@@ -83,7 +83,8 @@ impl PartedResults {
 
     /// `None` once a handover has begun. The result is then sent whole, which any coordinator can do.
     pub fn reserve(&self) -> Option<TaskTrackerToken> {
-        Some(self.under_way.token()).filter(|_| !self.under_way.is_closed())
+        let is_open = || !self.under_way.is_closed();
+        is_open().then(|| self.under_way.token()).filter(|_| is_open())
     }
 
     /// Runs the query until it is known whether the result has more than one part, and returns its endpoints.

@@ -36,7 +36,7 @@ use self::endpoints::PartedResults;
 use self::options::Options;
 use self::service::Service;
 use crate::bodies;
-use crate::handover::Handover;
+use crate::handover::Gate;
 use crate::http::authenticate;
 use crate::sockets::{Rationed, Socket, Tls, serve_each, too_late_to_log_in};
 
@@ -52,10 +52,9 @@ struct Door {
 }
 
 /// Serves until dropped, which closes every connection.
-pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, handover: &Handover) {
-    let gate = &handover.flight;
+pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, gate: &Gate) {
     let closing = gate.closing.clone();
-    let parted = Arc::new(PartedResults::new(handover.parted_results.clone()));
+    let parted = Arc::new(PartedResults::new(gate.under_way.clone()));
     serve_each(listener, tls, b"h2", gate, move |socket, peer| {
         attend(socket, peer, database.clone(), parted.clone(), closing.clone())
     })

@@ -71,7 +71,7 @@ fn router(database: Database, has_tls: bool) -> Router {
 
 /// Serves until dropped, which closes every connection.
 pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, handover: &Handover) {
-    let router = router(database, tls.is_some()).layer(Extension(handover.loads.clone()));
+    let router = router(database, tls.is_some()).layer(Extension(handover.http.under_way.clone()));
     handover.http.let_through(Urgent::WatchingAndCancelling);
     let closing = handover.http.closing.clone();
     let attend = move |socket, peer| attend(socket, peer, router.clone(), closing.clone());
