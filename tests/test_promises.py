@@ -1,5 +1,6 @@
 """One round of every fault under load, judged by tests/promises. Then the judge is tried on records that lie."""
 import copy
+import math
 import shutil
 import subprocess
 import sys
@@ -7,7 +8,7 @@ from pathlib import Path
 
 from harness import require
 from promises.bank import rows_after
-from promises.judge import CHECKS, History, breaches
+from promises.judge import CHECKS, Event, History, breaches
 from promises.record import read_record
 
 
@@ -40,7 +41,7 @@ LIES = []
 
 
 def caught_by(check):
-    return lambda lie: LIES.append((check, lie))
+    return lambda lie: LIES.append((check, lie)) or lie
 
 
 def last_ledger(history):
@@ -51,6 +52,10 @@ def rows_of_a_write(history):
     """An acknowledged write, and its row in the last read."""
     write = history.completed("append")[0]
     return write, next(row for row in last_ledger(history).rows if row[0] == str(write.write))
+
+
+def folder_of_an_export(history):
+    return history.events["exported"][-1].folders[str(history.completed("export")[0].write)]
 
 
 def later(history, role, seconds, **changes):
@@ -96,9 +101,25 @@ def a_conflict_without_a_rival(history):
 
 
 @caught_by("failures_have_a_cause")
-def a_query_that_a_stores_loss_of_power_failed_before_its_first_row(history):
-    fault = history.faults_on("store", {"power"})[0]
-    vars(history.completed("read")[0]).update(sent=fault.at, at=fault.at + 1, first_rows_at=None, complete=False, sqlstate="XX001", error="lost")
+def a_rebuild_that_was_not_run_again(history):
+    rebuild = history.of_kind("rebuild")[0]
+    vars(rebuild).update(statements=1, at=rebuild.sent, complete=False, sqlstate="40001", error="a conflict")
+
+
+def fail_a_read_during(history, fault, **facts):
+    vars(history.completed("read")[0]).update(sent=fault.at, at=fault.at + 1, complete=False, sqlstate="XX001", error="lost", **facts)
+
+
+@caught_by("failures_have_a_cause")
+def a_query_that_a_damaged_spool_failed_before_its_first_row(history):
+    fail_a_read_during(history, history.faults_on("store", {"damage"})[0], first_rows_at=None)
+
+
+@caught_by("failures_have_a_cause")
+def a_result_that_a_stores_loss_of_power_cut_short(history):
+    [fault] = history.faults_on("store", {"damage"})
+    fault.kind = "power"
+    fail_a_read_during(history, fault, first_rows_at=fault.at)
 
 
 @caught_by("cancel_means_stop")
@@ -115,6 +136,28 @@ def a_spool_that_is_deleted_late(history):
 @caught_by("nothing_is_left")
 def a_file_of_a_failed_write(history):
     history.seen("store")[-1].data_files += 1
+
+
+@caught_by("nothing_is_left")
+def a_spool_that_waited_for_another_store(history):
+    a_spool_that_is_deleted_late(history)
+    history.faults.append(Event(kind="pause", nodes=["store9"], at=0, until=math.inf))
+
+
+@caught_by("nothing_is_left")
+def a_hidden_file_of_an_export(history):
+    folder_of_an_export(history)["hidden"].append(".attempt/0.parquet")
+
+
+@caught_by("nothing_is_left")
+def the_files_of_a_failed_export(history):
+    vars(history.completed("export")[0]).update(complete=False, sqlstate="57014", error="cancelled")
+
+
+@caught_by("exports_are_whole")
+def an_export_with_the_files_of_two_attempts(history):
+    summary = folder_of_an_export(history)["summary"]
+    summary[1] = str(2 * int(summary[1]))
 
 
 @caught_by("memory_is_a_ceiling")
@@ -137,6 +180,18 @@ def a_write_that_landed_twice(history):
 @caught_by("saved_is_saved")
 def a_refused_write_that_landed(history):
     vars(rows_of_a_write(history)[0]).update(complete=False, sqlstate="57014", error="cancelled")
+
+
+@caught_by("saved_is_saved")
+def an_entry_that_a_rebuild_lost(history):
+    entry, read = history.completed("entry")[0], history.completed("diary")[-1]
+    read.rows = [row for row in read.rows if row[0] != str(entry.write)]
+
+
+@caught_by("saved_is_saved")
+def a_copy_that_outlasted_its_rollback(history):
+    for transaction in history.completed("copy"):
+        transaction.is_rolled_back = True
 
 
 @caught_by("tables_come_and_go")

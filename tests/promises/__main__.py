@@ -4,12 +4,13 @@ import os
 import sys
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
 from harness.network import enter_namespaces
 
-from . import faults, losses
-from .clients import Client, Crowd
+from . import exports, faults, losses
+from .clients import SIDE_CLIENTS, Client, Crowd
 from .judge import DELETE_S, History, breaches, leftovers, tally
 from .record import Recorder, read_record
 from .reruns import Rerunner
@@ -42,8 +43,9 @@ def harm_and_judge(options, chooser, play, needed=None):
         if options.store_mbit:
             testbed.slow_stores(options.store_mbit)
         testbed.start()
-        client.set_up(options.orders)
-        with Crowd(client, options.clients, options.seed, chooser).sending() as crowd:
+        client.set_up(options.orders, exports.SET_UP.format(testbed.exports))
+        side_clients = [*SIDE_CLIENTS, partial(exports.Exporter, testbed.exports)]
+        with Crowd(client, options.clients, options.seed, chooser, side_clients).sending() as crowd:
             play(testbed, crowd, options.seed, options.rounds, options.longest_outage_s)
         # First with nothing restarted, since a restart cleans up too. Then with only the stores' disks left.
         if settle(testbed, client):
@@ -62,6 +64,7 @@ def settle(testbed, client):
     deadline = time.monotonic() + DELETE_S
     while time.monotonic() < deadline:
         look(testbed.folder, client.recorder, testbed.bucket)
+        exports.look_at_exports(testbed.exports, client.recorder)
         if not any(leftovers(History(read_record(client.folder)))):
             return True
         time.sleep(1)
@@ -138,7 +141,7 @@ def parse():
     command(observe).add_argument("nodes", type=Path, help="the folder that holds the nodes' folders")
     options = command(note)
     options.add_argument("event", choices=["fault", "mended"])
-    options.add_argument("kind", choices=["kill", "power", "drain", "pause", "cut", "replace", "empty"])
+    options.add_argument("kind", choices=["kill", "power", "drain", "pause", "cut", "replace", "empty", "old", "damage"])
     options.add_argument("nodes", help="NAME,...: the names of their folders, such as worker2 or coordinator0")
     options.add_argument("--peers", choices=["coordinators", "stores", "workers", "nodes"], help="from whom a cut parts them")
     command(judge)

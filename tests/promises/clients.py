@@ -13,7 +13,7 @@ from pathlib import Path
 import pyarrow.parquet
 from harness import Reference, crossdock
 
-from . import bank
+from . import bank, diary
 from .protocols import PATIENCE_S, PROTOCOLS, Manner, is_serving, over_postgres, request, texts
 from .record import Recorder
 from .reruns import EXPORTS, RERUNS
@@ -22,7 +22,7 @@ from .workload import FOR_DUCKDB, LEDGER, LISTING, LOG_FILES, READS, REWRITTEN_R
 # Clients are processes, so that none waits for another's interpreter. Flight's driver does not survive a fork.
 PROCESSES = multiprocessing.get_context("spawn")
 NUMBERS_A_CLIENT = 1_000_000
-BANK_CLIENTS = [bank.Banker, bank.Banker, bank.Loner]
+SIDE_CLIENTS = [bank.Banker, bank.Banker, bank.Loner, diary.Diarist, diary.Rebuilder]
 
 
 class Client:
@@ -52,7 +52,7 @@ class Client:
         self.recorder.note("answered", number=number, **vars(answer) | {"rows": rows})
         return answer
 
-    def set_up(self, orders):
+    def set_up(self, orders, *more_sql):
         with tempfile.TemporaryDirectory() as data:
             assert crossdock("generate", data, "--orders", orders).returncode == 0
             write_log(Path(data))
@@ -61,7 +61,7 @@ class Client:
             answers = {name: digest(list(map(texts, reference.rows(sql))), name in EXPORTS) for name, sql in reads.items()}
             self.recorder.note("expected", answers=answers)
             loads = [Statement("set up", [table, f"{data}/{table}"], "load") for table in ("orders", "events", "sensor_readings", "log")]
-            for statement in loads + [Statement("set up", sql) for sql in SET_UP + bank.SET_UP]:
+            for statement in loads + [Statement("set up", sql) for sql in (*SET_UP, *bank.SET_UP, *diary.SET_UP, *more_sql)]:
                 answer = self.send(statement)
                 assert answer.complete, answer.error
 
@@ -71,7 +71,8 @@ class Client:
         for [table] in self.send(Statement("listing", LISTING)).rows:
             self.send(Statement("table", SUMMARY.format(table), facts={"table": table}))
         self.send(Statement("balances", bank.BALANCES))
-        for table in [*bank.TABLES, bank.PRIVATE_TABLE]:
+        self.send(Statement("diary", diary.ENTRIES))
+        for table in [*bank.TABLES, bank.PRIVATE_TABLE, diary.TABLE]:
             self.send(Statement("expire", f"CALL expire_versions({table}, 1)"))
         _, relations = request(self.find_coordinator(), self.password, "/api/tables")
         files = [relation["files"] for relation in relations if relation["kind"] == "table"]
@@ -89,14 +90,14 @@ def write_log(data):
 class Crowd:
     """Clients that keep sending. `busy_since` has the time at which each began its current statement."""
 
-    def __init__(self, client, count, seed, chooser=Workload):
+    def __init__(self, client, count, seed, chooser=Workload, side_clients=SIDE_CLIENTS):
         self.client, self.is_over, self.busy_since = client, PROCESSES.Event(), PROCESSES.Array("d", count, lock=False)
         shared = (client.hosts, client.password, client.folder, seed, self.is_over, self.busy_since)
         self.processes = [PROCESSES.Process(target=keep_sending, args=(chooser, index, *shared), daemon=True) for index in range(count)]
         # Faults are timed by the clients above, whatever these are doing.
-        unwatched = (*shared[:-1], [0] * (count + len(BANK_CLIENTS)))
+        unwatched = (*shared[:-1], [0] * (count + len(side_clients)))
         self.processes += [PROCESSES.Process(target=keep_sending, args=(kind, count + index, *unwatched), daemon=True)
-                           for index, kind in enumerate(BANK_CLIENTS)]
+                           for index, kind in enumerate(side_clients)]
 
     @contextmanager
     def sending(self):

@@ -5,6 +5,7 @@ coordinator and the stores. Each goes through all of its faults in every round.
 """
 import random
 import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -119,7 +120,7 @@ class WorkerFaults(Faults):
 
 class CoreFaults(Faults):
     def all(self):
-        return [self.restart_store, self.pause_store, self.cut_store, self.lose_spool, self.empty_store,
+        return [self.restart_store, self.pause_store, self.cut_store, self.damage_spool, self.empty_store, self.old_store,
                 self.restart_coordinator, self.stop_coordinator, self.pause_coordinator, self.cut_coordinator,
                 *(partial(self.replace_coordinator, state) for state in ("paused", "cut off", "well"))]
 
@@ -156,10 +157,10 @@ class CoreFaults(Faults):
         with self.noted("cut", [node], way=way, peers=peers), self.cut([node], others, way):
             self.linger(self.outage_s)
 
-    def lose_spool(self):
-        """What a loss of power may leave of files that were never synced: nothing, a part, or zeros."""
+    def damage_spool(self):
+        """A bad disk leaves nothing of a file, or a part, or zeros. A loss of power does not, since the store syncs them."""
         store, rng = self.rng.choice(self.testbed.stores), random.Random(self.rng.random())
-        with self.noted("power", [store]):
+        with self.noted("damage", [store]):
             store.kill()
             for path in filter(lambda path: path.is_file(), (store.dir / "objects/spool").rglob("*")):
                 size = path.stat().st_size
@@ -171,6 +172,26 @@ class CoreFaults(Faults):
     def empty_store(self):
         store = self.rng.choice(self.testbed.stores)
         (self.destroy_a_disk if len(self.testbed.stores) > 1 else self.hide_the_only_disk)(store, self.testbed.coordinator)
+
+    def old_store(self):
+        """A disk is put back to before an acknowledged write, for good. The coordinator must refill it from the others."""
+        if len(self.testbed.stores) == 1:
+            return
+        store, coordinator = self.rng.choice(self.testbed.stores), self.testbed.coordinator
+        backup = store.dir.with_suffix(".old")
+        with self.noted("pause", [store]):
+            store.pause()
+            # Objects are replaced and never changed, so links are as good as copies.
+            subprocess.run(["cp", "--archive", "--link", store.dir, backup], check=True)
+            store.resume()
+        wait_until(lambda: self.client.send(self.append()).complete, "a write that the backup lacks", PATIENCE_S)
+        with self.noted("old", [store, coordinator]):
+            terms = coordinator.log().count("serving clients")
+            store.kill(wipe_disk=True)
+            backup.rename(store.dir)
+            store.start()
+            wait_until(lambda: coordinator.log().count("serving clients") > terms, "the store to catch up", PATIENCE_S)
+            self.wait_for_coordinator()
 
     def destroy_a_disk(self, store, coordinator):
         """The coordinator must refill the store from the others, and so must one that remembers nothing."""

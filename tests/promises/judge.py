@@ -11,8 +11,10 @@ STOP_S, DELETE_S = 5, 60
 SKEW_S = 0.25
 # The only errors after which a write may have happened all the same say so.
 IN_DOUBT = "may have been saved"
-# Faults that end a coordinator's life, and so its queries.
-FATAL = {"kill", "power", "drain", "replace", "empty"}
+# Faults that end a process. Those of a coordinator end its queries too.
+FATAL = {"kill", "power", "drain", "replace", "empty", "old", "damage"}
+# How often a statement that stands alone is run again if it loses a conflict.
+RERUNS = 20
 
 
 class Event(SimpleNamespace):
@@ -69,7 +71,7 @@ def seconds_free_of(faults, start, end):
 def is_refused(write):
     """Whether the client was told for certain that it did not happen."""
     was_told = write.error and not write.gave_up if write.protocol == "load" else write.sqlstate
-    return bool(write.must_fail or was_told and IN_DOUBT not in write.error)
+    return bool(write.must_fail or write.is_rolled_back or was_told and IN_DOUBT not in write.error)
 
 
 def summary_of(write):
@@ -106,8 +108,9 @@ def exact_or_an_error(history):
 
 
 def failures_have_a_cause(history):
-    """Workers' faults are never one, and neither is a store's restart or pause, or another query."""
-    deaths, lost_spools = history.faults_on("coordinator", FATAL), history.faults_on("store", {"power"})
+    """Workers' faults are never one, and neither is a store's restart, pause or loss of power, or another query."""
+    deaths, wrong_disks = history.faults_on("coordinator", FATAL), history.faults_on("store", {"empty", "old"})
+    damages = history.faults_on("store", {"damage"})
     for statement in (statement for statement in history.statements if not statement.complete):
         sqlstate, span = statement.sqlstate, (statement.sent, statement.at)
         # A cancel or a timeout must be answered. Only a client that has left hears nothing.
@@ -115,8 +118,10 @@ def failures_have_a_cause(history):
         is_own_doing = statement.gave_up and statement.give_up and (sqlstate == "57014" or has_left)
         is_expected = sqlstate and sqlstate == statement.must_fail or sqlstate == "42P01" and statement.kind in ("table", "drop")
         is_expected = is_expected or sqlstate == "40001" and statement.may_conflict and has_a_rival(statement, history)
-        is_orphaned = overlaps(deaths, *span) and sqlstate in (None, "57P01", "F0000")
-        is_spool_lost = overlaps(lost_spools, *span) and sqlstate == "XX001" and statement.first_rows_at
+        is_expected = is_expected or sqlstate == "40001" and lost_to_diarists(statement, history)
+        is_orphaned = overlaps(deaths, *span) and (sqlstate in (None, "57P01") or sqlstate == "F0000" and overlaps(wrong_disks, *span))
+        # Rows that are computed again might contradict those that the client has.
+        is_spool_lost = overlaps(damages, *span) and sqlstate == "XX001" and statement.first_rows_at
         if statement.at - statement.sent >= PATIENCE_S:
             yield f"{statement} hung"
         elif not (is_own_doing or is_expected or is_orphaned or is_spool_lost):
@@ -126,9 +131,19 @@ def failures_have_a_cause(history):
 def has_a_rival(transaction, history):
     """Receipts are only appended, so compacting them is no cause for a conflict."""
     writers = (other for other in history.of_kind("transfer", "compact") if other.compacted != "receipts")
+    return count_rivals(transaction, writers) > 0
+
+
+def lost_to_diarists(statement, history):
+    """Appends conflict only with a rebuild, and a statement that stands alone must have lost every one of its runs."""
+    kinds = {"entry": ["rebuild"], "copy": ["rebuild"], "rebuild": ["entry", "copy", "rebuild"]}.get(statement.kind, [])
+    return count_rivals(statement, history.of_kind(*kinds)) >= (RERUNS if statement.statements == 1 else 1)
+
+
+def count_rivals(transaction, writers):
     others = (other for other in writers if other is not transaction and not is_refused(other))
     # A client that has left cannot tell when its commit landed.
-    return any(other.sent < transaction.at and transaction.sent < other.at + (0 if other.complete else PATIENCE_S) for other in others)
+    return sum(other.sent < transaction.at and transaction.sent < other.at + (0 if other.complete else PATIENCE_S) for other in others)
 
 
 def query_ends(history):
@@ -156,8 +171,10 @@ def cancel_means_stop(history):
 
 
 def nothing_is_left(history):
-    end_of, since, outages = query_ends(history), {}, history.faults_on("store") + history.faults_on("coordinator")
+    """The clock stands still while that store or the coordinator is harmed, but not while another store is."""
+    end_of, since = query_ends(history), {}
     for seen in history.seen("store"):
+        outages = history.faults_on(seen.node) + history.faults_on("coordinator")
         # A worker that wakes may write again what was deleted, and that gets its own minute.
         since[seen.node] = {query: since.get(seen.node, {}).get(query, seen.at) for query in seen.queries}
         for query, appeared in since[seen.node].items():
@@ -179,6 +196,11 @@ def leftovers(history):
         copies = audit.files * min(len(stores), 2)
         if found != (audit.tables, copies):
             yield f"the stores hold {found[0]} tables and {found[1]} data files, and should hold {audit.tables} and {copies}"
+    exports = {str(export.write): export for export in history.of_kind("export")}
+    for look in history.events["exported"][-1:]:
+        for name, folder in look.folders.items():
+            if folder["hidden"] or is_refused(exports[name]) or folder["summary"] != summary_of(exports[name]):
+                yield f"{exports[name]} left {folder}"
 
 
 def memory_is_a_ceiling(history):
@@ -188,16 +210,32 @@ def memory_is_a_ceiling(history):
 
 
 def saved_is_saved(history):
-    writes = {write.write: write for write in history.of_kind("append")}
-    for read, held in versions(history):
+    yield from reads_hold_writes(history.completed("ledger"), history.of_kind("append"))
+    yield from reads_hold_writes(history.completed("diary"), history.of_kind("entry", "copy"))
+
+
+def reads_hold_writes(reads, writes):
+    writes = {write.write: write for write in writes}
+    saved = [write for write in writes.values() if write.complete and not write.is_rolled_back]
+    for read in reads:
+        held = {int(row[0]) for row in read.rows}
         for row in read.rows:
             write = writes.get(int(row[0]))
             if not write or write.sent > read.at or is_refused(write):
                 yield f"{read} saw {write or row}, which had not been sent or was refused"
             elif row[:4] != summary_of(write):
                 yield f"{read} saw {write} as {row}, which is not whole and once"
-        if lost := [write for write in writes.values() if write.complete and write.at < read.sent and write.write not in held]:
+        if lost := [write for write in saved if write.at < read.sent and write.write not in held]:
             yield f"{read} lacks {lost[0]}, and {len(lost) - 1} more that had been acknowledged"
+
+
+def exports_are_whole(history):
+    """`leftovers` judges those that were not acknowledged, which must leave all of their rows or none."""
+    for look in history.events["exported"][-1:]:
+        for export in history.completed("export"):
+            folder = look.folders.get(str(export.write))
+            if not folder or not folder["is_marked"] or folder["summary"] != summary_of(export):
+                yield f"{export} made {folder or 'nothing'}, which is not whole, once and marked"
 
 
 def tables_come_and_go(history):
@@ -288,15 +326,19 @@ def the_run_proves_something(history):
     counts = tally(history)
     needed = ["read: complete", "ledger: complete", "append: complete", "create: complete", "drop: complete", "endless: 57014",
               "transfer: complete", "compact: complete", "balances: complete", "unrivalled: complete",
+              "entry: complete", "copy: complete", "rebuild: complete", "diary: complete",
               *(f"complete over {protocol}" for protocol in ("postgres", "flight", "http", "load")),
               "retried: worker lost", "retried: worker silent", "spilled", "threads seen", "spools seen", "audits"]
     for aim in history.events["aim"]:
         needed = aim.needed
+    if history.events["exported"]:
+        needed = [*needed, "export: complete"]
     yield from (f"there was no \"{what}\"" for what in needed if not counts[what])
 
 
 CHECKS = [one_version, exact_or_an_error, failures_have_a_cause, cancel_means_stop, nothing_is_left, memory_is_a_ceiling,
-          saved_is_saved, tables_come_and_go, transactions_are_whole, no_node_exits_by_itself, the_run_proves_something]
+          saved_is_saved, exports_are_whole, tables_come_and_go, transactions_are_whole, no_node_exits_by_itself,
+          the_run_proves_something]
 
 
 def breaches(history):

@@ -31,6 +31,7 @@ class Manner:
     stall_s: float = 0  # How long to stop reading after the first rows.
     small_tasks: bool = False
     statements: int = 1  # The answer is complete once this many have ended.
+    copy_data: str | None = None  # What is sent to a `COPY FROM STDIN`.
 
 
 @dataclass
@@ -94,6 +95,11 @@ def read_postgres(connection, manner, answer):
             stall_at_first_rows(answer, manner)
             values = ((result.get_value(row, column) for column in range(result.nfields)) for row in range(result.ntuples))
             answer.rows += [[None if value is None else value.decode() for value in row] for row in values]
+        elif result.status == ExecStatus.COPY_IN:
+            link.put_copy_data(manner.copy_data.encode())
+            link.put_copy_end()
+            while link.flush():
+                pass
         elif result.status in (ExecStatus.TUPLES_OK, ExecStatus.COMMAND_OK):
             ended += 1
             answer.complete = ended == manner.statements

@@ -31,7 +31,9 @@ class Testbed:
     def __init__(self, folder, workers, stores, cores, memory_mib, workers_a_machine=1):
         self.folder, self.nodes, self.password, self._cuts = folder, [], secrets.token_hex(12), count()
         self._environment = base_environment() | {"CROSSDOCK_SECRET": secrets.token_hex(24), "CROSSDOCK_PASSWORD": self.password}
+        self.exports = folder.with_name("exports")
         folder.mkdir(parents=True)
+        self.exports.mkdir()
         shell("""mount -t tmpfs run /run; touch /run/hosts; mount --bind /run/hosts /etc/hosts; ip link set lo up
                  ip link add switch type bridge; ip address add 10.0.0.254/24 dev switch; ip link set switch up""")
         self.stores = [self._add("store", number, []) for number in range(stores or 1)]
