@@ -88,10 +88,12 @@ def write_log(data):
 
 
 class Crowd:
-    """Clients that keep sending. `busy_since` has the time at which each began its current statement."""
+    """Clients that keep sending. `busy_since` has the time at which each began its current statement, and
+    `retry_causes` why tasks have been run again so far."""
 
     def __init__(self, client, count, seed, chooser=Workload, side_clients=SIDE_CLIENTS):
         self.client, self.is_over, self.busy_since = client, PROCESSES.Event(), PROCESSES.Array("d", count, lock=False)
+        self.retry_causes = set()
         shared = (client.hosts, client.password, client.folder, seed, self.is_over, self.busy_since)
         self.processes = [PROCESSES.Process(target=keep_sending, args=(chooser, index, *shared), daemon=True) for index in range(count)]
         # Faults are timed by the clients above, whatever these are doing.
@@ -125,6 +127,7 @@ class Crowd:
         while not has_stopped.wait(0.5):
             rows = over_postgres(host, self.client.password, f"{queries} UNION ALL {retries} UNION ALL {cascades}", Manner()).rows
             for query, number, spilled, cause in set(map(tuple, rows)) - known:
+                self.retry_causes.add(cause)
                 if number or cause:
                     self.client.recorder.note("query", query=query, number=number and int(number), spilled=spilled == "t", cause=cause)
             known.update(map(tuple, rows))

@@ -61,7 +61,13 @@ class Losses(Faults):
         self.kill(self.holders(len(self.testbed.workers)))
 
     def pause_half(self):
-        """For about as long as it takes to be given up, so that some wake with copies that have been written off."""
+        """For about as long as it takes to be given up, so that some wake with copies that have been written off.
+
+        A pause may catch no attempt that is still wanted, so it is repeated until one has.
+        """
+        wait_until(lambda: self.pause_once() or "worker silent" in self.crowd.retry_causes, "a pause to hit an attempt", PATIENCE_S)
+
+    def pause_once(self):
         victims = self.holders()
         with self.noted("pause", victims):
             for victim in victims:
