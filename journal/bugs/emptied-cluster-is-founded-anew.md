@@ -14,7 +14,8 @@ gives way to any worker or standby that remembers an earlier cluster at those ad
 
 What is left: if some workers come back empty too, and all that remember are away, the new cluster is served until one connects.
 Nothing tells that start from a real first one. Waiting out `--witness-seconds` would slow every first start, and only move the limit.
-Only a separate command to found a cluster could close it.
+Only a separate command to found a cluster could close it. Which cluster is the earlier is judged by the founders' clocks. If the new one's
+was set back to before the old one's founding, it does not give way, and its workers stop the old one if that is under a day old.
 
 **Cost.** A new cluster that has no worker starts 12 s later, unless it is given `--witness-seconds 0`, as `up` and `demo` do. Any other
 starts half a second later.
