@@ -62,15 +62,21 @@ fn arrives_sorted(node: &Node, keys: &[SortKey], columns: &Columns) -> bool {
             };
             input_is_sorted(&keys.iter().map(original).collect::<Vec<_>>())
         }
-        Operator::Unnest(lists) => match keys.split_last() {
-            Some((last, earlier))
-                if lists.iter().any(|&(list, _)| columns.is_ordinal(list) && *last == ascending(list)) =>
-            {
-                let has_no_ties = earlier.last().is_some_and(|key| columns.is_ordinal(Column(key.column)));
-                node.inputs[0].has_exactly_one_row() || (has_no_ties && input_is_sorted(earlier))
-            }
-            _ => input_is_sorted(keys),
-        },
+        Operator::Unnest(lists) => {
+            let is_place = |key: &SortKey| {
+                lists.iter().any(|&(list, _)| columns.is_ordinal(list) && *key == ascending(list))
+            };
+            let of_rows =
+                keys.split_last().filter(|(last, _)| is_place(last)).map_or(keys, |(_, earlier)| earlier);
+            // Even a single row is not sorted by its elements, or by anything that is computed from them.
+            let before = node.inputs[0].visible();
+            let settles_rows = of_rows.len() == keys.len()
+                || node.inputs[0].has_exactly_one_row()
+                || of_rows.last().is_some_and(|key| columns.is_ordinal(Column(key.column)));
+            of_rows.iter().all(|key| before.contains(&Column(key.column)))
+                && settles_rows
+                && input_is_sorted(of_rows)
+        }
         // Any other window may yet be rewritten with a join or a sort.
         Operator::Window { partition, order, calls }
             if partition.is_empty()
