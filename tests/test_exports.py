@@ -193,6 +193,20 @@ def test_an_export_whose_coordinator_dies_is_read_whole_or_not_at_all(place):
     assert cluster.value(count) == 100
 
 
+def test_a_complete_export_gets_its_success_mark_from_the_next_coordinator(place):
+    is_dead, is_mark = threading.Event(), lambda request: request.method == "PUT" and "_SUCCESS" in request.path
+
+    def die(_):
+        kill_coordinator(place.cluster, is_dead)
+        return s3_error(500, "InternalError")
+
+    place.proxy.once(is_mark, die)
+    assert error_of(place.cluster, EXPORT.format(place.url)) and is_dead.wait(10)
+    place.cluster.restore()
+    assert place.cluster.value(f"SELECT count(*) FROM '{place.url}/out'") == 100
+    wait_until(lambda: place.client.list_objects_v2(Bucket=place.bucket, Prefix="out/_SUCCESS").get("Contents"), "the mark")
+
+
 def test_an_export_leaves_no_unfinished_upload(place):
     def begin_upload(request):
         key = urllib.parse.unquote(request.path).split("/", 2)[2]

@@ -141,6 +141,12 @@ pub(super) fn author_of(url: &str) -> Option<Uuid> {
     Uuid::try_parse(rest.split('.').next()?).ok()
 }
 
+pub(super) async fn mark_success(storage: &Storage, folder: &str) -> Result<()> {
+    let marker = format!("{folder}/_SUCCESS");
+    let (store, path) = storage.resolve(&marker)?;
+    store.put(path, Default::default()).await
+}
+
 fn partition_keys(names: Option<&str>, columns: &[TableColumn]) -> Result<Vec<PartitionKey>> {
     let keys = names.into_iter().flat_map(|names| names.split(',')).map(|name| {
         let column = columns.iter().position(|column| column.name == name.trim());
@@ -180,14 +186,12 @@ impl Export {
             return Ok(());
         }
         let leftovers = Leftovers { folder: Some(self.target.folder.clone()), ..Leftovers::default() };
-        self.staging.record(&leftovers).await?;
-        self.mark_success().await.map_err(in_doubt)
-    }
-
-    async fn mark_success(&self) -> Result<()> {
-        let marker = format!("{}/_SUCCESS", self.destination);
-        let (store, path) = self.storage.resolve(&marker)?;
-        store.put(path, Default::default()).await
+        let unmarked = Some(self.destination.clone());
+        self.staging.record(&Leftovers { unmarked, ..leftovers.clone() }).await?;
+        mark_success(&self.storage, &self.destination).await.map_err(in_doubt)?;
+        // The export is complete. If this fails, the mark is merely written once more.
+        self.staging.record(&leftovers).await.ok();
+        Ok(())
     }
 
     fn name_of(&self, number: usize, file: &WrittenFile) -> Result<String> {

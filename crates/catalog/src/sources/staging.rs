@@ -33,7 +33,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(10 * 60);
 /// Keeps the root small when writes are frequent: the oldest are then watched for less long.
 const MAX_WATCHED: usize = 256;
 
-/// What is to be deleted once a write has ended. The members are URLs.
+/// What is left to do once a write has ended, which is mostly to delete. The members are URLs.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Leftovers {
@@ -44,6 +44,8 @@ pub(crate) struct Leftovers {
     pub files: Vec<String>,
     /// The folder of an export that is not complete. Its files there have the write's id in their names.
     pub destination: Option<String>,
+    /// The folder of an export that is complete, and may still lack its `_SUCCESS` file.
+    pub unmarked: Option<String>,
     /// The table in another catalog whose credentials reach the files. Without one, a location's do.
     pub table: Option<TableRef>,
     /// Whether that table is this write's own, under a temporary name, and is to be dropped too.
@@ -197,6 +199,9 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<()>
                 Some(storage) => storage.clone(),
                 None => storage_for(shared, record, folder).await?,
             };
+            if let Some(destination) = &record.unmarked {
+                mark_once(shared, &storage, id, destination).await?;
+            }
             delete_waste(shared, &storage, id, record, folder).await?;
             if let Err(error) = abort_uploads(&storage, folder).await {
                 tracing::warn!(%error, folder, "cannot abort unfinished uploads");
@@ -218,6 +223,16 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<()>
         }
         _ => Ok(()),
     }
+}
+
+/// Later cleanings must not bring the mark back, since the folder's owner may have emptied it by then.
+async fn mark_once(shared: &Shared, storage: &Storage, id: Uuid, destination: &str) -> Result<()> {
+    export::mark_success(storage, destination).await?;
+    let commit = shared.ledger.commit(|root| {
+        root.leftovers.entry(id).and_modify(|record| record.unmarked = None);
+        Ok(())
+    });
+    commit.await
 }
 
 async fn storage_for(shared: &Arc<Shared>, record: &Leftovers, folder: &str) -> Result<Storage> {
