@@ -238,6 +238,56 @@ def test_transactions_that_rely_on_nothing_of_each_others_both_commit(cluster, s
     a.execute("COMMIT")
 
 
+REPLACE = "CREATE OR REPLACE TABLE t AS TABLE t"
+TAKE_THE_NAME = "DROP TABLE t; ALTER TABLE copy RENAME TO t"
+
+
+@pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ"])
+@pytest.mark.parametrize("source, theirs, ours", [
+    ("t", REPLACE, TAKE_THE_NAME),
+    ("t", REPLACE, "CREATE OR REPLACE TABLE t AS TABLE copy"),
+    ("t", REPLACE, "SELECT * FROM t; ALTER TABLE t RENAME TO old; ALTER TABLE copy RENAME TO t; DROP TABLE old"),
+    ("t", REPLACE, "TRUNCATE t; INSERT INTO t TABLE copy"),
+    ("t", REPLACE, "DELETE FROM t WHERE n > 0; INSERT INTO t TABLE copy"),
+    ("t", REPLACE, "INSERT OVERWRITE t SELECT * FROM copy"),
+    ("t", REPLACE, "ALTER TABLE t ADD COLUMN m int; ALTER TABLE t DROP COLUMN n"),
+    ("t", "ALTER TABLE t RENAME TO old; CREATE TABLE t AS TABLE old", TAKE_THE_NAME),
+    ("v", REPLACE, TAKE_THE_NAME),
+])
+def test_a_copy_does_not_displace_a_table_that_has_taken_the_name_of_its_source(cluster, s, a, level, source, theirs, ours):
+    a.execute("CREATE TABLE t AS SELECT 1 AS n; CREATE VIEW v AS SELECT * FROM t")
+    a.execute(f"BEGIN ISOLATION LEVEL {level}; CREATE TABLE copy AS SELECT * FROM {source}")
+    cluster.query(f"SET search_path = {s}; {theirs}; INSERT INTO t VALUES (2)")
+    assert sqlstate(a, f"{ours}; COMMIT") == "40001"
+    a.execute("ROLLBACK")
+    assert rows(a, "SELECT n FROM t") == [(1,), (2,)]
+
+
+def test_a_copy_of_a_view_does_not_displace_a_table_that_has_taken_its_name(cluster, s, a):
+    a.execute("CREATE VIEW t AS SELECT 1 AS n")
+    a.execute("BEGIN; CREATE TABLE copy AS TABLE t")
+    cluster.query(f"DROP VIEW {s}.t; CREATE TABLE {s}.t AS SELECT 2 AS n")
+    assert sqlstate(a, f"{TAKE_THE_NAME}; COMMIT") == "40001"
+
+
+def test_a_table_that_was_replaced_since_it_was_read_can_be_appended_to_and_dropped_in_the_next_transaction(cluster, s, a):
+    a.execute("CREATE TABLE t AS SELECT 1 AS n")
+    a.execute("BEGIN; SELECT * FROM t")
+    cluster.query(f"SET search_path = {s}; {REPLACE}")
+    a.execute("INSERT INTO t VALUES (2); COMMIT")
+    assert rows(a, "SELECT n FROM t") == [(1,), (2,)]
+    cluster.query(f"SET search_path = {s}; {REPLACE}")
+    a.execute("DROP TABLE t")
+
+
+@pytest.mark.parametrize("theirs", [REPLACE, "DROP TABLE t", "ALTER TABLE t RENAME TO old; CREATE TABLE t AS TABLE old"])
+def test_a_new_column_is_not_reported_missing_when_its_table_has_lost_its_name(cluster, s, a, theirs):
+    a.execute("CREATE TABLE t AS SELECT 1 AS n")
+    a.execute("BEGIN; ALTER TABLE t ADD COLUMN m int")
+    cluster.query(f"SET search_path = {s}; {theirs}")
+    assert sqlstate(a, "UPDATE t SET m = n") == "40001"
+
+
 def test_a_rebuild_that_stands_alone_is_run_again_after_an_insert(start_cluster):
     """The worker is paused only to keep the statement running while another commits."""
     cluster, rebuild = start_cluster(workers=1), "CREATE OR REPLACE TABLE t AS SELECT n::bigint FROM t"

@@ -14,6 +14,7 @@ import psycopg
 from harness.clients import Wire, message
 
 MOMENT = "2024-10-27 00:30Z"  # In the hour that the sessions' zone has twice.
+PAUSE = " /* pause */"  # A transaction sends what follows at its next turn.
 
 
 class Conflict(Exception):
@@ -101,6 +102,8 @@ def random_change(r, seen, numbers):
         (f"TRUNCATE {name}", delete(rows), None),
         (f"OPTIMIZE {name}", increment([]), None),
         (f"CREATE OR REPLACE TABLE {name} AS SELECT at, v, id FROM {name}", copy_rows(seen, name, new_table=key), None),
+        (f"CREATE TABLE {name}{key} AS TABLE {name};{PAUSE} DROP TABLE {name}; ALTER TABLE {name}{key} RENAME TO {name[-1]}",
+         copy_rows(seen, name, new_table=key), None),
         (f"ALTER TABLE {name} ADD COLUMN w int; UPDATE {name} SET w = v; ALTER TABLE {name} DROP COLUMN v;"
          f" ALTER TABLE {name} RENAME w TO v", copy_rows(seen, name), None),
         (f"ALTER TABLE {t} RENAME TO spare; ALTER TABLE {u} RENAME TO t; ALTER TABLE {t[:-1]}spare RENAME TO u", swap_names(seen, t, u), None),
@@ -118,7 +121,7 @@ class Session:
         self.forget_transaction()
 
     def forget_transaction(self):
-        self.edits = self.snapshot = self.savepoint = self.commits_before = None
+        self.edits = self.snapshot = self.savepoint = self.commits_before = self.unsent = None
 
     def execute(self, sql, rows=None):
         self.run.log.append(f"{self.label}: {sql}")
@@ -150,6 +153,9 @@ class Session:
         self.edits, self.commits_before = [], self.run.seen["commit"]
 
     def go_on(self, r):
+        if self.unsent:
+            sql, self.unsent = self.unsent, None
+            return self.execute(sql)
         action = r.choices(["change", "read", "commit", "savepoint", "rollback", "hang up"], [10, 3, 5, 3, 0.5, 1])[0]
         try:
             seen = (self.snapshot or self.run.state).after(self.edits)
@@ -157,6 +163,7 @@ class Session:
             action = "commit"
         if action == "change":
             sql, edit, rows = random_change(r, seen, self.run.numbers)
+            sql, _, self.unsent = sql.partition(PAUSE)
             self.execute(sql, rows)
             self.edits.append(edit)
         elif action == "read":

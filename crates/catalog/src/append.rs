@@ -105,6 +105,7 @@ impl Transaction {
     pub fn replace(&mut self, append: Append, removed: HashSet<Arc<str>>, rewrite: Rewrite) -> Result<u64> {
         let metadata = &append.layout.as_ref().ok_or_else(undefined)?.metadata;
         check_changeable(metadata)?;
+        self.check_means_what_was_read(&append.name)?;
         let reading = Reading::of(metadata);
         let (mut draft, rows) = self.draft_with(append)?;
         draft.remove(removed, rewrite, reading);
@@ -121,6 +122,7 @@ impl Transaction {
         let (mut draft, base) = self.draft_of(name).await?;
         self.require_one_of(&WRITING, &Object::relation(name))?;
         check_changeable(&base)?;
+        self.check_means_what_was_read(name)?;
         self.note_write(name, &draft.folder)?;
         draft.remove(removed, rewrite, Reading::of(&base));
         self.keep(draft)

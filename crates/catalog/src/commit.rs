@@ -42,7 +42,7 @@ impl Transaction {
     pub fn commit(&mut self) -> BoxFuture<'static, Result<()>> {
         self.release_snapshot();
         let (catalog, changes) = (self.catalog.clone(), self.take_lasting_changes());
-        let reads = std::mem::take(&mut *self.reads.lock());
+        let reads = std::mem::take(&mut *self.reads.lock()).versions;
         Box::pin(async move {
             let Some(changes) = changes else { return Ok(()) };
             let outcome = catalog.commit(&changes, &reads).await;
@@ -189,6 +189,17 @@ impl Changes {
             Some((_, watch)) => Err(changed_meanwhile(&watch.name)),
             None => Ok(()),
         }
+    }
+
+    pub(crate) fn check_altered_tables(&self, root: &Root) -> Result<()> {
+        for ((schema, name), folder) in &self.written_as {
+            let name = TableRef::current(schema, name);
+            let is_altered = self.drafts.get(folder).is_some_and(|draft| !draft.changes.is_empty());
+            if is_altered && !root.entry(&name).is_some_and(|entry| entry.is_in(folder)) {
+                return Err(changed_meanwhile(&name));
+            }
+        }
+        Ok(())
     }
 
     /// See [`Transaction::check_changes_still_apply`]. A name that was free hides whatever has taken it

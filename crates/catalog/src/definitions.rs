@@ -182,6 +182,8 @@ impl Transaction {
         if changes.iter().any(moves_columns) {
             self.require(Privilege::Select, &Object::relation(name))?;
         }
+        self.check_means_what_was_read(name)?;
+        self.note_write(name, &draft.folder)?;
         draft.changes.extend(changes);
         draft.layout_on(base)?;
         self.keep(draft)

@@ -38,10 +38,18 @@ pub struct Transaction {
     /// What that snapshot has read outside the cluster.
     pub(crate) pins: Option<Arc<Pins>>,
     pub(crate) changes: Arc<Changes>,
-    /// By the folder of each table that a query has read, the path of the first metadata that was read.
     /// Clones share it, since a rollback to a savepoint does not make the client forget what it saw.
-    pub(crate) reads: Arc<Mutex<BTreeMap<String, String>>>,
+    pub(crate) reads: Arc<Mutex<Reads>>,
     pub(crate) actor: Option<Actor>,
+}
+
+/// What the transaction's queries found the first time that they read each table or view.
+#[derive(Default)]
+pub(crate) struct Reads {
+    /// The path of each table's metadata, by the table's folder.
+    pub versions: BTreeMap<String, String>,
+    /// What each committed name meant. A table is known by its folder alone, so that no files are held.
+    meanings: BTreeMap<(String, String), Entry>,
 }
 
 #[derive(Clone, Default)]
@@ -56,7 +64,7 @@ pub(crate) struct Changes {
     pub acls: BTreeMap<Object, Change<Acl>>,
     /// By their folders, tables that must still be as they were read.
     pub watched: BTreeMap<String, Watch>,
-    /// Each committed name that rows were written to, with the folder of the table that had it.
+    /// Each committed name under which a table was written to or altered, with the folder of the table that had it.
     pub written_as: BTreeSet<((String, String), String)>,
     /// The folders of temporary tables that were created `ON COMMIT DROP`.
     pub dropped_at_commit: BTreeSet<String>,
@@ -202,10 +210,30 @@ impl Transaction {
 
     /// If this transaction drops the table or a column of it, or gives the name of either to another, it may have
     /// copied the values first. So the commit then fails if anyone else has written to the table since this snapshot.
+    /// See also [`Self::check_means_what_was_read`].
     pub fn note_read(&self, name: &TableRef) {
+        let Some(mut meaning) = self.entry(name) else { return };
+        let mut reads = self.reads.lock();
         if let Ok((folder, Some(pointer))) = self.locate(name) {
-            self.reads.lock().entry(folder).or_insert_with(|| pointer.metadata.clone());
+            meaning = Entry::Table(Arc::new(Pointer::unsaved(&folder)));
+            reads.versions.entry(folder).or_insert_with(|| pointer.metadata.clone());
         }
+        if !self.changes.names.contains_key(&key_of(name)) {
+            reads.meanings.entry(key_of(name)).or_insert(meaning);
+        }
+    }
+
+    /// Call it before any change to `name` other than an append. Under `READ COMMITTED` the name may have passed
+    /// to another table since it was read, and a copy of the first must not take the place of the second's rows.
+    pub(crate) fn check_means_what_was_read(&self, name: &TableRef) -> Result<()> {
+        let key = key_of(name);
+        if let Some(read) = self.reads.lock().meanings.get(&key)
+            && !self.changes.names.contains_key(&key)
+            && !self.root().entry(name).is_some_and(|entry| entry.is_same_object(read))
+        {
+            return Err(changed_meanwhile(name));
+        }
+        Ok(())
     }
 
     /// Makes the commit fail if `name` has passed to another table by then. The rows would go to a table
@@ -232,7 +260,9 @@ impl Transaction {
     /// Fails with `Conflict` if another transaction has since changed a name or a list of rights that this
     /// one has changed. Call it before each statement: such changes are kept by name, and would otherwise
     /// give one object's owner and grants to whatever has its name now, and would hide a revocation.
+    /// It also fails if a table that this one has altered has lost its name, since the statement would miss the changes.
     pub fn check_changes_still_apply(&self) -> Result<()> {
+        self.changes.check_altered_tables(&self.root())?;
         let latest = self.catalog.shared.ledger.root();
         self.snapshot.iter().chain([&latest]).try_for_each(|root| self.changes.check_against(root))
     }
@@ -292,6 +322,7 @@ impl Transaction {
         if !self.has_schema(&name.schema) {
             return Err(crate::names::missing_schema(&name.schema));
         }
+        self.check_means_what_was_read(name)?;
         let before = self.entry(name);
         let names = &mut self.changes_mut()?.names;
         let before = names.remove(&key_of(name)).map_or(before, |earlier| earlier.before);

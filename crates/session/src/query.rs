@@ -256,7 +256,8 @@ impl Session {
         if context.rights.as_ref().is_some_and(|rights| !rights.guarded_views.is_empty()) {
             handle.make_confidential();
         }
-        pinned.keys().chain(context.known_as.values()).for_each(|name| self.catalog.note_read(name));
+        let names = context.tables.keys().chain(pinned.keys()).chain(context.known_as.values());
+        names.for_each(|name| self.catalog.note_read(name));
         context.result_types = result_types;
         let statement = statement.clone();
         // The context comes back too, since freeing it there would hide as much of the plan from the count.
