@@ -3,6 +3,7 @@ import pytest
 
 from harness import Running, wait_until
 from harness.exchange import EXPORT, ROWS, numbers_and_error, paused_reader, tasks
+from test_partial_faults import network  # noqa: F401
 
 
 @pytest.mark.xfail(strict=True, reason="a user's endless queries of one task each keep their slots against that user's other heavy ones")
@@ -27,3 +28,13 @@ def test_a_partly_sent_task_is_computed_again_by_a_smaller_worker(start_cluster)
     worker.restart()
     numbers, error = numbers_and_error(client)
     assert error is None and numbers == list(range(1, ROWS + 1))
+
+
+@pytest.mark.xfail(strict=False, reason="on a link of a few Mbit/s, a heartbeat can still wait behind large reports for too long")
+def test_large_reports_do_not_cost_the_workers_their_leases_on_a_very_slow_link(network, start_cluster):
+    cluster = start_cluster(workers=3, cores=8, memory_mib=2048, network=network)
+    network.cap_receiving(cluster.coordinator, mbit=4)
+    sql = "SELECT gen_random_uuid()::text FROM generate_series(1, 500000) s(n) WHERE n % 10 = 0"
+    jobs = [Running(cluster, sql, {"crossdock.task_bytes": 1 << 40}) for _ in range(24)]
+    assert all(len(job.rows()) == 50_000 for job in jobs)
+    assert tasks(cluster, "state = 'lost'") == 0
