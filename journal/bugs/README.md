@@ -1,0 +1,335 @@
+# Bugs
+
+One file for each: how it showed, its cause, its fix and its test. [The account](../mending-the-bugs.md) sums them up.
+
+| | Fixed | Partly fixed | Open |
+|---|---|---|---|
+| Lost data | 77 | 1 | 2 |
+| Security holes | 27 | 1 | 0 |
+| Wrong answers | 60 | 8 | 2 |
+| Crashes | 16 | 0 | 0 |
+| Hangs | 21 | 2 | 2 |
+| Other broken promises | 73 | 5 | 5 |
+
+## Open, or only partly fixed
+
+- [Loads, ingestion and Flight's parameters drop nanoseconds, and accept zero bytes in text](arrow-data-loses-nanoseconds.md): lost data, open
+- [Every store and the coordinator come back empty, and a new cluster is served for good](emptied-cluster-is-founded-anew.md): lost data, partly fixed
+- [A `numeric` column that an earlier version made from a query still rounds](older-numeric-column-from-a-query-rounds.md): lost data, open
+- [A replaced coordinator serves users who have been dropped](replaced-coordinator-serves-dropped-users.md): security hole, partly fixed
+- [Arrays of several dimensions are taken for lists of lists](arrays-of-arrays-differ.md): wrong answer, partly fixed
+- [Rewriting for the catalog changes what it should not](catalog-rewriting-reaches-too-far.md): wrong answer, partly fixed
+- [A number that cannot be held becomes another](numbers-too-small-to-hold-become-others.md): wrong answer, partly fixed
+- [Views and defaults that an earlier version stored are still read in their reader's zone](old-stored-sql-has-no-time-zone.md): wrong answer, open
+- [The order of a recursion or a `UNION ALL` is lost at a subquery](order-of-a-recursion-is-lost-at-a-subquery.md): wrong answer, open
+- [The text of a plain `numeric` has zeros that nobody wrote](plain-numeric-text-has-added-zeros.md): wrong answer, partly fixed
+- [`ILIKE`, `initcap`, `split_part` and others differ from PostgreSQL](small-differences-in-functions.md): wrong answer, partly fixed
+- [Views read other columns, and `REFRESH` shifted and rounded values](stored-queries-followed-names-and-positions.md): wrong answer, partly fixed
+- [A struct whose first member is called `c0` loses its names](struct-with-c0-is-taken-for-a-row.md): wrong answer, partly fixed
+- [Trailing spaces count in `char(n)`](trailing-spaces-count-in-char.md): wrong answer, partly fixed
+- [A user's endless queries hold up that user's other heavy ones](endless-queries-hold-up-their-own-user.md): hang, open
+- [Large reports cost the workers their leases](large-reports-cost-the-leases.md): hang, partly fixed
+- [A `LIMIT` does not end a long series that a subquery filters](limit-does-not-end-a-filtered-series.md): hang, open
+- [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
+- [Some aggregates with one small result do not spill](aggregates-that-do-not-spill.md): broken promise, partly fixed
+- [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
+- [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
+- [Generated rows must fit in memory](generated-rows-must-fit-in-memory.md): broken promise, partly fixed
+- [Other Iceberg tools cannot read files while the coordinator's clock is far off](iceberg-tools-fail-when-the-coordinators-clock-is-wrong.md): broken promise, open
+- [During a handover, no query can be cancelled](no-cancel-during-a-handover.md): broken promise, partly fixed
+- [Files that were deleted while a disk was away stay on it](old-disk-keeps-deleted-files.md): broken promise, partly fixed
+- [Other programs can see a part of an export to a folder](other-programs-see-part-of-an-export.md): broken promise, open
+- [A partly sent task fails its query if it is computed again with other memory](partly-sent-task-gets-other-memory.md): broken promise, partly fixed
+- [`REPEATABLE READ` sees an attached table or a folder as it is when first read, not at the first statement](repeatable-read-pins-other-parties-tables-late.md): broken promise, open
+
+## Fixed: lost data
+
+- [A column that a transaction added and filled was null after the commit](a-new-column-lost-its-values-at-the-commit.md)
+- [A rebuild lost acknowledged inserts if the table had been replaced meanwhile](a-rebuild-displaced-a-table-that-had-been-replaced.md)
+- [A write ended in a plain error, and landed](a-write-landed-after-a-plain-error.md)
+- [After a lost connection, a write that looked unsaved landed later](a-write-that-looked-unsaved-landed-later.md)
+- [`ALTER TABLE` erases a table's identifier fields](alter-table-erases-identifier-fields.md)
+- [A column whose type was changed still rounds, or is still `jsonb`](altered-column-keeps-its-old-type.md)
+- [An open `UPDATE` undid a rollback of its table](an-open-update-undid-a-rollback.md)
+- [In an array's text, a backslash outside quotes does not escape](array-text-ignores-backslashes.md)
+- [After a store goes back, the audit trail keeps only one copy](audit-trail-keeps-one-copy.md)
+- [A store's clock that is far ahead for a moment erases the audit trail](clock-jump-erases-the-audit-trail.md)
+- [A commit is acknowledged although its files went with a disk that was put back](commit-names-files-that-the-store-lost.md)
+- [A commit is acknowledged although the store could not sync it](commit-that-was-not-synced.md)
+- [`COPY FROM` drops rows](copy-drops-rows.md)
+- [A coordinator on a copy of the bucket deletes the copy's recent data files](copy-of-the-bucket-loses-its-files.md)
+- [The shell's CSV leaves a lone `\.` unquoted](csv-output-leaves-the-end-marker-unquoted.md)
+- [Ctrl-C does not stop a script](ctrl-c-does-not-stop-a-script.md)
+- [In a table that we create in another catalog, defaults and types go to the wrong columns](defaults-go-to-other-columns-in-another-catalog.md)
+- [A `DELETE` that compares two tables of one name deletes every row](delete-confuses-two-tables-of-one-name.md)
+- [`demo --home DIR` deletes every folder in `DIR/demo`](demo-deletes-the-users-folders.md)
+- [The commands that `demo` prints open the real cluster](demos-commands-open-the-real-cluster.md)
+- [`down` loses the last seconds of the audit trail](down-loses-the-end-of-the-audit-trail.md)
+- [`DROP TABLE t, t` dropped a temporary table, and then the table that it hid](drop-reached-the-table-behind-a-name.md)
+- [A drop through the Iceberg catalog deletes the files at once, though no purge was asked for](drop-without-purge-deletes-files.md)
+- [Over Flight SQL, an empty batch of parameters repeats the last ones](empty-batch-repeats-the-last-parameters.md)
+- [`CALL expire_versions` in a transaction expired another table](expiry-in-a-transaction-hit-another-table.md)
+- [A failed `CREATE TABLE AS` drops a table that others have since filled](failed-creation-drops-a-table-in-use.md)
+- [A file that changes during a load gives values that it never had](file-that-changes-during-a-load.md)
+- [The files of a commit that landed in another catalog are deleted](files-of-a-landed-commit-are-deleted.md)
+- [Flight SQL accepts `set_config` and forgets it](flight-forgets-set-config.md)
+- [Flight SQL rewrites `?` inside strings](flight-rewrites-question-marks-in-strings.md)
+- [`FOR UPDATE` was ignored in a view and at the head of a pipeline, and did not exclude another](for-update-was-ignored.md)
+- [Tables of format version 1 lose their branches and tags](format-version-1-loses-branches-and-tags.md)
+- [An answer that is not the catalog's acknowledges a change](gateways-answer-acknowledges-a-commit.md)
+- [`CREATE OR REPLACE TABLE IF NOT EXISTS` replaced the table](if-not-exists-replaced-the-table.md)
+- [An ingestion puts a struct's members in by position](ingestion-swaps-struct-members.md)
+- [An `INSERT` that meets `CREATE OR REPLACE` adds files of the old types](insert-adds-files-of-old-types.md)
+- [An `INSERT` into a table of format version 1 erases its manifests' counts](insert-erases-counts-of-format-version-1.md)
+- [An `INSERT` lands twice if its answer is lost and its snapshot expires](insert-lands-twice-in-another-catalog.md)
+- [After `INSERT ... VALUES` in a transaction, later inserts used the table as it had been](inserts-after-gathered-rows-used-the-old-table.md)
+- [Old disks are served while the only worker that remembers is late, and for good after a restart](late-worker-is-not-believed.md)
+- [A load drops some of the columns and rows that folders hold](load-drops-what-folders-hold.md)
+- [A load into a `uuid`, `jsonb` or `timestamp(0)` column ignores that type](load-ignores-uuid-jsonb-and-precision.md)
+- [To a load and an ingestion, a bare name means another table than to SQL](load-reaches-another-table-than-sql.md)
+- [The members of a loaded struct are swapped, or read as null](loaded-struct-members-swapped.md)
+- [An export to a local folder is acknowledged before it is synced](local-export-is-not-synced.md)
+- [Fractions with more digits than a double keeps are rounded](long-fractions-inferred-as-doubles.md)
+- [Timestamps in a map ignore the session's zone](map-ignores-the-sessions-zone.md)
+- [`now()` moved within a transaction](now-moved-within-a-transaction.md)
+- [The null rows of a CSV file of one column are dropped](null-rows-of-one-column-csv-dropped.md)
+- [A second store with an old disk acknowledges writes before anyone has checked it](old-second-store-takes-writes.md)
+- [An open `UPDATE` brings back rows that a published branch deleted](open-update-undoes-a-published-branch.md)
+- [Parameters and binary `COPY` values are not checked](parameters-not-checked.md)
+- [Rebuilding a table from itself dropped writes that were acknowledged meanwhile](rebuilding-a-table-dropped-concurrent-writes.md)
+- [The refusal of an old second store offers an option that leaves tables unreadable](restore-hint-for-lost-files.md)
+- [`--restore-revision` that is left in place gives up writes a second time](restore-option-excuses-a-later-accident.md)
+- [Rewriting a manifest erases partition values whose field's name is not an Avro name](rewritten-manifest-loses-partition-values.md)
+- [A load that was saved fails if it cannot print](saved-load-fails-if-it-cannot-print.md)
+- [A load that was saved fails plainly if a proxy answers its commit](saved-load-fails-plainly-behind-a-proxy.md)
+- [A script whose reader has gone skips its other statements, and exits with 0](script-piped-into-head-exits-with-success.md)
+- [Nothing checks that an S3 service obeys `If-Match`](service-that-ignores-conditions.md)
+- [A session in `CET`, `EET`, `WET` or `MET` has no summer time](session-in-cet-has-no-summer-time.md)
+- [After a lost connection, the shell runs the next statement outside its transaction](shell-runs-a-statement-outside-its-lost-transaction.md)
+- [The shell says "Done" to a `COMMIT` that rolled back, and drops warnings](shell-says-done-to-a-commit-that-rolled-back.md)
+- [On a disk that keeps times in whole seconds, a stale conditional write succeeds](stale-conditional-write-on-a-coarse-clock.md)
+- [The standby serves the old disk that made the coordinator stop](standby-serves-an-old-disk.md)
+- [A statement is changed if it is not UTF-8, and cut off at a zero byte](statement-bytes-replaced-or-cut.md)
+- [What followed `COPY FROM STDIN` in one string ran before its rows arrived](statements-ran-before-the-rows-of-a-copy.md)
+- [A store deletes the user's files under `incoming` and `uploads` in its folder](store-deletes-the-users-folders.md)
+- [A second store that lacks only the last write is accepted, and its right disk is then refused](store-that-lacks-the-last-write-is-accepted.md)
+- [A store's disk is the only copy, and a store that comes back empty does not catch up](stores-disk-is-the-only-copy.md)
+- [The sweeper deletes files that another tool's commit has taken in](sweeper-deletes-files-that-a-commit-took-in.md)
+- [Text may hold a zero byte](text-holds-a-zero-byte.md)
+- [Text is read as another time](text-read-as-another-time.md)
+- [The console accepted `BEGIN` and `ROLLBACK`, and had no transaction](the-console-pretended-to-keep-a-transaction.md)
+- [A `numeric` column without a declared scale rounds what is written](undeclared-numeric-scale-rounds.md)
+- [`UPDATE` and `DELETE` lose rows of a file that the table names twice](update-loses-rows-of-a-file-named-twice.md)
+- [`WITH ... INSERT ... VALUES` gives the rows a common type first](values-after-with-get-a-common-type.md)
+
+## Fixed: security holes
+
+- [An open transaction went by its own old copy of an object's rights](a-transaction-kept-an-old-copy-of-rights.md)
+- [The audit trail can be got round](audit-trail-can-be-got-round.md)
+- [A change that is in flight outlasts a new password, a demotion or a `REVOKE`](change-in-flight-undoes-a-revocation.md)
+- [`administrators_only` means nothing inside a wider location](closed-location-is-open-inside-another.md)
+- [A user with no rights writes to the catalog with `COMMENT ON SCHEMA pg_temp`](comment-on-the-temporary-schema-is-committed.md)
+- [An Iceberg client rewrites the query of an administrator's materialized view](iceberg-client-rewrites-a-materialized-view.md)
+- [A local location opens the cluster's own files](local-location-opens-the-nodes-files.md)
+- [A long `LIKE` pattern tells what a view hides](long-pattern-fails-on-hidden-rows.md)
+- [A manifest can name any table's files](manifest-names-another-tables-files.md)
+- [Going back one version erases every `REVOKE`](older-version-erases-revocations.md)
+- [Plans and counts give away what a view hides](plans-and-counts-give-hidden-values-away.md)
+- [An administrator's `REFRESH` lends the view's owner more than grants](refresh-reads-as-its-caller.md)
+- [`ALTER` is enough to point another's view at what it hides](renaming-opens-what-a-view-hides.md)
+- [Replacing a table opens the rows that another's view hides](replacing-a-table-opens-what-a-view-hides.md)
+- [A new password or `DROP USER` closes no session](revoked-login-keeps-its-sessions.md)
+- [The S3 endpoint tells a stranger which users exist](s3-endpoint-tells-which-users-exist.md)
+- [A view with `security_invoker` lends its owner's rights](security-invoker-is-ignored.md)
+- [The shell's history keeps secret keys](shell-history-keeps-keys.md)
+- [The shell sends its password to whoever asks for it in the clear](shell-sends-its-password-in-the-clear.md)
+- [Defaults and views were printed and parsed again, and changed](stored-sql-was-printed-and-parsed-again.md)
+- [A stranger makes a node hold gigabytes, and fills its log](stranger-makes-a-node-hold-gigabytes.md)
+- [A token buys a new one for a full day](token-buys-another-day.md)
+- [A statement that is not supported leaves its password in the audit trail](unsupported-statement-leaves-its-password-in-the-trail.md)
+- [Each `up` opens the whole machine's files again](up-opens-the-machines-files-again.md)
+- [A user's view makes an administrator's job store what only administrators see](users-view-feeds-an-administrators-job.md)
+- [A user can make every check of their password 250 times as costly](verifier-with-a-million-iterations.md)
+- [A view's own expression meets the rows that it hides, and the error quotes them](views-own-cast-meets-hidden-rows.md)
+
+## Fixed: wrong answers
+
+- [A prepared statement cast a changed result to its old types](a-prepared-statement-cast-a-changed-result.md)
+- [A rollback left cursors, portals and modes behind](a-rollback-left-part-of-the-transaction-behind.md)
+- [`ASOF JOIN .. USING` shows the right row's time if the two types differ](as-of-join-shows-the-right-time.md)
+- [An attached table that was dropped and made again gives the old one's rows](attached-table-made-again-gives-old-rows.md)
+- [`system.attached_tables` repeats tables, or leaves them out](attached-tables-listed-twice-or-not-at-all.md)
+- [Calls over one window with `random()` in its keys each get another order](calls-over-a-random-window-disagree.md)
+- [`RANGE` offsets, `ntile` and percentiles differ from PostgreSQL in corners](corners-of-frames-and-percentiles.md)
+- [A correlated subquery does not always draw anew for each outer row](correlated-subquery-shares-draws.md)
+- [CSV confuses null with text](csv-confuses-null-with-text.md)
+- [With `escape`, `read_csv` drops the escape before any letter](csv-escape-dropped-before-any-letter.md)
+- [Damage that other programs' files themselves reveal gives wrong answers](damage-that-files-reveal-changes-answers.md)
+- [Templates of `to_char` and `to_date` differ from PostgreSQL](date-templates-differ.md)
+- [Declared columns read as null when a file spells them in another case](declared-columns-null-in-another-case.md)
+- [An array's elements and a sorted subquery's rows lose their order](elements-and-sorted-subqueries-lose-their-order.md)
+- [A `timestamptz` without an offset in a CSV or JSON file is read as UTC in any session](file-times-ignore-the-sessions-zone.md)
+- [Files that are read in place lose their nanoseconds](files-in-place-lose-nanoseconds.md)
+- [The delimiter and the format of the first file are used for all](first-files-format-used-for-all.md)
+- [A folder's name replaces the values that its files hold](folder-name-replaces-stored-values.md)
+- [Grouping turns a month into 30 days, and -0 into 0](grouping-changes-equal-values.md)
+- [Half a surrogate pair in `json` hides later members](half-a-surrogate-pair-hides-json-members.md)
+- [`hour()` wraps around after the year 246953, so the wrong files are skipped](hour-partition-wraps-around.md)
+- [`IGNORE NULLS` is dropped when the last argument ends in a call](ignore-nulls-after-a-call-is-dropped.md)
+- [A listing that is not complete is taken for the whole folder](incomplete-listing-taken-for-the-whole.md)
+- [`json_agg(DISTINCT x)` sorts and compares the text of `x`](json-agg-distinct-compares-text.md)
+- [A JSON export changes values](json-export-changes-values.md)
+- [The shell's JSON repeats a key, so a parser loses a column](json-output-repeats-a-key.md)
+- [`jsonb` is grouped, partitioned and sorted inside arrays and rows as text](jsonb-is-compared-as-text.md)
+- [Listings take or leave the wrong files](listings-take-the-wrong-files.md)
+- [`crossdock load` appends to a materialized view](load-appends-to-a-materialized-view.md)
+- [A loaded JSON key fills another column that differs only in case](loaded-key-fills-another-column.md)
+- [A map that is read from JSON can have a key twice](loaded-map-repeats-a-key.md)
+- [Other engines misread the Parquet files that were loaded](loaded-parquet-misread-by-other-engines.md)
+- [Two rewrites take local time to rise with real time](local-time-taken-to-rise-with-real-time.md)
+- [A clause of `MERGE` saw the side that has no row](merge-clause-saw-the-side-without-a-row.md)
+- [A null inside an array or a row is not the greatest in descending aggregates](null-inside-a-value-moves-with-the-key.md)
+- [A tag whose name is a number is taken for a version's number](numeric-tag-taken-for-a-version.md)
+- [An object hides the folder of the same name](object-hides-the-folder-of-its-name.md)
+- [`ORDER BY` is dropped over the elements of a single array](order-by-is-dropped-over-a-single-array.md)
+- [A client does not see its own acknowledged write](own-write-is-not-seen-after-a-takeover.md)
+- [A page index of another type hides rows](page-index-of-another-type-hides-rows.md)
+- [A query that names a file in two ways can read two versions of it](query-reads-two-versions-of-a-file.md)
+- [`LEFT JOIN .. ON random() BETWEEN ..` draws once for each left row](random-join-condition-is-drawn-for-each-left-row.md)
+- [`read_json` rounds long integers](read-json-rounds-long-integers.md)
+- [Two readers of a sorted `WITH` disagree about its ties](readers-of-a-sorted-with-disagree-on-ties.md)
+- [Readers that go by position mix two runs of a shared relation](recomputed-shared-rows-change-order.md)
+- [Classes in regular expressions are ASCII only, and some flags mean what they do in Perl](regular-expression-classes-are-ascii-only.md)
+- [`REPEATABLE READ` and `FOR UPDATE` are ignored for attached tables and folders](repeatable-read-ignored-outside-the-cluster.md)
+- [A coordinator that was replaced, and is cut off from the store, answers from its old catalog](replaced-coordinator-answers-from-its-old-catalog.md)
+- [A file that is replaced by another of the same name and size is answered from the caches](replaced-file-answered-from-the-caches.md)
+- [`EXISTS` with an inequality, and filters above a window, take a month for 30 days](rewrites-take-equal-values-for-the-same.md)
+- [`set_config` changed the session when it should not have](set-config-changed-the-session-when-it-should-not.md)
+- [The shell prints values under the wrong names if a table is replaced just then](shell-prints-values-under-the-wrong-names.md)
+- [A coordinator whose machine slept gives stale reads](stale-read-after-the-machine-slept.md)
+- [A literal in a default or a view was read in the zone of whoever used it](stored-literals-were-read-in-the-readers-zone.md)
+- [A correlated subquery gives the answer for another, equal value](subquery-answers-for-an-equal-value.md)
+- [Values in CSV and JSON that do not fit their column are cut or rounded](text-values-cut-to-fit-their-column.md)
+- [A line of three zero bytes ends the scan of a CSV file](three-zero-bytes-end-a-csv-scan.md)
+- [Two columns of one name in a file become one](two-columns-of-one-name-become-one.md)
+- [Two exports into one empty folder both succeed](two-exports-into-one-empty-folder.md)
+- [A type's modifier is ignored in arrays, qualified names and `TRY_CAST`](type-modifiers-are-ignored.md)
+
+## Fixed: crashes
+
+- [A user makes the coordinator hold gigabytes of requests to the Iceberg catalog](catalog-requests-are-not-charged.md)
+- [Comparing two long rows aborts the coordinator](comparing-long-rows-overflows-the-stack.md)
+- [One full store of several keeps the coordinator from starting](full-store-keeps-the-coordinator-from-starting.md)
+- [Planning over files with large footers fills the coordinator](large-footers-fill-the-coordinator.md)
+- [Any user aborts or stalls the coordinator with a `SET`](library-parser-has-no-bounds.md)
+- [A long chain of operators in `OPTIMIZE` or an export aborts the coordinator](long-chain-in-optimize-or-export-overflows-the-stack.md)
+- [A manifest list whose Avro schema holds itself aborts every coordinator](manifest-list-overflows-the-stack.md)
+- [One Flight message fills the coordinator](one-ingested-batch-fills-the-coordinator.md)
+- [A coordinator that is given one port twice deposes the one that serves, and then fails](one-port-twice-deposes-the-coordinator.md)
+- [One answer of 400 or 403 from S3 makes the coordinator exit](one-refused-request-stops-the-coordinator.md)
+- [`register_table` reads and inflates its file outside any allowance](registering-reads-any-amount.md)
+- [A store that is emptied while the coordinator starts makes it exit](store-emptied-during-a-start.md)
+- [A coordinator that is taking over exits if its predecessor is still committing](successor-exits-if-its-predecessor-is-busy.md)
+- [The text of a nested row fills the coordinator, or restarts workers](text-of-a-nested-row-fills-a-node.md)
+- [A type that doubles at each step fills the coordinator](type-that-doubles-fills-the-coordinator.md)
+- [One worker's death ends `up` if nobody reads its output](up-ends-when-nobody-reads-its-output.md)
+
+## Fixed: hangs
+
+- [A task that waits to run alone closes its worker for as long as any task there runs](claim-closes-a-worker-for-good.md)
+- [Crossdock's own clients can miss that the coordinator's machine is gone](clients-miss-a-lost-coordinator.md)
+- [A correlated recursion runs for rows that the query never asks about](correlated-recursion-runs-for-other-rows.md)
+- [A lock that a crashed thread holds stops the worker's heartbeats](crashed-thread-blocks-the-heartbeat.md)
+- [Cutting a wide plan into stages stalls every client, and cannot be cancelled](cutting-a-plan-stalls-the-coordinator.md)
+- [`down` waits for ever if `up` was suspended](down-waits-for-a-suspended-up.md)
+- [Healthy workers are called `cut off` when the other half has lost the store](healthy-workers-called-cut-off.md)
+- [An error message of over 64 MiB throws its worker out, again and again](huge-error-message-throws-workers-out.md)
+- [A long path into deep JSON cannot be cancelled](json-path-cannot-be-cancelled.md)
+- [Large tasks cost the workers their leases](large-tasks-cost-the-leases.md)
+- [A lateral recursion runs for rows that `IN` or `EXISTS` drops](lateral-recursion-runs-for-rows-that-in-drops.md)
+- [One user's long queries of one task each take the cluster from everyone else](one-users-long-queries-take-the-cluster.md)
+- [A query stands still because the one worker that was asked to upload an output cannot](only-the-producer-is-asked-to-upload.md)
+- [A result waits two minutes for each of its outputs on a lost store](result-waits-for-a-lost-store-again-and-again.md)
+- [A Rust test that hangs uses up all of CI's time, and leaves no evidence](rust-tests-have-no-time-limit.md)
+- [A standby does not take over while S3 fails a few requests](standby-never-takes-over-while-s3-fails.md)
+- [A store can spin for ever while its runtime shuts down](store-spins-while-its-runtime-shuts-down.md)
+- [A task on a disk that hangs is never run elsewhere](task-on-a-hung-disk-is-never-run-elsewhere.md)
+- [A file with tens of thousands of columns stalls the coordinator](very-wide-header-cannot-be-cancelled.md)
+- [A writer's views grow the catalog's root without bound](views-grow-the-root-without-bound.md)
+- [Queries that wait for one lost store hold up those that do not need it](waiting-for-a-lost-store-holds-up-others.md)
+
+## Fixed: other broken promises
+
+- [A complete export never got its `_SUCCESS` file](a-complete-export-never-got-its-success-mark.md)
+- [Dropping a table deleted the files that an open transaction had written to it](a-drop-deleted-the-files-of-an-open-transaction.md)
+- [A string of statements failed, kept a change that commits by itself, and said nothing](a-failed-string-kept-a-change-in-silence.md)
+- [A transaction was told that its new column does not exist, where a conflict was due](a-new-column-was-missing-after-its-table-was-replaced.md)
+- [`pg_cancel_backend` over `pg_stat_activity` waits for a store that is away](cancel-by-activity-waits-for-the-store.md)
+- [A cancel does not reach the ordering of `WITH RECURSIVE`](cancel-does-not-reach-the-ordering-of-recursive-queries.md)
+- [A `CASE` over arrays restarts a worker](case-over-arrays-restarts-a-worker.md)
+- [A cast to an array or to `jsonb` restarts a worker](casts-that-grow-restart-a-worker.md)
+- [A commit that another catalog keeps turning away cannot be cancelled](commit-to-another-catalog-cannot-be-cancelled.md)
+- [A commit to several tables through the Iceberg catalog is refused](commit-to-several-tables-is-refused.md)
+- [A condition has 8 MiB, however large the worker](condition-has-only-eight-mebibytes.md)
+- [A cursor gives rows after its right was revoked](cursor-outlasts-a-revocation.md)
+- [Files with a declared `timestamptz` cannot be read outside UTC](declared-timestamptz-fails-outside-utc.md)
+- [`COPY TO` one Parquet file is refused although there is room](export-as-one-file-is-refused.md)
+- [An export that fails leaves files, and queries read them as the whole](failed-export-leaves-files.md)
+- [A user's floor stays in the scheduler after `RESET`](floor-outlasts-its-reset.md)
+- [The fourth broken disk ends a query, and so does one worker with a wrong key](fourth-broken-disk-ends-a-query.md)
+- [A handover fails a Flight result that is sent in parts](handover-loses-the-parts-of-a-result.md)
+- [A load that begins as a handover does stalls, and fails](handover-strands-a-load-that-has-just-begun.md)
+- [A correlated `IN` fails on rows that no outer row matches](in-computes-its-select-list-for-unmatched-rows.md)
+- [Tasks that carry their inputs take a worker past `--memory`](inline-inputs-pass-the-ceiling.md)
+- [An `INSERT` fails if another writer commits to another branch at that moment](insert-fails-beside-another-branch.md)
+- [A demo that is stopped before its verdict exits with 0](interrupted-demo-exits-with-success.md)
+- [JSON lines with many different keys restart a worker](json-with-many-keys-restarts-a-worker.md)
+- [Large footers pass a worker's budget, and fail other queries](large-footers-pass-the-budget.md)
+- [An aggregation whose large groups lie together restarts a worker](large-groups-that-lie-together.md)
+- [A task with a large plan passes its worker's budget](large-tasks-pass-the-budget.md)
+- [A lost result with a `LIMIT` fails, though the same rows can be made again](limited-result-cannot-be-computed-again.md)
+- [A load accepts files that no query can read](load-accepts-unreadable-files.md)
+- [An array of over 48 MiB in a result is refused](long-array-in-a-result-is-refused.md)
+- [A table whose long values lie together cannot be read or written again](long-values-that-lie-together.md)
+- [A change outside the cluster whose answer was lost ends in a plain error, and has happened](lost-answer-ends-in-a-plain-error.md)
+- [A lost or damaged part of a result is never computed again](lost-result-is-not-computed-again.md)
+- [Modes of a transaction, and some clauses, were accepted and ignored](modes-and-clauses-were-accepted-and-ignored.md)
+- [No table can be dropped while another program keeps the disk full](no-drop-while-the-disk-is-kept-full.md)
+- [Our own clients refuse the certificate that our documents make](our-clients-refuse-the-documents-certificate.md)
+- [A Parquet page that inflates restarts workers](pages-that-inflate-restart-workers.md)
+- [A table stops taking writes if its partition column is called `"Order Date"`](partition-name-stops-writes.md)
+- [During a store's outage, a second's pause of the workers fails every waiting query](pause-during-an-outage-fails-queries.md)
+- [The tests' `pause` returns before the node has stopped](pausing-a-node-returns-too-early.md)
+- [`pg_cancel_backend` says true and stops nothing](pg-cancel-backend-stops-nothing.md)
+- [A query fails for fear of contradicting rows that it has not sent](query-fails-for-rows-it-never-sent.md)
+- [`RANGE interval '7 days' PRECEDING` fails in a zone with summer time](range-of-days-fails-at-a-change-of-clocks.md)
+- [A full store ends a query that only uploaded as a precaution](refused-precaution-ends-a-query.md)
+- [`register_table` ignores `search_path`](register-table-ignores-search-path.md)
+- [A coordinator that was replaced still commits to other catalogs, and publishes exports](replaced-coordinator-commits-elsewhere.md)
+- [A replaced coordinator reports damage for files that its successor swept](replaced-coordinator-reports-damage.md)
+- [Results that wait for their turn fail with 53300 after 30 s](results-in-line-fail-after-30-seconds.md)
+- [Outside UTC, rows with a `timestamptz` could not be changed](rows-with-a-timestamptz-could-not-be-changed-outside-utc.md)
+- [A running `string_agg` whose results are small is refused](running-string-agg-is-refused.md)
+- [A second lookup by id reads everything again if the cache's disk is slow](second-lookup-is-slow-on-a-busy-disk.md)
+- [A short outage fails a long query at once, if there was another over two minutes earlier](second-short-outage-fails-a-long-query.md)
+- [Lists of a dictionary's strings restart a worker](shared-strings-in-lists-restart-a-worker.md)
+- [The shell splits scripts otherwise than the server](shell-splits-scripts-by-another-lexer.md)
+- [A small worker refuses a task memory though a larger one has room for it](small-worker-refuses-memory.md)
+- [The spool does not outlast a store's power](spool-does-not-outlast-power.md)
+- [Spooled data on a store that is gone is waited for, not computed again](spool-on-a-lost-store-is-waited-for.md)
+- [A subquery's select list is computed for rows that no outer row matches](subquery-fails-on-rows-that-nothing-matches.md)
+- [While the first store is away, cancelled queries' data stays on the healthy ones](sweep-waits-for-the-first-store.md)
+- [The sweeper deletes files that a cursor is reading](sweeper-deletes-a-cursors-files.md)
+- [`CREATE TABLE` accepts any number of columns](table-of-any-number-of-columns.md)
+- [A task that has its worker killed from outside costs 1,000 restarts](task-kills-a-thousand-workers.md)
+- [Another tool can delete the metadata that an open transaction needs](tool-deletes-metadata-of-an-open-transaction.md)
+- [After `ALTER USER admin PASSWORD`, `up` never starts again](up-cannot-start-after-a-new-password.md)
+- [`up` cannot start on a full disk](up-cannot-start-on-a-full-disk.md)
+- [A view of `system.history` cannot be shared](view-of-the-history-cannot-be-shared.md)
+- [Ten rows of a very wide file cannot be read on a small worker](wide-file-needs-a-page-of-every-column.md)
+- [One column of a wide table cannot be summed](wide-table-cannot-be-summed.md)
+- [A window or an `ASOF JOIN` that gives arrays restarts a worker](windows-over-arrays-restart-a-worker.md)
+- [Writes outside the cluster leave the files and uploads of losing attempts](writes-elsewhere-leave-files-of-losing-attempts.md)
+- [We write files that break another party's schema](written-files-break-anothers-schema.md)
+- [A store with a wrong clock fails loads](wrong-clock-of-a-store-fails-loads.md)
+- [Text with a long zstd window passes a worker's budget](zstd-window-is-not-reserved.md)
