@@ -196,16 +196,30 @@ def test_the_remote_benchmark_checks_each_row_as_it_arrives(cluster):
     assert "WRONG ANSWER: row 1 " in bench(seed=2).stderr
 
 
-def test_the_heavier_mix_drives_a_remote_cluster_as_several_users_and_checks_its_lookups(cluster):
-    def bench(seed):
-        return cluster.command("bench", "remote-mix", "--url", cluster.url(), "--orders", 60_000, "--seed", seed,
-                               "--heavier", "--users", 3, "--rates", 100, "--seconds", 1, *["--alone"] * (seed != 1))
+def heavier_mix(cluster, seed):
+    return cluster.command("bench", "remote-mix", "--url", cluster.url(), "--orders", 60_000, "--seed", seed,
+                           "--heavier", "--users", 3, "--rates", 100, "--seconds", 1, *["--alone"] * (seed != 1))
 
-    assert "WRONG ANSWER to SELECT order_id" in bench(seed=2).stderr
-    done = bench(seed=1)
+
+def only_point(done):
     assert "late_by_carrier" in done.stdout, done.stderr
     [point] = json.loads(done.stdout.splitlines()[-1])["curve"]
-    assert point["queries"] == 100 and point["job_s"] and point["hit_rate"] > 0.5
+    return point
+
+
+def test_the_heavier_mix_drives_a_remote_cluster_as_several_users_and_checks_its_lookups(cluster):
+    assert "WRONG ANSWER to SELECT order_id" in heavier_mix(cluster, seed=2).stderr
+    point = only_point(heavier_mix(cluster, seed=1))
+    assert point["queries"] == 100 and point["job_s"]
+
+
+def test_most_of_what_the_heavier_mix_reads_comes_from_the_cache(start_cluster, harrowgate):
+    # With several workers, a file is fetched again by each one that it spreads to, and that depends on how busy they are.
+    cluster = start_cluster(workers=1).load_folders(harrowgate)
+    heavier_mix(cluster, seed=2)
+    hit_rate = only_point(heavier_mix(cluster, seed=1))["hit_rate"]
+    [(cached, fetched)] = cluster.query("SELECT sum(cached_bytes), sum(fetched_bytes) FROM system.queries WHERE user_name <> 'admin'")
+    assert hit_rate > 0.5 and hit_rate == pytest.approx(float(cached / (cached + fetched)), abs=0.001)
 
 
 def test_the_generators_shares_add_up_to_the_definition(tmp_path):
