@@ -204,6 +204,19 @@ def test_a_name_means_the_same_table_to_a_load_and_an_ingestion_as_to_sql(cluste
     assert {table: cluster.query(f"SELECT n FROM {table} ORDER BY n") for table in expected} == expected
 
 
+def test_all_of_the_name_that_a_load_is_given_counts(cluster, tmp_path):
+    file = parquet(tmp_path / "a.parquet", "SELECT 2 AS n")
+    cluster.query("CREATE TABLE stem AS SELECT 1 AS n")
+    names = {"stem--old": "stem--old", "stem/*a*/": "stem/*a*/", "2024_Stem": "2024_stem", 'public."Stem.x"': "Stem.x"}
+    for given, meant in names.items():
+        cluster.load(given, file)
+        assert cluster.query(f'TABLE "{meant}"') == [(2,)]
+        cluster.query(f'DROP TABLE "{meant}"')
+    for malformed in ['"stem"--old', '"stem', '"stem"x"', "stem.", '""', "s" * 256]:
+        assert "is not a name" in refusal(cluster, malformed, file)
+    assert cluster.query("TABLE stem") == [(1,)]
+
+
 def test_a_load_does_not_change_a_materialized_view(cluster, tmp_path):
     cluster.query("CREATE MATERIALIZED VIEW not_for_loads AS SELECT 1 AS n")
     assert "materialized view" in refusal(cluster, "not_for_loads", parquet(tmp_path / "a.parquet", "SELECT 2 AS n"))

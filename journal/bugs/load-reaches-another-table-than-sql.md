@@ -7,8 +7,8 @@ name was dropped.
 
 **Cause.** Both had a second copy of the rules for names, with no search path.
 
-**Fix.** They use the lexer, and the session's way of finding or placing a table.
+**Fix.** They use the session's way of finding or placing a table. Reading the name with SQL's lexer was tried and undone: it refused
+`2024_sales`, and took `orders--old` for `orders` and a comment.
 
-**Cost.** A name such as `my-table` now needs double quotes, as in SQL.
-
-**Test.** `tests/test_loading.py::test_a_name_means_the_same_table_to_a_load_and_an_ingestion_as_to_sql`
+**Test.** `tests/test_loading.py::test_a_name_means_the_same_table_to_a_load_and_an_ingestion_as_to_sql`,
+`test_all_of_the_name_that_a_load_is_given_counts`

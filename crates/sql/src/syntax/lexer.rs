@@ -4,7 +4,7 @@
 //! count is the position which PostgreSQL's protocol reports with an error.
 
 use crossdock_protocol::{Error, ErrorKind, Result};
-use sqlparser::ast::ObjectName;
+use sqlparser::ast::{Ident, ObjectName};
 use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
 
 /// The binder copies a table's name for each of its columns, so a name must be short.
@@ -88,18 +88,29 @@ pub fn split(text: &str) -> Script<'_> {
     }
 }
 
-/// A name that is given outside any statement, such as `sales."Order Lines"`. Its parts may be reserved words.
+/// A name that is given outside any statement, such as `sales."Order Lines"`. Nothing else can be meant there, so a
+/// part needs quotes only to keep its case or a dot: `order`, `2024_sales` and `orders--old` are all names.
 pub fn parse_name(text: &str) -> Result<ObjectName> {
-    let tokens = tokenize(text).unwrap_or_default();
-    let parts = tokens.split(|token| token.token == Token::Period).map(|part| match part {
-        [TokenWithSpan { token: Token::Word(word), span }] => Some(word.clone().into_ident(*span)),
-        _ => None,
+    let mut is_quoted = false;
+    let parts = text.split(|letter| {
+        is_quoted ^= letter == '"';
+        letter == '.' && !is_quoted
     });
-    parts.collect::<Option<Vec<_>>>().map(ObjectName::from).ok_or_else(|| {
-        invalid(format!("{text} is not a name like orders or sales.orders")).with_hint(
-            "As in SQL, a name with other characters than letters, digits and _ needs double quotes.",
-        )
-    })
+    let parts = parts.map(|part| {
+        let quoted = part.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+        let name = match quoted {
+            Some(inner) if !inner.replace("\"\"", "").contains('"') => {
+                Ident::with_quote('"', inner.replace("\"\"", "\""))
+            }
+            _ if part.contains('"') => return None,
+            _ => Ident::new(part),
+        };
+        (1..=MAX_NAME_BYTES).contains(&name.value.len()).then_some(name)
+    });
+    let parts = parts.collect::<Option<Vec<_>>>();
+    parts
+        .map(ObjectName::from)
+        .ok_or_else(|| invalid(format!("{text} is not a name like orders or sales.orders")))
 }
 
 /// `text`, with `$1`, `$2` and so on for the question marks that JDBC writes for parameters. What does not tokenize
