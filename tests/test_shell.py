@@ -97,6 +97,18 @@ def test_ctrl_c_stops_a_script_of_statements_too_quick_to_cancel(cluster, url, n
     assert count(cluster, numbers) == 5
 
 
+def test_ctrl_c_stops_a_script_whose_server_does_not_answer(start_cluster):
+    cluster = start_cluster(workers=1)
+    with start_script(cluster, cluster.url(), "SELECT sum(n % 7) FROM generate_series(1, 1000000000000) AS s(n)") as process:
+        try:
+            wait_until(lambda: cluster.query("SELECT 1 FROM system.queries WHERE sql LIKE 'SELECT sum%'"), "the query to begin")
+            cluster.coordinator.pause()
+            process.send_signal(signal.SIGINT)
+            assert process.wait(60) == 1 and "cannot reach the server to cancel" in process.stderr.read()
+        finally:
+            process.kill()
+
+
 @pytest.mark.parametrize("first", ["SELECT 'a' ||-- it's joined\n 'b'", r"SELECT E'\xc3\xa9\';'", "SELECT $a$;$$;$a$ /* ; /* ; */ ; */"])
 def test_a_script_is_split_as_the_server_would(cluster, url, first):
     done = cluster.command("sql", "--url", url, "--format", "csv", f"{first}; SELECT 2 AS last")

@@ -7,6 +7,7 @@ Lost data. Fixed.
 **Cause.** The flag belonged to one statement, while the handler stayed installed.
 
 **Fix.** One flag lasts for the whole script, and is checked before each statement. A cancel is awaited, so it cannot hit a later
-one.
+one. If the server does not take it within 10 s, as when it is frozen, the shell gives the connection up.
 
-**Test.** `tests/test_shell.py::test_ctrl_c_stops_a_script_of_statements_too_quick_to_cancel`
+**Test.** `tests/test_shell.py::test_ctrl_c_stops_a_script_of_statements_too_quick_to_cancel`,
+`test_ctrl_c_stops_a_script_whose_server_does_not_answer`

@@ -157,7 +157,7 @@ async fn give_up(analyst: &Client, sql: &str) -> Result<()> {
     let mut client = analyst.backend().reconnect().await?;
     match timeout(PATIENCE.mul_f64(rand::random()), client.rows(sql)).await {
         Ok(rows) => rows.map(drop),
-        Err(_) if rand::random() => client.backend().cancel().await,
+        Err(_) if rand::random() => client.cancel().await,
         Err(_) => Ok(()),
     }
 }

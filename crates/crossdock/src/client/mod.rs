@@ -24,6 +24,7 @@ use crate::progress;
 
 /// A query that ends sooner than this never costs a second connection.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_BYTES: usize = 64 << 10;
 const CONNECTION_LOST: &str = "the connection to the server was lost";
 
@@ -96,10 +97,14 @@ impl Client {
         self.is_lost
     }
 
-    /// Gives the connection up in the middle of a statement. It counts as lost from now on.
-    pub fn abandon(&mut self) {
-        self.stream = Box::new(tokio::io::empty());
-        self.is_lost = true;
+    /// Cancels the running statement. If the server does not take the request, the connection counts as lost from now on.
+    pub async fn cancel(&mut self) -> Result<()> {
+        let cancelled = async { tokio::time::timeout(CANCEL_TIMEOUT, self.backend.cancel()).await? }.await;
+        if cancelled.is_err() {
+            self.stream = Box::new(tokio::io::empty());
+            self.is_lost = true;
+        }
+        cancelled.context("cannot reach the server to cancel the statement")
     }
 
     /// For a connection that was lost while its transaction was being ended.
@@ -214,7 +219,7 @@ impl Backend {
     }
 
     /// Returns once the server has acted on the request, so that it cannot hit a later statement.
-    pub async fn cancel(&self) -> Result<()> {
+    async fn cancel(&self) -> Result<()> {
         let (mut stream, _) = login::open(&self.config, self.host).await?;
         let mut request = BytesMut::new();
         frontend::cancel_request(self.process_id, self.cancel_key, &mut request);

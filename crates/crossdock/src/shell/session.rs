@@ -103,7 +103,7 @@ impl Session {
                 "Letting the query finish, since cancelling it would abort the transaction. Ctrl-C does that."
             );
         } else {
-            self.client.backend().cancel().await?;
+            self.client.cancel().await?;
         }
         loop {
             match self.next_reply().await {
@@ -125,10 +125,7 @@ impl Session {
                 _ = self.interrupts.recv() => self.is_interrupted = true,
                 reply = self.client.next() => return reply,
             }
-            let cancelled = self.client.backend().cancel().await;
-            cancelled
-                .inspect_err(|_| self.client.abandon())
-                .context("cannot reach the server to cancel the statement")?;
+            self.client.cancel().await?;
         }
     }
 }
