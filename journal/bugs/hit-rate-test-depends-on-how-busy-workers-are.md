@@ -8,7 +8,8 @@ Broken promise. Fixed.
 too. The mix needs 12 MB from the store and reads about 20 MB from caches. On three workers with empty caches the rate was 0.52 to 0.56,
 and if each of them fetches everything it is 0.35.
 
-**Fix.** The same runs must meet the same bound on one worker, where nothing can spread and the rate is 0.68. The figure must also agree
+**Fix.** The same runs must meet the same bound on one worker, where nothing can spread and the rate was 0.62 to 0.69, even with three
+clusters on one core. The figure must also agree
 with `system.queries`. The scheduler's own tests, whose clock is simulated, check where tasks go.
 
 **Test.** `tests/test_local_cluster.py::test_most_of_what_the_heavier_mix_reads_comes_from_the_cache`
