@@ -223,6 +223,15 @@ def test_a_constant_array_in_a_case(watched):
     check_answered(cluster, f"SELECT count((ARRAY[{{'items': {constant}}}])[n % 2]) FROM many", [(10_000,)])
 
 
+def test_a_function_copies_a_large_constant_for_each_row(watched):
+    """No value has more than 200 kB."""
+    cluster, text = watched(memory_mib=256), "repeat('x', 200000)"
+    cluster.query("CREATE TABLE many AS SELECT n::int AS n FROM generate_series(1, 3000) s(n)")
+    for call in (f"substr({text}, n)", f"split_part({text}, n::text, 1)", f"jsonb_build_object('a', {text}) - n::text",
+                 "trim_array(array_fill(0::bigint, ARRAY[25000]), n)"):
+        check_answered(cluster, f"SELECT count({call}) FROM many", [(3000,)])
+
+
 @pytest.mark.parametrize("sql, expected", [
     ("SELECT cardinality(('{' || repeat('1,', 4000000) || a || '}')::text[]) FROM t WHERE a = 1", 4_000_001),
     ("SELECT length(('[' || repeat('1e400,', 1000000) || a || ']')::jsonb::text) FROM t WHERE a = 1", 403_000_003),
@@ -239,6 +248,18 @@ def test_json_lines_with_many_different_keys_can_be_read(watched, tmp_path):
     path.write_text("".join(json.dumps(line) + "\n" for line in lines))
     check_answered(cluster, f"SELECT count(id) FROM '{path}'", [(12_000,)])  # the control
     check_answered(cluster, f"SELECT count(attributes) FROM '{path}'", [(12_000,)])
+
+
+def test_json_lines_that_begin_with_a_long_line_can_be_read(cluster, tmp_path):
+    lines = "".join(json.dumps({"id": n, "body": "word " * 600_000}) + "\n" for n in range(3)).encode()
+    (tmp_path / "a.json").write_bytes(lines)
+    (tmp_path / "b.json.gz").write_bytes(gzip.compress(lines))
+    cluster.query(f"CREATE LOCATION long_lines '{tmp_path}'")
+    for name in "a.json", "b.json.gz":
+        assert cluster.query(f"SELECT sum(id), sum(length(body)) FROM '{tmp_path}/{name}'") == [(3, 9_000_000)]
+    (tmp_path / "c.json").write_bytes(lines.replace(b"word", b"two words"))
+    assert cluster.value(f"SELECT sum(length(body)) FROM read_json('{tmp_path}/c.json', columns => 'body text')") == 18_000_000
+    cluster.query("DROP LOCATION long_lines")
 
 
 @pytest.mark.parametrize("sql", [
@@ -288,9 +309,10 @@ def test_a_running_string_agg_over_small_partitions(watched):
     ("SELECT count(*) FROM generate_series(timestamp '2024-01-01', timestamp '2024-02-01', interval '1 second')", 31 * 86400 + 1),
     ("SELECT count(*) FROM generate_series(1, (SELECT max(a) * 30000 FROM t))", 30_000_000),
     ("SELECT count(*) FROM (SELECT generate_series(1, a * 30000) FROM t WHERE a = 1000) q", 30_000_000),
+    ("SELECT count(*) FROM (SELECT generate_series(1, a * 30000) % 7 FROM t WHERE a = 1000 GROUP BY 1) q", 7),
     (f"WITH pairs AS (SELECT a.x::bigint * 3000 + b.x AS n FROM {numbers(3000)} a(x), {numbers(3000)} b(x))"
      " SELECT (SELECT max(n) FROM pairs) - (SELECT min(n) FROM pairs)", 8_999_999),
-], ids=["seconds_of_a_month", "computed_bound", "select_list", "shared_rows"])
+], ids=["seconds_of_a_month", "computed_bound", "select_list", "group_key", "shared_rows"])
 def test_generated_rows_need_not_fit_in_memory(watched, sql, expected):
     cluster = watched(memory_mib=1024)
     check_answered(cluster, "SELECT count(*) FROM generate_series(1, 30000000)", [(30_000_000,)])  # the control

@@ -7,7 +7,7 @@ large common table expression in a query that reads no table.
 
 **Cause.** Any series but one of constant numbers was built as one list. The coordinator kept shared relations in memory only.
 
-**Fix.** Such a series is unnested twice: first every 32,768th value, and then the part that starts at each. Shared
+**Fix.** Such a series is unnested twice: first every 32,768th value, and then the part that starts at each. That holds in `FROM`, a select list and `GROUP BY`. Shared
 relations on the coordinator spill. A series beside another set-returning function in one select list is still made whole, since they
 must keep step.
 

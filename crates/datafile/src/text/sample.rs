@@ -14,6 +14,8 @@ use super::records::{Fault, Record};
 
 const FETCHED_BYTES: u64 = 512 << 10;
 const TEXT_BYTES: u64 = 2 << 20;
+/// Takes the place of both if they do not reach the end of the first line.
+const LONG_LINE_BYTES: u64 = 4 << 20;
 
 pub struct Sample {
     /// Whole lines.
@@ -25,12 +27,21 @@ pub struct Sample {
 
 impl Sample {
     pub async fn read(storage: &Storage, file: &FileId, codec: Codec) -> Result<Self> {
-        let stored = storage.read_file(file, 0..file.bytes.min(FETCHED_BYTES)).await?;
-        let mut unread = &stored[..];
+        let start = |bytes| storage.read_file(file, 0..file.bytes.min(bytes));
+        let sample = Self::of(&start(FETCHED_BYTES).await?, file, codec, TEXT_BYTES)?;
+        if !sample.ends_within_first_line() {
+            return Ok(sample);
+        }
+        Self::of(&start(LONG_LINE_BYTES).await?, file, codec, LONG_LINE_BYTES)
+    }
+
+    /// `stored` is the start of `file`.
+    fn of(stored: &[u8], file: &FileId, codec: Codec, text_bytes: u64) -> Result<Self> {
+        let mut unread = stored;
         let mut text = Vec::new();
         let outcome = decompressed(Read::by_ref(&mut unread), codec, None)
-            .and_then(|all| all.take(TEXT_BYTES).read_to_end(&mut text));
-        let is_whole_file = stored.len() as u64 == file.bytes && (text.len() as u64) < TEXT_BYTES;
+            .and_then(|all| all.take(text_bytes).read_to_end(&mut text));
+        let is_whole_file = stored.len() as u64 == file.bytes && (text.len() as u64) < text_bytes;
         // A decompressor rightly complains of a stream that we have cut short.
         if is_whole_file || text.is_empty() {
             outcome.map_err(explain)?;
@@ -39,6 +50,10 @@ impl Sample {
             text.truncate(text.iter().rposition(|&byte| byte == b'\n').map_or(text.len(), |end| end + 1));
         }
         Ok(Self { text, is_whole_file, stored_bytes: (stored.len() - unread.len()) as u64 })
+    }
+
+    pub fn ends_within_first_line(&self) -> bool {
+        !self.is_whole_file && !self.text.ends_with(b"\n")
     }
 
     pub fn lines(&self) -> u64 {

@@ -63,7 +63,7 @@ impl Call {
         let steps = |arguments: &[Value], rows| effort::steps(name, arguments, rows);
         stop::in_slices(&arguments, rows, &steps, &|arguments, rows| {
             effort::check(name, arguments, rows)?;
-            room.take(growth::result_bytes(name, arguments, rows)?, name)?;
+            room.take(growth::result_bytes(name, arguments, rows, self.result.data_type())?, name)?;
             let converted = arguments.iter().zip(&self.parameters);
             let converted =
                 converted.map(|(value, parameter)| value.map(|array| cast(array, parameter.data_type())));

@@ -15,11 +15,16 @@ use crate::value::Value;
 /// What each element of a list takes, at most, beyond its variable bytes.
 const ELEMENT_BYTES: i128 = 16;
 
-/// No batch holds this much, but its rows may share a dictionary's strings, and a function copies each.
+/// No batch holds this much, but its rows may share a constant or a dictionary's strings, and a function copies each.
 const SHARED_STRING_BYTES: i128 = 4 << 20;
 
 /// Usually zero for functions whose results are no larger than their arguments.
-pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<usize> {
+pub(super) fn result_bytes(
+    function: &str,
+    arguments: &[Value],
+    rows: usize,
+    result: &DataType,
+) -> Result<usize> {
     let total = |bytes: &dyn Fn(usize) -> i128| total(rows, bytes);
     let all_arguments = || total_of_arguments(arguments, rows);
     let bytes = match (function, arguments) {
@@ -80,8 +85,9 @@ pub(super) fn result_bytes(function: &str, arguments: &[Value], rows: usize) -> 
         ("get_field" | "extension", _) => 0,
         _ if let Some(bytes) = array_bytes(function, arguments, rows)? => bytes,
         _ if rows > 1 => {
-            let columns = arguments.iter().filter(|argument| !argument.constant);
-            let bytes = columns.map(|column| variable_bytes(column, rows) as i128);
+            let is_fixed = result.is_primitive() || *result == DataType::Boolean;
+            let copied = arguments.iter().filter(|argument| !(argument.constant && is_fixed));
+            let bytes = copied.map(|argument| variable_bytes(argument, rows) as i128);
             bytes.filter(|&bytes| bytes > SHARED_STRING_BYTES).sum()
         }
         _ => 0,

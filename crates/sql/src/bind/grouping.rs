@@ -191,30 +191,17 @@ impl Binder<'_> {
         items: impl Iterator<Item = &'a mut Item<'b>>,
     ) -> Result<Node> {
         let mut calls = std::mem::take(&mut level.aggregates);
-        let from_rows = level.pending.with_dependents(input.defined());
+        check_fractions(&calls, &group_by, &input, level)?;
         let mut needed: ColumnSet = group_by.keys.iter().flat_map(Scalar::reads).collect();
         needed.extend(Operator::Aggregate { keys: Vec::new(), calls: calls.clone() }.reads());
         let lists = level.lists.extract_if(.., |(element, _)| needed.contains(element)).collect_vec();
         inherit_order(&mut calls, &input);
-        let input = if lists.is_empty() {
-            input
-        } else {
-            level.pending.unnest(&mut self.tree.columns, input, lists)?.0
-        };
+        let input = if lists.is_empty() { input } else { self.unnest(&mut level.pending, input, lists)?.0 };
         let mut input = level.pending.apply_for(input, needed);
         let columns = &mut self.tree.columns;
         let sources = columns.compute(&mut input, group_by.keys.clone());
         let sources = if group_by.sets.len() > 1 { columns.separate(&mut input, sources) } else { sources };
         let hidden = input.defined();
-
-        // A fraction is read from one of its group's rows, so it must be the same in all of them.
-        let percentiles = calls.iter().filter(|(_, call)| call.function.starts_with("percentile_"));
-        let fractions = percentiles.filter_map(|(_, call)| call.arguments.get(1)).cloned().collect_vec();
-        let is_key = fractions.iter().any(|fraction| fraction.reads_some_of(&from_rows));
-        refuse([(
-            is_key && group_by.sets.len() > 1,
-            "a column as a percentile's fraction in grouping sets",
-        )])?;
 
         let sets = (group_by.sets.len() > 1).then(|| GroupingSets {
             sets: group_by.sets,
@@ -267,6 +254,21 @@ impl Binder<'_> {
         });
         outcome.map(|()| node.map(groupings))
     }
+}
+
+/// A percentile's fraction is read from one of its group's rows, so it must be the same in all of them.
+fn check_fractions(calls: &Calls, group_by: &GroupBy, input: &Node, level: &Level) -> Result<()> {
+    let percentiles = calls.iter().filter(|(_, call)| call.function.starts_with("percentile_"));
+    for fraction in percentiles.filter_map(|(_, call)| call.arguments.get(1)) {
+        let keys = group_by.keys.iter().map(|key| (fold(key), key.clone())).collect();
+        Regrouping { keys, hidden: input.defined(), fields: &level.fields }.apply(&mut fraction.clone())?;
+        let is_key = fraction.reads_some_of(&level.pending.with_dependents(input.defined()));
+        refuse([(
+            is_key && group_by.sets.len() > 1,
+            "a column as a percentile's fraction in grouping sets",
+        )])?;
+    }
+    Ok(())
 }
 
 /// PostgreSQL's users sort a subquery to order a `string_agg` over it. Here the rows are split

@@ -72,7 +72,7 @@ impl Folder {
             if given.text("format").is_none() {
                 check_one_format(&listed)?;
             }
-            let mut shape = Shape::of(&files, &listed, format, &given).await?;
+            let mut shape = Shape::of(&files, &listed, format, &given, !self.set.columns.is_empty()).await?;
             let mut from_paths = path_columns(&listed, &given)?;
             let mut columns = self.columns(&mut shape, &mut from_paths)?;
             if given.flag(FILENAME, false)? && shape.has(FILENAME) {

@@ -37,13 +37,21 @@ pub(super) struct Shape {
 }
 
 impl Shape {
-    pub async fn of(files: &Files, listed: &[ListedFile], format: FileFormat, given: &Given) -> Result<Self> {
+    pub async fn of(
+        files: &Files,
+        listed: &[ListedFile],
+        format: FileFormat,
+        given: &Given,
+        has_declared_columns: bool,
+    ) -> Result<Self> {
         let usual_count = if format == FileFormat::Parquet { FOOTERS_SAMPLED } else { TEXTS_SAMPLED };
         let sampled =
             sample(listed, if given.flag("union_by_name", false)? { listed.len() } else { usual_count });
         match format {
             FileFormat::Parquet => Self::of_parquet(files, &sampled).await,
-            FileFormat::Text(format) => Self::of_text(files, &sampled, format, given).await,
+            FileFormat::Text(format) => {
+                Self::of_text(files, &sampled, format, given, has_declared_columns).await
+            }
         }
     }
 
@@ -87,6 +95,7 @@ impl Shape {
         sampled: &[&ListedFile],
         mut format: TextFormat,
         given: &Given,
+        has_declared_columns: bool,
     ) -> Result<Self> {
         let reads = sampled.iter().map(|&file| {
             let codec = format.codec_of(&file.id.url);
@@ -112,6 +121,7 @@ impl Shape {
                     is_multiline |= dialect.escape.is_some()
                         | sample.infer_csv(dialect, &mut inferences).map_err(in_file(file))?;
                 }
+                None if sample.ends_within_first_line() && has_declared_columns => {}
                 None => sample.infer_json(&mut objects).map_err(in_file(file))?,
             }
             lines += sample.lines();
