@@ -11,6 +11,7 @@ large common table expression in a query that reads no table.
 relations on the coordinator spill. A series beside another set-returning function in one select list is still made whole, since they
 must keep step.
 
-**Cost.** Such a series is stepped through twice.
+**Cost.** Such a series is stepped through twice, first to its end. So `LIMIT` does not shorten that, and a series of hundreds of billions
+of values still gets 53200 (`tests/known_issues/test_memory.py`).
 
 **Test.** `tests/test_wide_and_uneven.py::test_generated_rows_need_not_fit_in_memory`.

@@ -16,3 +16,8 @@ def test_a_percentile_of_many_fractions_spills(watched):
 def test_two_series_in_one_select_list_need_not_fit_in_memory(watched):
     sql = "SELECT count(*) FROM (SELECT generate_series(1, 30000000), generate_series(1, 2)) q"
     check_answered(watched(), sql, [(30_000_000,)])
+
+
+@pytest.mark.xfail(strict=True, reason="a series that is made in parts is stepped through to its end before it gives a row")
+def test_a_limit_ends_a_huge_series_in_a_select_list(watched):
+    check_answered(watched(), "SELECT generate_series(1, 1000000000000) LIMIT 2", [(1,), (2,)])
