@@ -3,6 +3,7 @@ import os
 import secrets
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import psycopg
 import pytest
@@ -260,6 +261,18 @@ def test_a_copy_does_not_displace_a_table_that_has_taken_the_name_of_its_source(
     cluster.query(f"SET search_path = {s}; {theirs}; INSERT INTO t VALUES (2)")
     assert sqlstate(a, f"{ours}; COMMIT") == "40001"
     a.execute("ROLLBACK")
+    assert rows(a, "SELECT n FROM t") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("refill", ["TRUNCATE t; INSERT INTO t TABLE copy", "INSERT OVERWRITE t SELECT * FROM copy"])
+@pytest.mark.parametrize("level, outcome", [("READ COMMITTED", pytest.raises(psycopg.errors.SerializationFailure)), ("REPEATABLE READ", nullcontext())])
+def test_refilling_a_table_from_its_copy_removes_no_row_that_came_after_the_copy(cluster, s, a, refill, level, outcome):
+    a.execute("CREATE TABLE t AS SELECT 1 AS n")
+    a.execute(f"BEGIN ISOLATION LEVEL {level}; CREATE TABLE copy AS TABLE t")
+    cluster.query(f"INSERT INTO {s}.t VALUES (2)")
+    with outcome:
+        a.execute(refill)
+    a.execute("COMMIT")
     assert rows(a, "SELECT n FROM t") == [(1,), (2,)]
 
 

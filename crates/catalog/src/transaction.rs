@@ -236,6 +236,16 @@ impl Transaction {
         Ok(())
     }
 
+    /// Call it before removing rows without looking at them. Under `READ COMMITTED` this snapshot may hold rows
+    /// that were written after the transaction copied the table.
+    pub fn check_unchanged_since_read(&self, name: &TableRef) -> Result<()> {
+        let (folder, pointer) = self.locate(name)?;
+        match self.reads.lock().versions.get(&folder).zip(pointer) {
+            Some((read, pointer)) if *read != pointer.metadata => Err(changed_meanwhile(name)),
+            _ => Ok(()),
+        }
+    }
+
     /// Makes the commit fail if `name` has passed to another table by then. The rows would go to a table
     /// that has been replaced, and may already have been copied.
     pub(crate) fn note_write(&mut self, name: &TableRef, folder: &str) -> Result<()> {

@@ -45,6 +45,7 @@ impl Session {
             let name = self.resolve(&target.name)?;
             if !if_exists || self.catalog.contains(&name) {
                 let files = self.writable_table(&name).await?.data_files(None).await?;
+                self.catalog.check_unchanged_since_read(&name)?;
                 self.catalog.remove(&name, urls_of(&files), Rewrite::Exclusive).await?;
             }
         }
@@ -60,6 +61,7 @@ impl Session {
         table: &Table,
         append: Append,
     ) -> Result<u64> {
+        self.catalog.check_unchanged_since_read(name)?;
         let mut old = table.data_files(None).await?;
         if table.partitioning().is_empty() {
             return self.catalog.replace(append, urls_of(&old), Rewrite::Exclusive);
