@@ -141,5 +141,14 @@ def test_trailing_spaces_do_not_count_in_a_char_column(cluster):
             copy.write("DE \tDE \n")
         connection.execute("INSERT INTO padded_codes VALUES ('DE', 'DE')")
         for condition, count in [("code = 'DE'", 2), ("code = 'DE '", 2), ("code IN ('FR ', 'DE ')", 2), ("name = 'DE'", 1),
-                                 ("(SELECT code) = 'DE '", 2), ("code LIKE 'DE_'", 2), ("code = name::varchar", 2)]:
+                                 ("(SELECT code) = 'DE '", 2), ("code LIKE 'DE_'", 2), ("code = name::varchar", 2),
+                                 ("code::text LIKE 'DE'", 2), ("code::varchar ILIKE '_e'", 2), ("code::text = 'DE '", 0)]:
             assert connection.execute(f"SELECT count(*) FROM padded_codes WHERE {condition}").fetchone() == (count,), condition
+
+
+def test_a_copy_of_a_char_column_ignores_padding_unless_it_was_cast_to_text(cluster):
+    cluster.query("CREATE TABLE copied_codes AS SELECT code, code::text AS name FROM (SELECT 'DE '::char(3) AS code) codes")
+    assert cluster.query("SELECT code = 'DE ', name = 'DE ' FROM copied_codes") == [(True, False)]
+    cluster.query("CREATE TABLE recopied_codes AS SELECT * FROM copied_codes")
+    cluster.query("INSERT INTO recopied_codes VALUES ('FR ', 'FR ')")
+    assert cluster.query("SELECT length(code), length(name) FROM recopied_codes ORDER BY code") == [(2, 2), (2, 3)]

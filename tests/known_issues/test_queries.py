@@ -62,10 +62,10 @@ def test_a_plain_numeric_has_no_added_zeros_inside_another_value(cluster):
     assert cluster.value("SELECT ARRAY[code]::text FROM nested_zeros") == "{42}"
 
 
-@pytest.mark.xfail(strict=True, reason="CREATE TABLE AS makes text of a char(n)")
-def test_a_copy_of_a_char_column_ignores_padding(cluster):
-    cluster.query("CREATE TABLE copied_codes AS SELECT 'DE '::char(3) AS code")
-    assert cluster.value("SELECT code = 'DE ' FROM copied_codes")
+@pytest.mark.xfail(strict=True, reason="CREATE TABLE AS makes text of a column that mixes a char(n) with literals or other lengths")
+def test_a_copy_of_mixed_chars_ignores_padding(cluster):
+    cluster.query("CREATE TABLE mixed_codes AS SELECT 'DE '::char(3) AS code UNION ALL SELECT 'none'")
+    assert cluster.value("SELECT count(*) FROM mixed_codes WHERE code = 'DE '") == 1
 
 
 @pytest.mark.xfail(strict=True, reason="text loses its trailing spaces beside a char(n), as only varchar should")

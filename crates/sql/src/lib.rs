@@ -24,6 +24,7 @@ use crossdock_plan::Query;
 use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
+pub use bind::Declaration;
 pub use bind::{Resolutions, declares_scale, meaning_has_changed};
 pub use context::{ColumnStatistics, Context, ReadRights, Table, TableStatistics, View};
 pub use files::READ_FILES;
@@ -42,8 +43,8 @@ pub struct Bound {
     pub query: Query,
     /// Names may repeat.
     pub column_names: Vec<String>,
-    /// For each column, whether it has decimals whose scale was not declared.
-    pub derived_scales: Vec<bool>,
+    /// One for each column.
+    pub declarations: Vec<Declaration>,
     /// What a stored query must keep beside its text.
     pub resolutions: Resolutions,
 }
@@ -58,10 +59,10 @@ pub struct Description {
 /// Plans [`Statement::query`].
 pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
     limits::with_deep_stack(|| {
-        let (mut tree, column_names, derived_scales, resolutions) =
+        let (mut tree, column_names, declarations, resolutions) =
             in_zones_of(context, || bind::bind(statement, context))?;
         optimize::optimize(&mut tree)?;
-        Ok(Bound { query: lower::lower(tree)?, column_names, derived_scales, resolutions })
+        Ok(Bound { query: lower::lower(tree)?, column_names, declarations, resolutions })
     })
 }
 

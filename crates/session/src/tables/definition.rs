@@ -37,10 +37,11 @@ pub(super) fn declared_columns(create: &ast::CreateTable) -> Result<Vec<NewColum
 
 /// The columns of a table that is made from a query.
 pub(super) fn derived_columns(bound: &Bound) -> Vec<NewColumn> {
-    let columns = bound.column_names.iter().zip(bound.query.root.types()).zip(&bound.derived_scales);
+    let columns = bound.column_names.iter().zip(bound.query.root.types()).zip(&bound.declarations);
     columns
-        .map(|((name, data_type), &has_derived_scale)| NewColumn {
-            has_derived_scale,
+        .map(|((name, data_type), declared)| NewColumn {
+            has_derived_scale: declared.has_derived_scale,
+            char_length: declared.char_length,
             ..NewColumn::new(name, data_type)
         })
         .collect()

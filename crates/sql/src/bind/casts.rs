@@ -6,7 +6,7 @@ use crossdock_plan::{BinaryOperator, Expression, ExpressionKind};
 use crossdock_protocol::Result;
 use sqlparser::ast::{self, ArrayElemTypeDef, DateTimeField, ExactNumberInfo};
 
-use super::{Binder, unsupported};
+use super::{Binder, char_padding, unsupported};
 use crate::tree::{Scalar, scalar};
 use crate::typing::calls::scalar_call;
 use crate::typing::{self, INTERVAL, arrays, literals, names, operators};
@@ -87,7 +87,11 @@ impl Binder<'_> {
             }
             _ => self.value_or_whole_row(value)?,
         };
-        self.cast(value, name)
+        self.has_chars |= names::char_length(name).is_some();
+        let may_be_char = self.has_chars && value.data_type == typing::TEXT && value.as_literal().is_none();
+        let value = self.cast(value, name)?;
+        let is_plain_text = value.data_type == typing::TEXT && !is_blank_padded(name);
+        Ok(if may_be_char && is_plain_text { char_padding::as_plain_text(value) } else { value })
     }
 
     /// `'today'` and its like.
@@ -177,6 +181,11 @@ fn with_modifier(value: Expression, name: &ast::DataType) -> Result<Expression> 
         _ if has_modifier(name) => Err(unsupported(format!("a cast to {name} here"))),
         _ => Ok(value),
     }
+}
+
+fn is_blank_padded(name: &ast::DataType) -> bool {
+    names::char_length(name).is_some()
+        || matches!(name, ast::DataType::Custom(name, _) if crate::references::name_parts(name) == ["bpchar"])
 }
 
 fn has_modifier(name: &ast::DataType) -> bool {

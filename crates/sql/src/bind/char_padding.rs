@@ -7,13 +7,44 @@ use crossdock_expression::AS_CHAR;
 use crossdock_plan::{Expression, ExpressionKind};
 use datafusion_common::ScalarValue;
 
-use super::origins::{Known, Property};
-use crate::tree::{Scalar, Source, scalar};
+use super::origins::{self, Known, Property};
+use crate::tree::{Scalar, Source, Tree, scalar};
 use crate::typing::calls::scalar_call;
 use crate::typing::{self, TEXT};
 
+/// Mends every use of a `char(n)`. Returns the length of each result column that is one.
+pub fn ignore_padding(tree: &mut Tree) -> Vec<Option<u64>> {
+    let known = origins::mend_uses::<BlankPadded>(tree);
+    let length = |column| match known.get(column)? {
+        BlankPadded::Char(length) => (*length)?.try_into().ok(),
+        BlankPadded::Neutral => None,
+    };
+    tree.for_each_operator(&mut |operator| operator.expressions_mut().into_iter().for_each(drop_idle_casts));
+    tree.root.columns.iter().map(length).collect()
+}
+
+/// A cast from text to text, which changes no value but says that it is no longer a `char(n)`.
+pub fn as_plain_text(value: Expression) -> Expression {
+    Expression {
+        kind: ExpressionKind::Cast { null_on_failure: false },
+        operands: vec![value],
+        data_type: TEXT,
+    }
+}
+
+fn drop_idle_casts(value: &mut Expression) {
+    value.operands.iter_mut().for_each(drop_idle_casts);
+    if let (ExpressionKind::Cast { .. }, [operand]) = (&value.kind, &value.operands[..])
+        && value.data_type == TEXT
+        && operand.data_type == TEXT
+        && operand.as_literal().is_none()
+    {
+        *value = value.operands.remove(0);
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
-pub enum BlankPadded {
+enum BlankPadded {
     /// A `char(n)`, and its length unless that varies.
     Char(Option<i64>),
     /// A null or a literal without trailing spaces, which takes the type of what it stands beside.

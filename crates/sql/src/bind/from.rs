@@ -152,6 +152,7 @@ impl Binder<'_> {
                 let values: Vec<_> =
                     self.tree.columns.values(&output.columns).into_iter().zip(columns).map(typed).collect();
                 let output = self.tree.columns.project(output.node, values);
+                self.has_chars |= columns.iter().any(|stored| stored.char_length.is_some());
                 let declared =
                     output.columns.iter().zip(columns).filter(|(_, stored)| !stored.has_derived_scale);
                 self.scales.extend(declared.map(|(&column, _)| (column, Scale::Declared)));

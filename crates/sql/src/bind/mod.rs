@@ -50,13 +50,27 @@ use scope::Level;
 /// As in PostgreSQL's protocol.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
 
-/// The tree, the names of its result's columns, whether each has a scale that nobody declared, and the choices made.
-pub fn bind(statement: &Statement, context: &Context) -> Result<(Tree, Vec<String>, Vec<bool>, Resolutions)> {
+/// What a column's type does not show, and a table that copies the column must keep.
+#[derive(Clone, Copy, Debug)]
+pub struct Declaration {
+    /// Whether it has decimals whose scale was not declared.
+    pub has_derived_scale: bool,
+    /// The length of a `char(n)`.
+    pub char_length: Option<u64>,
+}
+
+/// The tree, the names and declarations of its result's columns, and the choices made.
+pub fn bind(
+    statement: &Statement,
+    context: &Context,
+) -> Result<(Tree, Vec<String>, Vec<Declaration>, Resolutions)> {
     let mut binder = Binder::new(context, &context.parameters);
     let (names, derived_scales) = binder.statement(statement)?;
     origins::mend_uses::<numeric_text::AddedZeros>(&mut binder.tree);
-    origins::mend_uses::<char_padding::BlankPadded>(&mut binder.tree);
-    Ok((binder.tree, names, derived_scales, binder.resolutions))
+    let declarations = (derived_scales.into_iter().zip(char_padding::ignore_padding(&mut binder.tree)))
+        .map(|(has_derived_scale, char_length)| Declaration { has_derived_scale, char_length })
+        .collect();
+    Ok((binder.tree, names, declarations, binder.resolutions))
 }
 
 /// Binds twice: to see what each untyped parameter is converted to, and then with those types.
@@ -101,6 +115,8 @@ struct Binder<'a> {
     /// Whether the query is that of `CREATE TABLE AS`, which alone needs `scales`.
     creates_table: bool,
     scales: BTreeMap<Column, scales::Scale>,
+    /// Whether a `char(n)` has been met, in a table or a cast.
+    has_chars: bool,
     parameters: Vec<Expression>,
     /// While describing: a made-up column for each parameter whose type is to be found.
     untyped: Option<BTreeMap<usize, Column>>,
@@ -147,6 +163,7 @@ impl<'a> Binder<'a> {
             named_columns: ColumnSet::new(),
             creates_table: false,
             scales: BTreeMap::new(),
+            has_chars: false,
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
             consumed: Vec::new(),

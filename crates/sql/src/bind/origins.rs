@@ -20,7 +20,8 @@ pub trait Property: Copy {
 
 pub type Known<P> = BTreeMap<Column, P>;
 
-pub fn mend_uses<P: Property>(tree: &mut Tree) {
+/// Returns the columns that have the property.
+pub fn mend_uses<P: Property>(tree: &mut Tree) -> Known<P> {
     fn mend<P: Property>(value: &mut Expression, known: &Known<P>) {
         value.operands.iter_mut().for_each(|operand| mend(operand, known));
         P::mend(value, known);
@@ -35,6 +36,7 @@ pub fn mend_uses<P: Property>(tree: &mut Tree) {
         });
         shared.push(output.columns.clone());
     }
+    known
 }
 
 /// `shared` has the columns of each shared definition so far.
