@@ -117,7 +117,7 @@ impl Shell {
         self.has_lost_transaction = self.transaction() != Transaction::None;
         self.session.client = self.session.client.backend().reconnect().await?;
         let transaction = if self.has_lost_transaction {
-            " Its transaction was rolled back: end it with ROLLBACK."
+            " What it had not committed is undone: end with ROLLBACK."
         } else {
             ""
         };
