@@ -47,8 +47,8 @@ Two details came from thinking through faults:
 - A full store cannot save a new root, and it is exactly then that a failed write's space is needed. So a write that never
   tried to commit deletes its folder without asking the root.
 - A stalled attempt can finish a file long after its query. A finished write's folder is therefore listed again for an hour,
-  at most 30 s apart, or until 256 newer ones crowd it out. A file that arrives later than that stays until its table is
-  dropped. It is never read.
+  at first often, or until 256 newer ones crowd it out. Commits crowd out only other commits. A file that arrives after the
+  last look stays until its table is dropped. It is never read.
 
 ## Stores that come back empty
 

@@ -6,18 +6,11 @@ from contextlib import ExitStack
 import pytest
 
 from harness import Reading, Running, require, wait_until
-from harness.exchange import (ANSWER, EXPORT, JOIN, ROWS, SMALL_TASKS, committed_spool_files, numbers_and_error, paused_reader,
-                              tasks)
+from harness.exchange import (ANSWER, EXPORT, JOIN, ROWS, SMALL_TASKS, committed_spool_files, lose_the_spool_and_the_copies,
+                              numbers_and_error, paused_reader, tasks)
 
 # With no other machine to hold a second copy, every output goes to the spool at once.
 ONE_MACHINE = {"worker_options": ["--machine", "one"]}
-
-
-def lose_the_spool_and_the_copies(cluster):
-    for file in cluster.spool_files():
-        file.unlink(missing_ok=True)
-    for worker in cluster.workers:
-        worker.restart()
 
 
 @pytest.mark.parametrize("task_bytes", [1 << 20, 1 << 40], ids=["many tasks", "one task, which is partly sent"])

@@ -1,13 +1,16 @@
 """Stores restart, pause, lose or damage data, fill up, and come back empty."""
 import os
 import shutil
+import socket
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import psycopg
 import pytest
 
-from harness import Reading, Running, require, wait_until
+from harness import Reading, Relay, Running, require, wait_until
 from harness.cluster import Node
 
 ROWS = 4_000_000
@@ -277,3 +280,39 @@ def test_a_copy_of_the_stores_folders_is_a_backup(start_cluster):
     restored.restore().query("INSERT INTO kept VALUES (4)")
     with restored.connect("ana", "her%20own") as connection:
         assert connection.execute("SELECT * FROM total").fetchone() == (10,)
+
+
+class RelayThatDropsUploads(Relay):
+    """Closes a connection once half a megabyte has been sent on it. Uploads are encrypted, so only their size tells."""
+    last_upload = None
+
+    def _forward(self, source, sink, is_download):
+        sent_bytes = 0
+        with suppress(OSError):
+            while data := source.recv(1 << 16):
+                sent_bytes += len(data)
+                if sent_bytes > 1 << 19 and not is_download:
+                    self.last_upload = time.monotonic()
+                    break
+                sink.sendall(data)
+        with suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+def test_a_cancelled_copy_stops_sending_its_file(start_cluster):
+    cluster = start_cluster(workers=1, start=False)
+    relay = RelayThatDropsUploads(cluster.stores[0].host, cluster.store_port)
+    cluster.coordinator.options[1] = f"http://{relay.address}"
+    cluster.restore().query("CREATE TABLE t (noise text)")
+    with cluster.connect() as connection, ThreadPoolExecutor() as pool:
+        def send():
+            with connection.cursor().copy("COPY t FROM STDIN") as copy:
+                copy.write(os.urandom(1 << 20).hex("\n", 32))
+
+        sending = pool.submit(send)
+        wait_until(lambda: relay.last_upload, "the upload to begin")
+        connection.cancel_safe()
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            sending.result()
+    # An upload that fails is tried again at least twice a second, for two minutes.
+    wait_until(lambda: time.monotonic() > relay.last_upload + 2, "the uploads to stop")

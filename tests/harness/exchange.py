@@ -53,6 +53,13 @@ def kill_and_resume(cluster, victims):
             worker.resume()
 
 
+def lose_the_spool_and_the_copies(cluster):
+    for file in cluster.spool_files():
+        file.unlink(missing_ok=True)
+    for worker in cluster.workers:
+        worker.restart()
+
+
 def paused_reader(cluster, sql, settings=SMALL_TASKS):
     """A client that has its first rows, and whose query has made what it may make ahead of it."""
     client = Reading(cluster, sql, settings)

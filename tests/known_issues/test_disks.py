@@ -64,3 +64,18 @@ def test_cancel_query_is_served_during_a_handover(start_cluster):
     with pytest.raises(psycopg.errors.AdminShutdown):
         wait_until(lambda: not idle.execute("SELECT 1"), "idle connections to be closed")
     psycopg.connect(cluster.url(), connect_timeout=3).execute(f"CANCEL QUERY '{query}'")
+
+
+@pytest.mark.xfail(strict=True, reason="a file that a stalled attempt finishes after 256 later commits is not looked for")
+def test_a_late_file_of_a_committed_write_is_deleted_after_many_other_commits(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    [first] = [path for path in cluster.table_files() if path.suffix == ".parquet"]
+    with cluster.connect() as connection:
+        for _ in range(300):
+            connection.execute("INSERT INTO t VALUES (2)")
+    root = cluster.stores[0].dir / "objects/catalog/root.json"
+    wait_until(lambda: root.read_bytes().count(b'"committed"') <= 256, "the root to shrink")
+    late = first.with_name("late.parquet")
+    late.write_bytes(first.read_bytes())
+    wait_until(lambda: not late.exists(), "the late file to go", timeout_s=10)

@@ -2,7 +2,7 @@
 import pytest
 
 from harness import Running, wait_until
-from harness.exchange import EXPORT, ROWS, numbers_and_error, paused_reader, tasks
+from harness.exchange import EXPORT, ROWS, lose_the_spool_and_the_copies, numbers_and_error, paused_reader, tasks
 from test_partial_faults import network  # noqa: F401
 
 
@@ -38,3 +38,13 @@ def test_large_reports_do_not_cost_the_workers_their_leases_on_a_very_slow_link(
     jobs = [Running(cluster, sql, {"crossdock.task_bytes": 1 << 40}) for _ in range(24)]
     assert all(len(job.rows()) == 50_000 for job in jobs)
     assert tasks(cluster, "state = 'lost'") == 0
+
+
+@pytest.mark.xfail(strict=True, reason="rows that were dealt to tasks at random come in another order when they are computed again")
+def test_a_partly_sent_result_that_was_dealt_at_random_is_computed_again(start_cluster):
+    cluster = start_cluster(workers=2, cores=1)
+    client = paused_reader(cluster, f"""SELECT n, md5(n::text) FROM (SELECT n, row_number() OVER (PARTITION BY lot ORDER BY n) AS nth
+        FROM (SELECT n, floor(random() * 500) AS lot FROM generate_series(1, {ROWS}) s(n)) drawn) dealt WHERE nth > 0""")
+    lose_the_spool_and_the_copies(cluster)
+    numbers, error = numbers_and_error(client)
+    assert error is None and sorted(numbers) == list(range(1, ROWS + 1))

@@ -5,7 +5,7 @@
 //! that is stored, and what one root calls waste no later root needs. So even a coordinator that
 //! has been replaced without knowing it can delete nothing of value.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -30,7 +30,8 @@ const TICK: Duration = Duration::from_secs(1);
 /// again and again for this long, at first often.
 const WATCH: Duration = Duration::from_secs(60 * 60);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10 * 60);
-/// Keeps the root small when writes are frequent: the oldest are then watched for less long.
+/// Keeps the root small when writes are frequent: the oldest are then watched for less long. Committed folders are
+/// counted apart from the others, which are far fewer and far more likely to get a late file.
 const MAX_WATCHED: usize = 256;
 const MAX_UNLISTED: usize = 10_000;
 
@@ -286,8 +287,7 @@ impl Sweeper {
             if self.watched.get(path).is_some_and(|watch| watch.due > now) {
                 continue;
             }
-            let outcome = self.sweep(path, chore).await;
-            if outcome.inspect_err(|error| tracing::warn!(%error, path, "cannot sweep")).unwrap_or(false) {
+            if self.sweep_or_warn(path, chore).await {
                 let watch = self.watched.entry(path.clone()).or_insert(Watch { since: now, due: now });
                 watch.due = now + (now - watch.since).clamp(TICK, LONGEST_PAUSE);
                 swept.push(path.as_str());
@@ -296,7 +296,7 @@ impl Sweeper {
         if !swept.is_empty() {
             abort_uploads_in(&self.shared, &swept).await;
         }
-        abandoned.and(self.retire().await)
+        abandoned.and(self.retire(&chores).await)
     }
 
     async fn delete_unlisted_metadata(&self) -> Result<()> {
@@ -331,6 +331,11 @@ impl Sweeper {
             Ok(())
         });
         commit.await
+    }
+
+    async fn sweep_or_warn(&self, path: &str, chore: &Chore) -> bool {
+        let outcome = self.sweep(path, chore).await;
+        outcome.inspect_err(|error| tracing::warn!(%error, path, "cannot sweep")).unwrap_or(false)
     }
 
     /// Whether to start watching the folder.
@@ -387,17 +392,31 @@ impl Sweeper {
         Ok(self.shared.files.storage.list(folder).await?.into_iter().map(|object| object.path).collect())
     }
 
-    /// Takes the folders that have been watched for long enough out of the root.
-    async fn retire(&mut self) -> Result<()> {
-        let mut watched: Vec<_> = self.watched.iter().map(|(path, watch)| (watch.since, path)).collect();
+    /// Those of `paths` that have been watched for long enough, or are crowded out by the later ones.
+    fn due_to_retire<'a>(&self, paths: Vec<&'a String>) -> impl Iterator<Item = &'a String> + use<'a> {
+        let mut watched: Vec<_> =
+            paths.into_iter().filter_map(|path| Some((self.watched.get(path)?.since, path))).collect();
         watched.sort_unstable();
         let too_many = if watched.len() > MAX_WATCHED { watched.len() - MAX_WATCHED / 2 } else { 0 };
-        let retired = &watched[..watched.partition_point(|(since, _)| since.elapsed() > WATCH).max(too_many)];
+        let too_old = watched.partition_point(|(since, _)| since.elapsed() > WATCH);
+        watched.into_iter().take(too_many.max(too_old)).map(|(_, path)| path)
+    }
+
+    /// Ends watches, and takes their folders out of the root. Each is swept once more, since nobody will look again.
+    async fn retire(&self, chores: &BTreeMap<String, Chore>) -> Result<()> {
+        let (committed, others) =
+            chores.keys().partition(|path| matches!(chores[*path], Chore::Committed { .. }));
+        let mut retired = Vec::new();
+        for path in self.due_to_retire(committed).chain(self.due_to_retire(others)) {
+            if self.sweep_or_warn(path, &chores[path]).await {
+                retired.push(path);
+            }
+        }
         if retired.is_empty() {
             return Ok(());
         }
         let commit = self.shared.ledger.commit(|root| {
-            retired.iter().for_each(|(_, path)| _ = root.chores.remove(*path));
+            retired.iter().for_each(|path| _ = root.chores.remove(*path));
             Ok(())
         });
         commit.await

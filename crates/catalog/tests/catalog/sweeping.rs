@@ -1,10 +1,12 @@
 //! Waste goes, however late it is written, and nothing that is pinned or still open goes with it.
 
 use std::iter::once;
+use std::time::Duration;
 
-use crossdock_catalog::Kind;
+use crossdock_catalog::{Catalog, Kind};
 use crossdock_protocol::ErrorKind;
 use crossdock_storage::Storage;
+use tokio::time::{sleep, timeout};
 
 use crate::fixture::*;
 
@@ -92,4 +94,53 @@ async fn the_root_stays_small_under_many_writes() {
     }
     catalog.sweep().await.unwrap();
     assert!(storage.get("catalog/root.json").await.unwrap().len() < 40_000);
+}
+
+/// Writes a file into the folder of a write that has ended, and waits for the catalog's own sweeper to delete it.
+async fn assert_late_file_is_deleted(storage: &Storage, folder: &str, meanwhile: impl Future<Output = ()>) {
+    let late = format!("{folder}/late.parquet");
+    storage.put(&late, "late".into()).await.unwrap();
+    meanwhile.await;
+    let deletion = async {
+        while storage.find(&late).await.unwrap().is_some() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), deletion).await.expect("the late file stayed");
+}
+
+/// Gives up a write, and returns its folder once the sweeper has been watching it for `age`.
+async fn abandon_a_write(catalog: &Catalog, storage: &Storage, age: Duration) -> String {
+    let folder = stage(catalog, storage, "t", []).await.folder();
+    assert_late_file_is_deleted(storage, &folder, async {}).await;
+    sleep(age).await;
+    assert_late_file_is_deleted(storage, &folder, async {}).await;
+    folder
+}
+
+#[tokio::test]
+async fn many_commits_do_not_end_the_watch_over_an_abandoned_write() {
+    let storage = Storage::in_memory();
+    let catalog = open(&storage).await;
+    let folder = abandon_a_write(&catalog, &storage, Duration::ZERO).await;
+    for table in 0..300 {
+        load(&catalog, &storage, &format!("t{table}"), 0..1).await;
+    }
+    catalog.sweep().await.unwrap();
+    assert_late_file_is_deleted(&storage, &folder, async {}).await;
+    assert_eq!(files(&storage, ".parquet").await.len(), 300);
+}
+
+#[tokio::test]
+async fn a_folder_is_swept_once_more_when_newer_ones_crowd_it_out() {
+    let storage = Storage::in_memory();
+    let catalog = open(&storage).await;
+    // The next regular sweep of the folder is then several seconds away.
+    let folder = abandon_a_write(&catalog, &storage, Duration::from_secs(3)).await;
+    let crowd = async {
+        for _ in 0..300 {
+            drop(stage(&catalog, &storage, "t", []).await);
+        }
+    };
+    assert_late_file_is_deleted(&storage, &folder, crowd).await;
 }

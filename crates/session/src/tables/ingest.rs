@@ -53,6 +53,15 @@ pub(crate) struct Ingestion {
     writing: Option<AbortOnDropHandle<Result<Vec<WrittenFile>>>>,
 }
 
+/// Aborting a task does not reach its blocking thread, which would go on uploading into an abandoned folder.
+struct StopOnDrop(Resources);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.stop(ErrorKind::Cancelled.with("the write was given up"));
+    }
+}
+
 /// A stream of rows into a table. [`Session::finish_load`] keeps them, and dropping it does not.
 pub struct Load {
     columns: Vec<LoadColumn>,
@@ -313,6 +322,7 @@ impl Ingestion {
             let no_scratch = Scratch::new(std::env::temp_dir(), 0);
             let resources =
                 Resources::new(ENCODER_MEMORY_BYTES, no_scratch, tokio::runtime::Handle::current());
+            let _stop = StopOnDrop(resources.clone());
             let write = blocking(move || {
                 let _held_until_written = (turn, charge);
                 let rows = Box::new(batches.into_iter().map(Ok));
