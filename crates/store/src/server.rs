@@ -3,6 +3,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use crossdock_protocol::{Result, Secret};
@@ -50,6 +51,8 @@ pub(crate) struct Server {
     bulk: Arc<BulkService>,
     tls: TlsAcceptor,
     require_tls: bool,
+    /// Set by each request, and cleared by [`tidy`].
+    was_reached: Arc<AtomicBool>,
 }
 
 impl Server {
@@ -70,6 +73,7 @@ impl Server {
             bulk,
             tls: tls.into(),
             require_tls: false,
+            was_reached: Arc::default(),
         })
     }
 
@@ -80,7 +84,7 @@ impl Server {
     pub async fn run(self, listener: TcpListener, shutdown: CancellationToken) {
         crossdock_link::bulk::send_unpaced(&listener);
         let mut tasks = JoinSet::new();
-        tasks.spawn(essential(tidy(self.disk.clone())));
+        tasks.spawn(essential(tidy(self.disk.clone(), self.was_reached.clone())));
         tasks.spawn(essential(self.bulk.traffic.clone().report()));
         loop {
             tokio::select! {
@@ -146,6 +150,7 @@ impl Server {
         request: Request<Incoming>,
         service: &S3Service,
     ) -> Result<Response<Body>, HttpError> {
+        self.was_reached.store(true, Relaxed);
         let mut response = if !may_be_parsed(request.headers(), request.method()) {
             refusal(StatusCode::FORBIDDEN)
         } else if request.headers().get(IDENTITY_HEADER).is_some_and(|known| known != self.identity) {
@@ -184,9 +189,10 @@ pub(crate) fn tune(socket: &TcpStream) -> std::io::Result<()> {
     )
 }
 
-async fn tidy(disk: Arc<Disk>) {
+async fn tidy(disk: Arc<Disk>, was_reached: Arc<AtomicBool>) {
     loop {
-        if let Err(error) = disk.run(|disk| disk.expire_uploads()).await {
+        let was_reached = was_reached.swap(false, Relaxed);
+        if let Err(error) = disk.run(move |disk| disk.expire_uploads(TIDY_INTERVAL, was_reached)).await {
             tracing::warn!(%error, "cannot remove abandoned uploads");
         }
         if let Err(error) = disk.run(|disk| disk.restore_ballast()).await {

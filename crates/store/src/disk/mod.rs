@@ -15,6 +15,7 @@ mod listing;
 mod multipart;
 mod space;
 
+use std::collections::HashMap;
 use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{self, ErrorKind::*};
 use std::os::unix::fs::MetadataExt;
@@ -39,6 +40,7 @@ pub struct Disk {
     objects: PathBuf,
     incoming: PathBuf,
     uploads: PathBuf,
+    idle_uploads: Mutex<HashMap<PathBuf, multipart::IdleUpload>>,
     identity: u64,
     /// See [`tag_in_incarnation`].
     incarnation: u64,
@@ -89,6 +91,7 @@ impl Disk {
             objects,
             incoming,
             uploads,
+            idle_uploads: Mutex::default(),
             key_locks: (0..KEY_LOCKS).map(|_| Mutex::new(())).collect(),
             folders: RwLock::new(()),
             last_write: Mutex::new(SystemTime::UNIX_EPOCH),

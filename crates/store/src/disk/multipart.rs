@@ -6,16 +6,27 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use uuid::Uuid;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::{Condition, Disk, Draft, Failure, Key, Outcome, Stamp, ignore_missing};
 
-/// An upload that gets no part for this long is taken to be abandoned.
-const UPLOAD_PATIENCE: Duration = Duration::from_secs(45);
+/// An upload that gets no part while the store runs for this long may be taken to be abandoned.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(40);
+/// A writer that can reach the store touches its upload more often than this.
+const TOUCH_OVERDUE: Duration = Duration::from_secs(15);
 const COPY_BYTES: usize = 256 << 10;
+
+/// An upload that has not been touched since the last look.
+pub(super) struct IdleUpload {
+    touched: SystemTime,
+    idle: Duration,
+    /// At what value of `idle` it goes. Until others have reached the store while a touch was overdue there is none,
+    /// since it may be the store that is cut off.
+    limit: Option<Duration>,
+}
 
 impl Disk {
     pub fn begin_upload(&self, key: &Key) -> Outcome<String> {
@@ -49,7 +60,7 @@ impl Disk {
         let bytes = parts.iter().map(|(number, _)| size_of(number)).sum::<Outcome<u64>>()?;
         let (mut draft, mut buffer) = (self.draft(key, bytes)?, vec![0; COPY_BYTES]);
         for (number, tag) in parts {
-            handle.set_modified(std::time::SystemTime::now())?;
+            handle.set_modified(SystemTime::now())?;
             let mut part = ignore_missing(File::open(path_of(number)))?.ok_or(Failure::BadPart)?;
             let mut hash = Xxh3Default::new();
             while let length @ 1.. = part.read(&mut buffer)? {
@@ -70,15 +81,28 @@ impl Disk {
         ignore_missing(fs::remove_dir_all(self.upload_folder(key, id)?))?.ok_or(Failure::NoSuchUpload)
     }
 
-    pub fn expire_uploads(&self) -> Outcome<()> {
+    /// `elapsed` is for how long the store has run since the last call, and `was_reached` whether any request came.
+    /// The time of day is not used: it may jump, and it runs on while the store is down or paused.
+    pub fn expire_uploads(&self, elapsed: Duration, was_reached: bool) -> Outcome<()> {
+        let mut idle_uploads = self.idle_uploads.lock();
+        let mut earlier = std::mem::take(&mut *idle_uploads);
         for entry in fs::read_dir(&self.uploads)? {
             let folder = entry?.path();
-            if !is_upload_folder(&folder) {
-                continue;
-            }
             let touched = ignore_missing(fs::metadata(&folder).and_then(|folder| folder.modified()))?;
-            if touched.is_some_and(|touched| touched.elapsed().is_ok_and(|idle| idle > UPLOAD_PATIENCE)) {
+            let Some(touched) = touched.filter(|_| is_upload_folder(&folder)) else { continue };
+            let mut upload = match earlier.remove(&folder) {
+                Some(upload) if upload.touched == touched => {
+                    IdleUpload { idle: upload.idle + elapsed, ..upload }
+                }
+                _ => IdleUpload { touched, idle: Duration::ZERO, limit: None },
+            };
+            if was_reached && upload.idle >= TOUCH_OVERDUE {
+                upload.limit.get_or_insert(UPLOAD_PATIENCE.max(upload.idle + TOUCH_OVERDUE));
+            }
+            if upload.limit.is_some_and(|limit| upload.idle >= limit) {
                 ignore_missing(fs::remove_dir_all(folder))?;
+            } else {
+                idle_uploads.insert(folder, upload);
             }
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use crossdock_protocol::ErrorKind;
 use crossdock_storage::{Storage, Upload};
@@ -64,8 +64,30 @@ async fn the_parts_go_when_an_upload_is_dropped_or_its_writer_dies() {
     drop(begin(&store).await);
     eventually("the dropped upload is gone", || leftovers(&store).is_empty()).await;
 
+    // Its writer no longer reaches an upload that has been given another id.
     let (upload, folder) = begin(&store).await;
-    File::open(folder).unwrap().set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
-    eventually("the idle upload is gone", || leftovers(&store).is_empty()).await;
+    let orphan = folder.with_file_name(format!("{:032}-{:016}", 0, 0));
+    std::fs::rename(folder, &orphan).unwrap();
+    let started = Instant::now();
+    while orphan.exists() {
+        assert!(started.elapsed() < Duration::from_secs(60), "the idle upload is still there");
+        store.storage().find("as a coordinator would").await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(leftovers(&store), [] as [String; 0]);
     assert_eq!(upload.finish().await.unwrap_err().kind, ErrorKind::Corrupt);
+}
+
+/// So it looks to a store that was down or paused for an hour, or whose clock has jumped.
+#[tokio::test]
+async fn an_upload_is_not_taken_for_abandoned_by_the_time_of_day() {
+    let mut store = TestStore::start().await;
+    let (upload, folder) = begin(&store).await;
+    store.stop().await;
+    File::open(folder).unwrap().set_modified(SystemTime::now() - Duration::from_hours(1)).unwrap();
+    store.restart().await;
+    // More than one round of tidying.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    upload.finish().await.unwrap();
+    assert_eq!(store.storage().get("table/file").await.unwrap(), noise(THREE_PARTS));
 }
