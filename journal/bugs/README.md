@@ -4,12 +4,12 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| Lost data | 77 | 1 | 2 |
+| Lost data | 78 | 1 | 2 |
 | Security holes | 27 | 1 | 0 |
-| Wrong answers | 60 | 8 | 2 |
+| Wrong answers | 61 | 8 | 2 |
 | Crashes | 16 | 0 | 0 |
 | Hangs | 21 | 2 | 2 |
-| Other broken promises | 73 | 5 | 5 |
+| Other broken promises | 79 | 5 | 7 |
 
 ## Open, or only partly fixed
 
@@ -36,11 +36,13 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
 - [Generated rows must fit in memory](generated-rows-must-fit-in-memory.md): broken promise, partly fixed
 - [Other Iceberg tools cannot read files while the coordinator's clock is far off](iceberg-tools-fail-when-the-coordinators-clock-is-wrong.md): broken promise, open
+- [A file that reaches the store very late stays until its table is dropped](late-file-outlasts-the-watch.md): broken promise, open
 - [During a handover, no query can be cancelled](no-cancel-during-a-handover.md): broken promise, partly fixed
 - [Files that were deleted while a disk was away stay on it](old-disk-keeps-deleted-files.md): broken promise, partly fixed
 - [Other programs can see a part of an export to a folder](other-programs-see-part-of-an-export.md): broken promise, open
 - [A partly sent task fails its query if it is computed again with other memory](partly-sent-task-gets-other-memory.md): broken promise, partly fixed
 - [`REPEATABLE READ` sees an attached table or a folder as it is when first read, not at the first statement](repeatable-read-pins-other-parties-tables-late.md): broken promise, open
+- [A partly sent result that was dealt at random fails if its spool is lost](result-dealt-at-random-cannot-be-resumed.md): broken promise, open
 
 ## Fixed: lost data
 
@@ -97,6 +99,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [An open `UPDATE` brings back rows that a published branch deleted](open-update-undoes-a-published-branch.md)
 - [Parameters and binary `COPY` values are not checked](parameters-not-checked.md)
 - [Rebuilding a table from itself dropped writes that were acknowledged meanwhile](rebuilding-a-table-dropped-concurrent-writes.md)
+- [Refilling a table from its copy removed rows that were inserted meanwhile](refilling-a-table-from-its-copy-removed-newer-rows.md)
 - [The refusal of an old second store offers an option that leaves tables unreadable](restore-hint-for-lost-files.md)
 - [`--restore-revision` that is left in place gives up writes a second time](restore-option-excuses-a-later-accident.md)
 - [Rewriting a manifest erases partition values whose field's name is not an Avro name](rewritten-manifest-loses-partition-values.md)
@@ -194,6 +197,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [`ORDER BY` is dropped over the elements of a single array](order-by-is-dropped-over-a-single-array.md)
 - [A client does not see its own acknowledged write](own-write-is-not-seen-after-a-takeover.md)
 - [A page index of another type hides rows](page-index-of-another-type-hides-rows.md)
+- [A percentile whose fraction differs from row to row gives an arbitrary number](percentile-whose-fraction-differs-by-row.md)
 - [A query that names a file in two ways can read two versions of it](query-reads-two-versions-of-a-file.md)
 - [`LEFT JOIN .. ON random() BETWEEN ..` draws once for each left row](random-join-condition-is-drawn-for-each-left-row.md)
 - [`read_json` rounds long integers](read-json-rounds-long-integers.md)
@@ -264,8 +268,10 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Dropping a table deleted the files that an open transaction had written to it](a-drop-deleted-the-files-of-an-open-transaction.md)
 - [A string of statements failed, kept a change that commits by itself, and said nothing](a-failed-string-kept-a-change-in-silence.md)
 - [A transaction was told that its new column does not exist, where a conflict was due](a-new-column-was-missing-after-its-table-was-replaced.md)
+- [A query's last attempt is preempted an instant too soon](attempt-is-preempted-at-exactly-two-seconds.md)
 - [`pg_cancel_backend` over `pg_stat_activity` waits for a store that is away](cancel-by-activity-waits-for-the-store.md)
 - [A cancel does not reach the ordering of `WITH RECURSIVE`](cancel-does-not-reach-the-ordering-of-recursive-queries.md)
+- [A cancelled `COPY` can leave a file on a store](cancelled-copy-leaves-a-file.md)
 - [A `CASE` over arrays restarts a worker](case-over-arrays-restarts-a-worker.md)
 - [A cast to an array or to `jsonb` restarts a worker](casts-that-grow-restart-a-worker.md)
 - [A commit that another catalog keeps turning away cannot be cancelled](commit-to-another-catalog-cannot-be-cancelled.md)
@@ -277,13 +283,17 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [An export that fails leaves files, and queries read them as the whole](failed-export-leaves-files.md)
 - [A user's floor stays in the scheduler after `RESET`](floor-outlasts-its-reset.md)
 - [The fourth broken disk ends a query, and so does one worker with a wrong key](fourth-broken-disk-ends-a-query.md)
+- [A function that copies a large constant for each row restarts a worker](function-copies-a-large-constant-for-each-row.md)
 - [A handover fails a Flight result that is sent in parts](handover-loses-the-parts-of-a-result.md)
 - [A load that begins as a handover does stalls, and fails](handover-strands-a-load-that-has-just-begun.md)
+- [A test of the cache's hit rate fails on a busy machine](hit-rate-test-depends-on-how-busy-workers-are.md)
 - [A correlated `IN` fails on rows that no outer row matches](in-computes-its-select-list-for-unmatched-rows.md)
 - [Tasks that carry their inputs take a worker past `--memory`](inline-inputs-pass-the-ceiling.md)
 - [An `INSERT` fails if another writer commits to another branch at that moment](insert-fails-beside-another-branch.md)
 - [A demo that is stopped before its verdict exits with 0](interrupted-demo-exits-with-success.md)
+- [JSON lines that begin with a long line are called malformed](json-lines-that-begin-with-a-long-line.md)
 - [JSON lines with many different keys restart a worker](json-with-many-keys-restarts-a-worker.md)
+- [A large `COPY` does not outlast a store's outage of 50 s](large-copy-does-not-outlast-a-stores-outage.md)
 - [Large footers pass a worker's budget, and fail other queries](large-footers-pass-the-budget.md)
 - [An aggregation whose large groups lie together restarts a worker](large-groups-that-lie-together.md)
 - [A task with a large plan passes its worker's budget](large-tasks-pass-the-budget.md)

@@ -136,7 +136,7 @@ impl Scheduler {
         for victim in &own.attempts {
             siblings.entry(victim.attempt.query()).or_default().attempts.push(*victim);
         }
-        let is_old = |victim: &Victim| self.now - victim.started >= least_age;
+        let is_old = |victim: &Victim| self.now - victim.started > least_age;
         let wanted = query.waiting_tasks() as usize;
         let mut victims = even_out(&own, users.into_values().collect(), wanted, is_old);
         if victims.is_empty() {

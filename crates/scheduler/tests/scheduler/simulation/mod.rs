@@ -106,6 +106,12 @@ fn every_finite_query_ends_well_under_partial_faults_that_last() {
     run_seeds(Scenario::with_partial_faults, &checker::MUST_HAPPEN_WITH_PARTIAL_FAULTS);
 }
 
+/// In this run a tick comes exactly two seconds after a query's only attempt began.
+#[test]
+fn a_querys_last_attempt_is_not_preempted_before_it_is_long() {
+    World::new(Scenario::with_partial_faults(7_154_761), false).run();
+}
+
 fn run_seeds(scenario: fn(u64) -> Scenario, must_happen: &[&str]) {
     if let Some(seed) = setting("SEED") {
         World::new(scenario(seed), true).run();
