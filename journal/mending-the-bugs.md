@@ -22,8 +22,8 @@ that after every change to the optimiser.
 | | |
 |---|---|
 | No fix is possible | What earlier versions did not store: a view's time zone, and whether a `numeric` column's scale was declared |
-| Tried, and only narrowed | An emptied cluster that is founded anew; a replaced coordinator's logins; cancelling during a handover; the digits and text of plain `numeric`; `char(n)`; `CASCADE`, which broke dbt; leases on a very slow link |
-| Not attempted | `LIMIT` above some recursions and series; the order of a recursion at a subquery; a user's own endless queries; resuming a result that is random, or on a smaller worker; very late files of failed writes; percentiles of many fractions; zero bytes in Arrow data; the clock of the Iceberg endpoint |
+| Tried, and only narrowed | An emptied cluster that is founded anew; a replaced coordinator's logins; cancelling during a handover; the digits and text of plain `numeric`; `char(n)`; `CASCADE`, which broke dbt; leases on a very slow link; a `COPY` that is cut off from the store |
+| Not attempted | `LIMIT` above some recursions and series; the order of a recursion at a subquery; starving beside endless queries; resuming a result that is random, or on a smaller worker; very late files of failed writes; percentiles of many fractions; zero bytes in Arrow data; the clock of the Iceberg endpoint |
 
 Each bug's page has the details, also for those that this table leaves out.
 

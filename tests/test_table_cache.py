@@ -103,3 +103,16 @@ def test_lookups_by_unsorted_ids_get_cheap_and_the_heavier_mix_is_exact(start_cl
         assert second < first / 4
     # A scout would have read some rows twice.
     assert rows_read["order_history"][0] < 1.01 * cluster.value("SELECT count(*) FROM events")
+
+
+def test_a_repeated_lookup_goes_to_the_worker_that_has_its_file(start_cluster, harrowgate):
+    """One query runs at a time, so no warm worker is busy. If tasks went anywhere, each file would be fetched three times."""
+    cluster = start_cluster(workers=3)
+    cluster.load("events", harrowgate / "events")
+    ids = [id for [id] in Reference(harrowgate).rows("SELECT min(event_id) FROM events GROUP BY event_id // 40000")]
+    fetched = []
+    for _ in range(6):
+        for id in ids:
+            assert len(cluster.query(f"SELECT * FROM events WHERE event_id = {id}")) == 1
+        fetched.append(cluster.value("SELECT sum(fetched_bytes) FROM system.queries WHERE sql LIKE 'SELECT * FROM events%'"))
+    assert 0 < fetched[-1] < 2 * fetched[0]

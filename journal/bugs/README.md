@@ -8,8 +8,8 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 | Security holes | 27 | 1 | 0 |
 | Wrong answers | 61 | 8 | 2 |
 | Crashes | 16 | 0 | 0 |
-| Hangs | 21 | 2 | 2 |
-| Other broken promises | 79 | 5 | 7 |
+| Hangs | 21 | 2 | 3 |
+| Other broken promises | 78 | 6 | 7 |
 
 ## Open, or only partly fixed
 
@@ -28,6 +28,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A struct whose first member is called `c0` loses its names](struct-with-c0-is-taken-for-a-row.md): wrong answer, partly fixed
 - [Trailing spaces count in `char(n)`](trailing-spaces-count-in-char.md): wrong answer, partly fixed
 - [A user's endless queries hold up that user's other heavy ones](endless-queries-hold-up-their-own-user.md): hang, open
+- [On one or two workers, a finite query can starve beside queries that never end](finite-query-starves-beside-endless-ones.md): hang, open
 - [Large reports cost the workers their leases](large-reports-cost-the-leases.md): hang, partly fixed
 - [A `LIMIT` does not end a long series that a subquery filters](limit-does-not-end-a-filtered-series.md): hang, open
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
@@ -36,6 +37,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
 - [Generated rows must fit in memory](generated-rows-must-fit-in-memory.md): broken promise, partly fixed
 - [Other Iceberg tools cannot read files while the coordinator's clock is far off](iceberg-tools-fail-when-the-coordinators-clock-is-wrong.md): broken promise, open
+- [A large `COPY` does not outlast a store's outage of 50 s](large-copy-does-not-outlast-a-stores-outage.md): broken promise, partly fixed
 - [A file that reaches the store very late stays until its table is dropped](late-file-outlasts-the-watch.md): broken promise, open
 - [During a handover, no query can be cancelled](no-cancel-during-a-handover.md): broken promise, partly fixed
 - [Files that were deleted while a disk was away stay on it](old-disk-keeps-deleted-files.md): broken promise, partly fixed
@@ -293,7 +295,6 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A demo that is stopped before its verdict exits with 0](interrupted-demo-exits-with-success.md)
 - [JSON lines that begin with a long line are called malformed](json-lines-that-begin-with-a-long-line.md)
 - [JSON lines with many different keys restart a worker](json-with-many-keys-restarts-a-worker.md)
-- [A large `COPY` does not outlast a store's outage of 50 s](large-copy-does-not-outlast-a-stores-outage.md)
 - [Large footers pass a worker's budget, and fail other queries](large-footers-pass-the-budget.md)
 - [An aggregation whose large groups lie together restarts a worker](large-groups-that-lie-together.md)
 - [A task with a large plan passes its worker's budget](large-tasks-pass-the-budget.md)

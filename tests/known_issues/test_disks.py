@@ -1,6 +1,9 @@
 """Known issues of old and empty disks, and of coordinators that have been replaced."""
+import os
 import subprocess
 import time
+from contextlib import closing
+from http.client import HTTPConnection
 
 import psycopg
 import pytest
@@ -79,3 +82,23 @@ def test_a_late_file_of_a_committed_write_is_deleted_after_many_other_commits(st
     late = first.with_name("late.parquet")
     late.write_bytes(first.read_bytes())
     wait_until(lambda: not late.exists(), "the late file to go", timeout_s=10)
+
+
+@pytest.mark.xfail(strict=False, reason="a store that others can reach drops the upload of a writer that is cut off for about a minute")
+def test_a_large_copy_outlasts_a_cut_between_the_coordinator_and_the_store(start_cluster):
+    """It races with the COPY, which may be between two files."""
+    cluster = start_cluster(workers=1, start=False)
+    [store] = cluster.stores
+    relay = Relay(store.host, cluster.store_port)
+    cluster.coordinator.options[1] = f"http://{relay.address}"
+    cluster.restore().query("CREATE TABLE t (noise text)")
+    with cluster.connect() as connection, connection.cursor().copy("COPY t FROM STDIN") as stream:
+        while not any((store.dir / "uploads").glob("*/1")):
+            stream.write("".join(os.urandom(512).hex() + "\n" for _ in range(1000)))
+        relay.cut()
+        for _ in range(55):
+            with closing(HTTPConnection(store.host, cluster.store_port)) as other:
+                other.request("GET", "/")
+                other.getresponse()
+            time.sleep(1)
+        relay.heal()

@@ -1,7 +1,10 @@
 """Queries that wait or fail, although the workers could finish them."""
+import os
+import subprocess
+
 import pytest
 
-from harness import Running, wait_until
+from harness import ROOT, Running, wait_until
 from harness.exchange import EXPORT, ROWS, lose_the_spool_and_the_copies, numbers_and_error, paused_reader, tasks
 from test_partial_faults import network  # noqa: F401
 
@@ -48,3 +51,12 @@ def test_a_partly_sent_result_that_was_dealt_at_random_is_computed_again(start_c
     lose_the_spool_and_the_copies(cluster)
     numbers, error = numbers_and_error(client)
     assert error is None and sorted(numbers) == list(range(1, ROWS + 1))
+
+
+@pytest.mark.xfail(strict=True, reason="on one or two workers, a finite query can starve beside queries that never end")
+@pytest.mark.parametrize("seed", [9406193, 9658234])
+def test_every_finite_query_of_the_simulation_ends(seed):
+    command = [ROOT / "scripts/run-rust-tests", "every_finite_query_ends_well"]
+    replay = subprocess.run(command, env=os.environ | {"SEED": str(seed)}, capture_output=True, text=True)
+    has_starved = "no progress" in replay.stdout
+    assert not has_starved
