@@ -26,6 +26,10 @@ def test_a_worker_whose_clock_s3_refuses_leaves_its_work_to_the_others(start_clu
     clock = ShiftedClock(tmp_path)
     cluster = start_cluster(start=False, workers=2, **bucket.cluster_options)
     cluster.workers[0].environment |= clock.environment
+    # Among equals, the worker that registered first gets a lone task. The other may never meet the store.
+    for node in [cluster.coordinator, cluster.workers[0]]:
+        node.start()
+    cluster.wait_for_workers(1)
     cluster.restore().query("CREATE TABLE notes (n bigint)")
     clock.move_to(minutes=20)
     inserts = 0

@@ -9,7 +9,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 | Wrong answers | 61 | 8 | 2 |
 | Crashes | 16 | 0 | 0 |
 | Hangs | 21 | 2 | 3 |
-| Other broken promises | 78 | 6 | 7 |
+| Other broken promises | 79 | 6 | 7 |
 
 ## Open, or only partly fixed
 
@@ -276,6 +276,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A cancelled `COPY` can leave a file on a store](cancelled-copy-leaves-a-file.md)
 - [A `CASE` over arrays restarts a worker](case-over-arrays-restarts-a-worker.md)
 - [A cast to an array or to `jsonb` restarts a worker](casts-that-grow-restart-a-worker.md)
+- [The test of a worker's wrong clock may never give that worker a task](clock-test-depends-on-who-registers-first.md)
 - [A commit that another catalog keeps turning away cannot be cancelled](commit-to-another-catalog-cannot-be-cancelled.md)
 - [A commit to several tables through the Iceberg catalog is refused](commit-to-several-tables-is-refused.md)
 - [A condition has 8 MiB, however large the worker](condition-has-only-eight-mebibytes.md)
