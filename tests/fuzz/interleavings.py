@@ -80,11 +80,14 @@ def swap_names(seen, left, right):
     return edit
 
 
-def random_change(r, seen, numbers):
+def random_change(r, seen, numbers, name, rebuild_share=0.25):
     """Its SQL, the edit that it makes, and the rows to send if it is a COPY."""
-    t, u, _ = seen.names
-    name, other = r.sample(sorted(seen.names), 2)
-    rows, key, rest = seen.rows(name), next(numbers), r.randrange(3)
+    choose = random_rebuild if r.random() < rebuild_share else random_change_of_rows
+    return choose(r, seen, next(numbers), name)
+
+
+def random_change_of_rows(r, seen, key, name):
+    rows, other, rest = seen.rows(name), r.choice(sorted(seen.names.keys() - {name})), r.randrange(3)
     chosen = [key for key in rows if key % 3 == rest]
     matched = [key for key in rows if key + 1 in seen.rows(other)]
     insert = change_rows(seen, name, {key: 0})
@@ -101,13 +104,26 @@ def random_change(r, seen, numbers):
         (f"DELETE FROM {name} WHERE EXISTS (SELECT 1 FROM {other} WHERE {other}.id = {name}.id + 1)", delete(matched), None),
         (f"TRUNCATE {name}", delete(rows), None),
         (f"OPTIMIZE {name}", increment([]), None),
-        (f"CREATE OR REPLACE TABLE {name} AS SELECT at, v, id FROM {name}", copy_rows(seen, name, new_table=key), None),
-        (f"CREATE TABLE {name}{key} AS TABLE {name};{PAUSE} DROP TABLE {name}; ALTER TABLE {name}{key} RENAME TO {name[-1]}",
-         copy_rows(seen, name, new_table=key), None),
-        (f"ALTER TABLE {name} ADD COLUMN w int; UPDATE {name} SET w = v; ALTER TABLE {name} DROP COLUMN v;"
-         f" ALTER TABLE {name} RENAME w TO v", copy_rows(seen, name), None),
-        (f"ALTER TABLE {t} RENAME TO spare; ALTER TABLE {u} RENAME TO t; ALTER TABLE {t[:-1]}spare RENAME TO u", swap_names(seen, t, u), None),
     ])
+
+
+def random_rebuild(r, seen, key, name):
+    """Most read the table, pause, and then rely on what they have read."""
+    t, u, _ = seen.names
+    spare, alter = f"{name}{key}", f"ALTER TABLE {name}"
+    make_spare = f"CREATE TABLE {spare} AS TABLE {name};{PAUSE}"
+    new_table, new_column = copy_rows(seen, name, new_table=key), copy_rows(seen, name)
+    refill = change_rows(seen, name, dict(seen.rows(name)))
+    sql, edit = r.choice([
+        (f"CREATE OR REPLACE TABLE {name} AS SELECT at, v, id FROM {name}", new_table),
+        (f"{make_spare} DROP TABLE {name}; ALTER TABLE {spare} RENAME TO {name[-1]}", new_table),
+        (f"{make_spare} CREATE OR REPLACE TABLE {name} AS TABLE {spare}; DROP TABLE {spare}", new_table),
+        (f"{make_spare} TRUNCATE {name}; INSERT INTO {name} (id, v, at) SELECT id, v, at FROM {spare}; DROP TABLE {spare}", refill),
+        (f"{alter} ADD COLUMN w int; UPDATE {name} SET w = v;{PAUSE} {alter} DROP COLUMN v; {alter} RENAME w TO v", new_column),
+        (f"UPDATE {name} SET id = v, v = id;{PAUSE} {alter} RENAME id TO w; {alter} RENAME v TO id; {alter} RENAME w TO v", new_column),
+        (f"ALTER TABLE {t} RENAME TO spare; ALTER TABLE {u} RENAME TO t; ALTER TABLE {t[:-1]}spare RENAME TO u", swap_names(seen, t, u)),
+    ])
+    return sql, edit, None
 
 
 class Session:
@@ -145,12 +161,25 @@ class Session:
 
     def start(self, r):
         if r.random() < 0.2:
-            sql, edit, rows = random_change(r, self.run.state, self.run.numbers)
-            self.execute(sql, rows)
-            return self.run.commit([edit])
+            return self.change_at_once(r, r.choice(sorted(self.run.state.names)))
         self.snapshot = r.choice([None, self.run.state])
         self.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1" if self.snapshot else "BEGIN")
         self.edits, self.commits_before = [], self.run.seen["commit"]
+
+    def change_at_once(self, r, name, **shares):
+        sql, edit, rows = random_change(r, self.run.state, self.run.numbers, name, **shares)
+        self.execute(sql, rows)
+        self.run.commit([edit])
+
+    def change_in_transaction(self, r, seen):
+        """Left to chance, a pause would hardly ever meet a commit to the same table, so the observer makes some."""
+        name = r.choice(sorted(seen.names))
+        sql, edit, rows = random_change(r, seen, self.run.numbers, name)
+        sql, _, self.unsent = sql.partition(PAUSE)
+        self.execute(sql, rows)
+        self.edits.append(edit)
+        for _ in range(r.randrange(3) if self.unsent else 0):
+            self.run.observer.change_at_once(r, name, rebuild_share=0.6)
 
     def go_on(self, r):
         if self.unsent:
@@ -162,10 +191,7 @@ class Session:
         except Conflict:
             action = "commit"
         if action == "change":
-            sql, edit, rows = random_change(r, seen, self.run.numbers)
-            sql, _, self.unsent = sql.partition(PAUSE)
-            self.execute(sql, rows)
-            self.edits.append(edit)
+            self.change_in_transaction(r, seen)
         elif action == "read":
             assert self.contents() == seen.contents()
         elif action == "savepoint" and self.savepoint is None:
