@@ -65,6 +65,20 @@ def test_a_refused_statement_changes_nothing(cluster, sql, expected):
     assert history(cluster, "refused") == [] and history(cluster, "depots") == [(1, 400, 400)]
 
 
+@pytest.mark.parametrize("table, options, expiring", [("by_count", "keep_versions = 4", True),
+                                                      ("by_time", "keep_versions = 1, keep_seconds = 3600", False)])
+def test_a_version_does_not_expire_by_itself_while_it_is_to_be_kept(cluster, table, options, expiring):
+    cluster.query(f"CREATE TABLE {table} (n int) WITH ({options})")
+    for count in range(1, 13):
+        cluster.query(f"INSERT INTO {table} VALUES ({count})")
+        kept = {total_rows: version for version, _, total_rows in history(cluster, table)}
+        oldest = max(1, count - 3) if expiring else 1
+        assert kept.keys() >= set(range(oldest, count + 1))
+        assert cluster.value(f"SELECT count(*) FROM {table} FOR VERSION AS OF {kept[oldest]}") == oldest
+    assert (1 not in kept) == expiring
+    cluster.query(f"DROP TABLE {table}")
+
+
 def test_the_least_integers_are_found_in_a_truncated_partition(cluster):
     cluster.query("CREATE TABLE truncated (big bigint, small integer) PARTITION BY (truncate(10, big), truncate(10, small))")
     cluster.query(f"INSERT INTO truncated VALUES ({-2**63}, 1), (5, {-2**31}), (7, 7)")
