@@ -106,25 +106,32 @@ def a_rebuild_that_was_not_run_again(history):
     vars(rebuild).update(statements=1, at=rebuild.sent, complete=False, sqlstate="40001", error="a conflict")
 
 
-def fail_a_read_during(history, fault, **facts):
-    vars(history.completed("read")[0]).update(sent=fault.at, at=fault.at + 1, complete=False, sqlstate="XX001", error="lost", **facts)
+def fail_a_read_during(history, kind, sqlstate):
+    fault = history.faults_on("store", {kind})[0]
+    vars(history.completed("read")[0]).update(sent=fault.at, first_rows_at=fault.at, at=fault.at + 1, complete=False,
+                                              sqlstate=sqlstate, error="lost")
 
 
 @caught_by("failures_have_a_cause")
-def a_query_that_a_damaged_spool_failed_before_its_first_row(history):
-    fail_a_read_during(history, history.faults_on("store", {"damage"})[0], first_rows_at=None)
+def a_store_that_was_refused_though_it_could_catch_up(history):
+    fail_a_read_during(history, "empty", "F0000")
 
 
 @caught_by("failures_have_a_cause")
-def a_result_that_a_stores_loss_of_power_cut_short(history):
-    [fault] = history.faults_on("store", {"damage"})
-    fault.kind = "power"
-    fail_a_read_during(history, fault, first_rows_at=fault.at)
+def a_result_that_a_damaged_spool_cut_short(history):
+    fail_a_read_during(history, "damage", "XX001")
 
 
 @caught_by("cancel_means_stop")
 def a_thread_that_runs_on(history):
     later(history, "worker", 6, queries=["q1_1"])
+
+
+@caught_by("cancel_means_stop")
+def a_cancelled_thread_that_waits_for_a_paused_coordinator(history):
+    cancelled = {statement.number for statement in history.statements if statement.sqlstate == "57014"}
+    later(history, "worker", 6, queries=[next(query.query for query in history.events["query"] if query.number in cancelled)])
+    history.faults.append(Event(kind="pause", nodes=["coordinator0"], at=0, until=math.inf))
 
 
 @caught_by("nothing_is_left")
@@ -152,6 +159,12 @@ def a_hidden_file_of_an_export(history):
 @caught_by("nothing_is_left")
 def the_files_of_a_failed_export(history):
     vars(history.completed("export")[0]).update(complete=False, sqlstate="57014", error="cancelled")
+
+
+@caught_by("nothing_is_left")
+def an_export_that_lost_its_client_and_never_got_its_mark(history):
+    folder_of_an_export(history)["is_marked"] = False
+    vars(history.completed("export")[0]).update(complete=False, gave_up=True, error="the client dropped its connection")
 
 
 @caught_by("exports_are_whole")

@@ -17,12 +17,13 @@ from . import bank, diary
 from .protocols import PATIENCE_S, PROTOCOLS, Manner, is_serving, over_postgres, request, texts
 from .record import Recorder
 from .reruns import EXPORTS, RERUNS
-from .workload import FOR_DUCKDB, LEDGER, LISTING, LOG_FILES, READS, REWRITTEN_READS, SET_UP, SUMMARY, Statement, Workload, digest
+from .workload import (FOR_DUCKDB, LEDGER, LISTING, LOG_FILES, READS, REWRITTEN_READS, SET_UP, SUMMARY, Canceller, Statement, Workload,
+                       digest)
 
 # Clients are processes, so that none waits for another's interpreter. Flight's driver does not survive a fork.
 PROCESSES = multiprocessing.get_context("spawn")
 NUMBERS_A_CLIENT = 1_000_000
-SIDE_CLIENTS = [bank.Banker, bank.Banker, bank.Loner, diary.Diarist, diary.Rebuilder]
+SIDE_CLIENTS = [bank.Banker, bank.Banker, bank.Loner, diary.Diarist, diary.Rebuilder, diary.Rebuilder, Canceller]
 
 
 class Client:

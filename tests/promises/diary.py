@@ -1,4 +1,4 @@
-"""A table that is rebuilt from itself while rows are added to it. No rebuild may lose a row, or bring one back.
+"""A table that is rebuilt from itself by two clients while rows are added to it. No rebuild may lose a row, or bring one back.
 
 Write number W adds the rows (W, 0) to (W, N - 1), as in the ledger: by an `INSERT` that stands alone, or by a `COPY` and
 an `INSERT` that make one transaction. The `INSERT` counts what the `COPY` has added, so it must run after those rows have come.
@@ -12,8 +12,16 @@ TABLE = "diary"
 SET_UP = [f"CREATE TABLE {TABLE} (write bigint, n bigint)"]
 ENTRIES = SUMMARY.format(TABLE)
 COPY = f"BEGIN; COPY {TABLE} FROM STDIN; INSERT INTO {TABLE} SELECT {{write}}, count(*) FROM {TABLE} WHERE write = {{write}}; {{ending}}"
-REBUILDS = [f"CREATE OR REPLACE TABLE {TABLE} AS SELECT * FROM {TABLE}",
-            f"BEGIN; CREATE TABLE fair_copy AS SELECT * FROM {TABLE}; DROP TABLE {TABLE}; ALTER TABLE fair_copy RENAME TO {TABLE}; COMMIT"]
+# It takes long enough for others to write to the table, or to rebuild it too, after a transaction has read it.
+DELAY = "SELECT count(*) FROM events JOIN orders USING (order_id)"
+FAIR_COPY = f"CREATE TABLE fair_copy AS SELECT * FROM {TABLE}"
+TRANSACTIONS = [
+    [FAIR_COPY, DELAY, f"DROP TABLE {TABLE}", f"ALTER TABLE fair_copy RENAME TO {TABLE}"],
+    [FAIR_COPY, DELAY, f"TRUNCATE {TABLE}", f"INSERT INTO {TABLE} TABLE fair_copy", "DROP TABLE fair_copy"],
+    [f"ALTER TABLE {TABLE} ADD COLUMN m bigint", f"UPDATE {TABLE} SET m = n", DELAY,
+     f"ALTER TABLE {TABLE} DROP COLUMN n", f"ALTER TABLE {TABLE} RENAME m TO n"],
+]
+REBUILDS = [f"CREATE OR REPLACE TABLE {TABLE} AS SELECT * FROM {TABLE}", *("; ".join(["BEGIN", *steps, "COMMIT"]) for steps in TRANSACTIONS)]
 
 
 class Diarist(Workload):
@@ -35,7 +43,7 @@ class Diarist(Workload):
         return Statement("copy", text, "postgres", manner, {"write": number, "size": count + 1, "is_rolled_back": is_rolled_back})
 
     def rebuild(self, _):
-        text = self.rng.choice(REBUILDS)
+        [text] = self.rng.choices(REBUILDS, [3, 2, 1, 1])
         return Statement("rebuild", text, "postgres", Manner(statements=text.count(";") + 1))
 
     def entries(self, _):
@@ -43,4 +51,4 @@ class Diarist(Workload):
 
 
 class Rebuilder(Diarist):
-    rebuild_weight = 9
+    rebuild_weight = 6

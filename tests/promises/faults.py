@@ -184,7 +184,7 @@ class CoreFaults(Faults):
             # Objects are replaced and never changed, so links are as good as copies.
             subprocess.run(["cp", "--archive", "--link", store.dir, backup], check=True)
             store.resume()
-        wait_until(lambda: self.client.send(self.append()).complete, "a write that the backup lacks", PATIENCE_S)
+        self.wait_for_a_write("a write that the backup lacks")
         with self.noted("old", [store, coordinator]):
             terms = coordinator.log().count("serving clients")
             store.kill(wipe_disk=True)
@@ -194,15 +194,22 @@ class CoreFaults(Faults):
             self.wait_for_coordinator()
 
     def destroy_a_disk(self, store, coordinator):
-        """The coordinator must refill the store from the others, and so must one that remembers nothing."""
-        with self.noted("empty", [store, coordinator]):
-            for remembers in True, False:
-                terms = coordinator.log().count("serving clients")
-                store.restart(wipe_disk=True)
-                if not remembers:
-                    coordinator.restart(wipe_disk=True)
-                wait_until(lambda: coordinator.log().count("serving clients") > terms, "the store to catch up", PATIENCE_S)
-                self.wait_for_coordinator()
+        """The coordinator must refill the store from the others, though it loses its disk again meanwhile. Then the next store
+        is lost, so that only the new copies are left, and a coordinator that remembers nothing must refill that."""
+        stores = self.testbed.stores
+        neighbour = stores[stores.index(store) - 1]
+        with self.noted("empty", [store, neighbour, coordinator]):
+            store.restart(wipe_disk=True)
+            wait_until(lambda: store.dir.joinpath("objects/tables").exists(), "the first copy to arrive", PATIENCE_S)
+            store.restart(wipe_disk=True)
+            self.wait_for_a_write("the store to catch up")
+            neighbour.restart(wipe_disk=True)
+            coordinator.restart(wipe_disk=True)
+            self.wait_for_a_write("its neighbour to catch up")
+
+    def wait_for_a_write(self, what):
+        """A commit that adds files needs every store to be up to date."""
+        wait_until(lambda: self.client.send(self.append()).complete, what, PATIENCE_S)
 
     def hide_the_only_disk(self, store, coordinator):
         """The coordinator must refuse the empty store, and so must one that remembers nothing."""

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from types import SimpleNamespace
 
 from .bank import rows_after
-from .protocols import PATIENCE_S
+from .protocols import CANCELS, PATIENCE_S
 
 STOP_S, DELETE_S = 5, 60
 # Between the clocks of different machines, and between a fault's note and its effect.
@@ -108,9 +108,9 @@ def exact_or_an_error(history):
 
 
 def failures_have_a_cause(history):
-    """Workers' faults are never one, and neither is a store's restart, pause or loss of power, or another query."""
+    """Workers' faults are never one, and neither is a store's restart, pause or damaged spool, or another query."""
     deaths, wrong_disks = history.faults_on("coordinator", FATAL), history.faults_on("store", {"empty", "old"})
-    damages = history.faults_on("store", {"damage"})
+    has_one_store = len({seen.node for seen in history.seen("store")}) == 1
     for statement in (statement for statement in history.statements if not statement.complete):
         sqlstate, span = statement.sqlstate, (statement.sent, statement.at)
         # A cancel or a timeout must be answered. Only a client that has left hears nothing.
@@ -119,12 +119,12 @@ def failures_have_a_cause(history):
         is_expected = sqlstate and sqlstate == statement.must_fail or sqlstate == "42P01" and statement.kind in ("table", "drop")
         is_expected = is_expected or sqlstate == "40001" and statement.may_conflict and has_a_rival(statement, history)
         is_expected = is_expected or sqlstate == "40001" and lost_to_diarists(statement, history)
-        is_orphaned = overlaps(deaths, *span) and (sqlstate in (None, "57P01") or sqlstate == "F0000" and overlaps(wrong_disks, *span))
-        # Rows that are computed again might contradict those that the client has.
-        is_spool_lost = overlaps(damages, *span) and sqlstate == "XX001" and statement.first_rows_at
+        # One of several stores catches up, but the only one is refused.
+        is_store_refused = has_one_store and overlaps(wrong_disks, *span) and sqlstate == "F0000"
+        is_orphaned = overlaps(deaths, *span) and (sqlstate in (None, "57P01") or is_store_refused)
         if statement.at - statement.sent >= PATIENCE_S:
             yield f"{statement} hung"
-        elif not (is_own_doing or is_expected or is_orphaned or is_spool_lost):
+        elif not (is_own_doing or is_expected or is_orphaned):
             yield f"{statement} failed for no reason that is allowed"
 
 
@@ -156,12 +156,14 @@ def query_ends(history):
 
 
 def cancel_means_stop(history):
-    """The clock stands still while the worker is paused, since it cannot act; and while the coordinator is,
-    since it cannot hear that a client has left."""
+    """The clock stands still while the worker is paused, since it cannot act. Unless the client was answered,
+    it does while the coordinator is too, since that cannot hear that a client has left."""
     end_of, reported = query_ends(history), set()
+    numbers = {statement.number for statement in history.statements if statement.complete or statement.sqlstate}
+    answered = {query.query for query in history.events["query"] if query.number in numbers}
     for seen in history.seen("worker"):
-        pauses = history.faults_on(seen.node, {"pause"}) + history.faults_on("coordinator", {"pause"})
         for query in set(seen.queries) - reported:
+            pauses = history.faults_on(seen.node, {"pause"}) + ([] if query in answered else history.faults_on("coordinator", {"pause"}))
             if (late := seconds_free_of(pauses, end_of(query), seen.at)) > STOP_S:
                 reported.add(query)
                 yield f"{seen.node} still had a thread of {query} at {seen.at:.2f}, {late:.1f} s after its end"
@@ -199,7 +201,7 @@ def leftovers(history):
     exports = {str(export.write): export for export in history.of_kind("export")}
     for look in history.events["exported"][-1:]:
         for name, folder in look.folders.items():
-            if folder["hidden"] or is_refused(exports[name]) or folder["summary"] != summary_of(exports[name]):
+            if folder["hidden"] or not folder["is_marked"] or is_refused(exports[name]) or folder["summary"] != summary_of(exports[name]):
                 yield f"{exports[name]} left {folder}"
 
 
@@ -230,7 +232,7 @@ def reads_hold_writes(reads, writes):
 
 
 def exports_are_whole(history):
-    """`leftovers` judges those that were not acknowledged, which must leave all of their rows or none."""
+    """`leftovers` judges those that were not acknowledged, which must leave all of their rows and the mark, or nothing."""
     for look in history.events["exported"][-1:]:
         for export in history.completed("export"):
             folder = look.folders.get(str(export.write))
@@ -312,6 +314,8 @@ def tally(history):
     for statement in history.statements:
         outcome = "complete" if statement.complete else statement.sqlstate or "no answer"
         counts.update([f"{statement.kind}: {outcome}"] + [f"complete over {statement.protocol}"] * bool(statement.complete))
+    counts.update(f"cancelled by {statement.give_up}" for statement in history.statements if statement.sqlstate == "57014")
+    counts["complete in parts"] = sum(statement.connections > 1 for statement in history.statements if statement.complete)
     counts.update(f"retried: {query.cause}" for query in history.events["query"] if query.cause)
     counts["spilled"] = sum(query.spilled for query in history.events["query"])
     counts["threads seen"], counts["spools seen"] = (sum(bool(seen.queries) for seen in history.seen(role)) for role in ("worker", "store"))
@@ -327,6 +331,7 @@ def the_run_proves_something(history):
     needed = ["read: complete", "ledger: complete", "append: complete", "create: complete", "drop: complete", "endless: 57014",
               "transfer: complete", "compact: complete", "balances: complete", "unrivalled: complete",
               "entry: complete", "copy: complete", "rebuild: complete", "diary: complete",
+              "complete in parts", *(f"cancelled by {way}" for way in CANCELS),
               *(f"complete over {protocol}" for protocol in ("postgres", "flight", "http", "load")),
               "retried: worker lost", "retried: worker silent", "spilled", "threads seen", "spools seen", "audits"]
     for aim in history.events["aim"]:

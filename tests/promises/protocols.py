@@ -9,6 +9,7 @@ import subprocess
 import time
 from contextlib import closing, suppress
 from dataclasses import dataclass
+from functools import partial
 
 import adbc_driver_flightsql
 import adbc_driver_manager
@@ -22,16 +23,19 @@ POSTGRES_PORT, HTTP_PORT, FLIGHT_PORT = 5432, 8080, 8815
 PATIENCE_S = 240
 # A machine that loses power closes no connection. Only a client that asks will hear of it; see docs/clients.md.
 KEEPALIVE_S = 10
+# Statements that cancel the query of another session.
+CANCELS = {"pg_cancel_backend": "SELECT pg_cancel_backend({pid})", "CANCEL QUERY": "CANCEL QUERY '{query}'"}
 
 
 @dataclass(frozen=True)
 class Manner:
-    give_up: str | None = None  # "cancel", "timeout" or "drop". Only PostgreSQL's protocol has the first two.
+    give_up: str | None = None  # "drop", or on PostgreSQL's protocol also "cancel", "timeout" or one of `CANCELS`.
     after_s: float = PATIENCE_S
     stall_s: float = 0  # How long to stop reading after the first rows.
     small_tasks: bool = False
     statements: int = 1  # The answer is complete once this many have ended.
     copy_data: str | None = None  # What is sent to a `COPY FROM STDIN`.
+    connections: int = 1  # Over how many a result may come, on Flight SQL.
 
 
 @dataclass
@@ -70,22 +74,39 @@ def over_postgres(host, password, sql, manner, connection=None):
             connection.pgconn.set_chunked_rows_mode(1000)
             while connection.pgconn.flush():
                 pass
-            read_postgres(connection, manner, answer)
+            cancel = partial(cancel_by_request, connection)
+            if manner.give_up in CANCELS:
+                cancel = partial(cancel_by_statement, host, password, manner.give_up, connection.info.backend_pid, sql)
+            read_postgres(connection, manner, answer, cancel)
     except psycopg.Error as error:
         answer.sqlstate, answer.error = answer.sqlstate or error.sqlstate, answer.error or str(error)
     return answer
 
 
-def read_postgres(connection, manner, answer):
+def cancel_by_statement(host, password, way, pid, sql):
+    """Returns whether it was acknowledged. It is not sent before the query is listed, so that it cannot overtake it."""
+    with suppress(psycopg.Error), closing(connect(host, password)) as other:
+        for [query] in other.execute("SELECT query_id FROM system.queries WHERE sql = %s", [sql]).fetchall():
+            other.execute(CANCELS[way].format(pid=pid, query=query))
+            return True
+
+
+def cancel_by_request(connection):
+    connection.cancel_safe(timeout=PATIENCE_S)
+    return True
+
+
+def read_postgres(connection, manner, answer, cancel):
     link, deadline, ended = connection.pgconn, time.monotonic() + manner.after_s, 0
+    is_cancelled = manner.give_up == "timeout"
     while not answer.complete and not answer.error:
         if time.monotonic() > deadline:
             if answer.gave_up and deadline < time.monotonic() - PATIENCE_S or manner.give_up in (None, "drop"):
                 answer.gave_up, answer.error = True, "the client dropped its connection"
                 return
-            if not answer.gave_up:
+            if not is_cancelled:
                 answer.gave_up = True
-                connection.cancel_safe(timeout=PATIENCE_S)
+                is_cancelled = cancel()
         if link.is_busy():
             select.select([link.socket], [], [], 0.02)
             link.consume_input()
@@ -117,8 +138,11 @@ def stall_at_first_rows(answer, manner):
 def over_flight(host, password, sql, manner):
     answer, began = Answer([]), time.monotonic()
     timeouts = {f"adbc.flight.sql.rpc.timeout_seconds.{call}": str(manner.after_s + 0.001) for call in ("query", "fetch")}
+    options = {"username": "admin", "password": password}
+    if manner.connections > 1:
+        options["adbc.flight.sql.rpc.call_header.crossdock-connections"] = str(manner.connections)
     try:
-        with (adbc_driver_flightsql.connect(f"grpc://{host}:{FLIGHT_PORT}", {"username": "admin", "password": password}) as database,
+        with (adbc_driver_flightsql.connect(f"grpc://{host}:{FLIGHT_PORT}", options) as database,
               adbc_driver_manager.AdbcConnection(database) as connection,
               adbc_driver_manager.AdbcStatement(connection) as statement):
             statement.set_options(**timeouts)

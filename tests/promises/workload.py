@@ -8,13 +8,14 @@
 """
 import hashlib
 import json
+import time
 from dataclasses import dataclass, field
 
 import pyarrow
 import pyarrow.parquet
 from harness import harrowgate_query
 
-from .protocols import Manner
+from .protocols import CANCELS, Manner
 
 # Each read's text, and whether its result is short enough for the HTTP port.
 READS = {
@@ -114,7 +115,8 @@ class Workload:
         protocol = rng.choice(["postgres", "postgres", "flight"] + ["http"] * is_short)
         stall_s, small_tasks = rng.choice([0, 0, rng.uniform(0, 3)]) * (not is_short), rng.random() < 0.7
         if rng.random() >= give_up_share:
-            return Statement(kind, text, protocol, Manner(stall_s=stall_s, small_tasks=small_tasks), facts)
+            connections = 3 if protocol == "flight" and not is_short and small_tasks else 1
+            return Statement(kind, text, protocol, Manner(stall_s=stall_s, small_tasks=small_tasks, connections=connections), facts)
         give_up = rng.choice(["cancel", "cancel", "timeout", "drop"]) if protocol == "postgres" else "drop"
         return Statement(kind, text, protocol, Manner(give_up, self.moment(), stall_s, small_tasks), facts)
 
@@ -183,3 +185,11 @@ class Workload:
     def drop(self, number):
         table = self.rng.choice(self.tables or [None])
         return self.sql("drop", f"DROP TABLE {table}", table=table) if table else self.listing(number)
+
+
+class Canceller(Workload):
+    """Its endless queries are cancelled by a statement in another session."""
+
+    def next(self, _):
+        time.sleep(self.rng.uniform(0, 2))
+        return Statement("endless", ENDLESS, "postgres", Manner(self.rng.choice(list(CANCELS)), self.moment()))
