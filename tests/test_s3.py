@@ -78,6 +78,25 @@ def test_no_upload_is_left_behind_by_a_killed_worker_or_coordinator(start_cluste
     assert bucket.unfinished_uploads() == [neighbour]
 
 
+def test_a_late_upload_is_aborted_when_newer_writes_crowd_its_folder_out(start_cluster, bucket):
+    def create_tables(numbers):
+        cluster.query("; ".join(f"CREATE TABLE t{number} (n int)" for number in numbers))
+
+    def assert_late_upload_is_aborted(while_creating):
+        bucket.client.create_multipart_upload(Bucket=bucket.name, Key=f"{first.rpartition('/')[0]}/late.parquet")
+        create_tables(while_creating)
+        wait_until(lambda: not bucket.unfinished_uploads(), "the late upload to be aborted")
+
+    bucket.set(median_ms=0, p99_ms=0)
+    cluster = start_cluster(workers=0, **bucket.cluster_options)
+    create_tables([0])
+    first = bucket.client.list_objects_v2(Bucket=bucket.name, Prefix="crossdock/tables/")["Contents"][0]["Key"]
+    # The sweeper watches 256 folders, and looks at each less and less often. Its next look at the first is then seconds away.
+    time.sleep(5)
+    assert_late_upload_is_aborted(while_creating=range(1, 250))
+    assert_late_upload_is_aborted(while_creating=range(250, 260))
+
+
 def test_an_idle_cluster_sends_almost_no_requests(start_cluster, bucket):
     cluster = start_cluster(workers=4, cores=1, **bucket.cluster_options)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")

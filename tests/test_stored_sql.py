@@ -145,6 +145,37 @@ def test_a_view_that_an_earlier_version_stored_reads_no_column_that_takes_the_na
         cluster.query("SELECT * FROM old")
 
 
+def test_a_materialized_view_of_an_earlier_version_reads_no_column_that_takes_the_name_of_another(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross; CREATE MATERIALIZED VIEW old AS SELECT net FROM t")
+    cluster.coordinator.kill()
+    for path in (cluster.stores[0].dir / "objects/tables").rglob("*.json"):
+        metadata = json.loads(path.read_text())
+        if metadata.get("properties", {}).pop("crossdock.query-environment", None):
+            del metadata["crossdock-crc32"]
+            path.write_text(json.dumps(metadata))
+    cluster.restore().query("BEGIN; ALTER TABLE t ADD COLUMN undone text; ROLLBACK")
+    cluster.query("ALTER TABLE t ADD COLUMN note text; UPDATE t SET net = 3; REFRESH MATERIALIZED VIEW old")
+    cluster.query("ALTER TABLE t RENAME net TO old_net; ALTER TABLE t RENAME gross TO net")
+    with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+        cluster.query("REFRESH MATERIALIZED VIEW old")
+    assert cluster.query("SELECT * FROM old") == [(3,)]
+
+
+def test_altering_a_table_does_not_make_a_view_of_an_earlier_version_trust_whoever_replaced_it(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE pay AS SELECT * FROM (VALUES (1, 'open'), (2, 'hidden')) v(n, note); CREATE TABLE allowed AS SELECT 1 AS n")
+    store_as_an_earlier_version_did(cluster, "old", "SELECT note FROM pay WHERE n IN (SELECT n FROM allowed)")
+    cluster.query("CREATE USER mallory PASSWORD 'mallory' ROLE none")
+    cluster.query("GRANT CREATE, ALTER ON SCHEMA public TO mallory; GRANT SELECT ON old TO mallory")
+    with cluster.connect(user="mallory", password="mallory") as mallory:
+        assert mallory.execute("SELECT * FROM old").fetchall() == [("open",)]
+        mallory.execute("CREATE OR REPLACE TABLE allowed AS SELECT 2 AS n")
+        mallory.execute("ALTER TABLE allowed ADD COLUMN anything int")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="has been replaced"):
+            mallory.execute("SELECT * FROM old")
+
+
 def test_views_cannot_grow_the_catalog_without_bound(start_cluster):
     cluster = start_cluster(workers=0)
     with cluster.connect() as connection:

@@ -1,7 +1,4 @@
 """Stored SQL and clauses that do not yet do what they do in PostgreSQL."""
-import json
-
-import psycopg
 import pytest
 from test_stored_sql import run, store_as_an_earlier_version_did  # noqa: F401
 
@@ -16,21 +13,6 @@ def test_a_literal_in_an_old_view_is_one_moment_for_all_readers(start_cluster):
             return connection.execute("SELECT * FROM old").fetchall()
 
         assert read_in("Asia/Tokyo") == read_in("Europe/Berlin")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an earlier version did not store which columns a materialized view read")
-def test_an_old_materialized_view_reads_no_column_that_takes_the_name_of_another(start_cluster):
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross; CREATE MATERIALIZED VIEW old AS SELECT net FROM t")
-    cluster.coordinator.kill()
-    for path in (cluster.stores[0].dir / "objects/tables").rglob("*.json"):
-        metadata = json.loads(path.read_text())
-        if metadata.get("properties", {}).pop("crossdock.query-environment", None):
-            del metadata["crossdock-crc32"]
-            path.write_text(json.dumps(metadata))
-    cluster.restore().query("ALTER TABLE t RENAME net TO old_net; ALTER TABLE t RENAME gross TO net")
-    with pytest.raises(psycopg.errors.UndefinedColumn):
-        cluster.query("REFRESH MATERIALIZED VIEW old")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="DROP TABLE ... CASCADE keeps the views that read the table")

@@ -1,15 +1,20 @@
 //! Creates, changes and drops schemas, tables and views, within a transaction.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::append::new_table_folder;
 use crate::draft::Draft;
+use crate::expiry::unless_gone;
 use crate::names::{already_exists, check_name, missing, missing_schema, not_a_table, quoted};
 use crate::root::{Entry, Pointer};
 use crate::transaction::Change;
+use crate::version::CONCURRENT_READS;
+use crate::view::{QUERY, QUERY_ENVIRONMENT};
 use crate::{
     Acl, Catalog, ColumnChange, DEFAULT_SCHEMA, Object, Privilege, QueryEnvironment, TEMPORARY_SCHEMA,
     TableChange, TableDefinition, Transaction, View,
@@ -27,6 +32,11 @@ pub(crate) fn check_size_of_views<'a>(entries: impl Iterator<Item = &'a Entry>) 
         return Err(ErrorKind::TooComplex.with(message));
     }
     Ok(())
+}
+
+/// The query of a materialized view that has no environment.
+fn bare_query(properties: &HashMap<String, String>) -> Option<&String> {
+    properties.get(QUERY).filter(|_| !properties.contains_key(QUERY_ENVIRONMENT))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,17 +124,43 @@ impl Transaction {
         self.bind(name, Some(Entry::View(Arc::new(view))))
     }
 
-    /// The views that an earlier version stored as bare text, whoever may see them.
-    pub fn views_without_environment(&self) -> Vec<TableRef> {
-        self.names(|entry| {
-            matches!(entry, Entry::View(view) if view.environment.resolutions.is_none() && !view.is_external_table)
-        })
+    /// The views, materialized or not, that an earlier version stored as bare text, whoever may see them.
+    /// Each comes with its query.
+    pub async fn views_without_environment(&self) -> Result<Vec<(TableRef, String)>> {
+        let lookups = self.names(|_| true).into_iter().map(|name| async move {
+            Result::<_>::Ok(self.query_without_environment(&name).await?.map(|query| (name, query)))
+        });
+        let lookups = stream::iter(lookups.collect::<Vec<_>>()).buffered(CONCURRENT_READS);
+        Ok(lookups.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    async fn query_without_environment(&self, name: &TableRef) -> Result<Option<String>> {
+        if let Some(view) = self.view(name) {
+            let is_bare = view.environment.resolutions.is_none() && !view.is_external_table;
+            return Ok(is_bare.then(|| view.query.clone()));
+        }
+        let (folder, Some(pointer)) = self.locate(name)? else { return Ok(None) };
+        let shared = &self.catalog.shared;
+        let load = async {
+            // A damaged table cannot be refreshed, and must not keep the others from being altered.
+            let metadata = unless_gone(shared.files.metadata(&pointer.metadata).await)?;
+            Ok(metadata.is_some_and(|metadata| bare_query(metadata.properties()).is_some()))
+        };
+        if !shared.was_bare_view.get_or_load(folder, load).await? {
+            return Ok(None);
+        }
+        Ok(self.pin(name).await?.and_then(|table| bare_query(table.properties()).cloned()))
     }
 
     /// For one of those. It needs no right, since the view goes on meaning what it does now.
-    pub fn set_environment(&mut self, name: &TableRef, environment: QueryEnvironment) -> Result<()> {
-        let view = self.view(name).ok_or_else(|| missing(name))?;
-        self.bind(name, Some(Entry::View(Arc::new(View { environment, ..View::clone(&view) }))))
+    pub async fn set_environment(&mut self, name: &TableRef, environment: QueryEnvironment) -> Result<()> {
+        if let Some(view) = self.view(name) {
+            return self.bind(name, Some(Entry::View(Arc::new(View { environment, ..View::clone(&view) }))));
+        }
+        let (mut draft, _) = self.draft_of(name).await?;
+        let value = Some(serde_json::json!(environment).to_string());
+        draft.changes.push(TableChange::Property { key: QUERY_ENVIRONMENT.into(), value });
+        self.keep(draft)
     }
 
     /// A table's files stay until the queries that pinned it have ended.

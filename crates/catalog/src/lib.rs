@@ -93,12 +93,13 @@ pub use top::Top;
 pub use transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
 pub use types::table_type;
 use version::Version;
-pub use view::{QueryEnvironment, View};
+pub use view::{QUERY, QUERY_ENVIRONMENT, QueryEnvironment, View};
 
 pub const DEFAULT_SCHEMA: &str = "public";
 
 const VERSION_CACHE_BYTES: usize = 128 << 20;
 const LIVE_FILES_CACHE_BYTES: usize = 64 << 20;
+const REMEMBERED_TABLES: usize = 100_000;
 /// Only the part of a reader's cache that is for footers is used here.
 const READER_CACHE_BYTES: usize = 512 << 20;
 
@@ -120,6 +121,8 @@ struct Shared {
     live_files: Cache<String, Arc<FileSet>>,
     /// By the metadata file from before an expiry: the files that it will delete.
     expired_files: Cache<String, Arc<FileSet>>,
+    /// By a table's folder: whether it was a materialized view without an environment. No table becomes one later.
+    was_bare_view: Cache<String, bool>,
     writers: sweep::Writers,
     stagings: sources::staging::Stagings,
     rewrites: locks::TableLocks,
@@ -143,6 +146,7 @@ impl Catalog {
             versions: Cache::new(VERSION_CACHE_BYTES, |version| version.memory_bytes()),
             live_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
             expired_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
+            was_bare_view: Cache::new(REMEMBERED_TABLES, |_| 1),
             writers: sweep::Writers::default(),
             stagings: Default::default(),
             rewrites: locks::TableLocks::default(),

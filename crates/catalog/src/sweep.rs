@@ -409,12 +409,13 @@ impl Sweeper {
         let mut retired = Vec::new();
         for path in self.due_to_retire(committed).chain(self.due_to_retire(others)) {
             if self.sweep_or_warn(path, &chores[path]).await {
-                retired.push(path);
+                retired.push(path.as_str());
             }
         }
         if retired.is_empty() {
             return Ok(());
         }
+        abort_uploads_in(&self.shared, &retired).await;
         let commit = self.shared.ledger.commit(|root| {
             retired.iter().for_each(|path| _ = root.chores.remove(*path));
             Ok(())

@@ -1,10 +1,15 @@
-//! Views, as the root keeps them.
+//! Views, as the root keeps them, and the properties of materialized ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crossdock_protocol::UserId;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
+
+/// The property of a table that makes it a materialized view, and holds its query.
+pub const QUERY: &str = "crossdock.query";
+/// The property that holds that query's [`QueryEnvironment`], as JSON.
+pub const QUERY_ENVIRONMENT: &str = "crossdock.query-environment";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredView")]

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use crossdock_catalog::{TEMPORARY_SCHEMA, Table, View};
+use crossdock_catalog::{QUERY, TEMPORARY_SCHEMA, Table, View};
 use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 
-use crate::tables::declarations::{COMMENT, QUERY, default_of, quoted};
+use crate::tables::declarations::{COMMENT, default_of, quoted};
 use crate::{Column, Description, Session, system};
 
 const CONCURRENT_LOOKUPS: usize = 16;

@@ -19,7 +19,7 @@ use crate::cursors::Cursors;
 use crate::query::Deadline;
 use crate::settings::Settings;
 use crate::tables::Ingestion;
-use crate::transaction::{Block, Moment};
+use crate::transaction::{Block, Moment, TransactionState};
 use crate::view_rights::Read;
 use crate::{Backend, Canceller, CopyFormat, Database, Entry, Load, Role, Rows, Statement, User, blocking};
 
@@ -321,6 +321,10 @@ impl Session {
                 Ok(Outcome::Deallocate { statement: Some(identifier(name)), tag: "DEALLOCATE" })
             }
             Sql::Discard { object_type: ast::DiscardObject::ALL } => {
+                if self.transaction_state() != TransactionState::Idle {
+                    return Err(ErrorKind::ActiveTransaction
+                        .with("DISCARD ALL cannot run inside a transaction block"));
+                }
                 self.reset(&ast::Reset::ALL)?;
                 self.cursors.close(&ast::CloseCursor::All)?;
                 self.catalog.empty_schema(TEMPORARY_SCHEMA)?;

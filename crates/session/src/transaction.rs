@@ -189,6 +189,7 @@ impl Session {
                 return Err(ErrorKind::Unsupported.with("cannot lock rows that are kept outside the cluster"));
             } else if lock.is_some() && self.catalog.contains(&name) {
                 // The others are common table expressions, system tables, or errors that binding will report.
+                self.permit_change()?;
                 self.catalog.watch(&name, lock == Some(ast::LockType::Update))?;
             }
         }

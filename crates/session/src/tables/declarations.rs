@@ -16,10 +16,6 @@ use super::unsupported;
 
 /// The property that Spark and Trino use too.
 pub(crate) const COMMENT: &str = "comment";
-/// The query of a materialized view.
-pub(crate) const QUERY: &str = "crossdock.query";
-/// What else the meaning of that query depends on, as JSON.
-pub(crate) const QUERY_ENVIRONMENT: &str = "crossdock.query-environment";
 /// Followed by the key's name.
 const KEY: &str = "crossdock.key.";
 /// Followed by the column's field id.

@@ -2,13 +2,12 @@
 //!
 //! A view finds its tables by name, so it may outlive them. Only `CASCADE` and `RESTRICT` look for such views.
 
-use crossdock_catalog::{Kind, Table, View};
+use crossdock_catalog::{Kind, QUERY, Table, View};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{Ident, ObjectName, ObjectType};
 use crossdock_sql::identifier;
 
-use super::declarations::QUERY;
 use super::replace::not_materialized;
 use super::views::may_name;
 use super::{simple_name, unsupported};

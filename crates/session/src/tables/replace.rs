@@ -5,12 +5,11 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use crossdock_catalog::{Append, DataFile, Rewrite, Table};
+use crossdock_catalog::{Append, DataFile, QUERY, Rewrite, Table};
 use crossdock_plan::{SortKey, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{Optimize, ast, identifier};
 
-use super::declarations::QUERY;
 use super::modify::lone_scan;
 use super::unsupported;
 use super::write::positions_of;

@@ -1,12 +1,12 @@
 //! `SHOW CREATE TABLE` and `SHOW CREATE VIEW`: the statements that would make the same object again.
 
 use arrow::array::RecordBatch;
-use crossdock_catalog::{TEMPORARY_SCHEMA, Table, View};
+use crossdock_catalog::{QUERY, TEMPORARY_SCHEMA, Table, View};
 use crossdock_plan::{PartitionKey, TableColumn, TableRef, Transform, type_name};
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
 
-use super::declarations::{COMMENT, Key, KeyKind, OPTIONS, QUERY, default_of, literal, quoted};
+use super::declarations::{COMMENT, Key, KeyKind, OPTIONS, default_of, literal, quoted};
 use crate::Session;
 use crate::table_builder::TableBuilder;
 

@@ -7,14 +7,15 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{
-    NewColumn, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA, Table, TableDefinition, View,
+    NewColumn, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA, Table, TableDefinition,
+    View,
 };
 use crossdock_coordinator::{Pinned, planning};
 use crossdock_plan::{Origin, Relation, TableColumn, TableRef, has_part};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier, meaning_has_changed};
 
-use super::declarations::{QUERY, QUERY_ENVIRONMENT, quoted};
+use super::declarations::quoted;
 use super::replace::{not_materialized, urls_of};
 use super::unsupported;
 use super::write::positions_of;
@@ -95,18 +96,28 @@ impl Session {
         Ok(environment)
     }
 
-    /// An earlier version kept only a view's text. Before the columns of `table` change, each such view that
-    /// may read it is told which columns it reads now.
+    /// An earlier version kept only the text of a view's query. Before the columns of `table` change, each such
+    /// view that may read it, materialized or not, is told which columns it reads now.
     pub(super) async fn settle_old_views_of(&mut self, table: &TableRef) -> Result<()> {
-        for name in self.catalog.views_without_environment() {
-            let Some(view) = self.catalog.view(&name).filter(|view| may_name(&view.query, table)) else {
+        for (name, query) in self.catalog.views_without_environment().await? {
+            if !may_name(&query, table) {
                 continue;
+            }
+            let check = async {
+                let owner = self.session_of_owner(&name)?;
+                owner.as_ref().unwrap_or(self).check_view(&name, &query, false).await
             };
-            // A view that fails already is left as it is.
-            let Ok(owner) = self.session_of_owner(&name) else { continue };
-            if let Ok(found) = owner.as_ref().unwrap_or(self).check_view(&name, &view.query, false).await {
-                let environment = QueryEnvironment { time_zone: None, column_names: Vec::new(), ..found };
-                self.catalog.set_environment(&name, environment)?;
+            match check.await {
+                // Its author's time zone, and whom its author trusted, cannot be learned now.
+                Ok(QueryEnvironment { columns_read, resolutions, .. }) => {
+                    let environment = QueryEnvironment { columns_read, resolutions, ..Default::default() };
+                    self.catalog.set_environment(&name, environment).await?;
+                }
+                Err(error) if error.kind.retry_may_help() && error.kind != ErrorKind::Corrupt => {
+                    return Err(error);
+                }
+                // A view that fails already is left as it is.
+                Err(_) => {}
             }
         }
         Ok(())
