@@ -56,11 +56,19 @@ def test_a_file_outside_the_sample_keeps_a_column_that_others_have_in_their_fold
     assert lake.query(f"SELECT day FROM '{tmp_path}/in' WHERE v = -1") == [(777,)]
 
 
-@pytest.mark.parametrize("name, others_hold_it", [("a.parquet", True), ("a.parquet", False), ("a.csv", False), ("a.json", False)])
-def test_a_file_outside_the_sample_may_not_contradict_a_folder_that_filters_believe(lake, tmp_path, name, others_hold_it):
+def test_a_filter_finds_a_file_outside_the_sample_that_contradicts_its_folder(lake, tmp_path):
+    for number in range(100, 300):
+        file = write(tmp_path / f"in/day={number}/a.parquet", {"v": [number], "day": [7 if number == 101 else number]})
+        os.utime(file, (1_700_000_000 + number,) * 2)
+    for condition, rows in ("day = 7", [(101, 7)]), ("v = 101", [(101, 7)]), ("day = 101", []), ("day = 102", [(102, 102)]):
+        assert lake.query(f"SELECT v, day FROM '{tmp_path}/in' WHERE {condition}") == rows
+
+
+@pytest.mark.parametrize("name", ["a.parquet", "a.csv", "a.json"])
+def test_a_file_outside_the_sample_may_not_contradict_a_folder_that_filters_believe(lake, tmp_path, name):
     """Otherwise its row would show one day, and a filter for that day would not find it."""
     for number in range(100, 300):
-        row = {"v": number} | ({"day": 7} if number == 101 else {"day": number} if others_hold_it else {})
+        row = {"v": number} | ({"day": 7} if number == 101 else {})
         content = {"a.parquet": pa.Table.from_pylist([row]), "a.json": json.dumps(row),
                    "a.csv": ",".join(row) + "\n" + ",".join(map(str, row.values()))}[name]
         os.utime(write(tmp_path / f"in/day={number}" / name, content), (1_700_000_000 + number,) * 2)
@@ -68,6 +76,13 @@ def test_a_file_outside_the_sample_may_not_contradict_a_folder_that_filters_beli
     for condition in "v = 101", "day = 101":
         with pytest.raises(psycopg.errors.BadCopyFileFormat, match="is 7 in the file, and 101 by its folder"):
             lake.query(f"SELECT day FROM '{tmp_path}/in' WHERE {condition}")
+
+
+def test_a_time_in_a_folders_name_is_in_the_sessions_time_zone(lake, tmp_path):
+    write(tmp_path / "in/at=2024-01-01 10%3A00/a.csv", "own\n2024-01-01 10:00\n")
+    query = f"SELECT at = own FROM read_csv('{tmp_path}/in', columns => 'own timestamptz, at timestamptz') WHERE at = '2024-01-01 10:00'"
+    with lake.connect(options="-c TimeZone=Asia/Tokyo") as connection:
+        assert connection.execute(query).fetchall() == [(True,)]
 
 
 def test_a_declared_column_finds_its_folders_whatever_their_case(lake, table, tmp_path):

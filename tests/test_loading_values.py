@@ -194,3 +194,20 @@ def test_a_parquet_file_is_checked_against_the_full_type_of_its_column(lake, tab
 def test_a_load_refuses_text_that_its_column_would_cut(lake, table, tmp_path, declared, text):
     lake.query(f"CREATE TABLE {table} (v {declared})")
     assert not is_loaded(lake, table, write(tmp_path / "a.csv", f"v\n{text}\n"))
+
+
+@pytest.mark.parametrize("layout", [{}, {"use_deprecated_int96_timestamps": True}], ids=["64 bits", "96 bits"])
+def test_a_load_drops_nanoseconds_only_when_told_to(lake, table, tmp_path, layout):
+    fine, whole = (pa.array([[None], [nanoseconds]], pa.list_(pa.timestamp("ns"))) for nanoseconds in (1001, 1000))
+    lake.load(table, write(tmp_path / "whole.parquet", {"at": whole}, **layout))
+    file = write(tmp_path / "fine.parquet", {"at": fine}, **layout)
+    refusal = lake.command("load", "--server", lake.http_url, table, file)
+    assert refusal.returncode != 0 and 'column "at"' in refusal.stderr and "--drop-nanoseconds" in refusal.stderr
+    lake.load(table, "--drop-nanoseconds", file)
+    assert lake.query(f"SELECT at[1]::text FROM {table} WHERE at[1] IS NOT NULL") == [("1970-01-01 00:00:00.000001",)] * 2
+
+
+@pytest.mark.parametrize("name, content", [("a.parquet", {"v": ["a\0b"]}), ("a.csv", "v\n" + "ab\n" * 5000 + "a\0b\n"), ("a.json", '{"v": "a\\u0000b"}')],
+                         ids=["parquet", "csv", "json"])
+def test_a_load_refuses_a_zero_byte_in_text(lake, table, tmp_path, name, content):
+    assert not is_loaded(lake, table, write(tmp_path / name, content))

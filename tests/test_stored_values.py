@@ -69,6 +69,8 @@ def test_a_column_that_a_query_made_rounds_only_to_a_scale_that_was_declared(clu
     ("SELECT 0::numeric AS v, 0::numeric(10, 0) AS other", "1.239"), ("SELECT v FROM (SELECT p::numeric AS v, p FROM prices) AS t", "1.239"),
     ("SELECT p AS v FROM prices UNION SELECT p FROM prices", "1.24"), ("SELECT p AS v FROM prices EXCEPT SELECT 2::numeric", "1.239"),
     ("SELECT * FROM (VALUES (1::numeric(9, 2))) AS t(v)", "1.24"), ("SELECT a.p AS v FROM prices AS a, prices AS b", "1.24"),
+    ("SELECT (SELECT p FROM prices) AS v", "1.24"), ("SELECT (SELECT p::numeric FROM prices) AS v", "1.239"),
+    ("SELECT * FROM (WITH RECURSIVE r(v, n) AS (SELECT p, 1 FROM prices UNION ALL SELECT v, 2 FROM r WHERE n = 1) SELECT v FROM r LIMIT 1) AS t", "1.24"),
 ])
 def test_a_column_that_a_query_made_rounds_where_postgresql_would(cluster, table, query, stored):
     cluster.query(f"CREATE TABLE {table} AS WITH prices AS (SELECT n::numeric(9, 2) AS p FROM generate_series(1, 1) AS s(n)) {query}")
@@ -85,6 +87,36 @@ def test_an_ingestion_ignores_what_lies_under_a_null(cluster, table):
     cluster.query(f"CREATE TABLE {table} (v STRUCT(n int))")
     ingest(cluster, table, v=pa.StructArray.from_arrays([[1.5, 2.0]], ["n"], mask=pa.array([True, False])))
     assert cluster.query(f"SELECT v.n FROM {table} ORDER BY 1") == [(2,), (None,)]
+
+
+FINE = pa.array([1_000_000_001], pa.timestamp("ns"))
+
+
+@pytest.mark.parametrize("values", [
+    FINE, pa.array([1001], pa.time64("ns")), pa.array([1], pa.date64()), pa.StructArray.from_arrays([FINE], ["at"]),
+    pa.array([[1001]], pa.large_list(pa.timestamp("ns", "UTC"))), pa.array(["a\0b"]), pa.array(["a\0b"]).dictionary_encode(), pa.array([["a\0b"]]),
+], ids=lambda values: str(values.type))
+def test_arrow_data_that_no_column_can_hold_is_refused(cluster, table, values):
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        with pytest.raises(FlightError, match="zero byte|microsecond|time of day"):
+            cursor.adbc_ingest(table, pa.table({"v": values}))
+        with pytest.raises(FlightError, match="zero byte|microsecond|time of day"):
+            cursor.execute("SELECT $1 IS NULL", pa.record_batch({"v": values}))
+
+
+def test_an_ingestion_takes_nanoseconds_that_are_zero_or_that_the_column_rounds(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (whole timestamp, rounded timestamp(3))")
+    ingest(cluster, table, whole=pa.array([1000], pa.timestamp("ns")), rounded=FINE)
+    assert cluster.query(f"SELECT whole::text, rounded::text FROM {table}") == [("1970-01-01 00:00:00.000001", "1970-01-01 00:00:01")]
+
+
+def test_an_ingested_instant_has_the_local_time_that_an_insert_gives_it(cluster, table):
+    """The zone in Arrow's type is only a label, and the session's decides."""
+    cluster.query(f"CREATE TABLE {table} (at timestamp, ats timestamp[])")
+    tokyo = pa.timestamp("s", "Asia/Tokyo")
+    ingest(cluster, table, at=pa.array([0], tokyo), ats=pa.array([[0]], pa.list_(tokyo)))
+    cluster.query(f"INSERT INTO {table} SELECT at, ARRAY[at] FROM (VALUES (timestamptz '1970-01-01 09:00+09')) AS t(at)")
+    assert cluster.query(f"SELECT DISTINCT at::text, ats[1]::text FROM {table}") == [("1970-01-01 00:00:00",) * 2]
 
 
 def test_the_members_of_a_struct_are_matched_by_name(cluster, table):

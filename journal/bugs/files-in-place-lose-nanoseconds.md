@@ -6,8 +6,8 @@ Wrong answer. Fixed.
 
 **Cause.** Our timestamps have microseconds, and the decoder dropped the rest.
 
-**Fix.** Such a value is an error, unless the query declares the column's type. A load still drops nanoseconds, as tables.md
-says. The 96-bit timestamps of Hive and Impala are checked in their pages, since the library drops the nanoseconds itself.
+**Fix.** Such a value is an error, unless the query declares the column's type.
+The 96-bit timestamps of Hive and Impala are checked in their pages, since the library drops the nanoseconds itself.
 
 **Cost.** Such files need `columns`.
 

@@ -6,6 +6,7 @@ Lost data. Fixed.
 
 **Cause.** Only literals were checked.
 
-**Fix.** Those refuse it, and so do `convert_from` and a statement from the console. Files and Arrow data that hold one are still taken whole.
+**Fix.** Those refuse it, and so do `convert_from` and a statement from the console. [Loads and Arrow data](arrow-data-loses-nanoseconds.md) do too.
+A file that is read in place gives its text as it is.
 
 **Test.** `tests/test_stored_values.py::test_text_is_never_given_a_zero_byte`

@@ -12,7 +12,7 @@ the columns whose scale a query gave: those are exact too. A cast to plain `nume
 that to every sum and product was rejected, since it would change their text and their range.
 
 At first `SELECT p::numeric AS v, p` still rounded `v`, since equal values share one column of the plan, and a declared scale was
-forgotten in `UNION`, `VALUES` and `WITH`. In `CREATE TABLE AS`, each decimal now has a column of its own.
+forgotten in `UNION`, `VALUES`, `WITH`, scalar subqueries and recursions. In `CREATE TABLE AS`, each decimal now has a column of its own.
 
 **Cost.** Writes that were rounded now fail, also to a `numeric(38, 16)` that an earlier version or another engine made. Tables get
 the property `crossdock.derived-scale.ID`. [Older tables](older-numeric-column-from-a-query-rounds.md) lack it.

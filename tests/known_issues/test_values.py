@@ -1,11 +1,10 @@
 """Values that are not yet stored whole."""
+import os
 from decimal import Decimal
 
-import adbc_driver_manager
 import pyarrow as pa
 import pytest
-from harness.clients import flight
-from lake.files import REFUSED, answer, catalog_of, lake, table  # noqa: F401
+from lake.files import REFUSED, answer, catalog_of, lake, table, write  # noqa: F401
 
 
 @pytest.mark.xfail(strict=True, reason="a numeric column that an earlier version made from a query rounds as if its scale had been declared")
@@ -16,8 +15,9 @@ def test_a_numeric_column_that_an_earlier_version_made_from_a_query_does_not_rou
     assert answer(lake, f"UPDATE {table} SET v = 19.99") == REFUSED or lake.value(f"SELECT v FROM {table}") == Decimal("19.99")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Arrow data loses its nanoseconds, and may bring zero bytes into text")
-@pytest.mark.parametrize("values", [pa.array([1_000_000_001], pa.timestamp("ns")), pa.array(["a\0b"])], ids=["nanoseconds", "a zero byte"])
-def test_an_ingestion_refuses_what_a_column_cannot_hold(lake, table, values):
-    with flight(lake) as connection, connection.cursor() as cursor, pytest.raises(adbc_driver_manager.Error):
-        cursor.adbc_ingest(table, pa.table({"v": values}))
+@pytest.mark.xfail(strict=True, reason="a filter skips a file by its folder, though it alone holds that column, with another value")
+def test_a_filter_finds_the_only_file_that_holds_its_folders_column(lake, tmp_path):
+    for number in range(100, 300):
+        file = write(tmp_path / f"in/day={number}/a.parquet", {"v": [number]} | ({"day": [7]} if number == 101 else {}))
+        os.utime(file, (1_700_000_000 + number,) * 2)
+    assert answer(lake, f"SELECT v FROM '{tmp_path}/in' WHERE day = 7") in (REFUSED, [(101,)])

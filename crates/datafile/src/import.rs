@@ -10,12 +10,16 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field};
+use crossdock_expression::{finer_than_microseconds, refuse_finer_times, refuse_zero_bytes};
 use crossdock_plan::TableColumn;
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::basic::{ConvertedType, LogicalType, Repetition, Type as PhysicalType};
+use parquet::column::reader::ColumnReaderImpl;
+use parquet::data_type::Int96Type;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::ParquetMetaData;
+use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::Type;
 
 use crate::Footer;
@@ -52,10 +56,12 @@ impl LocalFile {
     }
 
     /// Decodes every row as a query would, and hands each batch and its number of rows to `visit`. `columns` has one
-    /// for each of the file's own, in its order.
+    /// for each of the file's own, in its order. A time that is finer than a microsecond is an error, unless its
+    /// column declares fewer digits or `drops_nanoseconds` is set.
     pub fn read<E: From<Error>>(
         &self,
         columns: &[TableColumn],
+        drops_nanoseconds: bool,
         mut visit: impl FnMut(Vec<ArrayRef>, usize) -> Result<(), E>,
     ) -> Result<(), E> {
         let damaged = |reason: String| ErrorKind::BadFile.with(format!("it is damaged: {reason}"));
@@ -63,13 +69,33 @@ impl LocalFile {
         let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, self.footer.arrow.clone());
         let batches =
             builder.with_batch_size(BATCH_ROWS).build().map_err(|error| damaged(error.to_string()))?;
+        let is_exact = |column: &TableColumn| !drops_nanoseconds && column.second_digits.is_none();
+        let convert = |field: usize, values: &ArrayRef| {
+            let column = &columns[field];
+            refuse_zero_bytes(values)?;
+            if is_exact(column) {
+                refuse_finer_times(values)?;
+            }
+            evolved(values.clone(), column, self.footer.legacy_calendar(field))
+        };
+        let in_column =
+            |field: usize, error: Error| error.context(format_args!("column \"{}\"", columns[field].name));
+        let schema = self.footer.arrow.parquet_schema();
+        for leaf in 0..schema.num_columns() {
+            let field = schema.get_column_root_idx(leaf);
+            if schema.column(leaf).physical_type() == PhysicalType::INT96
+                && is_exact(&columns[field])
+                && self.int96_has_nanoseconds(leaf).map_err(|error| damaged(error.to_string()))?
+            {
+                return Err(in_column(field, finer_than_microseconds()).into());
+            }
+        }
         let mut rows = 0;
         for batch in batches {
             let batch = batch.map_err(|error| damaged(error.to_string()))?;
-            let values = columns.iter().enumerate().map(|(field, column)| {
-                evolved(batch.column(field).clone(), column, self.footer.legacy_calendar(field))
-                    .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))
-            });
+            let values = batch.columns().iter().enumerate();
+            let values =
+                values.map(|(field, values)| convert(field, values).map_err(|error| in_column(field, error)));
             visit(values.collect::<Result<_>>()?, batch.num_rows())?;
             rows += batch.num_rows() as u64;
         }
@@ -79,6 +105,35 @@ impl LocalFile {
                 Err(damaged(format!("its footer promises {promised} rows, and it holds {rows}")).into())
             }
         }
+    }
+
+    /// Arrow's reader drops the nanoseconds of 96-bit timestamps as it decodes them, so they are read once more.
+    fn int96_has_nanoseconds(&self, leaf: usize) -> parquet::errors::Result<bool> {
+        let file = Arc::new(self.file.try_clone()?);
+        for group in self.metadata().row_groups() {
+            let chunk = group.column(leaf);
+            let pages = SerializedPageReader::new(file.clone(), chunk, group.num_rows() as usize, None)?;
+            let mut reader = ColumnReaderImpl::<Int96Type>::new(chunk.column_descr_ptr(), Box::new(pages));
+            loop {
+                let (mut definitions, mut repetitions, mut values) = (Vec::new(), Vec::new(), Vec::new());
+                let (records, ..) = reader.read_records(
+                    BATCH_ROWS,
+                    Some(&mut definitions),
+                    Some(&mut repetitions),
+                    &mut values,
+                )?;
+                // The first two words are the nanosecond of the day.
+                let mut times =
+                    values.iter().map(|value| i64::from(value.data()[1]) << 32 | i64::from(value.data()[0]));
+                if times.any(|nanoseconds| nanoseconds % 1000 != 0) {
+                    return Ok(true);
+                }
+                if records == 0 {
+                    break;
+                }
+            }
+        }
+        Ok(false)
     }
 }
 

@@ -22,8 +22,8 @@ mod stop;
 mod value;
 
 pub use cast::{
-    canonical_type, cast, cast_exactly, check_escapes, has_digits, has_nanoseconds, shown, write_date,
-    write_timestamp, zone_label,
+    canonical_type, cast, cast_exactly, check_escapes, finer_than_microseconds, has_digits, has_nanoseconds,
+    refuse_finer_times, refuse_zero_bytes, shown, write_date, write_timestamp, zone_label,
 };
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{

@@ -388,7 +388,8 @@ impl Session {
                 restate: |query| pg_catalog::restate(query).map(drop),
             })));
         }
-        let Some(table) = self.catalog.pin_anywhere(name, self.is_administrator()).await? else {
+        let Some(table) = self.catalog.pin_anywhere(name, self.is_administrator(), self.time_zone()).await?
+        else {
             return Ok(None);
         };
         let mut found = stored(&table, table.columns());

@@ -138,7 +138,7 @@ impl Session {
     /// Not in the session's transaction, which has pinned the files with an administrator's locations.
     fn open_as_anyone<'a>(&self, files: &'a TableRef) -> BoxFuture<'a, Result<()>> {
         let transaction = self.catalog.outside().transaction();
-        Box::pin(async move { transaction.pin_anywhere(files, false).await.map(drop) })
+        Box::pin(async move { transaction.pin_anywhere(files, false, None).await.map(drop) })
     }
 
     /// Another's view keeps its owner under a new name, where it may feed a job. So the user must be able

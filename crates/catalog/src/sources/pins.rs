@@ -6,13 +6,14 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use crossdock_plan::{AsOf, Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use parking_lot::Mutex;
 
 use super::connections::Connections;
 use super::folder::Folder;
-use crate::manifest::File;
+use crate::manifest::{File, Manifest};
 use crate::names::changed_meanwhile;
 use crate::{AttachedAppend, Table, Transaction};
 
@@ -28,6 +29,7 @@ enum Pin {
         table: Arc<Table>,
         connections: Arc<Connections>,
         is_administrator: bool,
+        time_zone: Option<String>,
     },
     /// The transaction's own insert has made this Iceberg snapshot from the one that it had read.
     Written(i64),
@@ -36,16 +38,24 @@ enum Pin {
 }
 
 impl Transaction {
-    /// One version of a table, wherever it is defined. Some locations are for administrators only.
-    pub async fn pin_anywhere(&self, name: &TableRef, is_administrator: bool) -> Result<Option<Arc<Table>>> {
+    /// One version of a table, wherever it is defined. Some locations are for administrators only. `time_zone` is the
+    /// session's, for times in the names of folders.
+    pub async fn pin_anywhere(
+        &self,
+        name: &TableRef,
+        is_administrator: bool,
+        time_zone: Option<String>,
+    ) -> Result<Option<Arc<Table>>> {
         let connections = self.catalog.connections();
         let known = self.pins.as_ref().and_then(|pins| pins.0.lock().get(name).cloned());
         let version = match known {
             None => name.version.clone(),
             Some(Pin::Written(snapshot_id)) => Some(AsOf::Number(snapshot_id)),
             // A table holds the credentials that it was read with, which must not outlast their location.
-            Some(Pin::Read { table, connections: then, is_administrator: was })
-                if Arc::ptr_eq(&then, &connections) && was == is_administrator =>
+            Some(Pin::Read { table, connections: then, is_administrator: was, time_zone: zone })
+                if Arc::ptr_eq(&then, &connections)
+                    && was == is_administrator
+                    && (zone == time_zone || !has_instants_from_folders(&table)) =>
             {
                 return Ok(Some(table));
             }
@@ -56,9 +66,9 @@ impl Transaction {
             Origin::Catalog(catalog) => {
                 self.catalog.attached(catalog)?.pin(&TableRef { version, ..name.clone() }).await?
             }
-            Origin::Files(set) => {
-                Some(Folder::new(&self.catalog, set.clone(), is_administrator).pin().await?)
-            }
+            Origin::Files(set) => Some(
+                Folder::new(&self.catalog, set.clone(), is_administrator, time_zone.clone()).pin().await?,
+            ),
         };
         if let Some((pins, table)) = self.pins.as_ref().zip(table.clone()) {
             let mut pins = pins.0.lock();
@@ -68,7 +78,7 @@ impl Transaction {
                 return Err(ErrorKind::TooComplex.with(message));
             }
             check_one_version_of_each_file(&table, pins.values())?;
-            pins.insert(name.clone(), Pin::Read { table, connections, is_administrator });
+            pins.insert(name.clone(), Pin::Read { table, connections, is_administrator, time_zone });
         }
         Ok(table)
     }
@@ -117,11 +127,14 @@ fn check_one_version_of_each_file<'a>(
 }
 
 fn listed_files(table: &Table) -> impl Iterator<Item = &File> {
-    table
-        .version
-        .data
-        .manifests
-        .iter()
-        .flat_map(|listed| &listed.in_memory)
-        .flat_map(|manifest| &manifest.files)
+    listings(table).flat_map(|manifest| &manifest.files)
+}
+
+fn has_instants_from_folders(table: &Table) -> bool {
+    let mut constants = listings(table).flat_map(|manifest| &manifest.constants);
+    constants.any(|column| matches!(column.values.data_type(), DataType::Timestamp(_, Some(_))))
+}
+
+fn listings(table: &Table) -> impl Iterator<Item = &Arc<Manifest>> {
+    table.version.data.manifests.iter().flat_map(|listed| &listed.in_memory)
 }

@@ -140,7 +140,13 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
     let csv_position = if reading.is_text(&files[0].path) { 0 } else { uploads.len() };
     uploads.splice(csv_position..csv_position, csv_parts.into_iter().map(Upload::Csv));
 
-    let sender = Sender { load: &load, columns: &columns, folders: &folders, bar: &bar };
+    let sender = Sender {
+        load: &load,
+        columns: &columns,
+        folders: &folders,
+        drops_nanoseconds: reading.drop_nanoseconds,
+        bar: &bar,
+    };
     let mut sends = uploads.iter().enumerate().map(|(number, upload)| sender.send(number, upload));
     if first_goes_alone && let Some(first) = sends.next() {
         first.await?;

@@ -8,14 +8,15 @@ use std::io::{BufReader, Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::Field;
 use crossdock_catalog::table_type;
 use crossdock_datafile::{ChecksumWriter, LocalFile, as_stored, file_batch, file_schema, parquet_writer};
-use crossdock_expression::cast;
+use crossdock_expression::{cast, finer_than_microseconds};
 use crossdock_plan::{Extension, TableColumn};
+use crossdock_protocol::Error;
 use indicatif::ProgressBar;
 
 use super::hive::{self, Folders};
@@ -28,6 +29,7 @@ pub struct ParquetFile {
     /// The columns that its folders add, with their values.
     added: Vec<(TableColumn, ArrayRef)>,
     must_be_encoded: bool,
+    drops_nanoseconds: bool,
 }
 
 /// The columns of a new table that the file at `path` defines.
@@ -42,7 +44,12 @@ pub fn infer_columns(path: &Path, folders: &Folders) -> Result<Vec<TableColumn>>
 
 impl ParquetFile {
     /// A column that does not fit the table's `columns` keeps its own type, and the coordinator says what is wrong.
-    pub fn open(path: &Path, columns: &[TableColumn], folders: &Folders) -> Result<Self> {
+    pub fn open(
+        path: &Path,
+        columns: &[TableColumn],
+        folders: &Folders,
+        drops_nanoseconds: bool,
+    ) -> Result<Self> {
         let local = open(path)?;
         let fields = local.footer.fields();
         let target = |field: &Field| {
@@ -72,7 +79,7 @@ impl ParquetFile {
             || own.iter().any(changes_values)
             || !added.is_empty()
                 && (local.footer.has_field_ids() || added.iter().any(|(it, _)| !it.children.is_empty()));
-        let file = Self { local, own, added, must_be_encoded };
+        let file = Self { local, own, added, must_be_encoded, drops_nanoseconds };
         if !must_be_encoded {
             file.read(|_, _| Ok(()))?;
         }
@@ -113,13 +120,19 @@ impl ParquetFile {
 
     /// Gives each batch of the file's own columns as the table stores them, and its number of rows.
     fn read(&self, mut visit: impl FnMut(Vec<ArrayRef>, usize) -> Result<()>) -> Result<()> {
-        self.local.read(&self.own, |values, rows| {
+        let outcome = self.local.read(&self.own, self.drops_nanoseconds, |values, rows| {
             let stored = values.iter().zip(&self.own).map(|(values, column)| {
                 let typed = cast(values, &column.sql_type())
                     .with_context(|| format!("column \"{}\"", column.name))?;
                 Ok(as_stored(&typed, column)?)
             });
             visit(stored.collect::<Result<_>>()?, rows)
+        });
+        outcome.map_err(|error| match error.downcast_ref::<Error>() {
+            Some(cause) if cause.message.ends_with(&finer_than_microseconds().message) => {
+                anyhow!("{}; --drop-nanoseconds loads the file without them", cause.message)
+            }
+            _ => error,
         })
     }
 }

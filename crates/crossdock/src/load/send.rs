@@ -28,6 +28,7 @@ pub struct Sender<'a> {
     /// Those of the table, as far as they are known before the first file has been sent.
     pub columns: &'a [TableColumn],
     pub folders: &'a Folders,
+    pub drops_nanoseconds: bool,
     pub bar: &'a ProgressBar,
 }
 
@@ -63,7 +64,8 @@ impl Sender<'_> {
 
     async fn send_parquet(&self, number: usize, path: &Path) -> Result<()> {
         let (path, columns, folders) = (path.to_owned(), self.columns.to_vec(), self.folders.clone());
-        let file = spawn_blocking(move || ParquetFile::open(&path, &columns, &folders));
+        let drops_nanoseconds = self.drops_nanoseconds;
+        let file = spawn_blocking(move || ParquetFile::open(&path, &columns, &folders, drops_nanoseconds));
         let file = file.await.context("it is damaged")??;
         let bar = self.bar.clone();
         self.send_converted(number, move |output| file.write(output, &bar)).await

@@ -42,6 +42,9 @@ pub struct Reading {
     /// [default: utf-8, or utf-16 if the file begins with its mark]
     #[arg(long, ignore_case = true)]
     encoding: Option<Encoding>,
+    /// Cut the times in Parquet files to microseconds. Otherwise a finer one fails the load
+    #[arg(long)]
+    pub drop_nanoseconds: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]

@@ -277,7 +277,10 @@ impl ReservingPages {
         let (values, _) = after_levels(page, &self.column)?.as_chunks::<12>();
         let mut nanoseconds = values.iter().filter_map(|value| value.first_chunk());
         if nanoseconds.any(|bytes| i64::from_le_bytes(*bytes) % 1000 != 0) {
-            return Err(too_fine(&self.column.path().string()));
+            return Err(too_fine(
+                crossdock_expression::finer_than_microseconds(),
+                &self.column.path().string(),
+            ));
         }
         Ok(())
     }

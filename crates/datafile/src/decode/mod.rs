@@ -21,10 +21,9 @@ mod validation;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Int64Array};
+use arrow::array::{ArrayRef, Int64Array};
 use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::{Time64NanosecondType, TimestampNanosecondType};
-use crossdock_expression::cast;
+use crossdock_expression::{cast, refuse_finer_times};
 use crossdock_plan::TableColumn;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
@@ -119,8 +118,8 @@ impl Column {
 }
 
 fn converted(array: ArrayRef, column: &TableColumn, calendar: Option<LegacyCalendar>) -> Result<ArrayRef> {
-    if column.is_inferred && has_nanoseconds(&array) {
-        return Err(too_fine(&column.name));
+    if column.is_inferred {
+        refuse_finer_times(&array).map_err(|error| too_fine(error, &column.name))?;
     }
     let array = if *array.data_type() == column.data_type { array } else { cast(&array, &column.data_type)? };
     match calendar {
@@ -129,16 +128,9 @@ fn converted(array: ArrayRef, column: &TableColumn, calendar: Option<LegacyCalen
     }
 }
 
-fn has_nanoseconds(array: &ArrayRef) -> bool {
-    let is_fine = |value: Option<i64>| value.is_some_and(|nanoseconds| nanoseconds % 1000 != 0);
-    array.as_primitive_opt::<TimestampNanosecondType>().is_some_and(|moments| moments.iter().any(is_fine))
-        || array.as_primitive_opt::<Time64NanosecondType>().is_some_and(|times| times.iter().any(is_fine))
-}
-
-fn too_fine(column: &str) -> Error {
-    let message = format!("column \"{column}\" has times that are finer than a microsecond");
-    let hint = "To read them without their nanoseconds, give columns => 'name type, ...', or load the files.";
-    ErrorKind::DatetimeOverflow.with(message).with_hint(hint)
+fn too_fine(error: Error, column: &str) -> Error {
+    let hint = "To read such times without their nanoseconds, give columns => 'name type, ...'.";
+    error.context(format_args!("column \"{column}\"")).with_hint(hint)
 }
 
 fn damaged(reason: impl Into<String>) -> Error {

@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, ListArray, MapArray, StringViewArray, StructArray};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::{DataType, Field, FieldRef, Fields};
 use crossdock_expression::json::{self, Kind};
-use crossdock_expression::{cast, cast_exactly, shown};
+use crossdock_expression::{cast, cast_exactly, refuse_zero_bytes, shown};
 use crossdock_plan::{Extension, TableColumn, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
@@ -41,6 +41,9 @@ impl Conversion<'_> {
         let mut values = cast_exactly(&(Arc::new(texts.clone()) as ArrayRef), &parsed_as, may_round)?;
         if parsed_as != *target {
             values = cast(&values, target)?;
+        }
+        if matches!(self, Self::Stored { .. }) {
+            refuse_zero_bytes(&values)?;
         }
         if self == Self::Inferred
             && *target != DataType::Utf8View

@@ -54,7 +54,7 @@ fn check(given: &ArrayRef, converted: &ArrayRef, may_round: bool) -> Result<()> 
 }
 
 /// Those of these lists alone, which may be a slice of more.
-fn elements(lists: &ArrayRef) -> ArrayRef {
+pub(super) fn elements(lists: &ArrayRef) -> ArrayRef {
     let lists = lists.as_list::<i32>();
     let first = lists.offsets()[0] as usize;
     lists.values().slice(first, lists.offsets()[lists.len()] as usize - first)

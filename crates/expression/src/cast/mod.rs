@@ -3,6 +3,7 @@
 mod escapes;
 mod exact;
 mod extension;
+mod foreign;
 mod growth;
 mod moment;
 mod moment_text;
@@ -25,6 +26,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 pub use escapes::check_escapes;
 pub use exact::{cast_exactly, has_digits, has_nanoseconds};
 pub(crate) use extension::{unwrapped, wrapped};
+pub use foreign::{finer_than_microseconds, refuse_finer_times, refuse_zero_bytes};
 pub(crate) use growth::cast_bytes;
 pub use moment_text::{write_date, write_timestamp};
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};

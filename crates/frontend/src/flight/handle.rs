@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use arrow::array::RecordBatch;
 use aws_lc_rs::{digest::SHA256_OUTPUT_LEN, hmac};
 use bytes::Bytes;
-use crossdock_expression::{canonical_type, cast};
+use crossdock_expression::{canonical_type, cast, refuse_finer_times, refuse_zero_bytes};
 use crossdock_plan::Literal;
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -56,10 +56,10 @@ impl Handle {
     /// In the engine's own types.
     pub fn parameters(&self) -> Result<Vec<ScalarValue>> {
         let convert = |Literal(value): &Literal| {
-            Ok(ScalarValue::try_from_array(
-                &cast(&value.to_array()?, &canonical_type(&value.data_type()))?,
-                0,
-            )?)
+            let given = value.to_array()?;
+            refuse_zero_bytes(&given)?;
+            refuse_finer_times(&given)?;
+            Ok(ScalarValue::try_from_array(&cast(&given, &canonical_type(given.data_type()))?, 0)?)
         };
         self.parameters.iter().map(convert).collect()
     }

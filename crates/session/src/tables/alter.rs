@@ -252,7 +252,7 @@ impl Session {
 
     /// The table as this transaction sees it. Anything else under that name is an error.
     pub(crate) async fn table(&self, name: &TableRef) -> Result<Arc<Table>> {
-        match self.catalog.pin_anywhere(name, self.is_administrator()).await? {
+        match self.catalog.pin_anywhere(name, self.is_administrator(), self.time_zone()).await? {
             Some(table) => self.catalog.require_sight(name).map(|()| table),
             None if self.catalog.contains(name) => Err(ErrorKind::WrongObjectType
                 .with(format!("\"{}.{}\" is a view, not a table", name.schema, name.name))),

@@ -11,11 +11,13 @@ use arrow::datatypes::{DataType, Schema};
 use crossdock_catalog::{Append, Kind, NewColumn, Object, Privilege, Table, TableDefinition};
 use crossdock_coordinator::{Charge, QueryHandle};
 use crossdock_datafile::WrittenFile;
-use crossdock_expression::{Evaluator, canonical_type, cast, cast_exactly};
+use crossdock_expression::{
+    Evaluator, canonical_type, cast, cast_exactly, refuse_finer_times, refuse_zero_bytes,
+};
 use crossdock_operators::detach_column;
 use crossdock_plan::{
-    Assignment, Extension, TableColumn, TableRef, WriteTarget, batch_of, map_parts, matching_members,
-    schema_of, type_name,
+    Assignment, Extension, TableColumn, TableRef, WriteTarget, batch_of, has_part, map_parts,
+    matching_members, schema_of, type_name,
 };
 use crossdock_protocol::{AttemptId, Error, ErrorKind, QueryId, Result, StageId, TaskId};
 use crossdock_resources::{AbortOnDropHandle, Resources, Scratch, spawn};
@@ -82,6 +84,10 @@ pub struct LoadColumn {
     /// In the session's time zone.
     pub data_type: DataType,
     may_round: bool,
+    /// Whether the column was declared with fewer than six digits of a second.
+    rounds_seconds: bool,
+    /// The session's.
+    zone: Option<String>,
 }
 
 impl LoadColumn {
@@ -92,6 +98,20 @@ impl LoadColumn {
         } else {
             cast_exactly(values, &self.data_type, false)
         }
+    }
+
+    /// Converts Arrow data to the stored type. As in an `INSERT`, the local time of an instant is that of the session's zone.
+    fn convert_exactly(&self, sent: &ArrayRef) -> Result<ArrayRef> {
+        refuse_zero_bytes(sent)?;
+        if !self.rounds_seconds {
+            refuse_finer_times(sent)?;
+        }
+        let mut sent = sent.clone();
+        let canonical = canonical_type(sent.data_type());
+        if has_part(&canonical, &|part| matches!(part, DataType::Timestamp(_, Some(_)))) {
+            sent = cast(&sent, &in_zone(&canonical, self.zone.as_deref()))?;
+        }
+        cast(&cast_exactly(&sent, &self.data_type, self.may_round)?, &in_zone(&self.data_type, None))
     }
 }
 
@@ -155,7 +175,13 @@ impl Session {
         let zone = self.time_zone();
         let local = |column: TableColumn| {
             let Assignment { data_type, may_round } = column.assignment();
-            LoadColumn { name: column.name, data_type: in_zone(&data_type, zone.as_deref()), may_round }
+            LoadColumn {
+                rounds_seconds: column.second_digits.is_some(),
+                name: column.name,
+                data_type: in_zone(&data_type, zone.as_deref()),
+                may_round,
+                zone: zone.clone(),
+            }
         };
         let columns = columns.into_iter().map(local).collect();
         Ok(Load { columns, evaluators, ingestion, handle, rows: 0, _deadline: deadline, entry: None })
@@ -245,8 +271,8 @@ impl Load {
                 return Err(ErrorKind::Protocol.with("a batch has the wrong number of columns"));
             }
             let arrays = batch.columns().iter().zip(&*columns).map(|(array, column)| {
-                cast_exactly(array, &column.data_type, column.may_round)
-                    .and_then(|local| cast(&local, &in_zone(&column.data_type, None)))
+                column
+                    .convert_exactly(array)
                     .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))
             });
             let schema = schema_of(columns.iter().map(|column| in_zone(&column.data_type, None)));

@@ -27,11 +27,13 @@ pub(super) enum Scale {
 impl Binder<'_> {
     pub(super) fn scale_of(&self, item: &Item) -> Scale {
         match item.syntax.map(unbracketed) {
-            None | Some(ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_)) => item
-                .value
-                .identity()
-                .and_then(|column| self.scales.get(&column).copied())
-                .unwrap_or(Scale::Derived),
+            None
+            | Some(ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) | ast::Expr::Subquery(_)) => {
+                item.value
+                    .identity()
+                    .and_then(|column| self.scales.get(&column).copied())
+                    .unwrap_or(Scale::Derived)
+            }
             Some(syntax) => written_scale(syntax),
         }
     }

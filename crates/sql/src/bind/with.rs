@@ -175,6 +175,12 @@ impl Binder<'_> {
             types = widened;
             rows = self.step(alias, &names, &types, step)?.0;
         }
+        // A column keeps the scale that its seed declared, unless the step has made it wider.
+        let seeds = self.scales_of(&seed).into_iter().zip(self.tree.columns.types_of(&seed.columns));
+        let kept = |((scale, seed), widened): ((Scale, DataType), &DataType)| {
+            if scale == Scale::Declared && seed != *widened { Scale::Derived } else { scale }
+        };
+        let scales = seeds.zip(&types).map(kept).collect();
         let mut convert = |output: Output| -> Result<Output> {
             let values = self.tree.columns.values(&output.columns).into_iter().zip(&types);
             let values: Vec<_> =
@@ -188,7 +194,9 @@ impl Binder<'_> {
             operator: Operator::Recursion { columns: sources, distinct: !all },
             inputs: inputs.map(|input| input.node).into(),
         };
-        Ok(Named { output: Output { node, columns }, names })
+        let mut output = Output { node, columns };
+        self.note_scales(&mut output, scales);
+        Ok(Named { output, names })
     }
 
     /// The step's rows, and whether it reads the previous round at all.

@@ -8,7 +8,7 @@ mod listing;
 pub(crate) mod options;
 mod shape;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
@@ -26,7 +26,7 @@ pub use listing::is_hidden;
 use options::{Given, format_of_name};
 use shape::Shape;
 
-use super::export::Exports;
+use super::export::{Exports, author_of};
 use crate::files::Files;
 use crate::manifest::{Constants, Content, File, Manifest, ManifestColumn};
 use crate::version::Version;
@@ -53,6 +53,8 @@ pub(crate) struct Folder {
     catalog: Catalog,
     set: Arc<FileSet>,
     is_administrator: bool,
+    /// In which a folder's `timestamptz` that has no offset is read. `None` stands for UTC.
+    time_zone: Option<String>,
 }
 
 /// A column whose values come from the files' paths, unless a file holds the column itself.
@@ -79,7 +81,7 @@ impl Folder {
                 return Err(ErrorKind::DuplicateColumn
                     .with(format!("the files have a column \"{FILENAME}\" already")));
             }
-            let manifest = manifest_of(listed, &shape, &columns, &from_paths)?;
+            let manifest = manifest_of(listed, &shape, &columns, &from_paths, self.time_zone.as_deref())?;
             for column in &mut columns {
                 column.is_pruned_by_folders = manifest.columns.contains_key(&column.field_id);
             }
@@ -104,7 +106,7 @@ impl Catalog {
         let columns = shape.columns.iter().enumerate();
         let columns: Vec<_> =
             columns.map(|(place, (name, data_type))| TableColumn::by_name(place, name, data_type)).collect();
-        let manifest = manifest_of(listed, &shape, &columns, &[])?;
+        let manifest = manifest_of(listed, &shape, &columns, &[], None)?;
         let statistics = statistics_of(&manifest, &shape, &columns);
         let version = Version::of_files(columns, manifest, statistics, FileFormat::Parquet, false);
         Ok(Arc::new(Table::new(Arc::new(version), files, Arc::new(()))))
@@ -112,8 +114,13 @@ impl Catalog {
 }
 
 impl Folder {
-    pub fn new(catalog: &Catalog, set: Arc<FileSet>, is_administrator: bool) -> Self {
-        Self { catalog: catalog.clone(), set, is_administrator }
+    pub fn new(
+        catalog: &Catalog,
+        set: Arc<FileSet>,
+        is_administrator: bool,
+        time_zone: Option<String>,
+    ) -> Self {
+        Self { catalog: catalog.clone(), set, is_administrator, time_zone }
     }
 
     /// Whether a file that is written at or under `url` could be one of the set's.
@@ -231,7 +238,7 @@ fn path_columns(listed: &[ListedFile], given: &Given) -> Result<Vec<PathColumn>>
 /// What the folders' `values` say of a column in each file, so that a filter can rule files out unopened.
 ///
 /// A file that holds the column itself is read for it. Its folder is then believed only if the sampled footers all
-/// bear theirs out, as those of our own exports do, and never when it says null, which some writers say for `''`.
+/// bear theirs out and every other file is of our own exports, and never when it says null, which some writers say for `''`.
 /// Once the folders are believed, it is an error to read a value that contradicts its own.
 fn bounds_of(
     values: &ArrayRef,
@@ -254,7 +261,9 @@ fn bounds_of(
             || footer.locate(column).is_none()
             || stored.least() == value && stored.greatest() == value && !stored.may_have_nulls.value(0)
     };
-    let is_believed = !shape.footers.is_empty() && shape.footers.iter().all(agrees);
+    let sampled: HashSet<_> = shape.footers.iter().map(|footer| &footer.file.url).collect();
+    let is_known = |file: &ListedFile| sampled.contains(&file.id.url) || author_of(&file.id.url).is_some();
+    let is_believed = !sampled.is_empty() && shape.footers.iter().all(agrees) && listed.iter().all(is_known);
     is_believed.then(|| Bounds { may_have_values: BooleanBuffer::new_set(listed.len()), ..exact })
 }
 
@@ -263,6 +272,7 @@ fn manifest_of(
     shape: &Shape,
     columns: &[TableColumn],
     from_paths: &[PathColumn],
+    zone: Option<&str>,
 ) -> Result<Manifest> {
     let mut bounded = HashMap::new();
     let mut constants = Vec::new();
@@ -271,7 +281,7 @@ fn manifest_of(
         let values = hive::values_of(
             given.keys.iter().map(Option::as_ref),
             &column.data_type,
-            Conversion::Declared { zone: None },
+            Conversion::Declared { zone },
         );
         let values = values
             .map_err(|error| error.context(format_args!("the folders of column \"{}\"", column.name)))?;
