@@ -1,5 +1,6 @@
 # A small cluster on one machine:
 #   CROSSDOCK_SECRET=$(openssl rand -hex 32) CROSSDOCK_PASSWORD=... docker compose --file packaging/compose.yaml up
+# Once it serves, add `--empty-stores, refuse` to the coordinator's command, so that lost volumes are never taken for new ones.
 x-node: &node
   image: crossdock
   restart: unless-stopped

@@ -295,7 +295,7 @@ class Succession:
         cluster = self.cluster
         self.proxy.always(lambda _: True, lambda _: s3_error(500, "InternalError"))
         cluster.coordinator.should_run = False
-        successor = cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
+        successor = cluster.add_silent_successor().start()
 
         def takes_a_write():
             with suppress(psycopg.OperationalError), psycopg.connect(cluster.url().replace(cluster.host, successor.host), autocommit=True) as connection:

@@ -7,6 +7,7 @@ import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import psycopg
 import pyarrow.parquet
@@ -14,6 +15,7 @@ import pytest
 
 from harness import wait_until
 from harness.clients import http
+from lake.files import catalog_of
 
 SEED = int(os.environ.get("SEED", 1))
 ROUNDS = int(os.environ.get("DISK_ROUNDS", 8))
@@ -254,6 +256,25 @@ def test_files_that_were_deleted_while_a_disk_was_away_go_when_it_catches_up(sta
     assert expired and not expired & files_of(store)
     lose_disk(cluster, other)
     assert without_caches(cluster).query("SELECT n FROM t") == [(2,)]
+
+
+def test_a_disk_that_has_missed_only_a_deletion_catches_up(start_cluster, tmp_path):
+    """The files are another tool's, and the root is on the other two stores."""
+    cluster = start_cluster(workers=0, stores=3)
+    cluster.query("CREATE TABLE t (n int)")
+    store, table = cluster.stores[2], catalog_of(cluster).load_table("public.t")
+    urls = [f"{table.location()}/data/{number}.parquet" for number in range(30)]
+    for url in urls:
+        with table.io.new_output(url).create() as file:
+            file.write(b"never committed")
+    uploaded = lambda: {file for file in files_of(store) if file.parent.name == "data"}
+    assert uploaded()
+    backup = store.copy_disk(tmp_path / "backup")
+    for url in urls:
+        with suppress(OSError):
+            table.io.delete(url)
+    lose_disk(cluster, store, backup)
+    assert not uploaded()
 
 
 def test_the_audit_trail_is_copied_back_to_a_store_that_lacks_no_table_file(start_cluster, tmp_path):

@@ -1,10 +1,12 @@
 """Nodes need not agree on the time of day, and it may jump."""
 import os
 
+import boto3
 import pyarrow.parquet
 import pytest
 from harness import wait_until
 from harness.clock import ShiftedClock
+from lake.files import catalog_of
 
 INSERT = "INSERT INTO notes (n) SELECT n FROM generate_series(1, 1000) AS s(n)"
 
@@ -82,3 +84,19 @@ def test_a_stores_clock_that_was_wrong_for_a_moment_deletes_no_audit_trail(start
     wait_until(lambda: not expired & files(), "a clean-up")
     cluster.query("CREATE SCHEMA after")
     assert noted() == 3
+
+
+def test_other_iceberg_tools_read_through_a_coordinator_whose_clock_is_wrong(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    clock = ShiftedClock(tmp_path)
+    cluster = start_cluster(start=False, workers=1)
+    cluster.coordinator.environment |= clock.environment
+    cluster.restore().query("CREATE TABLE t AS SELECT 1 AS n")
+    clock.move_to(minutes=-60)
+    table = catalog_of(cluster).load_table("public.t")
+    keys = table.io.properties
+    # Some clients set their own clock by the refusal, and try again. This one does not.
+    client = boto3.client("s3", endpoint_url=keys["s3.endpoint"], aws_access_key_id=keys["s3.access-key-id"],
+                          aws_secret_access_key=keys["s3.secret-access-key"], aws_session_token=keys.get("s3.session-token"), region_name="us-east-1")
+    bucket, key = table.metadata_location.removeprefix("s3://").split("/", 1)
+    client.get_object(Bucket=bucket, Key=key)

@@ -24,7 +24,7 @@ def stalled_mid_result(cluster):
 
 def start_successor(cluster):
     """On another address, as if on another machine. The cluster's clients and new workers use it from now on."""
-    stale, successor = cluster.coordinator, cluster.add_node("coordinator", cluster.coordinator.options).start()
+    stale, successor = cluster.coordinator, cluster.add_silent_successor().start()
     cluster.coordinator, cluster.host = successor, successor.host
     cluster.add_worker().start()
     cluster.wait_for_workers(1)

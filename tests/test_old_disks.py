@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
+from harness.clock import ShiftedClock
 from harness.cluster import preloading
 from harness.tap import cluster_behind_a_tap
 
@@ -142,23 +143,51 @@ def test_a_witness_that_comes_late_is_still_believed(start_cluster, tmp_path, re
     refusal(cluster.coordinator.start())
 
 
-def emptied_but_for_an_absent_worker(start_cluster, witness_seconds):
-    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", witness_seconds])
+def emptied_but_for_an_absent_worker(start_cluster, witness_seconds, workers=1, empty_stores="wait"):
+    cluster = start_cluster(workers=workers)
     cluster.query("CREATE TABLE t AS SELECT 1 AS id")
-    cluster.workers[0].kill()
-    for node in cluster.coordinator, cluster.stores[0]:
+    cluster.coordinator.options += ["--witness-seconds", witness_seconds, "--empty-stores", empty_stores]
+    *emptied, witness = cluster.nodes
+    witness.kill()
+    for node in emptied:
         node.kill(wipe_disk=True)
-    for node in cluster.coordinator, cluster.stores[0]:
+    for node in emptied:
         node.start()
     return cluster
 
 
-def test_empty_stores_are_not_taken_for_new_before_a_worker_is_heard(start_cluster):
-    cluster = emptied_but_for_an_absent_worker(start_cluster, witness_seconds=600)
+@pytest.mark.parametrize("workers", [1, 2])
+def test_empty_stores_are_not_taken_for_new_before_a_worker_that_remembers_is_heard(start_cluster, workers):
+    cluster = emptied_but_for_an_absent_worker(start_cluster, witness_seconds=600, workers=workers)
+    *emptied, witness = cluster.workers
     wait_until(lambda: WAITING in this_life_of(cluster.coordinator), "the coordinator to say what it waits for")
-    cluster.workers[0].start()
+    wait_until(lambda: all("did not answer the registration" in this_life_of(worker) for worker in emptied), "the others to be heard")
+    witness.start()
     assert cluster.coordinator.wait() != 0 and "came back empty" in this_life_of(cluster.coordinator)
     assert not list((cluster.stores[0].dir / "objects").iterdir())
+
+
+def test_empty_stores_are_new_once_the_time_for_witnesses_is_up(start_cluster):
+    cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 4, "--empty-stores", "wait"])
+    assert "taking the stores as they are" in cluster.coordinator.log() and "a worker left" not in cluster.coordinator.log()
+
+
+@pytest.mark.parametrize("rule", ["the option", "no password"])
+def test_founding_can_be_ruled_out(start_cluster, rule):
+    cluster = start_cluster(workers=1)
+    coordinator, [store] = cluster.coordinator, cluster.stores
+    if rule == "the option":
+        coordinator.options += ["--empty-stores", "refuse"]
+    else:
+        del coordinator.environment["CROSSDOCK_PASSWORD"]
+    coordinator.restart(wipe_disk=True)
+    cluster.wait_for_workers(1)
+    for node in cluster.nodes:
+        node.kill(wipe_disk=True)
+    for node in cluster.nodes:
+        node.start()
+    assert coordinator.wait() != 0 and "may not found one" in this_life_of(coordinator)
+    assert not list((store.dir / "objects").iterdir())
 
 
 def test_a_cluster_that_no_worker_has_joined_gives_way_to_one_that_a_worker_remembers(start_cluster):
@@ -166,6 +195,24 @@ def test_a_cluster_that_no_worker_has_joined_gives_way_to_one_that_a_worker_reme
     cluster.wait_for_workers(0)
     cluster.query("CREATE TABLE t (id int)")
     cluster.workers[0].start()
+    assert cluster.coordinator.wait() != 0 and "a worker remembers cluster" in this_life_of(cluster.coordinator)
+
+
+@pytest.mark.parametrize("founded_at, judged_at", [(-60, -60), (0, 3 * 24 * 60)], ids=["set back", "jumps ahead"])
+def test_a_young_cluster_gives_way_whatever_its_clock_says(start_cluster, tmp_path, founded_at, judged_at):
+    clock, cluster = ShiftedClock(tmp_path), start_cluster(workers=2)
+    *emptied, witness = cluster.nodes
+    wait_until_it_knows(witness, cluster)
+    for node in cluster.nodes:
+        node.kill(wipe_disk=node in emptied)
+    cluster.coordinator.environment |= clock.environment
+    clock.move_to(founded_at)
+    for node in emptied:
+        node.start()
+    cluster.wait_for_workers(1)
+    cluster.query("CREATE TABLE t (id int)")
+    clock.move_to(judged_at)
+    witness.start()
     assert cluster.coordinator.wait() != 0 and "a worker remembers cluster" in this_life_of(cluster.coordinator)
 
 

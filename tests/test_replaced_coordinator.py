@@ -2,7 +2,8 @@
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
+from contextlib import closing, suppress
+from http.client import HTTPConnection
 
 import botocore.config
 import botocore.session
@@ -21,8 +22,8 @@ PASSWORD = "a-long-phrase"
 def start_successor(cluster, **environment):
     """On a host of its own. The old one may exit from now on."""
     cluster.coordinator.should_run = False
-    successor = cluster.add_node("coordinator", list(cluster.coordinator.options))
-    successor.environment = cluster.environment | environment
+    successor = cluster.add_silent_successor()
+    successor.environment |= environment
     return successor.start()
 
 
@@ -233,3 +234,36 @@ def test_one_that_is_cut_off_and_has_lost_its_workers_lets_nobody_in(start_clust
     cluster.wait_for_workers(0)
     replace_and_run("DROP USER eve")
     assert not answers_given({"a login": lambda: cluster.connect("eve", PASSWORD)})
+
+
+@pytest.mark.parametrize("takeovers", [1, 2])
+def test_one_that_is_cut_off_from_the_store_is_told_by_its_successor(start_cluster, takeovers):
+    """Its worker shares its way to the store, and knows no other coordinator."""
+    cluster = start_cluster(workers=1, start=False)
+    old, relay, direct = cluster.coordinator, Relay(cluster.stores[0].host, cluster.store_port), list(cluster.coordinator.options)
+    old.options[1] = f"http://{relay.address}"
+    cluster.restore().query(f"CREATE USER eve PASSWORD '{PASSWORD}' ROLE administer")
+    relay.cut()
+    old.should_run = False
+    if takeovers == 2:
+        between = cluster.add_silent_successor(direct).start()
+        run_at(between, cluster, "CREATE SCHEMA between_them")
+        between.kill()
+    run_at(cluster.add_node("coordinator", direct).start(), cluster, "DROP USER eve")
+    assert old.wait() != 0 and "has been replaced" in old.log()
+
+
+def test_a_token_is_not_accepted_by_one_that_has_slept_through_its_replacement(start_cluster):
+    cluster = start_cluster(workers=0)
+    cluster.query(f"CREATE USER eve PASSWORD '{PASSWORD}' ROLE administer")
+    token = http(f"{cluster.http_url}/api/login", ("eve", PASSWORD), "")[1]["token"]
+    old = cluster.coordinator
+    with closing(HTTPConnection(cluster.host, cluster.http_port)) as console:
+        console.request("GET", "/api/queries", headers={"Authorization": f"Bearer {token}"})
+        assert console.getresponse().read()
+        old.pause()
+        run_at(start_successor(cluster), cluster, "DROP USER eve")
+        console.request("GET", "/api/queries", headers={"Authorization": f"Bearer {token}"})
+        old.resume()
+        with suppress(OSError):
+            assert console.getresponse().status != 200

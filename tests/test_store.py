@@ -8,12 +8,14 @@ import time
 from contextlib import ExitStack, contextmanager
 
 import boto3
+import psycopg
 import pytest
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
-from harness import Reference, harrowgate_query, require, wait_until
+from harness import Reference, Relay, harrowgate_query, require, wait_until
 from harness.exchange import EXPORT, ROWS, numbers_and_error, paused_reader
+from harness.clock import ShiftedClock
 from harness.cluster import preloading
 
 
@@ -171,3 +173,59 @@ def test_a_result_that_is_being_read_outlasts_a_stores_loss_of_power(start_clust
         cluster.restore()
         numbers, error = numbers_and_error(client)
         assert error is None and sorted(numbers) == list(range(2, ROWS + 1, 2))
+
+
+def write_until_an_upload_has_begun(stream, store):
+    """Returns how many rows that took."""
+    rows = 0
+    while not any((store.dir / "uploads").glob("*/1")):
+        stream.write("".join(os.urandom(512).hex() + "\n" for _ in range(1000)))
+        rows += 1000
+    return rows
+
+
+def test_a_large_copy_outlasts_a_cut_between_the_coordinator_and_a_store_that_others_reach(start_cluster):
+    cluster = start_cluster(workers=0, start=False)
+    [store], other = cluster.stores, client_of(cluster)
+    relay = Relay(store.host, cluster.store_port)
+    cluster.coordinator.options[1] = f"http://{relay.address}"
+    cluster.restore().query("CREATE TABLE t (noise text)")
+    with cluster.connect() as connection, connection.cursor() as cursor:
+        with cursor.copy("COPY t FROM STDIN") as stream:
+            rows = write_until_an_upload_has_begun(stream, store)
+            relay.cut()
+            # One that began later, and is no table's, shows when the store gives up on idle uploads.
+            [upload] = (store.dir / "uploads").iterdir()
+            other.create_multipart_upload(Bucket="crossdock", Key="spool/abandoned")
+            has_expired = lambda: other.head_bucket(Bucket="crossdock") and set((store.dir / "uploads").iterdir()) <= {upload}
+            wait_until(has_expired, "the later upload to expire", timeout_s=100, interval_s=1)
+            relay.heal()
+        assert cursor.rowcount == rows
+
+
+def test_the_upload_of_a_killed_coordinator_is_aborted_by_the_next_whatever_its_clock_says(start_cluster, tmp_path):
+    clock, cluster = ShiftedClock(tmp_path), start_cluster(workers=0)
+    [store] = cluster.stores
+    cluster.query("CREATE TABLE t (noise text)")
+    with pytest.raises(psycopg.OperationalError), cluster.connect() as connection, connection.cursor().copy("COPY t FROM STDIN") as stream:
+        write_until_an_upload_has_begun(stream, store)
+        cluster.coordinator.kill()
+    assert any((store.dir / "uploads").iterdir())
+    cluster.coordinator.environment |= clock.environment
+    clock.move_to(minutes=-600)
+    cluster.restore()
+    assert not any((store.dir / "uploads").iterdir())
+
+
+def test_a_strangers_requests_do_not_make_a_store_give_up_on_an_upload(start_cluster):
+    """While no node reaches a store, it may be the store that is cut off."""
+    cluster = start_cluster(workers=0)
+    [store], stranger = cluster.stores, s3_client(cluster.store_urls[0], "crossdock", "a guess")
+    cluster.coordinator.kill()
+    client_of(cluster).create_multipart_upload(Bucket="crossdock", Key="spool/waiting")
+    # Longer than it keeps an idle upload.
+    for _ in range(50):
+        with pytest.raises(ClientError):
+            stranger.head_bucket(Bucket="crossdock")
+        time.sleep(1)
+    assert any((store.dir / "uploads").iterdir())

@@ -10,7 +10,7 @@ from harness.tap import Tap, cluster_behind_a_tap
 
 def start_successor(cluster, tap):
     cluster.coordinator.should_run = False
-    successor = cluster.add_node("coordinator", list(cluster.coordinator.options))
+    successor = cluster.add_silent_successor()
     successor.environment |= tap.environment
     return successor.start()
 

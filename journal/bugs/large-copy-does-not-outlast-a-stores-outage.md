@@ -1,6 +1,6 @@
 # A large `COPY` does not outlast a store's outage of 50 s
 
-Broken promise. Partly fixed.
+Broken promise. Fixed.
 
 **How it showed.** The store was killed while a file was half uploaded, and started again 50 s later. The `COPY` failed with
 XX001, though writes wait for two minutes.
@@ -9,10 +9,10 @@ XX001, though writes wait for two minutes.
 of its clock.
 
 **Fix.** It counts its own rounds of tidying, and drops an upload only some time after others have reached it while a touch was
-overdue. Counting only the rounds that had a request failed, since an idle coordinator asks just twice a minute. Allowing more
-than the writers' two minutes would keep a dead writer's parts past the 60 s that are promised. So a writer that alone is cut off
-or paused for over 30 s still loses its upload.
+overdue. Counting only the rounds that had a request failed, since an idle coordinator asks just twice a minute. A writer that alone
+was cut off for over 30 s still lost its upload, and a stranger's request counted as having reached the store. Now only signed requests count, and the upload
+of a table's file is kept for 15 minutes. A dead writer's parts still go at once: our stores list their uploads, and the sweeper aborts them as it does on S3.
 
-**Test.** `crates/store/tests/store/uploads.rs`, `an_upload_is_not_taken_for_abandoned_by_the_time_of_day`
+**Cost.** The sweeper makes one more request of each store in a pass that looks at a folder. An upload's folder holds its key.
 
-What is left is in `tests/known_issues/test_disks.py`. To close it, the coordinator would have to list and abort uploads on our stores, as it does on S3.
+**Test.** `crates/store/tests/store/uploads.rs`, `an_upload_is_not_taken_for_abandoned_by_the_time_of_day`, and the last three tests of `tests/test_store.py`

@@ -12,8 +12,16 @@ successor. If they have stayed, it goes ahead after a second, because a coordina
 which the cluster must be watched and queries cancelled. Such a session gets nothing from the catalog, and after 10 s of silence no
 text or plan of another user's statement. It can still list the workers, and an administrator's can cancel queries.
 
-**Cost.** A login, and each HTTP request with a password, reads the root. During an outage of the first store, administrators do not
-see others' SQL.
+That left it open for as long as the cut lasted. So the root now lists where the latest eight coordinators listened, and a successor keeps calling each until
+it has heard. It begins 1.5 s before its first commit. Tokens, which were never checked, now wait for the same check as passwords unless one is recent.
 
-**Test.** `tests/test_replaced_coordinator.py::test_one_that_is_cut_off_answers_nothing_from_its_catalog`, and the two tests after it.
+**What cannot be fixed.** A coordinator that is cut off from the store and from its successor, together with a worker. It sees exactly what it would see if the
+store were down and nobody had replaced it, and then `CANCEL QUERY` must work, which takes a login. A lease on logins does not help: it would have to last for the
+2 minutes that queries wait for a store, and the successor would have to hold back every `DROP USER` and new password for as long after each failover. What a
+dropped user gains is a list of the workers and of queries that can never end well, and the texts of those for 10 s.
+
+**Cost.** A login, and each HTTP request with a password, reads the root. During an outage of the first store, administrators do not
+see others' SQL. The root and the workers' protocol have a new member each. A coordinator calls a predecessor that never answers every 2 s.
+
+**Test.** `tests/test_replaced_coordinator.py::test_one_that_is_cut_off_answers_nothing_from_its_catalog`, and the tests after it.
 What is left is in `tests/known_issues/test_disks.py`.

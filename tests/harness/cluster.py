@@ -40,6 +40,20 @@ def preloading(folder, source):
     return {"LD_PRELOAD": str(library)}
 
 
+UNREACHABLE_PORT = """
+#include <arpa/inet.h>
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int connect(int socket, const struct sockaddr *to, socklen_t length) {
+    if (to->sa_family == AF_INET && ntohs(((struct sockaddr_in *)to)->sin_port) == atoi(getenv("UNREACHABLE_PORT")))
+        return errno = EHOSTUNREACH, -1;
+    return syscall(SYS_connect, socket, to, length);
+}
+"""
+
+
 def free_ports(host, count):
     """From below the ephemeral range, so that no client takes one while its node restarts."""
     ports = set()
@@ -94,6 +108,7 @@ class Node:
     def copy_disk(self, to):
         """As a snapshot of a running machine would."""
         self.pause()
+        self.dir.mkdir(exist_ok=True)  # One that has just been started on an empty disk may not have made it yet.
         shutil.copytree(self.dir, to)
         self.resume()
         return to
@@ -162,8 +177,9 @@ class Cluster:
         self.secret, self.password = secrets.token_hex(24), secrets.token_hex(12)
         self.environment = (base_environment() | (environment or {})
                             | {"CROSSDOCK_SECRET": self.secret, "CROSSDOCK_PASSWORD": self.password})
+        # Or every first start would wait for a worker that remembers an earlier cluster.
+        self.environment.setdefault("CROSSDOCK_EMPTY_STORES", "found")
         if not workers:
-            # Or its coordinator would wait for a worker to say that the stores are new.
             self.environment.setdefault("CROSSDOCK_WITNESS_SECONDS", "0")
         self._hosts = network
         self._network = network.subnet if network else f"127.{128 + secrets.randbelow(127)}.{secrets.randbelow(256)}"
@@ -188,6 +204,12 @@ class Cluster:
         if self._hosts:
             self.nodes[-1].launcher = self._hosts.add_host(name, host)
         return self.nodes[-1]
+
+    def add_silent_successor(self, options=None):
+        """A coordinator that cannot reach its predecessors to tell them that they have been replaced. It is not started."""
+        node = self.add_node("coordinator", list(options or self.coordinator.options))
+        node.environment |= preloading(self.dir, UNREACHABLE_PORT) | {"UNREACHABLE_PORT": str(self.worker_port)}
+        return node
 
     def add_worker(self, coordinator=None):
         """The worker is not started."""

@@ -1,9 +1,6 @@
 """Known issues of old and empty disks, and of coordinators that have been replaced."""
-import os
 import subprocess
 import time
-from contextlib import closing
-from http.client import HTTPConnection
 
 import psycopg
 import pytest
@@ -12,9 +9,9 @@ from harness import Relay, Running, wait_until
 from harness.clients import silent_query, wait_for_state
 
 
-@pytest.mark.xfail(strict=True, reason="if the only workers to be heard have lost their disks too, emptied stores are taken for new ones")
-def test_emptied_stores_are_not_served_while_one_worker_of_two_remembers(start_cluster):
-    cluster = start_cluster(workers=2)
+@pytest.mark.xfail(strict=True, reason="unless founding is ruled out, emptied stores are taken for new once the time for witnesses is up")
+def test_emptied_stores_are_not_served_however_late_the_only_witness_is(start_cluster):
+    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 1, "--empty-stores", "wait"])
     cluster.query("CREATE TABLE t AS SELECT 1 AS id")
     *emptied, witness = cluster.nodes
     witness.kill()
@@ -22,20 +19,20 @@ def test_emptied_stores_are_not_served_while_one_worker_of_two_remembers(start_c
         node.kill(wipe_disk=True)
     for node in emptied:
         node.start()
-    this_life = lambda: cluster.coordinator.log().rpartition("starting role")[2]
-    wait_until(lambda: "registered" in cluster.workers[0].log().rpartition("starting role")[2], "the empty worker to be heard")
-    assert "coordinating" not in this_life()
+    with pytest.raises(AssertionError):
+        wait_until(lambda: "coordinating" in cluster.coordinator.log().rpartition("starting role")[2], "a new cluster", timeout_s=30)
 
 
-@pytest.mark.xfail(strict=True, reason="a replaced coordinator that is cut off from the store, and still has a worker, lets in a dropped user")
-def test_a_replaced_coordinator_lets_in_no_dropped_user(start_cluster):
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a replaced coordinator that is cut off, with a worker, from both the store and its successor lets in a dropped user")
+def test_a_replaced_coordinator_that_nobody_can_tell_lets_in_no_dropped_user(start_cluster):
     cluster = start_cluster(workers=1, start=False)
     relay, direct = Relay(cluster.stores[0].host, cluster.store_port), list(cluster.coordinator.options)
     cluster.coordinator.options[1] = f"http://{relay.address}"
     cluster.restore().query("CREATE USER eve PASSWORD 'a-long-phrase'")
     at_the_old = cluster.url("eve", "a-long-phrase")
     relay.cut()
-    cluster.host = cluster.add_node("coordinator", direct).start().host
+    cluster.host = cluster.add_silent_successor(direct).start().host
     cluster.wait_for_workers(0)
     cluster.query("DROP USER eve")
     with pytest.raises(psycopg.OperationalError):
@@ -82,23 +79,3 @@ def test_a_late_file_of_a_committed_write_is_deleted_after_many_other_commits(st
     late = first.with_name("late.parquet")
     late.write_bytes(first.read_bytes())
     wait_until(lambda: not late.exists(), "the late file to go", timeout_s=10)
-
-
-@pytest.mark.xfail(strict=False, reason="a store that others can reach drops the upload of a writer that is cut off for about a minute")
-def test_a_large_copy_outlasts_a_cut_between_the_coordinator_and_the_store(start_cluster):
-    """It races with the COPY, which may be between two files."""
-    cluster = start_cluster(workers=1, start=False)
-    [store] = cluster.stores
-    relay = Relay(store.host, cluster.store_port)
-    cluster.coordinator.options[1] = f"http://{relay.address}"
-    cluster.restore().query("CREATE TABLE t (noise text)")
-    with cluster.connect() as connection, connection.cursor().copy("COPY t FROM STDIN") as stream:
-        while not any((store.dir / "uploads").glob("*/1")):
-            stream.write("".join(os.urandom(512).hex() + "\n" for _ in range(1000)))
-        relay.cut()
-        for _ in range(55):
-            with closing(HTTPConnection(store.host, cluster.store_port)) as other:
-                other.request("GET", "/")
-                other.getresponse()
-            time.sleep(1)
-        relay.heal()

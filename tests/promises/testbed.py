@@ -40,7 +40,7 @@ class Testbed:
         self.bucket = None if stores else self._start_s3()
         self.own_stores = self.stores[:stores]
         urls = ",".join(f"http://{store.host}:9000" for store in self.own_stores) or self.bucket.cluster_options["store_urls"][0]
-        self.coordinators = [self._add("coordinator", number, ["--store", urls]) for number in range(2)]
+        self.coordinators = [self._add("coordinator", number, ["--store", urls, "--empty-stores", "found"]) for number in range(2)]
         options = ["--coordinator", f"{COORDINATOR_NAME}:7400", "--cores", cores, "--memory", f"{memory_mib}MiB"]
         self.workers = [self._add("worker", number, options) for number in range(workers)]
         for number, worker in enumerate(self.workers):

@@ -15,6 +15,7 @@ use uuid::Uuid;
 
 use crate::Shared;
 use crate::root::Root;
+use crate::root_store::RootStore;
 use crate::stores::{self, Mark, Marks, Sequence};
 
 /// Each holds up to about 15 MiB.
@@ -53,6 +54,8 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
         };
         let listings = list_each(storage, TABLES_FOLDER).await?;
         check_unchanged().await?;
+        // A successor may have new files under names that can be used again.
+        RootStore::new(storage).read_ours(root).await?;
         delete_waste(storage, &listings, &is_behind).await?;
         copy_missing(storage, &listings, &is_behind).await?;
         check_unchanged().await?;
@@ -124,8 +127,7 @@ async fn list_each(storage: &Storage, folder: &str) -> Result<Vec<Listing>> {
 async fn delete_waste(storage: &Storage, listings: &[Listing], is_behind: &[bool]) -> Result<()> {
     let mut deletions = Vec::new();
     for position in (0..listings.len()).filter(|&position| is_behind[position]) {
-        // If we are slow, a successor may by then have a new file under a name that can be used again.
-        for path in listings[position].keys().filter(|path| !may_have_been_reused(path)) {
+        for path in listings[position].keys() {
             let lacks_it = |holder: usize| !is_behind[holder] && !listings[holder].contains_key(path);
             if storage.holders_of(path).any(lacks_it) {
                 deletions.push(async move { storage.store(position).delete(path).await });

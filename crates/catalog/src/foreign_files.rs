@@ -46,7 +46,11 @@ impl Catalog {
             return Ok(());
         }
         self.confirm_epoch().await?;
-        files.storage.delete(path).await
+        files.storage.delete(path).await?;
+        match files.storage.store_count() {
+            1 => Ok(()),
+            _ => self.shared.ledger.commit_deletions(|_| Ok(())).await,
+        }
     }
 
     /// `None` if no table is in that folder.

@@ -89,6 +89,7 @@ pub use sources::folder::{hive, is_hidden};
 pub use sources::rest::{AttachedAppend, AttachedCatalog};
 pub use subset::{DataFile, RowsToSkip};
 pub use table::{ColumnStatistics, Table, TableStatistics};
+pub use takeover::Candidate;
 pub use top::Top;
 pub use transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
 pub use types::table_type;
@@ -130,18 +131,23 @@ struct Shared {
 
 impl Catalog {
     /// Takes the next epoch, after which no earlier coordinator can commit. Stores that are not
-    /// those of the `remembered` cluster, or have lost more than they can copy from each other, are refused
+    /// those of the remembered cluster, or have lost more than they can copy from each other, are refused
     /// with `StoreLostData`.
+    pub fn open_as(storage: Storage, candidate: Candidate) -> BoxFuture<'static, Result<Self>> {
+        Box::pin(Self::take_over(storage, candidate))
+    }
+
+    /// The same for a process that no successor needs to reach.
     pub fn open(
         storage: Storage,
         remembered: impl IntoIterator<Item = Checkpoint>,
     ) -> BoxFuture<'static, Result<Self>> {
-        Box::pin(Self::open_remembering(storage, remembered.into_iter().collect()))
+        Self::open_as(storage, Candidate { remembered: remembered.into_iter().collect(), address: None })
     }
 
-    async fn open_remembering(storage: Storage, remembered: Vec<Checkpoint>) -> Result<Self> {
+    async fn take_over(storage: Storage, candidate: Candidate) -> Result<Self> {
         let shared = Arc::new(Shared {
-            ledger: Ledger::take_over(&storage, &remembered).await?,
+            ledger: Ledger::take_over(&storage, &candidate).await?,
             files: Files::new(storage.clone(), Reader::new(storage, READER_CACHE_BYTES)),
             versions: Cache::new(VERSION_CACHE_BYTES, |version| version.memory_bytes()),
             live_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
@@ -156,6 +162,7 @@ impl Catalog {
         let background = join(sweep::run(shared.clone()), rollback::keep_root_current(shared.clone()));
         let background = join(background, sources::staging::keep_cleaning(shared.clone()));
         let background = join(background, catch_up::keep_history_copied(shared.clone()));
+        let background = join(background, founding::serve_probation(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
         let writer = shared.clone();
         let commits =
@@ -176,6 +183,11 @@ impl Catalog {
 
     pub fn cluster(&self) -> ClusterId {
         self.shared.ledger.root().cluster
+    }
+
+    /// Where the latest coordinators listened for workers, this one included.
+    pub fn coordinator_addresses(&self) -> Vec<String> {
+        self.shared.ledger.root().addresses.clone()
     }
 
     /// Fails with `Superseded` if another coordinator has opened the catalog, and with

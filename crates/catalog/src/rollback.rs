@@ -36,7 +36,8 @@ pub(crate) struct Witnesses {
 /// Whom a new coordinator must hear from before it may believe the stores.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Awaited {
-    /// The stores are empty. A worker that remembers a cluster can say that they are not new.
+    /// The stores are empty. A worker that remembers a cluster can say that they are not new. One that remembers
+    /// nothing says nothing, since it may have lost its disk too.
     AnyWorker,
     /// The hosts of the workers that may remember more than the stores do.
     Workers(BTreeSet<String>),
@@ -102,11 +103,11 @@ impl Catalog {
         ledger.root().has_had_no_worker && ledger.witnesses.workers.lock().is_empty()
     }
 
-    /// Whether a worker that remembers the `other` cluster shows that our stores were not new, but emptied.
-    pub fn must_give_way_to(&self, other: ClusterId) -> bool {
+    /// Whether the worker at `host`, which remembers the `other` cluster, shows that our stores were not new, but emptied.
+    pub fn must_give_way_to(&self, other: ClusterId, host: &str) -> bool {
         self.has_had_no_worker()
             || self.epoch() == Epoch(1) && self.tables().is_empty()
-            || founding::has_displaced(self.cluster(), other)
+            || founding::may_have_displaced(&self.shared.ledger.root(), other, Some(host))
     }
 
     pub async fn awaited_witnesses(storage: &Storage) -> Result<Awaited> {
@@ -122,7 +123,7 @@ impl Catalog {
         Ok(match RootStore::new(storage).read_first().await? {
             Some((root, _)) if root.cluster == commit.cluster => !root.includes(commit),
             Some((root, _)) => {
-                root.has_had_no_worker || founding::has_displaced(root.cluster, commit.cluster)
+                root.has_had_no_worker || founding::may_have_displaced(&root, commit.cluster, None)
             }
             None => true,
         })

@@ -27,6 +27,7 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 use uuid::Uuid;
 
+use crate::founding::Probation;
 use crate::lineage::Lineage;
 use crate::locks::{TableLock, TableLocks};
 use crate::names::{already_exists, changed_meanwhile, missing_schema};
@@ -36,7 +37,7 @@ use crate::root_store::RootStore;
 use crate::sources::staging::Leftovers;
 use crate::stores::{self, Sequence, Stores};
 use crate::sweep::Chore;
-use crate::{DEFAULT_SCHEMA, View, checksum, takeover};
+use crate::{Candidate, DEFAULT_SCHEMA, View, checksum, takeover};
 
 /// Members that this version does not know are refused, since writing the root again would erase them. The versions
 /// that wrote format 1 passed over them instead, and the number keeps those out.
@@ -81,6 +82,11 @@ pub(crate) struct Root {
     pub workers: BTreeSet<String>,
     #[serde(default)]
     pub has_had_no_worker: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub probation: Option<Probation>,
+    /// Where the latest coordinators listened for workers, each `host:port` once, oldest first.
+    #[serde(default)]
+    pub addresses: Vec<String>,
     /// Names the last commit, so that its author can tell whether a write landed. A successor leaves it.
     commit: Uuid,
     /// Makes rivals' documents differ even when they take the same epoch from the same root.
@@ -136,6 +142,8 @@ impl Root {
             marked_revision: 0,
             workers: BTreeSet::new(),
             has_had_no_worker: true,
+            probation: Some(Probation::default()),
+            addresses: Vec::new(),
             commit: Uuid::nil(),
             coordinator: Uuid::nil(),
             schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), BTreeMap::new())]),
@@ -377,8 +385,8 @@ struct Seen {
 }
 
 impl Ledger {
-    pub async fn take_over(storage: &Storage, remembered: &[Checkpoint]) -> Result<Self> {
-        let (root, version, reached) = takeover::take_over(storage, remembered).await?;
+    pub async fn take_over(storage: &Storage, candidate: &Candidate) -> Result<Self> {
+        let (root, version, reached) = takeover::take_over(storage, candidate).await?;
         let witnesses = Witnesses::new(&root);
         if root.sequence.is_none() {
             // The stores have just been given their second copies.
@@ -449,6 +457,17 @@ impl Ledger {
         Err(ErrorKind::StoreUnavailable.with("the first store keeps restarting"))
     }
 
+    /// Commits a `change` after which nobody looks again for some files that have just been deleted. A disk that
+    /// comes back with them then counts as behind, and loses them as it catches up.
+    pub async fn commit_deletions<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
+        self.stores.raise(self.root().checkpoint()).await?;
+        self.commit(|root| {
+            root.sequence = Some(self.stores.reached());
+            change(root)
+        })
+        .await
+    }
+
     /// Applies `change` durably and at most once. If the store fails or this future is dropped, the
     /// change may still land, until [`Self::settle`] returns.
     pub async fn commit<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
@@ -498,6 +517,7 @@ impl Ledger {
         root.sequence = Some(self.stores.reached());
         root.workers = self.witnesses.workers.lock().clone();
         root.has_had_no_worker &= root.workers.is_empty();
+        root.probation.iter_mut().for_each(|probation| probation.note_workers(&root.workers));
         root.commit = Uuid::new_v4();
         root
     }

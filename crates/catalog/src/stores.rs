@@ -6,6 +6,7 @@
 //! With several stores, a commit that adds files first raises every mark to a new [`Sequence`], then checks that
 //! the files are there, and then names that sequence in the root. So a disk whose mark has reached the root's
 //! sequence has every committed file, and any other is behind. It is put right by [`crate::catch_up`].
+//! The marks are also raised after files have been deleted for good, so a disk that still has those is behind too.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -176,9 +177,7 @@ impl Stores {
     /// Says which of the files at `paths` is missing. If none is, every copy of each is on a disk whose mark has got
     /// to [`Self::reached`].
     pub async fn find_loss(&self, paths: &[String], ours: Checkpoint) -> Result<Option<Error>> {
-        if self.storage.store_count() > 1 {
-            self.raise(ours).await?;
-        }
+        self.raise(ours).await?;
         let copies =
             paths.iter().flat_map(|path| self.storage.holders_of(path).map(move |holder| (path, holder)));
         let lookups = copies.map(|(path, holder)| async move {
@@ -198,7 +197,10 @@ impl Stores {
     }
 
     /// One raising serves all who asked before it began.
-    async fn raise(&self, ours: Checkpoint) -> Result<()> {
+    pub async fn raise(&self, ours: Checkpoint) -> Result<()> {
+        if self.storage.store_count() == 1 {
+            return Ok(());
+        }
         let needed = Sequence(ours.epoch, self.requests.fetch_add(1, SeqCst) + 1);
         let _turn = self.raising.lock().await;
         if self.reached() >= needed {

@@ -369,7 +369,7 @@ impl Sweeper {
                 {
                     ledger.confirm_current().await?;
                     Expired::find(files, table_folder, path, successor).await?.delete(files).await?;
-                    ledger.commit(|root| Ok(root.chores.remove(path))).await?;
+                    ledger.commit_deletions(|root| Ok(root.chores.remove(path))).await?;
                 }
                 return Ok(false);
             }
@@ -416,7 +416,7 @@ impl Sweeper {
             return Ok(());
         }
         abort_uploads_in(&self.shared, &retired).await;
-        let commit = self.shared.ledger.commit(|root| {
+        let commit = self.shared.ledger.commit_deletions(|root| {
             retired.iter().for_each(|path| _ = root.chores.remove(*path));
             Ok(())
         });

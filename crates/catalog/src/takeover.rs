@@ -17,14 +17,22 @@ const TRIES_BEFORE_ASKING: u32 = 3;
 /// Registered tables lie elsewhere, and say nothing of where the cluster is.
 const TABLES_TO_ASK: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// So many of the latest coordinators are told by each successor that they have been replaced.
+const MAX_ADDRESSES: usize = 8;
+
+/// A coordinator that is about to take over.
+#[derive(Default)]
+pub struct Candidate {
+    /// What it and the workers in reach know to have been saved.
+    pub remembered: Vec<Checkpoint>,
+    /// Where its successors can reach it, as `host:port`.
+    pub address: Option<String>,
+}
 
 /// Returns our first root, its version on the first store, and the sequence that every store's mark has reached.
-pub(crate) async fn take_over(
-    storage: &Storage,
-    remembered: &[Checkpoint],
-) -> Result<(Root, Version, Sequence)> {
+pub(crate) async fn take_over(storage: &Storage, candidate: &Candidate) -> Result<(Root, Version, Sequence)> {
     storage.store(0).check_conditional_writes().await?;
-    let (root, version) = keep_trying(|tries| take_next_epoch(storage, remembered, tries)).await?;
+    let (root, version) = keep_trying(|tries| take_next_epoch(storage, candidate, tries)).await?;
     let reached = keep_trying(|_| catch_up::run(storage, &root)).await?;
     Ok((root, version, reached))
 }
@@ -44,15 +52,11 @@ async fn keep_trying<T, F: Future<Output = Result<T>>>(work: impl Fn(u32) -> F) 
     }
 }
 
-async fn take_next_epoch(
-    storage: &Storage,
-    remembered: &[Checkpoint],
-    tries: u32,
-) -> Result<(Root, Version)> {
+async fn take_next_epoch(storage: &Storage, candidate: &Candidate, tries: u32) -> Result<(Root, Version)> {
     let roots = RootStore::new(storage);
     // Marks are read first: they are written after the root, so it must include what they remember.
     let marks = Marks::read(storage).await?;
-    let witnesses: Vec<_> = remembered.iter().copied().chain(marks.checkpoints()).collect();
+    let witnesses: Vec<_> = candidate.remembered.iter().copied().chain(marks.checkpoints()).collect();
     if let Some(mark) = marks.checkpoints().next() {
         marks.check_places(mark.cluster)?;
     }
@@ -79,6 +83,11 @@ async fn take_next_epoch(
     }
     let mut root = root.taken_over(version.as_ref().and_then(Version::incarnation));
     root.location = Some(location);
+    if let Some(address) = &candidate.address {
+        root.addresses.retain(|earlier| earlier != address);
+        root.addresses.push(address.clone());
+        root.addresses.drain(..root.addresses.len().saturating_sub(MAX_ADDRESSES));
+    }
     if root.epoch == Epoch(1) {
         root.sequence = Some(Sequence::first_of(Epoch(0)));
     }

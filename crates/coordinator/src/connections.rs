@@ -1,7 +1,7 @@
 //! Talks to workers, on threads that do nothing else, so that a heartbeat never waits behind
 //! planning or a client's rows.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use crossdock_link::{Listener, MAX_MESSAGE_BYTES, Receiver, Sender};
 use crossdock_plan::Relation;
 use crossdock_planner::{Outputs, Stage};
 use crossdock_protocol::messages::{
-    Assignment, Registration, Stores, ToCoordinator, ToWorker, Usage, Welcome,
+    Assignment, LEASE, Registration, Stores, ToCoordinator, ToWorker, Usage, Welcome,
 };
 use crossdock_protocol::{Checkpoint, ClusterId, Error, ErrorKind, Result, Secret, WorkerId};
 use crossdock_resources::essential;
@@ -120,7 +120,13 @@ async fn keep_time(control: Arc<Control>) {
 pub(crate) struct Reception {
     listener: Listener<ToWorker, ToCoordinator>,
     /// The workers that came before the catalog was open, by their incarnations.
-    early: HashMap<u64, (Connection, Registration)>,
+    early: HashMap<u64, EarlyWorker>,
+}
+
+struct EarlyWorker {
+    connection: Connection,
+    registration: Registration,
+    arrived: Instant,
 }
 
 impl Reception {
@@ -133,61 +139,71 @@ impl Reception {
     }
 
     /// A coordinator whose own disk is empty or old cannot tell that the stores' are too, but a worker can.
-    /// Waits for the `awaited` workers for up to `patience`, and for a moment for any other. A worker that remembers
-    /// nothing may have lost its disk too, so after one of those the others are still given a moment.
+    /// Waits for the `awaited` workers for up to `patience`, and for a moment for any other that remembers something.
     pub(crate) async fn hear_witnesses(mut self, awaited: Awaited, patience: Duration) -> Self {
-        let mut absent = match &awaited {
-            Awaited::AnyWorker => BTreeSet::from(["any".to_owned()]),
-            Awaited::Workers(hosts) => hosts.clone(),
-        };
         let began = Instant::now();
         let mut last_arrival = began;
         let mut has_said_why = false;
         let mut arriving = FuturesUnordered::new();
-        while !absent.is_empty() || self.early.values().all(|(_, worker)| worker.checkpoint.is_none()) {
-            let deadline = match has_said_why && !absent.is_empty() {
-                true => began + patience,
-                false => (last_arrival + FIRST_WORKER_WAIT).min(began + patience.max(FIRST_WORKER_WAIT)),
+        loop {
+            let absent = self.absent_among(&awaited);
+            let deadline = match (absent.is_empty(), has_said_why) {
+                (true, _) if self.has_heard_a_witness() => return self,
+                (true, _) => (last_arrival + FIRST_WORKER_WAIT).min(began + patience.max(FIRST_WORKER_WAIT)),
+                (false, false) => began + FIRST_WORKER_WAIT,
+                (false, true) => began + patience,
             };
             tokio::select! {
                 connection = self.listener.accept() => arriving.push(registration(connection, None)),
                 Some(arrived) = arriving.next() => if let Some((connection, registration)) = arrived {
-                    absent.retain(|host| awaited != Awaited::AnyWorker && *host != registration.host);
-                    if self.early.insert(registration.incarnation, (connection, registration)).is_none() {
+                    let worker = EarlyWorker { connection, registration, arrived: Instant::now() };
+                    if self.early.insert(worker.registration.incarnation, worker).is_none() {
                         last_arrival = Instant::now();
                     }
                 },
                 () = sleep_until(deadline) => {
                     if absent.is_empty() || deadline >= began + patience {
-                        break;
+                        if has_said_why && !absent.is_empty() {
+                            tracing::warn!(?absent, "taking the stores as they are, without hearing from these workers");
+                        }
+                        return self;
                     }
                     tracing::info!(?absent, ?patience, "waiting for workers, which may remember more than the stores");
                     has_said_why = true;
                 }
             }
         }
-        if has_said_why && !absent.is_empty() {
-            tracing::warn!(?absent, "taking the stores as they are, without hearing from these workers");
+    }
+
+    fn absent_among<'a>(&self, awaited: &'a Awaited) -> Vec<&'a str> {
+        let is_absent = |host: &&str| self.early.values().all(|worker| worker.registration.host != *host);
+        match awaited {
+            Awaited::AnyWorker if self.has_heard_a_witness() => Vec::new(),
+            Awaited::AnyWorker => vec!["any that remembers a cluster on these empty stores"],
+            Awaited::Workers(hosts) => hosts.iter().map(String::as_str).filter(is_absent).collect(),
         }
-        self
+    }
+
+    fn has_heard_a_witness(&self) -> bool {
+        self.early.values().any(|worker| worker.registration.checkpoint.is_some())
     }
 
     pub(crate) fn early_workers(&self) -> Vec<Registration> {
-        self.early.values().map(|(_, registration)| registration.clone()).collect()
+        self.early.values().map(|worker| worker.registration.clone()).collect()
     }
 
     async fn serve(mut self, host: Arc<Host>) {
         let mut workers = JoinSet::new();
-        for (_, (connection, registration)) in self.early.drain() {
-            workers.spawn(essential(host.clone().attend(connection, registration)));
+        // A worker's first lease counts from when it asked. One that has waited for long had better ask again.
+        for (_, worker) in self.early.drain().filter(|(_, worker)| worker.arrived.elapsed() < LEASE / 2) {
+            workers.spawn(essential(host.clone().attend(worker.connection, worker.registration)));
         }
         loop {
             tokio::select! {
                 connection = self.listener.accept() => {
                     let host = host.clone();
                     workers.spawn(async move {
-                        let checkpoint = Some(*host.catalog.checkpoints().borrow());
-                        if let Some((connection, registration)) = registration(connection, checkpoint).await {
+                        if let Some((connection, registration)) = registration(connection, Some(&host)).await {
                             essential(host.attend(connection, registration)).await;
                         }
                     });
@@ -200,19 +216,25 @@ impl Reception {
     }
 }
 
-/// A worker that only inquires is told of `checkpoint`, if the catalog is open.
-async fn registration(
-    mut connection: Connection,
-    checkpoint: Option<Checkpoint>,
-) -> Option<(Connection, Registration)> {
-    match timeout(REGISTRATION_TIMEOUT, connection.receiver.receive()).await {
-        Ok(Ok(ToCoordinator::Register(registration))) => Some((connection, registration)),
-        Ok(Ok(ToCoordinator::Inquire)) => {
-            connection.sender.send(&ToWorker::Remember(checkpoint?)).await.ok();
-            None
-        }
-        _ => None,
+/// Other callers are answered here, once the catalog is open and there is a `host`.
+async fn registration(mut connection: Connection, host: Option<&Host>) -> Option<(Connection, Registration)> {
+    let announced = match timeout(REGISTRATION_TIMEOUT, connection.receiver.receive()).await {
+        Ok(Ok(ToCoordinator::Register(registration))) => return Some((connection, registration)),
+        Ok(Ok(ToCoordinator::Inquire)) => None,
+        Ok(Ok(ToCoordinator::Announce(theirs))) => Some(theirs),
+        _ => return None,
+    };
+    let host = host?;
+    let ours = *host.catalog.checkpoints().borrow();
+    connection.sender.send(&ToWorker::Remember(ours)).await.ok();
+    if let Some(theirs) =
+        announced.filter(|theirs| theirs.cluster == ours.cluster && theirs.epoch > ours.epoch)
+    {
+        let message =
+            format!("this coordinator (epoch {}) has been replaced by epoch {}", ours.epoch, theirs.epoch);
+        host.control.close(ErrorKind::Superseded.with(message));
     }
+    None
 }
 
 struct Host {
@@ -237,7 +259,7 @@ impl Host {
             tracing::error!(%peer, %refusal, "refused a worker");
             // Whether or not it hears why, the worker is not let in.
             sender.send(&ToWorker::Refused(refusal.clone())).await.ok();
-            return self.doubt_the_stores(remembered, refusal);
+            return self.doubt_the_stores(remembered, &registration.host, refusal);
         }
         self.catalog.add_witness(registration.host.clone());
         // Room for a start and a stop in every slot, and for the leases of a worker that is not reading.
@@ -267,12 +289,12 @@ impl Host {
     }
 
     /// Stops this coordinator if the refused worker's memory is better evidence than the stores.
-    fn doubt_the_stores(&self, remembered: Checkpoint, refusal: Error) {
+    fn doubt_the_stores(&self, remembered: Checkpoint, host: &str, refusal: Error) {
         if remembered.cluster == self.catalog.cluster() {
             if matches!(refusal.kind, ErrorKind::StoreLostData | ErrorKind::Superseded) {
                 self.control.close(refusal);
             }
-        } else if self.catalog.must_give_way_to(remembered.cluster) {
+        } else if self.catalog.must_give_way_to(remembered.cluster, host) {
             self.catalog.record_last_checkpoint(remembered);
             self.control.close(refusal);
         }
@@ -289,7 +311,7 @@ impl Host {
                 Ok(ToCoordinator::Uploaded { attempt, scope, outcome }) => {
                     self.control.finish_upload(worker, attempt, scope, outcome);
                 }
-                Ok(ToCoordinator::Register(_) | ToCoordinator::Inquire) => {
+                Ok(ToCoordinator::Register(_) | ToCoordinator::Inquire | ToCoordinator::Announce(_)) => {
                     return ErrorKind::Protocol.with("it registered twice");
                 }
                 Ok(ToCoordinator::Part { .. }) => {

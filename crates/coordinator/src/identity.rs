@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossdock_catalog::{Awaited, Catalog};
+use crossdock_catalog::{Awaited, Candidate, Catalog};
 use crossdock_protocol::messages::Registration;
 use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result};
 use crossdock_resources::CheckpointFile;
@@ -16,12 +16,38 @@ const PROBES_BETWEEN_REMINDERS: u64 = 200;
 /// How long a worker that has left may still be listed as a witness.
 const WITNESS_LIST_INTERVAL: Duration = Duration::from_secs(60);
 
+/// What a coordinator makes of stores that are all empty. They may be new, or have lost their disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EmptyStores {
+    /// They are new, unless a worker that remembers a cluster is heard within the time for witnesses.
+    Wait,
+    /// The operator knows that they are new.
+    Found,
+    /// The operator knows that they are not.
+    Refuse,
+}
+
 /// The workers that must be heard before the stores are believed.
-pub(crate) async fn awaited_workers(storage: &Storage, file: &CheckpointFile) -> Result<Awaited> {
-    match Catalog::awaited_witnesses(storage).await? {
-        // We know for ourselves that the stores are not new.
-        Awaited::AnyWorker if file.read()?.is_some() => Ok(Awaited::Workers([].into())),
-        awaited => Ok(awaited),
+pub(crate) async fn awaited_workers(
+    storage: &Storage,
+    file: &CheckpointFile,
+    empty_stores: EmptyStores,
+) -> Result<Awaited> {
+    let awaited = Catalog::awaited_witnesses(storage).await?;
+    if awaited != Awaited::AnyWorker {
+        return Ok(awaited);
+    }
+    match empty_stores {
+        // We know for ourselves that the stores are not new, and the takeover will say so.
+        _ if file.read()?.is_some() => Ok(Awaited::Workers([].into())),
+        EmptyStores::Wait => Ok(awaited),
+        EmptyStores::Found => Ok(Awaited::Workers([].into())),
+        EmptyStores::Refuse => Err(ErrorKind::Configuration
+            .with("the stores hold no cluster, and this coordinator may not found one")
+            .with_hint(
+                "If they came back empty, give them their disks. A new cluster needs a password for the user admin \
+                 in CROSSDOCK_PASSWORD, and is founded at once with --empty-stores found.",
+            )),
     }
 }
 
@@ -32,6 +58,7 @@ pub(crate) async fn open_catalog(
     file: CheckpointFile,
     workers: &[Registration],
     restore_revision: Option<u64>,
+    address: String,
 ) -> Result<Catalog> {
     let of_workers = workers.iter().filter_map(|worker| worker.checkpoint);
     let mut remembered: Vec<Checkpoint> = file.read()?.into_iter().chain(of_workers).collect();
@@ -41,7 +68,7 @@ pub(crate) async fn open_catalog(
     if let Some(revision) = restore_revision {
         Catalog::restore(storage, revision, &remembered).await?;
     }
-    let catalog = Catalog::open(storage.clone(), remembered).await?;
+    let catalog = Catalog::open_as(storage.clone(), Candidate { remembered, address: Some(address) }).await?;
     catalog.record_checkpoints_in(file);
     Ok(catalog)
 }

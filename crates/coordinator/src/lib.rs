@@ -13,7 +13,7 @@
 //! `run` holds a query's manifests, and `directory` tells workers about each other.
 //! `record` and `registry` remember what happened, and `janitor` deletes what is no longer needed.
 //! `identity` and `tenure` make sure that these are our stores, and that we are their coordinator.
-//! `standby` decides when one coordinator takes over from another.
+//! `standby` decides when one coordinator takes over from another, and `succession` tells the other.
 //! Nothing that must last is kept on this node's disk. This crate never knows a client protocol.
 
 mod admission;
@@ -41,6 +41,7 @@ mod scouting;
 mod send_queue;
 mod standby;
 mod status;
+mod succession;
 mod tenure;
 mod totals;
 
@@ -65,6 +66,7 @@ use crossdock_storage::Storage;
 pub use explain::ExplainFormat;
 use futures::future::BoxFuture;
 pub use handle::{QueryControl, QueryHandle, Results};
+pub use identity::EmptyStores;
 use janitor::Janitor;
 pub use limits::{Floor, Limits, Seat};
 pub use load::Load;
@@ -96,6 +98,9 @@ pub struct CoordinatorConfig {
     pub restore_revision: Option<u64>,
     /// How long to wait for workers that may remember more than the stores.
     pub witness_patience: Duration,
+    pub empty_stores: EmptyStores,
+    /// By which other coordinators reach this one. It is the host of `address`, unless that stands for all.
+    pub host_name: String,
 }
 
 /// The version of each table that a query reads.
@@ -131,6 +136,7 @@ struct Parts {
     _renewing: AbortOnDropHandle<()>,
     _listing: AbortOnDropHandle<()>,
     _watching: AbortOnDropHandle<()>,
+    _announcing: AbortOnDropHandle<()>,
     load: Arc<Mutex<Load>>,
     _sampling: AbortOnDropHandle<()>,
     _threads: ControlThreads,
@@ -149,22 +155,27 @@ impl Coordinator {
             client_memory_bytes,
             restore_revision,
             witness_patience,
+            empty_stores,
+            host_name,
         } = config;
         // Nobody else can take over what is done here, so it waits for a store as long as a task may.
         let storage = Storage::connect_with_patience(&stores, &secret, crossdock_scheduler::STORE_PATIENCE)?;
         let links = BulkLinks::new(&secret, storage.is_encrypted());
         std::fs::create_dir_all(&folder).map_err(|error| Error::from(error).context(folder.display()))?;
         let threads = ControlThreads::new()?;
-        let reception = threads.run(Reception::open(address, secret)).await??;
+        let reception = threads.run(Reception::open(address, secret.clone())).await??;
         let address = reception.address();
+        let known_as = format!("{host_name}:{}", address.port());
 
         let open = async {
             identity::wait_for_stores(&storage).await?;
             let file = CheckpointFile::in_folder(&folder);
-            let awaited = identity::awaited_workers(&storage, &file).await?;
+            let awaited = identity::awaited_workers(&storage, &file, empty_stores).await?;
             let reception = threads.run(reception.hear_witnesses(awaited, witness_patience)).await?;
             let workers = reception.early_workers();
-            Ok((identity::open_catalog(&storage, file, &workers, restore_revision).await?, reception))
+            let catalog =
+                identity::open_catalog(&storage, file, &workers, restore_revision, known_as.clone());
+            Ok((catalog.await?, reception))
         };
         let (catalog, reception) = match open.await {
             Ok(opened) => opened,
@@ -196,6 +207,11 @@ impl Coordinator {
             _listing: crossdock_resources::spawn(essential(identity::keep_listing_witnesses(
                 catalog.clone(),
                 control.clone(),
+            ))),
+            _announcing: crossdock_resources::spawn(essential(succession::tell_predecessors(
+                catalog.clone(),
+                known_as,
+                secret,
             ))),
             catalog,
             _watching: crossdock_resources::spawn(essential(storage.clone().watch())),
@@ -246,6 +262,15 @@ impl Coordinator {
         Box::pin(
             async move { self.0.tenure.confirm_for_login().await.map_err(|error| self.for_clients(error)) },
         )
+    }
+
+    /// The same before a token is accepted. It trusts a recent check, since tokens come with every request.
+    pub fn confirm_epoch_for_token(&self) -> BoxFuture<'_, Result<()>> {
+        self.0.tenure.note_use();
+        match self.0.tenure.is_confirmed_recently() {
+            true => Box::pin(std::future::ready(Ok(()))),
+            false => self.confirm_epoch_for_login(),
+        }
     }
 
     /// Whether the first store has been silent for so long that a successor may have changed anyone's rights.

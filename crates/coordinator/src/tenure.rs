@@ -73,11 +73,14 @@ impl Tenure {
         self.last_used.send_replace(Instant::now());
     }
 
-    pub(crate) async fn confirm_unless_recent(&self) -> Result<()> {
-        let is_recent = self.confirmed.lock().is_some_and(|(instant, time)| {
+    pub(crate) fn is_confirmed_recently(&self) -> bool {
+        self.confirmed.lock().is_some_and(|(instant, time)| {
             instant.elapsed() < EPOCH_TRUSTED_FOR && time.elapsed().is_ok_and(|age| age < EPOCH_TRUSTED_FOR)
-        });
-        if is_recent { Ok(()) } else { self.confirm_now().await }
+        })
+    }
+
+    pub(crate) async fn confirm_unless_recent(&self) -> Result<()> {
+        if self.is_confirmed_recently() { Ok(()) } else { self.confirm_now().await }
     }
 
     /// Returns once a check that began after this call has succeeded.

@@ -1,5 +1,6 @@
 //! A coordinator's life as a process: standing by, serving, and leaving or handing over.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -140,11 +141,17 @@ async fn hold(mut lease: Lease, release: CancellationToken) -> Result<Option<Cli
     }
 }
 
+/// What comes before the port in the addresses by which other coordinators reach one that listens on `host`.
+pub fn host_name(host: IpAddr) -> String {
+    match host {
+        _ if host.is_unspecified() => rustix::system::uname().nodename().to_string_lossy().into_owned(),
+        IpAddr::V4(host) => host.to_string(),
+        IpAddr::V6(host) => format!("[{host}]"),
+    }
+}
+
 fn addresses_of(frontend: &FrontendConfig) -> ClientAddresses {
-    let address = |port| match frontend.host.is_unspecified() {
-        true => format!("{}:{port}", rustix::system::uname().nodename().to_string_lossy()),
-        false => std::net::SocketAddr::new(frontend.host, port).to_string(),
-    };
+    let address = |port| format!("{}:{port}", host_name(frontend.host));
     ClientAddresses {
         postgres: address(frontend.postgres_port),
         flight: address(frontend.flight_port),

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use crossdock_coordinator::CoordinatorConfig;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use crossdock_coordinator::{CoordinatorConfig, EmptyStores};
 use crossdock_frontend::{FrontendConfig, Handover, Tls};
 use crossdock_link::RUNNING_EXECUTABLE;
 use crossdock_protocol::{Error, ErrorKind, Secret};
@@ -104,6 +105,9 @@ pub struct CoordinatorOptions {
     /// How long a start waits for workers that may remember more than stores which are empty or have restarted
     #[arg(long, env = "CROSSDOCK_WITNESS_SECONDS", value_name = "SECONDS", default_value_t = 12)]
     witness_seconds: u32,
+    /// If the stores are empty: wait for --witness-seconds and then found a cluster, found one at once, or refuse to start
+    #[arg(long, env = "CROSSDOCK_EMPTY_STORES", value_name = "ACTION", default_value = "wait", value_parser = parse_empty_stores())]
+    empty_stores: EmptyStores,
 }
 
 #[derive(Args)]
@@ -158,6 +162,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
     // Starting deposes the coordinator before this one, so a start that is bound to fail must not.
     check_ports(host, &[postgres_port, http_port, flight_port, options.worker_port])?;
     let address = SocketAddr::new(host, options.worker_port);
+    let admin_password = settings::password();
     let config = CoordinatorConfig {
         address,
         folder: dir,
@@ -166,6 +171,9 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         spool_limit_bytes: options.spool_limit,
         restore_revision: options.restore_revision,
         witness_patience: Duration::from_secs(options.witness_seconds.into()),
+        // A cluster that was founded without a password could never be served.
+        empty_stores: if admin_password.is_some() { options.empty_stores } else { EmptyStores::Refuse },
+        host_name: coordinate::host_name(host),
         client_memory_bytes: options.client_memory.unwrap_or_else(|| process::memory_bytes() / 2) as usize,
     };
     let tls_files = options.tls_certificate.zip(options.tls_key);
@@ -175,7 +183,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         postgres_port,
         http_port,
         flight_port,
-        admin_password: settings::password(),
+        admin_password,
         tls,
         token_secret: options.standby.then(|| node.secret.clone()),
         history_retention: Duration::from_hours(24 * u64::from(options.history_days)),
@@ -279,6 +287,14 @@ impl Node {
         tracing::info!(role, build, host = %options.host, %folder, "starting");
         Ok(Self { secret, shutdown: process::shutdown_signal()? })
     }
+}
+
+fn parse_empty_stores() -> impl TypedValueParser<Value = EmptyStores> {
+    PossibleValuesParser::new(["wait", "found", "refuse"]).map(|action| match action.as_str() {
+        "wait" => EmptyStores::Wait,
+        "found" => EmptyStores::Found,
+        _ => EmptyStores::Refuse,
+    })
 }
 
 fn parse_bytes_or_zero(text: &str) -> Result<u64, String> {

@@ -20,10 +20,12 @@ pub const LEASE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToCoordinator {
-    /// Always first, but for an `Inquire`.
+    /// Always first, but for an `Inquire` or an `Announce`.
     Register(Registration),
     /// From a worker that serves another coordinator. The answer is a `Remember`, and then the connection closes.
     Inquire,
+    /// From a coordinator that has taken over, to its predecessors. It is answered like an `Inquire`.
+    Announce(Checkpoint),
     Heartbeat(Heartbeat),
     /// Sent once for every `Start`, stopped or not, after the attempt has given back its memory.
     /// Success means that the output would outlast the worker's machine.

@@ -31,7 +31,7 @@ impl Storage {
     pub async fn check_conditional_writes(&self) -> Result<()> {
         const PATH: &str = "catalog/conditions";
         let (shard, location) = self.locate(PATH)?;
-        if shard.bucket.is_none() {
+        if shard.bucket.is_none() || shard.bulk.is_some() {
             return Ok(());
         }
         self.put(PATH, "probe".into()).await?;

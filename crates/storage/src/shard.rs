@@ -37,7 +37,7 @@ pub(crate) struct Shard {
     pub objects: Arc<dyn Objects>,
     /// Only our own stores have it.
     pub bulk: Option<Bulk>,
-    /// Only other services have it, whether they hold the cluster's files or another party's.
+    /// Everything that speaks S3 has it, whether it holds the cluster's files or another party's.
     pub bucket: Option<Bucket>,
     /// `None` if no client outside the cluster could use a signed URL.
     pub presigner: Option<Presigner>,
@@ -60,7 +60,7 @@ pub fn transfer_window() -> Window {
 impl Shard {
     /// Whether it holds the cluster's own files in another service. No other party's bucket is signed for.
     pub fn is_own_bucket(&self) -> bool {
-        self.bucket.is_some() && self.presigner.is_some()
+        self.bulk.is_none() && self.presigner.is_some()
     }
 
     /// Only for the cluster's own store.
@@ -110,7 +110,7 @@ impl Shard {
             url: url.to_owned(),
             root_url: format!("s3://{bucket}/{prefix}").trim_end_matches('/').to_owned(),
             objects: Arc::new(PrefixStore::new(service.clone(), root)),
-            bucket: bulk.is_none().then_some(Bucket { client: service, transport, key_prefix }),
+            bucket: Some(Bucket { client: service, transport, key_prefix }),
             bulk,
             presigner,
             contact,

@@ -1,13 +1,13 @@
 //! Finds and aborts the multipart uploads that a killed process left open.
 //!
 //! An S3 service keeps their parts, and bills for them, until someone aborts them, and no listing of objects shows them.
-//! Our own stores drop idle uploads by themselves.
+//! Our own stores drop idle uploads by themselves, but those of tables' files only after a long time.
 
 use std::time::Duration;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
 use http::Method;
-use object_store::aws::AmazonS3;
+use object_store::aws::{AmazonS3, AwsAuthorizer};
 use object_store::client::{HttpRequest, HttpRequestBody, HttpService};
 use object_store::path::Path;
 use object_store::signer::{SignedUrlOptions, Signer};
@@ -54,7 +54,7 @@ struct Entry {
 }
 
 impl Storage {
-    /// The unfinished uploads under `prefix` that will not go away by themselves.
+    /// The unfinished uploads under `prefix`.
     pub async fn unfinished_uploads(&self, prefix: &str) -> Result<Vec<UnfinishedUpload>> {
         let mut uploads = Vec::new();
         for (store, shard) in self.shards.iter().enumerate() {
@@ -98,11 +98,21 @@ impl Bucket {
             ("upload-id-marker", &previous.next_upload_id_marker),
         ];
         query.extend(markers.into_iter().filter(|(_, marker)| !marker.is_empty()));
-        let options = SignedUrlOptions::new().with_query(query);
-        let url = self.client.signed_url_opts(Method::GET, &Path::ROOT, SIGNATURE_LIFETIME, &options).await;
-
         let mut request = HttpRequest::new(HttpRequestBody::empty());
-        *request.uri_mut() = url.map_err(explain)?.as_str().parse().map_err(unreadable)?;
+        let options = SignedUrlOptions::new().with_query(query.clone());
+        let url = self.client.signed_url_opts(Method::GET, &Path::ROOT, SIGNATURE_LIFETIME, &options).await;
+        let mut url = url.map_err(explain)?;
+        if shard.bulk.is_some() {
+            url.query_pairs_mut().clear().extend_pairs(query);
+        }
+        *request.uri_mut() = url.as_str().parse().map_err(unreadable)?;
+        // A signed URL expires by the store's clock. Our own stores take a signature in the headers whatever its date.
+        if shard.bulk.is_some() {
+            let credential = self.client.credentials().get_credential().await.map_err(explain)?;
+            AwsAuthorizer::new(&credential, "s3", "us-east-1")
+                .try_authorize(&mut request, None)
+                .map_err(explain)?;
+        }
         let response = self.transport.call(request).await.map_err(failed)?;
         let body = response.into_body().bytes().await.map_err(failed)?;
         quick_xml::de::from_reader(&body[..]).map_err(unreadable)

@@ -180,6 +180,22 @@ impl S3 for Bucket {
         }
     }
 
+    /// There are never more than a cluster's writers have open, so one page holds them all.
+    async fn list_multipart_uploads(
+        &self,
+        request: S3Request<ListMultipartUploadsInput>,
+    ) -> Answer<ListMultipartUploadsOutput> {
+        check_bucket(&request.input.bucket)?;
+        let prefix = request.input.prefix.unwrap_or_default();
+        let uploads = self.disk.run(move |disk| disk.list_uploads(&prefix)).await?.into_iter();
+        let entry = |(key, id)| MultipartUpload { key: Some(key), upload_id: Some(id), ..Default::default() };
+        answer(ListMultipartUploadsOutput {
+            uploads: Some(uploads.map(entry).collect()),
+            is_truncated: Some(false),
+            ..Default::default()
+        })
+    }
+
     async fn abort_multipart_upload(
         &self,
         request: S3Request<AbortMultipartUploadInput>,

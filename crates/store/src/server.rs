@@ -51,7 +51,7 @@ pub(crate) struct Server {
     bulk: Arc<BulkService>,
     tls: TlsAcceptor,
     require_tls: bool,
-    /// Set by each request, and cleared by [`tidy`].
+    /// Set by each request of a node, and cleared by [`tidy`].
     was_reached: Arc<AtomicBool>,
 }
 
@@ -150,7 +150,6 @@ impl Server {
         request: Request<Incoming>,
         service: &S3Service,
     ) -> Result<Response<Body>, HttpError> {
-        self.was_reached.store(true, Relaxed);
         let mut response = if !may_be_parsed(request.headers(), request.method()) {
             refusal(StatusCode::FORBIDDEN)
         } else if request.headers().get(IDENTITY_HEADER).is_some_and(|known| known != self.identity) {
@@ -158,6 +157,10 @@ impl Server {
         } else {
             service.call(request.map(Body::from)).await?
         };
+        // Only a signed request gets such an answer.
+        if response.status().is_success() || response.status() == StatusCode::NOT_FOUND {
+            self.was_reached.store(true, Relaxed);
+        }
         response.headers_mut().insert(IDENTITY_HEADER, self.identity.clone());
         Ok(response)
     }

@@ -33,6 +33,8 @@ pub fn config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
     CoordinatorConfig {
         restore_revision: None,
         witness_patience: Duration::ZERO,
+        empty_stores: crossdock_coordinator::EmptyStores::Found,
+        host_name: "127.0.0.1".into(),
         address: (store.address().ip(), 0).into(),
         folder: folder.path().into(),
         stores: vec![store.url()],

@@ -98,6 +98,7 @@ impl FromRequestParts<Database> for LoggedIn {
 pub(crate) async fn authenticate(headers: &HeaderMap, peer: IpAddr, database: &Database) -> Result<User> {
     let header = headers.get(AUTHORIZATION).and_then(|header| header.to_str().ok()).unwrap_or_default();
     if let Some(token) = header.strip_prefix("Bearer ") {
+        database.coordinator().confirm_epoch_for_token().await?;
         return database.users().redeem_token(token, peer);
     }
     let (name, password) = basic_credentials(header).ok_or_else(|| {

@@ -8,6 +8,7 @@ use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use crossdock_storage::TABLES_FOLDER;
 use uuid::Uuid;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
@@ -15,6 +16,11 @@ use super::{Condition, Disk, Draft, Failure, Key, Outcome, Stamp, ignore_missing
 
 /// An upload that gets no part while the store runs for this long may be taken to be abandoned.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(40);
+/// The same for a table's file. Its writer waits for the store for longer than that, and cannot always begin again.
+/// If the writer dies, the coordinator aborts the upload long before.
+const TABLE_UPLOAD_PATIENCE: Duration = Duration::from_mins(15);
+/// In an upload's folder, beside the parts.
+const KEY_FILE: &str = "key";
 /// A writer that can reach the store touches its upload more often than this.
 const TOUCH_OVERDUE: Duration = Duration::from_secs(15);
 const COPY_BYTES: usize = 256 << 10;
@@ -31,8 +37,27 @@ pub(super) struct IdleUpload {
 impl Disk {
     pub fn begin_upload(&self, key: &Key) -> Outcome<String> {
         let id = Uuid::new_v4().simple().to_string();
-        fs::create_dir(self.upload_folder(key, &id)?)?;
+        let folder = self.upload_folder(key, &id)?;
+        fs::create_dir(&folder)?;
+        if let Err(error) = fs::write(folder.join(KEY_FILE), key.as_str()) {
+            drop(fs::remove_dir_all(folder));
+            return Err(error.into());
+        }
         Ok(id)
+    }
+
+    /// The key and the id of each unfinished upload whose key begins with `prefix`.
+    pub fn list_uploads(&self, prefix: &str) -> Outcome<Vec<(String, String)>> {
+        let mut uploads = Vec::new();
+        for entry in fs::read_dir(&self.uploads)? {
+            let folder = entry?.path();
+            if let Some((key, id)) = key_of_upload(&folder).zip(id_of_upload(&folder))
+                && key.starts_with(prefix)
+            {
+                uploads.push((key, id.to_owned()));
+            }
+        }
+        Ok(uploads)
     }
 
     /// Takes `draft` as a part. Its bytes went through `hash`, from which comes the tag returned.
@@ -81,7 +106,7 @@ impl Disk {
         ignore_missing(fs::remove_dir_all(self.upload_folder(key, id)?))?.ok_or(Failure::NoSuchUpload)
     }
 
-    /// `elapsed` is for how long the store has run since the last call, and `was_reached` whether any request came.
+    /// `elapsed` is for how long the store has run since the last call, and `was_reached` whether any node's request came.
     /// The time of day is not used: it may jump, and it runs on while the store is down or paused.
     pub fn expire_uploads(&self, elapsed: Duration, was_reached: bool) -> Outcome<()> {
         let mut idle_uploads = self.idle_uploads.lock();
@@ -89,7 +114,7 @@ impl Disk {
         for entry in fs::read_dir(&self.uploads)? {
             let folder = entry?.path();
             let touched = ignore_missing(fs::metadata(&folder).and_then(|folder| folder.modified()))?;
-            let Some(touched) = touched.filter(|_| is_upload_folder(&folder)) else { continue };
+            let Some(touched) = touched.filter(|_| id_of_upload(&folder).is_some()) else { continue };
             let mut upload = match earlier.remove(&folder) {
                 Some(upload) if upload.touched == touched => {
                     IdleUpload { idle: upload.idle + elapsed, ..upload }
@@ -97,7 +122,10 @@ impl Disk {
                 _ => IdleUpload { touched, idle: Duration::ZERO, limit: None },
             };
             if was_reached && upload.idle >= TOUCH_OVERDUE {
-                upload.limit.get_or_insert(UPLOAD_PATIENCE.max(upload.idle + TOUCH_OVERDUE));
+                let is_of_a_table =
+                    key_of_upload(&folder).is_some_and(|key| key.split('/').next() == Some(TABLES_FOLDER));
+                let patience = if is_of_a_table { TABLE_UPLOAD_PATIENCE } else { UPLOAD_PATIENCE };
+                upload.limit.get_or_insert(patience.max(upload.idle + TOUCH_OVERDUE));
             }
             if upload.limit.is_some_and(|limit| upload.idle >= limit) {
                 ignore_missing(fs::remove_dir_all(folder))?;
@@ -111,14 +139,24 @@ impl Disk {
     /// The key is part of the name, so an upload cannot be completed under another.
     fn upload_folder(&self, key: &Key, id: &str) -> Outcome<PathBuf> {
         let id = Uuid::try_parse(id).map_err(|_| Failure::NoSuchUpload)?;
-        Ok(self.uploads.join(format!("{}-{:016x}", id.simple(), xxh3_64(key.as_str().as_bytes()))))
+        Ok(self.uploads.join(format!("{}-{}", id.simple(), key_hash(key.as_str()))))
     }
 }
 
-/// Whether the name is one that [`Disk::upload_folder`] makes.
-fn is_upload_folder(path: &Path) -> bool {
-    let parts = path.file_name().and_then(|name| name.to_str()?.split_once('-'));
-    parts.is_some_and(|(id, key_hash)| Uuid::try_parse(id).is_ok() && key_hash.len() == 16)
+/// `None` unless the name is one that [`Disk::upload_folder`] makes.
+fn id_of_upload(folder: &Path) -> Option<&str> {
+    let (id, key_hash) = folder.file_name()?.to_str()?.split_once('-')?;
+    (Uuid::try_parse(id).is_ok() && key_hash.len() == 16).then_some(id)
+}
+
+/// `None` if an earlier version began it, or a power cut has lost the file. The upload then expires by itself.
+fn key_of_upload(folder: &Path) -> Option<String> {
+    let key = fs::read_to_string(folder.join(KEY_FILE)).ok()?;
+    folder.to_str()?.ends_with(&key_hash(&key)).then_some(key)
+}
+
+fn key_hash(key: &str) -> String {
+    format!("{:016x}", xxh3_64(key.as_bytes()))
 }
 
 fn part_tag(hash: &Xxh3Default) -> String {

@@ -21,6 +21,7 @@ use crossdock_storage::wire::{BUCKET, may_be_parsed};
 use crossdock_storage::{Object as Stored, Storage, Upload};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use s3s::auth::{S3Auth, SecretKey};
+use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::dto::*;
 use s3s::service::S3ServiceBuilder;
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
@@ -52,6 +53,11 @@ pub(super) fn routes(database: &Database) -> Router<Database> {
         key_hasher: RandomState::new(),
     });
     service.set_auth(Keys(database.clone()));
+    // S3 refuses a request whose date is far off, since it may be one that was overheard. Here that would protect
+    // nothing: TLS rules it out, and without TLS the key itself is overheard when the catalog hands it out.
+    let mut config = S3Config::default();
+    config.presigned_url_max_skew_time_secs = u32::MAX;
+    service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     let service = service.build();
     let serve = any(async move |request: Request| {
         if !may_be_parsed(request.headers(), request.method()) {
