@@ -278,7 +278,10 @@ def test_a_condition_has_as_much_memory_as_the_select_list(watched, sql):
     ("percentile_disc((SELECT 0.5)) WITHIN GROUP (ORDER BY n)", 2_000_000),
     ("median(DISTINCT n)", 2_000_000.5),
     ("count(DISTINCT n ORDER BY n)", 4_000_000),
-], ids=["computed_fraction", "distinct_median", "ordered_count"])
+    (f"(percentile_disc(ARRAY{[n / 200 for n in range(200)]}) WITHIN GROUP (ORDER BY n))[101]", 2_000_000),
+    ("percentile_cont((SELECT ARRAY[0.5, NULL])) WITHIN GROUP (ORDER BY n)", [2_000_000.5, None]),
+    ("regr_count(DISTINCT n, n % 2)", 4_000_000),
+], ids=["computed_fraction", "distinct_median", "ordered_count", "many_fractions", "computed_fractions", "distinct_pairs"])
 def test_an_aggregate_with_a_small_result_spills(watched, call, expected):
     cluster = watched(memory_mib=256)
     cluster.query("CREATE TABLE many AS SELECT n::bigint AS n FROM generate_series(1, 4000000) s(n)")
@@ -297,6 +300,27 @@ def test_a_computed_fraction_means_what_a_constant_one_does(cluster):
             assert outcome(cluster, sql(f"(SELECT {fraction}::float8)")).sqlstate == "22003"
 
 
+def test_a_computed_list_of_fractions_gives_what_each_does_alone(cluster):
+    rows = "(SELECT n % 4 AS k, CASE WHEN n % 4 > 0 THEN nullif(n * 7 % 311, 0) END AS v FROM generate_series(1, 1000) s(n)) r"
+    fractions = ["1", "0.37", "NULL", "0", "0.5", "0.37", "0.999"]
+    for call in ("percentile_cont({}) WITHIN GROUP (ORDER BY v DESC)", "percentile_disc({}) WITHIN GROUP (ORDER BY v::text)",
+                 "percentile_cont({}) WITHIN GROUP (ORDER BY v * interval '1 hour') FILTER (WHERE v % 2 = 0)"):
+        of_groups = lambda value: f"SELECT {value} FROM {rows} GROUP BY k ORDER BY k"
+        of_list = lambda elements: of_groups(call.format(f"(SELECT {elements}::float8[])"))
+        each = cluster.query(of_groups(", ".join(call.format(f"{fraction}::float8") for fraction in fractions)))
+        assert cluster.query(of_list(f"ARRAY[{', '.join(fractions)}]")) == [(None,)] + [(list(row),) for row in each[1:]]
+        assert cluster.query(of_list("'{}'")) == [(None,)] + [([],)] * 3
+        assert cluster.query(of_list("NULL")) == [(None,)] * 4
+        assert outcome(cluster, of_list("'{0.5, 1.5}'")).sqlstate == "22003"
+
+
+def test_distinct_pairs_are_counted_beside_other_calls(cluster):
+    rows = [(n % 2, n % 7 or None, n % 5) for n in range(1, 101)]
+    sql = ("SELECT regr_count(DISTINCT a, b), regr_count(DISTINCT a, k) FILTER (WHERE b = 1), count(DISTINCT a), count(*)"
+           " FROM (SELECT n % 2 AS k, nullif(n % 7, 0) AS a, n % 5 AS b FROM generate_series(1, 100) s(n)) r GROUP BY k")
+    assert cluster.query(sql) == [(len({row for row in rows if row[0] == k and row[1]}), 6, 6, 50) for k in (0, 1)]
+
+
 def test_a_running_string_agg_over_small_partitions(watched):
     """The largest result has under 1 MB."""
     cluster = watched(memory_mib=256)
@@ -310,9 +334,10 @@ def test_a_running_string_agg_over_small_partitions(watched):
     ("SELECT count(*) FROM generate_series(1, (SELECT max(a) * 30000 FROM t))", 30_000_000),
     ("SELECT count(*) FROM (SELECT generate_series(1, a * 30000) FROM t WHERE a = 1000) q", 30_000_000),
     ("SELECT count(*) FROM (SELECT generate_series(1, a * 30000) % 7 FROM t WHERE a = 1000 GROUP BY 1) q", 7),
+    ("SELECT count(*) FROM (SELECT generate_series(1, 30000000), generate_series(1, 2), unnest(ARRAY[1])) q", 30_000_000),
     (f"WITH pairs AS (SELECT a.x::bigint * 3000 + b.x AS n FROM {numbers(3000)} a(x), {numbers(3000)} b(x))"
      " SELECT (SELECT max(n) FROM pairs) - (SELECT min(n) FROM pairs)", 8_999_999),
-], ids=["seconds_of_a_month", "computed_bound", "select_list", "group_key", "shared_rows"])
+], ids=["seconds_of_a_month", "computed_bound", "select_list", "group_key", "side_by_side", "shared_rows"])
 def test_generated_rows_need_not_fit_in_memory(watched, sql, expected):
     cluster = watched(memory_mib=1024)
     check_answered(cluster, "SELECT count(*) FROM generate_series(1, 30000000)", [(30_000_000,)])  # the control
@@ -324,3 +349,37 @@ def test_the_parts_of_a_long_series_follow_each_other(cluster):
     assert cluster.query(sql) == [(200_000 - 2 * place, place + 1) for place in range(100_001)]
     sql = "SELECT a, generate_series(a, 70000) FROM (VALUES (2), (1)) v(a) ORDER BY a"
     assert cluster.query(sql) == [(a, n) for a in (1, 2) for n in range(a, 70_001)]
+
+
+def test_a_long_series_keeps_step_with_the_lists_beside_it(cluster):
+    sql = ("SELECT generate_series(1, 70000), generate_series(40000, 1, -1), unnest(ARRAY(SELECT -n FROM generate_series(1, 100000) s(n))),"
+           " unnest(NULL::text[]), generate_series(1, 0)")
+    within = lambda n, count, value: value if n <= count else None
+    assert cluster.query(sql) == [(within(n, 70_000, n), within(n, 40_000, 40_001 - n), -n, None, None) for n in range(1, 100_001)]
+
+
+@pytest.mark.parametrize("ending", ["csv.zst", "json.zst"])
+def test_lists_and_maps_that_share_a_long_string_can_be_exported_as_text(watched, tmp_path, ending):
+    cluster, offsets = watched(memory_mib=256), numpy.arange(1001, dtype="int32")
+    texts = pyarrow.DictionaryArray.from_arrays(numpy.zeros(1000, "int32"), pyarrow.array(["x" * 200_000]))
+    columns = {"list": pyarrow.ListArray.from_arrays(offsets, texts), "map": pyarrow.MapArray.from_arrays(offsets, offsets[:-1], texts)}
+    pyarrow.parquet.write_table(pyarrow.table(columns), tmp_path / "shared.parquet", store_schema=False)
+    check_answered(cluster, f"COPY (SELECT * FROM '{tmp_path}/shared.parquet') TO '{tmp_path}/out.{ending}'", 1000)
+
+
+def test_a_small_input_that_grows_without_bound_is_refused_in_advance(watched, tmp_path):
+    cluster = watched(memory_mib=256)
+    with pyarrow.CompressedOutputStream(str(tmp_path / "commas.csv.zst"), "zstd") as output:
+        output.write(b"a,b\n" + b"1,x\n" * 200_000 + b"," * 20_000_000)
+    for value, sqlstate in [
+        ("array_replace(array_fill({'k': ARRAY[a]}, ARRAY[20000]), {'k': ARRAY[1]}, {'k': array_fill(1, ARRAY[50000])})", "53200"),
+        ("array_replace(array_fill('x' || a, ARRAY[20000]), 'x1', repeat('x', 100000))::text", "53200"),
+        ("percentile_disc(array_fill(1.0, ARRAY[5000])) WITHIN GROUP (ORDER BY array_fill(a, ARRAY[100000]))", "53200"),
+        ("a::text ~ repeat('(a|b)', 1000000)", "2201B"),
+        ("a::text SIMILAR TO repeat('%_a', 3000000)", "2201B"),
+        ("repeat('1 ', 10000000 + a)::timestamp", "22007"),
+        (f"(SELECT max(b) FROM '{tmp_path}/commas.csv.zst')", "22P04"),
+    ]:
+        result = outcome(cluster, f"SELECT {value} FROM t WHERE a = 1")
+        check_no_restart(cluster, result)
+        assert result.sqlstate == sqlstate and "the task needs" not in str(result), value

@@ -237,9 +237,9 @@ impl Files {
         decode: impl FnOnce(&[u8]) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let bytes = self.read(url).await?;
-        let decoded = tokio::task::spawn_blocking(move || decode(&bytes)).await;
+        let decoded = crossdock_resources::blocking(move || Ok(decode(&bytes))).await;
         decoded
-            .map_err(|error| damaged(url, error))?
+            .map_err(|error| if error.kind == ErrorKind::Internal { damaged(url, error) } else { error })?
             .map_err(|error| error.context(format_args!("{url} is damaged")))
     }
 

@@ -46,14 +46,13 @@ pub(crate) fn run(handle: &QueryHandle, query: Query, slot: OwnedSemaphorePermit
             }
             shared.0.push(Arc::new(rows));
         }
-        let batches = watched(query.root, &shared, &resources)?;
-        // The slot is given back with the last batch.
-        Ok(Box::new(batches.inspect(move |_| _ = &slot)))
+        watched(query.root, &shared, &resources)
     })
+    .holding(slot)
 }
 
-/// A worker's allocator holds back what operators do not reserve, such as an expression's many
-/// intermediate values. Here that is measured instead.
+/// Measures what operators do not reserve, such as an expression's many intermediate values, and so stops
+/// the query before the allocator has to abandon it.
 fn watched(mut relation: Relation, shared: &Shared, resources: &Resources) -> Result<Batches> {
     read_shared_as_exchanges(&mut relation);
     let mut batches = execute(&relation, Arc::new(shared.clone()), resources)?;

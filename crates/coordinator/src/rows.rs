@@ -10,9 +10,9 @@ use arrow::array::RecordBatch;
 use crossdock_operators::column_bytes;
 use crossdock_plan::{BATCH_ROWS, Batches};
 use crossdock_protocol::{AttemptId, ErrorKind, Result};
-use crossdock_resources::Resources;
+use crossdock_resources::{AbortOnDropHandle, Resources, blocking, spawn};
 use parking_lot::Mutex;
-use tokio::task::JoinHandle;
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::allowance::Room;
 use crate::{Allowance, Charge};
@@ -99,7 +99,8 @@ type Step = Result<(VecDeque<RecordBatch>, Option<Batches>)>;
 /// Dropping it stops the work.
 pub(crate) struct Rows {
     ready: VecDeque<RecordBatch>,
-    pulling: Option<JoinHandle<Step>>,
+    pulling: Option<AbortOnDropHandle<Step>>,
+    slot: Option<OwnedSemaphorePermit>,
     resources: Resources,
     backlog: Backlog,
 }
@@ -112,8 +113,14 @@ impl Rows {
         open: impl FnOnce() -> Result<Batches> + Send + 'static,
     ) -> Self {
         let own = backlog.clone();
-        let pulling = Some(tokio::task::spawn_blocking(move || step(open()?, &own)));
-        Self { ready: VecDeque::new(), pulling, resources, backlog: backlog.clone() }
+        let pulling = Some(spawn(blocking(move || step(open()?, &own))));
+        Self { ready: VecDeque::new(), pulling, slot: None, resources, backlog: backlog.clone() }
+    }
+
+    /// The slot is given back with the last batch.
+    pub(crate) fn holding(mut self, slot: OwnedSemaphorePermit) -> Self {
+        self.slot = Some(slot);
+        self
     }
 
     /// The attempt whose output could not be read, once [`Self::next`] has failed for that reason.
@@ -129,7 +136,8 @@ impl Rows {
                 pulling.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))??;
             self.ready = ready;
             let backlog = self.backlog.clone();
-            self.pulling = rest.map(|rest| tokio::task::spawn_blocking(move || step(rest, &backlog)));
+            self.pulling = rest.map(|rest| spawn(blocking(move || step(rest, &backlog))));
+            self.slot.take_if(|_| self.pulling.is_none());
         }
         Ok(self.ready.pop_front())
     }

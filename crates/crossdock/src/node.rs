@@ -26,6 +26,9 @@ use crate::settings::{self, parse_bytes};
 
 const SECRET_HELP: &str = "Every node needs the same CROSSDOCK_SECRET in its environment.";
 
+/// One step of a statement may allocate what one user may hold, but at least this, which a query that reads no table can need.
+const MIN_STATEMENT_BYTES: usize = 512 << 20;
+
 /// Syntax trees and plans are copied, printed and dropped by recursion. Unused stack costs no memory.
 const COORDINATOR_STACK_BYTES: usize = 32 << 20;
 
@@ -189,6 +192,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         history_retention: Duration::from_hours(24 * u64::from(options.history_days)),
         handover: Handover::default(),
     };
+    crossdock_resources::limit_blocking_work(MIN_STATEMENT_BYTES.max(config.client_memory_bytes / 2));
     let runtime =
         Builder::new_multi_thread().enable_all().thread_stack_size(COORDINATOR_STACK_BYTES).build()?;
     let outcome = if options.standby {

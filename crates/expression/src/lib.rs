@@ -28,13 +28,13 @@ pub use cast::{
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{
     AS_CHAR, AS_NUMERIC, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, Function, Functions,
-    ORDER_BUCKET, ROUGH_AVERAGE, ROUGH_EXP, ROUGH_POWER, ROUGH_QUOTIENT, Resolved, SERIES_PART_VALUES,
-    WITH_SECOND_DIGITS, functions, with_second_digits,
+    NEAR_FRACTION, ORDER_BUCKET, RANK_MARGIN, ROUGH_AVERAGE, ROUGH_EXP, ROUGH_POWER, ROUGH_QUOTIENT,
+    Resolved, SERIES_PART_VALUES, WITH_SECOND_DIGITS, functions, with_second_digits,
 };
 pub use kernels::decimal::MIN_SIGNIFICANT_DIGITS;
 pub use kernels::membership::pack_long_list;
 pub use kernels::places::places;
-pub use kernels::take::take;
+pub use kernels::take::{take, trimmed};
 pub use kernels::temporal::{add_interval, interval_nanoseconds};
 pub use kernels::text::unshared_bytes;
 pub use stop::{StopCheck, check as check_for_stop, stoppable};

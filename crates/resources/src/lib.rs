@@ -7,6 +7,7 @@
 mod checkpoint_file;
 mod essential;
 mod folder;
+mod gate;
 mod memory;
 mod profiler;
 mod scratch;
@@ -20,6 +21,7 @@ pub use checkpoint_file::CheckpointFile;
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Profile, Result, messages::Usage};
 pub use essential::{EssentialMutex, abort_on_panic, essential};
 pub use folder::mark_folder;
+pub use gate::{admit_allocation, blocking, limit_blocking_work};
 pub use memory::Reservation;
 use memory::Share;
 use parking_lot::Mutex;
@@ -32,12 +34,6 @@ pub use tokio_util::task::AbortOnDropHandle;
 /// Starts a task that ends when its handle is dropped.
 pub fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> AbortOnDropHandle<T> {
     AbortOnDropHandle::new(Handle::current().spawn(future))
-}
-
-/// Runs `work` off the I/O threads. If it panics, only its caller fails.
-pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    let work = AbortOnDropHandle::new(tokio::task::spawn_blocking(work));
-    work.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))?
 }
 
 /// A cheap handle; clones share everything.

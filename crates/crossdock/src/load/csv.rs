@@ -195,6 +195,7 @@ impl<'a> Reader<'a> {
         match fault {
             Fault::Io(error) => error.into(),
             Fault::NotUtf8 => anyhow::Error::msg(not_utf8(self.line())),
+            Fault::TooManyFields => anyhow::anyhow!("line {} has too many fields", self.line()),
             Fault::OpenQuote => anyhow::anyhow!("line {} opens a quote that is never closed", self.line()),
         }
     }

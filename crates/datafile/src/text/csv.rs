@@ -158,6 +158,7 @@ pub(super) fn unreadable(fault: Fault, record: &Record, start: u64) -> Error {
     match fault {
         Fault::Io(error) => explain(error),
         Fault::OpenQuote => bad_record("has a quoted field that does not end", record, start),
+        Fault::TooManyFields => Error { hint: None, ..bad_record("has too many fields", record, start) },
         Fault::NotUtf8 => Error { hint: None, ..bad_record("is not UTF-8", record, start) },
     }
 }

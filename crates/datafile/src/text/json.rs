@@ -36,7 +36,12 @@ impl Parser for Objects {
             if self.text.read_until(b'\n', &mut line).map_err(explain)? == 0 {
                 break;
             }
-            let Some(object) = object_on(&line)? else { continue };
+            let Some(object) = object_on(&line)? else {
+                // Empty lines are not kept, however many there are.
+                let input = self.text.get_mut();
+                input.pending_bytes = input.pending_bytes.saturating_sub(line.len());
+                continue;
+            };
             let values = self.keys.values_in(object);
             builders.iter_mut().zip(values).for_each(|(builder, value)| builder.append_option(value));
             self.leaves.add_row(object);

@@ -6,6 +6,8 @@
 use std::io::BufRead;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+/// Far more than any table has columns. A field takes many times more memory than its delimiter does.
+const MAX_FIELDS: usize = 1 << 18;
 
 pub struct RecordReader<R> {
     input: R,
@@ -36,6 +38,7 @@ pub enum Fault {
     Io(std::io::Error),
     OpenQuote,
     NotUtf8,
+    TooManyFields,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -120,6 +123,9 @@ impl<R: BufRead> RecordReader<R> {
         record.bytes_before = self.bytes;
         let mut field = (State::FieldStart, false);
         while field.0 != State::Ended {
+            if record.ends.len() > MAX_FIELDS {
+                return Err(Fault::TooManyFields);
+            }
             if self.scan(&mut field, &mut text, &mut record.ends)? > 0 {
                 continue;
             }

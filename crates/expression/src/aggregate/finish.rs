@@ -9,17 +9,23 @@ use arrow::array::{
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::nullif;
-use arrow::datatypes::{DataType, Field, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
+use arrow::datatypes::{
+    DataType, Field, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+};
 use crossdock_plan::AggregateCall;
 use crossdock_protocol::{ErrorKind, Result};
+use itertools::Itertools;
 
 use super::streaming;
 use super::words::WordTable;
 use crate::cast::cast;
 use crate::functions;
-use crate::kernels::out_of_range;
 use crate::kernels::temporal::{INTERVAL, scale_interval};
-use crate::take;
+use crate::kernels::{Room, out_of_range};
+use crate::{take, unshared_bytes};
+
+/// Many fractions may all pick one long value. Its copies are not reserved, so they may take only this much.
+const MAX_REPEATED_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Finish {
@@ -147,55 +153,110 @@ fn mode(members: &Members) -> Result<ArrayRef> {
     Ok(take(values, &members.groups().map(commonest).collect::<UInt32Array>())?)
 }
 
-/// The second argument is a fraction, a list of them, or absent for the median.
+/// The second argument is a fraction, a list of them, or absent for the median. If there are two more, the rows are
+/// only some of their group's, and those are each row's number among all and their count.
 fn percentiles(members: &Members, interpolate: bool) -> Result<ArrayRef> {
     let several = members.arguments.get(1).and_then(|fractions| fractions.as_list_opt::<i32>());
-    let (mut wanted, mut lengths) = (Vec::new(), Vec::new());
+    let (mut wanted, mut lengths, mut has_no_fractions) = (Vec::new(), Vec::new(), Vec::new());
     for rows in members.groups() {
+        let ranks = Ranks::of(members, &rows);
+        let first = if rows.is_empty() { rows.start } else { ranks.row(0)? };
         let fractions = match (members.arguments.get(1), several) {
             _ if rows.is_empty() => Arc::new(Float64Array::new_null(usize::from(several.is_none()))),
-            (_, Some(lists)) if lists.is_null(rows.start) => Arc::new(Float64Array::new_null(0)),
-            (_, Some(lists)) => lists.value(rows.start),
-            (Some(fractions), _) => fractions.slice(rows.start, 1),
+            (_, Some(lists)) if lists.is_null(first) => Arc::new(Float64Array::new_null(0)),
+            (_, Some(lists)) => lists.value(first),
+            (Some(fractions), _) => fractions.slice(first, 1),
             (None, _) => Arc::new(Float64Array::from(vec![0.5])),
         };
         lengths.push(fractions.len());
+        has_no_fractions.push(!rows.is_empty() && several.is_some_and(|lists| lists.is_null(first)));
         for fraction in cast(&fractions, &DataType::Float64)?.as_primitive::<Float64Type>() {
-            wanted.push(fraction.map(|fraction| position(&rows, fraction, interpolate)).transpose()?);
+            wanted.push(fraction.map(|fraction| ranks.position(fraction, interpolate)).transpose()?);
         }
     }
     let values = &members.arguments[0];
     let results = match interpolate {
         true => interpolated(values, &wanted)?,
-        false => take(
-            values,
-            &wanted.iter().map(|found| found.map(|(row, _)| row as u32)).collect::<UInt32Array>(),
-        )?,
+        false => discrete(values, &wanted)?,
     };
-    let Some(fractions) = several else { return Ok(results) };
-    let has_no_fractions = members.groups().map(|rows| !rows.is_empty() && fractions.is_null(rows.start));
-    Ok(nullif(
-        &list(lengths.into_iter(), results, members)?,
-        &BooleanArray::from(has_no_fractions.collect::<Vec<_>>()),
-    )?)
-}
-
-/// A row, and how far beyond it toward the next the percentile lies.
-fn position(rows: &Range<usize>, fraction: f64, interpolate: bool) -> Result<(usize, f64)> {
-    if !(0.0..=1.0).contains(&fraction) {
-        return Err(ErrorKind::OutOfRange.with(format!("percentile value {fraction} is not between 0 and 1")));
+    if several.is_none() {
+        return Ok(results);
     }
-    let offset = match interpolate {
-        true => fraction * (rows.len() - 1) as f64,
-        false => ((fraction * rows.len() as f64).ceil() - 1.0).max(0.0),
-    };
-    Ok((rows.start + offset as usize, offset.fract()))
+    Ok(nullif(&list(lengths.into_iter(), results, members)?, &BooleanArray::from(has_no_fractions))?)
 }
 
-fn interpolated(values: &ArrayRef, wanted: &[Option<(usize, f64)>]) -> Result<ArrayRef> {
+/// A percentile lies this `share` of the way from one row to another.
+#[derive(Clone, Copy)]
+struct Position {
+    low: usize,
+    high: usize,
+    share: f64,
+}
+
+/// Where the values of a group are, by their rank from zero.
+enum Ranks {
+    All(Range<usize>),
+    /// Ranks and their rows, in order.
+    Some {
+        rows: Vec<(usize, usize)>,
+        count: usize,
+    },
+}
+
+impl Ranks {
+    fn of(members: &Members, rows: &Range<usize>) -> Self {
+        let ([_, _, numbers, counts], false) = (&members.arguments[..], rows.is_empty()) else {
+            return Self::All(rows.clone());
+        };
+        let [numbers, counts] = [numbers, counts].map(|column| column.as_primitive::<Int64Type>());
+        let count = counts.value(rows.start) as usize;
+        let rows = rows.clone().map(|row| (numbers.value(row) as usize - 1, row)).sorted().collect();
+        Self::Some { rows, count }
+    }
+
+    fn row(&self, rank: usize) -> Result<usize> {
+        match self {
+            Self::All(rows) => Ok(rows.start + rank),
+            Self::Some { rows, .. } => match rows.binary_search_by_key(&rank, |&(rank, _)| rank) {
+                Ok(found) => Ok(rows[found].1),
+                Err(_) => Err(ErrorKind::Internal.with("a percentile lacks one of its rows")),
+            },
+        }
+    }
+
+    fn position(&self, fraction: f64, interpolate: bool) -> Result<Position> {
+        if !(0.0..=1.0).contains(&fraction) {
+            let message = format!("percentile value {fraction} is not between 0 and 1");
+            return Err(ErrorKind::OutOfRange.with(message));
+        }
+        let count = match self {
+            Self::All(rows) => rows.len(),
+            Self::Some { count, .. } => *count,
+        };
+        let rank = match interpolate {
+            true => fraction * (count - 1) as f64,
+            false => ((fraction * count as f64).ceil() - 1.0).max(0.0),
+        };
+        Ok(Position {
+            low: self.row(rank as usize)?,
+            high: self.row(rank.ceil() as usize)?,
+            share: rank.fract(),
+        })
+    }
+}
+
+fn discrete(values: &ArrayRef, wanted: &[Option<Position>]) -> Result<ArrayRef> {
+    if !values.data_type().is_primitive() {
+        let bytes: usize = wanted.iter().flatten().map(|at| unshared_bytes(&values.slice(at.low, 1))).sum();
+        Room::new(unshared_bytes(values) + MAX_REPEATED_BYTES).take(bytes, "percentile_disc")?;
+    }
+    Ok(take(values, &wanted.iter().map(|found| found.map(|at| at.low as u32)).collect::<UInt32Array>())?)
+}
+
+fn interpolated(values: &ArrayRef, wanted: &[Option<Position>]) -> Result<ArrayRef> {
     if let Some(intervals) = values.as_primitive_opt::<IntervalMonthDayNanoType>() {
-        let between = |(row, share): (usize, f64)| -> Result<IntervalMonthDayNano> {
-            let (low, high) = (intervals.value(row), intervals.value(row + usize::from(share > 0.0)));
+        let between = |Position { low, high, share }| -> Result<IntervalMonthDayNano> {
+            let (low, high) = (intervals.value(low), intervals.value(high));
             let gap = high.checked_sub(low).ok_or_else(|| out_of_range(&INTERVAL))?;
             Ok(low.wrapping_add(scale_interval(gap, |part| part * share)?))
         };
@@ -204,9 +265,9 @@ fn interpolated(values: &ArrayRef, wanted: &[Option<(usize, f64)>]) -> Result<Ar
     }
     let values = cast(values, &DataType::Float64)?;
     let values = values.as_primitive::<Float64Type>().values();
-    let between = |(row, share): (usize, f64)| match share > 0.0 {
-        true => values[row] + share * (values[row + 1] - values[row]),
-        false => values[row],
+    let between = |Position { low, high, share }| match share > 0.0 {
+        true => values[low] + share * (values[high] - values[low]),
+        false => values[low],
     };
     Ok(Arc::new(wanted.iter().map(|found| found.map(between)).collect::<Float64Array>()))
 }

@@ -6,6 +6,8 @@ use arrow::datatypes::DataType;
 use crossdock_plan::is_row;
 use crossdock_protocol::{ErrorKind, Result};
 
+use crate::trimmed;
+
 /// Quotes and escapes may take this much, and besides a multiple of what the values take.
 const FREE_ESCAPE_BYTES: u128 = 4 << 20;
 const ESCAPE_BYTES_PER_BYTE: u128 = 8;
@@ -15,7 +17,10 @@ const BYTES_PER_VALUE: u128 = 16;
 /// Fails if the text of the nested ones among `arrays` would be out of all proportion to their size.
 pub fn check_escapes(arrays: &[ArrayRef]) -> Result<()> {
     let mut size = TextSize::default();
-    arrays.iter().filter(|array| array.data_type().is_nested()).for_each(|array| size.add(array, 0, false));
+    arrays
+        .iter()
+        .filter(|array| array.data_type().is_nested())
+        .for_each(|array| size.add(&trimmed(array), 0, false));
     if !size.is_in_proportion() {
         let error = ErrorKind::TooComplex.with("the text of a deeply nested row or array would be too long");
         return Err(error.with_hint("Each level doubles the quotes inside it. to_json does not."));

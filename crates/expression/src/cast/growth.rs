@@ -4,7 +4,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::DataType;
 use crossdock_plan::Extension;
 
-use crate::json;
+use crate::{json, trimmed};
 
 /// An element that is read from an array's text is a string of its own, then a view, and then a value.
 const PARSED_ELEMENT_BYTES: usize = 96;
@@ -13,7 +13,7 @@ const UNCOUNTED_BYTES: usize = 4 << 20;
 
 /// Zero if the cast takes little, or no more than its operand does.
 pub(crate) fn cast_bytes(array: &ArrayRef, target: &DataType) -> usize {
-    Some(bytes(array, target)).filter(|&bytes| bytes > UNCOUNTED_BYTES).unwrap_or(0)
+    Some(bytes(&trimmed(array), target)).filter(|&bytes| bytes > UNCOUNTED_BYTES).unwrap_or(0)
 }
 
 fn bytes(array: &ArrayRef, target: &DataType) -> usize {
@@ -38,9 +38,7 @@ fn bytes(array: &ArrayRef, target: &DataType) -> usize {
         // Rows may share a dictionary's strings, and each gets a copy.
         (DataType::Utf8View, _) if !target.is_primitive() => of_texts(str::len),
         (DataType::List(_), DataType::List(element)) => {
-            let lists = array.as_list::<i32>();
-            let (first, end) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
-            bytes(&lists.values().slice(first, end - first), element.data_type())
+            bytes(array.as_list::<i32>().values(), element.data_type())
         }
         (DataType::Struct(_), DataType::Struct(members)) => {
             let pairs = array.as_struct().columns().iter().zip(members);

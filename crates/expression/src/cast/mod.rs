@@ -15,7 +15,6 @@ mod zone;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, new_null_array};
-use arrow::buffer::OffsetBuffer;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
     DataType, Date32Type, DurationMicrosecondType, Field, Float64Type, IntervalMonthDayNano,
@@ -36,6 +35,7 @@ pub(crate) use zone::{Zone, offset_text};
 
 use crate::kernels::out_of_range;
 use crate::kernels::temporal::{DAY_MICROSECONDS, interval_of_microseconds};
+use crate::trimmed;
 
 /// The engine's one spelling of a type.
 pub fn canonical_type(data_type: &DataType) -> DataType {
@@ -99,6 +99,8 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
     use DataType::*;
     const MICROSECOND: TimeUnit = TimeUnit::Microsecond;
     let source = array.data_type();
+    // The elements of other rows must take no memory here, and cause no error.
+    let array = &if source == target { array.clone() } else { trimmed(array) };
     let via = |step: &DataType| convert(&by_arrow(array, step, on_failure)?, target, on_failure);
     Ok(match (source, target) {
         _ if source == target => array.clone(),
@@ -119,10 +121,6 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
         (Duration(_), Interval(IntervalUnit::MonthDayNano)) => via(&Duration(MICROSECOND))?,
         (List(_), List(element)) => {
             let (_, offsets, values, nulls) = array.as_list::<i32>().clone().into_parts();
-            // A slice keeps the elements of other rows, which must take no memory here and cause no error.
-            let (first, end) = (offsets[0], offsets[offsets.len() - 1]);
-            let values = values.slice(first as usize, (end - first) as usize);
-            let offsets = if first == 0 { offsets } else { OffsetBuffer::from_lengths(offsets.lengths()) };
             let values = convert(&values, element.data_type(), on_failure)?;
             Arc::new(ListArray::try_new(element.clone(), offsets, values, nulls)?)
         }

@@ -13,6 +13,8 @@ const ONE: i128 = 10_i128.pow(15);
 /// The calendar's library ends a little later.
 const MAX_YEAR: u32 = 250_000;
 const MAX_YEAR_BC: u32 = 4714;
+/// Of a timestamp, as in PostgreSQL.
+const MAX_WORDS: usize = 25;
 /// Each may also be cut to its first three letters.
 const MONTHS: [&str; 12] = [
     "january",
@@ -232,6 +234,9 @@ pub(super) fn parse_timestamp(text: &str, reading: Reading) -> Result<i64, Failu
 
 /// `None` if the text is in none of the rarer spellings.
 fn unusual_timestamp(text: &str, reading: Reading) -> Option<Result<i64, Failure>> {
+    if text.split_ascii_whitespace().nth(MAX_WORDS).is_some() {
+        return None;
+    }
     let text = text.to_ascii_lowercase();
     let mut words: Vec<_> = text.split_ascii_whitespace().collect();
     let is_number = |word: &str| !word.is_empty() && word.bytes().all(|byte| byte.is_ascii_digit());

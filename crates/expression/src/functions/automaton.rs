@@ -198,6 +198,11 @@ pub(super) fn invalid(reason: &str) -> Error {
     ErrorKind::InvalidPattern.with(format!("invalid regular expression: {reason}"))
 }
 
+/// Call this before anything is made of a pattern. Its syntax tree takes hundreds of bytes for each of its own.
+pub(super) fn check_length(source: &str) -> Result<()> {
+    if source.len() > MAX_COMPILING_COST { Err(too_complex(())) } else { Ok(()) }
+}
+
 fn too_complex<Reason>(_: Reason) -> Error {
     invalid("it is too complex")
 }

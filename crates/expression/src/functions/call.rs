@@ -17,7 +17,7 @@ use super::signature::{Function, Kernel, Overload, Parameter};
 use super::{effort, functions, growth};
 use crate::kernels::Room;
 use crate::value::Value;
-use crate::{cast, stop};
+use crate::{cast, stop, trimmed};
 
 /// A string of this length is worth looking for in all of a column's rows.
 const LONG_STRING_BYTES: u32 = 256;
@@ -62,6 +62,8 @@ impl Call {
         let name = self.function.name();
         let steps = |arguments: &[Value], rows| effort::steps(name, arguments, rows);
         stop::in_slices(&arguments, rows, &steps, &|arguments, rows| {
+            let arguments = arguments.iter().map(|argument| argument.map(|array| Ok(trimmed(array))));
+            let arguments = &arguments.collect::<Result<Vec<_>>>()?;
             effort::check(name, arguments, rows)?;
             room.take(growth::result_bytes(name, arguments, rows, self.result.data_type())?, name)?;
             let converted = arguments.iter().zip(&self.parameters);

@@ -73,11 +73,11 @@ pub(super) fn result_bytes(
             length(template, row) + specifiers * (2 * longest).max(128)
         }),
         ("encode" | "json.of" | "json.build_array" | "json.build_object", _) => all_arguments() * 4,
+        // Each character is first kept with whether it was escaped.
+        ("like_escape", _) => all_arguments() * ELEMENT_BYTES,
         ("json.pretty", [value]) => total(&|row| json::pretty_bytes(string(value, row)) as i128),
         ("json.elements" | "json.keys" | "json.values", _) => all_arguments() * ELEMENT_BYTES,
-        ("translate" | "like_escape" | "similar_to_escape" | "quote_literal" | "quote_ident", _) => {
-            all_arguments() * 2
-        }
+        ("translate" | "similar_to_escape" | "quote_literal" | "quote_ident", _) => all_arguments() * 2,
         (
             "concat" | "to_char" | "overlay" | "make_array" | "struct" | "map" | "json.concat" | "json.set",
             _,
@@ -117,6 +117,11 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
         ("array_to_string", [list, rest @ ..]) => {
             let between = |row| rest.iter().map(|text| length(text, row)).sum::<i128>();
             total(&|row| length(list, row) * 3 + length(list, row) * between(row))
+        }
+        // Any element may be replaced. A string is not copied then, but will be by whoever stores it.
+        ("array_replace", [list, _, new]) if matches!(list.data_type(), DataType::List(_)) => {
+            let count = |row| i128::from(list.array.as_list::<i32>().value_length(list.index(row)));
+            total_of_arguments(arguments, rows) + total(&|row| count(row) * length(new, row))
         }
         ("string_to_array" | "regexp_split_to_array", [text, ..]) => {
             total(&|row| length(text, row) * (1 + ELEMENT_BYTES))

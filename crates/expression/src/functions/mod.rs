@@ -13,6 +13,7 @@ mod date_format;
 mod date_reading;
 mod effort;
 mod fields;
+mod fractions;
 mod greed;
 mod growth;
 mod internal;
@@ -34,6 +35,7 @@ use std::sync::{Arc, LazyLock};
 pub use calendar::with_second_digits;
 pub(crate) use call::Call;
 pub use conversions::{AS_CHAR, AS_NUMERIC, AS_VARCHAR, WITH_SECOND_DIGITS};
+pub use fractions::{NEAR_FRACTION, RANK_MARGIN};
 pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET};
 pub(crate) use pattern::Pattern;
 pub use rough::{ROUGH_AVERAGE, ROUGH_EXP, ROUGH_POWER, ROUGH_QUOTIENT};
@@ -60,6 +62,7 @@ pub fn functions() -> &'static Functions {
             fields::all,
             conversions::all,
             rough::all,
+            fractions::all,
             internal::all,
             json::all,
             matching::all,

@@ -11,7 +11,7 @@ use regex_automata::{Anchored, Input, MatchKind, PatternID};
 use regex_syntax::ast::parse::ParserBuilder;
 use regex_syntax::ast::{AssertionKind, Ast, RepetitionKind};
 
-use super::automaton::{Automaton, invalid};
+use super::automaton::{self, Automaton, invalid};
 use super::greed::{self, Greed};
 
 /// A regular expression, and the groups of its last match.
@@ -87,6 +87,7 @@ impl Options {
 
 impl Pattern {
     pub fn new((source, flags): (&str, &str)) -> Result<Self> {
+        automaton::check_length(source)?;
         let mut options = Options::default();
         options.set(flags)?;
         let source = options.read_from(source)?;
@@ -95,6 +96,7 @@ impl Pattern {
         } else {
             translate(source, options.stops_at_newline)?
         };
+        automaton::check_length(&text)?;
         let parse = |text: &str| {
             ParserBuilder::new().ignore_whitespace(options.ignore_whitespace).build().parse(text).ok()
         };
@@ -129,6 +131,7 @@ impl Pattern {
 
     /// A `LIKE` pattern whose escape character is the backslash.
     pub fn like(pattern: &str, ignore_case: bool) -> Result<Self> {
+        automaton::check_length(pattern)?;
         let (mut text, mut letters) = (String::from("^"), pattern.chars());
         while let Some(letter) = letters.next() {
             match letter {
@@ -375,6 +378,7 @@ pub(super) fn with_backslashes(pattern: &str, escape: &str) -> Result<String> {
 /// The regular expression that a `SIMILAR TO` pattern stands for. Its only group is the part
 /// between escaped quotes, and what precedes that takes as little as it can.
 pub(super) fn similar_to(pattern: &str, escape: &str) -> Result<String> {
+    automaton::check_length(pattern)?;
     let characters = characters(pattern, escape)?;
     let parts: Vec<_> = characters.split(|character| *character == ('"', true)).collect();
     Ok(match parts[..] {

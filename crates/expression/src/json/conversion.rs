@@ -7,9 +7,11 @@ use crossdock_protocol::Result;
 
 use super::{write_all, write_string};
 use crate::cast::{cast, unwrapped};
+use crate::trimmed;
 
 /// A null stays a null, except inside an array or a struct.
 pub fn to_json(array: &ArrayRef) -> Result<StringViewArray> {
+    let array = &trimmed(array);
     let span = |offsets: &[i32], row: usize| offsets[row] as usize..offsets[row + 1] as usize;
     match array.data_type() {
         json if matches!(Extension::of(json), Some(Extension::Json | Extension::Jsonb)) => {

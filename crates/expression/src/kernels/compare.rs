@@ -11,6 +11,7 @@ use crossdock_protocol::Result;
 
 use super::temporal::interval_nanoseconds;
 use crate::cast::cast;
+use crate::trimmed;
 use crate::value::Pair;
 
 pub fn compare(operator: BinaryOperator, pair: Pair) -> Result<BooleanArray> {
@@ -163,8 +164,7 @@ fn intervals(pair: Pair, holds: impl Fn(i128, i128) -> bool) -> Result<BooleanBu
 }
 
 fn by_comparator(pair: Pair, wanted: std::cmp::Ordering) -> Result<BooleanBuffer> {
-    let (left, right) =
-        (crossdock_keys::normalize(&pair.left.array), crossdock_keys::normalize(&pair.right.array));
+    let [left, right] = [pair.left, pair.right].map(|side| crossdock_keys::normalize(&trimmed(&side.array)));
     let order = make_comparator(&left, &right, SortOptions { descending: false, nulls_first: false })?;
     Ok(BooleanBuffer::collect_bool(pair.rows(), |row| {
         order(pair.left.index(row), pair.right.index(row)) == wanted

@@ -1,8 +1,14 @@
 //! Picks rows by their numbers, in no more memory than the result needs.
 
-use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, PrimitiveArray, new_null_array};
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, ListArray, MapArray, PrimitiveArray, StructArray,
+    new_null_array,
+};
+use arrow::buffer::OffsetBuffer;
 use arrow::compute::interleave;
-use arrow::datatypes::ArrowNativeType;
+use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::error::ArrowError;
 
 /// Like Arrow's `take`, which allocates the average list for every index, nulls included. One long list among
@@ -18,5 +24,33 @@ pub fn take<T: ArrowPrimitiveType>(
     match indices.null_count() {
         0 => interleave(&[values], &picks),
         _ => interleave(&[values, &new_null_array(values.data_type(), 1)], &picks),
+    }
+}
+
+/// The same values, without the elements of other rows that a slice of lists or maps keeps. Call this before working
+/// on all of an array's elements at once, or a batch would need as much memory however it was cut. No value is copied.
+pub fn trimmed(array: &ArrayRef) -> ArrayRef {
+    let own = |offsets: &OffsetBuffer<i32>, elements: &dyn Array| {
+        let (first, end) = (offsets[0] as usize, offsets[offsets.len() - 1] as usize);
+        let offsets =
+            if first == 0 { offsets.clone() } else { OffsetBuffer::from_lengths(offsets.lengths()) };
+        (offsets, trimmed(&elements.slice(first, end - first)))
+    };
+    let nulls = array.nulls().cloned();
+    match array.data_type() {
+        DataType::List(element) => {
+            let lists = array.as_list::<i32>();
+            let (offsets, elements) = own(lists.offsets(), lists.values());
+            Arc::new(ListArray::new(element.clone(), offsets, elements, nulls))
+        }
+        DataType::Map(entry, is_sorted) => {
+            let (offsets, entries) = own(array.as_map().offsets(), array.as_map().entries());
+            Arc::new(MapArray::new(entry.clone(), offsets, entries.as_struct().clone(), nulls, *is_sorted))
+        }
+        DataType::Struct(members) if members.iter().any(|member| member.data_type().is_nested()) => {
+            let columns = array.as_struct().columns().iter().map(trimmed).collect();
+            Arc::new(StructArray::new(members.clone(), columns, nulls))
+        }
+        _ => array.clone(),
     }
 }

@@ -12,7 +12,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use crossdock_coordinator::{Allowance, Charge};
 use crossdock_plan::{batch_of, schema_of};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_resources::AbortOnDropHandle;
+use crossdock_resources::{AbortOnDropHandle, blocking, spawn};
 use crossdock_session::{BadRow, CopyFormat, Load, LoadColumn, PostgresType};
 use datafusion_common::ScalarValue;
 use pgwire::messages::PgWireFrontendMessage as Request;
@@ -30,7 +30,7 @@ const MAX_ROW_BYTES: usize = 64 << 20;
 /// A run is held as bytes, as texts and as values.
 const COPIES_OF_A_RUN: usize = 8;
 
-type Parsing = AbortOnDropHandle<Result<RecordBatch, BadRow>>;
+type Parsing = AbortOnDropHandle<Result<Result<RecordBatch, BadRow>>>;
 
 pub struct CopyIn {
     load: Load,
@@ -236,17 +236,17 @@ impl CopyIn {
             self.load_oldest().await?;
         };
         let (format, columns) = (self.format.clone(), self.columns.clone());
-        let parsing = tokio::task::spawn_blocking(move || match &*format {
-            CopyFormat::Lines(format) => format.read_rows(&run, &columns),
-            CopyFormat::Binary => read_binary_rows(&run, &columns),
+        let parsing = blocking(move || match &*format {
+            CopyFormat::Lines(format) => Ok(format.read_rows(&run, &columns)),
+            CopyFormat::Binary => Ok(read_binary_rows(&run, &columns)),
         });
-        self.parsing.push_back((AbortOnDropHandle::new(parsing), charge));
+        self.parsing.push_back((spawn(parsing), charge));
         Ok(())
     }
 
     async fn load_oldest(&mut self) -> Result<()> {
         let Some((parsing, charge)) = self.parsing.pop_front() else { return Ok(()) };
-        let parsed = parsing.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
+        let parsed = parsing.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))??;
         let batch = parsed.map_err(|BadRow { row, error }| {
             error.context(format_args!("COPY, line {}", self.lines + row + 1))
         })?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
+use crossdock_expression::unshared_bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_session::{Column, CopyFormat, PostgresType, Rows, Statement, blocking};
 use futures::stream::BoxStream;
@@ -22,6 +23,8 @@ const BATCHES_AHEAD: usize = 8;
 
 /// A batch with fewer values is encoded sooner than another thread would wake.
 const INLINE_VALUES: usize = 2048;
+/// The same, for the bytes of those values.
+const INLINE_BYTES: usize = 256 << 10;
 
 const TAG_AND_LENGTH_BYTES: usize = 5;
 /// The signature, no flags and no extension.
@@ -216,8 +219,9 @@ fn encode_ahead(
         async move {
             let batch = batch?;
             let (rows, values) = (batch.num_rows(), batch.num_rows() * batch.num_columns());
-            let bytes =
-                if values < INLINE_VALUES { encode(&batch) } else { blocking(move || encode(&batch)).await };
+            let is_small = values < INLINE_VALUES
+                && batch.columns().iter().map(unshared_bytes).sum::<usize>() < INLINE_BYTES;
+            let bytes = if is_small { encode(&batch) } else { blocking(move || encode(&batch)).await };
             Ok(Chunk { bytes: bytes?.into(), rows })
         }
     });

@@ -108,7 +108,7 @@ enum Values {
 
 impl Field {
     fn new(array: &ArrayRef, postgres_type: PostgresType, format: Format) -> Result<Self> {
-        let array = conform(array, postgres_type)?;
+        let array = conform(&crossdock_expression::trimmed(array), postgres_type)?;
         let values = match (format, postgres_type.is_array) {
             (Format::Text, false) => Values::as_text(&array, postgres_type.scalar)?,
             (Format::Text, true) => Values::as_text(&array, ScalarType::Text)?,

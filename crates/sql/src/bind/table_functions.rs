@@ -14,7 +14,7 @@ use super::{Binder, Named, refuse};
 use crate::identifier;
 use crate::references::name_parts;
 use crate::sugar::pending::Pending;
-use crate::tree::{Column, Node, Output, Source, ascending, scalar};
+use crate::tree::{Column, Columns, Node, Output, Source, ascending, scalar};
 use crate::typing::arrays::{self, count_to, element_type};
 use crate::typing::{self, calls, operators};
 
@@ -66,6 +66,32 @@ fn series_call(list: &Expression) -> Option<&Expression> {
         ExpressionKind::Call { function, .. } if function == "generate_series" => Some(list),
         _ => None,
     }
+}
+
+/// Returns a column for the start of a part, the list of all those starts, and the part of `list` that starts there.
+fn in_parts(
+    list: Expression,
+    pending: &mut Pending,
+    columns: &mut Columns,
+) -> Result<(Column, Expression, Expression)> {
+    if let Some(call) = series_call(&list) {
+        let mut arguments =
+            call.operands.iter().map(|argument| pending.once(columns, argument.clone())).collect_vec();
+        let starts = scalar::call("series.starts", arguments.clone(), call.data_type.clone());
+        let start = columns.add(element_type(&starts));
+        arguments[0] = columns.value(start);
+        let part = scalar::call("series.part", arguments, call.data_type.clone());
+        return Ok((start, starts, scalar::cast(part, &list.data_type)));
+    }
+    let list = pending.once(columns, list);
+    let length = calls::scalar_call("array_length", vec![list.clone(), scalar::bigint(1)])?;
+    let step = SERIES_PART_VALUES as i64;
+    let starts =
+        calls::scalar_call("generate_series", vec![scalar::bigint(1), length, scalar::bigint(step)])?;
+    let start = columns.add(element_type(&starts));
+    let last = operators::binary(columns.value(start), BinaryOperator::Add, scalar::bigint(step - 1))?;
+    let data_type = list.data_type.clone();
+    Ok((start, starts, scalar::call("array_slice", vec![list, columns.value(start), last], data_type)))
 }
 
 impl Binder<'_> {
@@ -159,8 +185,8 @@ impl Binder<'_> {
         Ok(Some(self.tree.columns.project(node, [value, self.tree.columns.value(columns[1])])))
     }
 
-    /// As `Pending::unnest`, but a lone series is made a part at a time, so that it need not fit in memory.
-    /// Several lists must keep step, and are made whole.
+    /// As `Pending::unnest`, but a series is made a part at a time, so that it need not fit in memory. The lists
+    /// beside it are cut into parts of the same length, and so keep step.
     pub(super) fn unnest(
         &mut self,
         pending: &mut Pending,
@@ -168,25 +194,17 @@ impl Binder<'_> {
         lists: Vec<(Column, Expression)>,
     ) -> Result<(Node, Expression)> {
         let columns = &mut self.tree.columns;
-        let series = lists
-            .iter()
-            .exactly_one()
-            .ok()
-            .and_then(|(element, list)| Some((*element, list, series_call(list)?)));
-        let Some((element, list, call)) = series else {
+        if lists.iter().all(|(_, list)| series_call(list).is_none()) {
             let (node, ordinal) = pending.unnest(columns, node, lists)?;
             return Ok((node, columns.value(ordinal)));
+        }
+        let cut = |(element, list)| {
+            let (start, starts, part) = in_parts(list, pending, columns)?;
+            Ok(((start, starts), (element, part)))
         };
-        let mut arguments =
-            call.operands.iter().map(|argument| pending.once(columns, argument.clone())).collect_vec();
-        let starts = scalar::call("series.starts", arguments.clone(), call.data_type.clone());
-        let start = columns.add(element_type(&starts));
-        let (node, part) = pending.unnest(columns, node, vec![(start, starts)])?;
-
-        arguments[0] = columns.value(start);
-        let values =
-            scalar::cast(scalar::call("series.part", arguments, call.data_type.clone()), &list.data_type);
-        let (node, place) = pending.unnest(columns, node, vec![(element, values)])?;
+        let (starts, parts) = lists.into_iter().map(cut).collect::<Result<_>>()?;
+        let (node, part) = pending.unnest(columns, node, starts)?;
+        let (node, place) = pending.unnest(columns, node, parts)?;
 
         let parts_before =
             operators::binary(columns.value(part), BinaryOperator::Subtract, scalar::bigint(1))?;

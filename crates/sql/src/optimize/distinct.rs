@@ -9,6 +9,7 @@ use itertools::Itertools;
 
 use super::ordered_sets::ORDERED_SETS;
 use crate::sugar::partial::{Calls, Levels, can_combine};
+use crate::tree::scalar::Scalar;
 use crate::tree::{Column, Columns, Node, Operator, depends_on_order, scalar};
 
 /// Such a call then reads a plain aggregation, and can be rewritten like any other median.
@@ -37,25 +38,26 @@ fn split(mut node: Node, columns: &mut Columns) -> Node {
         return node;
     }
     let (distinct, mut plain): (Calls, Calls) = calls.drain(..).partition(|(_, call)| can_split(call));
-    let values: Vec<_> = distinct.iter().map(|(_, call)| distinct_value(call)).unique().collect();
+    let values: Vec<_> = distinct.iter().map(|(_, call)| distinct_values(call)).unique().collect();
     let mut input = node.inputs.remove(0);
     let value_columns = if values.len() == 1 && plain.iter().all(|(_, call)| can_combine(call)) {
-        columns.compute(&mut input, values.clone())
+        vec![columns.compute(&mut input, values[0].clone())]
     } else {
         separate(&mut input, &values, &mut plain, columns)
     };
     let mut levels = Levels::of(plain, columns);
     for (result, call) in distinct {
-        let value = distinct_value(&call);
-        let arguments = values
-            .iter()
-            .zip(&value_columns)
-            .filter(|(other, _)| **other == value)
-            .map(|(_, &column)| columns.value(column));
-        levels.totals.push((result, scalar::aggregate(&call.function, arguments.collect(), call.data_type)));
+        let own = distinct_values(&call);
+        let grouped = values.iter().zip(&value_columns).filter(|(other, _)| **other == own);
+        let mut arguments = grouped.flat_map(|(_, grouped)| columns.values(grouped)).collect_vec();
+        arguments.extend_from_slice(&call.arguments[own.len()..]);
+        levels.totals.push((result, scalar::aggregate(&call.function, arguments, call.data_type)));
     }
     input
-        .aggregate(&[keys.as_slice(), &value_columns].concat(), levels.parts)
+        .aggregate(
+            &keys.iter().chain(value_columns.iter().flatten()).copied().unique().collect_vec(),
+            levels.parts,
+        )
         .aggregate(keys, levels.totals)
         .map(levels.results)
 }
@@ -68,9 +70,10 @@ pub fn count_first_appearances(node: Node, columns: &mut Columns) -> Node {
             let WindowFunction::Aggregate(call) = &mut window.function else { continue };
             let mut order =
                 if window.frame.end == FrameBound::Unbounded { Vec::new() } else { order.clone() };
-            let value = columns.compute(&mut input, [distinct_value(call)])[0];
-            let number = columns.number_rows(&mut input, [partition, &[value][..]].concat(), order.clone());
-            (call.arguments, call.distinct) = (vec![columns.value(value)], false);
+            let values = columns.compute(&mut input, distinct_values(call));
+            let number = columns.number_rows(&mut input, [partition, &values[..]].concat(), order.clone());
+            call.arguments.splice(..values.len(), columns.values(&values));
+            call.distinct = false;
             call.filter = Some(scalar::at_most(columns.value(number), 1));
             if window.frame.units == FrameUnits::Rows && window.frame.end != FrameBound::Unbounded {
                 // Such a frame can end among tied rows, so a first appearance must lead its ties.
@@ -91,38 +94,53 @@ fn has_first_appearances(window: &WindowCall) -> bool {
 }
 
 fn can_split(call: &AggregateCall) -> bool {
-    call.distinct && call.arguments.len() == 1 && call.order.is_empty() && !depends_on_order(call)
+    // The filter is tested once for each argument.
+    let is_repeatable =
+        call.arguments.len() == 1 || !call.filter.as_ref().is_some_and(Expression::is_volatile);
+    call.distinct
+        && is_repeatable
+        && !call.arguments.is_empty()
+        && call.order.is_empty()
+        && !depends_on_order(call)
 }
 
-/// These calls ignore nulls, so a null can stand for a row that the filter rejects.
-fn distinct_value(call: &AggregateCall) -> Expression {
-    let value = call.arguments[0].clone();
-    match &call.filter {
+/// The arguments, but for constants at their end. These calls ignore nulls, so a null can
+/// stand for a row that the filter rejects.
+fn distinct_values(call: &AggregateCall) -> Vec<Expression> {
+    let is_constant = |argument: &&Expression| argument.reads().is_empty() && !argument.is_volatile();
+    let constants = call.arguments[1..].iter().rev().take_while(is_constant).count();
+    let filtered = |value: &Expression| match &call.filter {
         Some(filter) => scalar::when(filter.clone(), value.clone(), scalar::null(&value.data_type)),
-        None => value,
-    }
+        None => value.clone(),
+    };
+    call.arguments[..call.arguments.len() - constants].iter().map(filtered).collect()
 }
 
-/// Repeats each row: once for each of `values`, with the others null, and once with them all null,
+/// Repeats each row: once for each call's `values`, with the others' null, and once with them all null,
 /// which is the only copy that the `plain` calls see. Returns the columns of the values.
 fn separate(
     input: &mut Node,
-    values: &[Expression],
+    values: &[Vec<Expression>],
     plain: &mut Calls,
     columns: &mut Columns,
-) -> Vec<Column> {
-    let is_plain = (!plain.is_empty()).then(|| scalar::boolean(true));
+) -> Vec<Vec<Column>> {
+    let is_plain = (!plain.is_empty()).then(|| vec![scalar::boolean(true)]);
     let copies = values.len() + is_plain.iter().count();
-    let only_in = |(copy, value): (usize, &Expression)| {
+    let mut added: Vec<(Column, Vec<_>)> = Vec::new();
+    let mut only_in = |copy: usize, value: &Expression| {
         let in_copy = |other| if other == copy { value.clone() } else { scalar::null(&value.data_type) };
-        (columns.add(value.data_type.clone()), (0..copies).map(in_copy).collect())
+        let column = columns.add(value.data_type.clone());
+        added.push((column, (0..copies).map(in_copy).collect()));
+        column
     };
-    let added: Vec<(Column, Vec<_>)> = values.iter().chain(&is_plain).enumerate().map(only_in).collect();
+    let all = values.iter().chain(&is_plain).enumerate();
+    let mut value_columns =
+        all.map(|(copy, values)| values.iter().map(|value| only_in(copy, value)).collect_vec()).collect_vec();
+    let of_plain = value_columns.split_off(values.len());
     for (_, call) in plain {
         call.filter =
-            Some(scalar::all([columns.value(added[values.len()].0)].into_iter().chain(call.filter.take())));
+            Some(scalar::all([columns.value(of_plain[0][0])].into_iter().chain(call.filter.take())));
     }
-    let value_columns = added[..values.len()].iter().map(|(column, _)| *column).collect();
     *input = input.take().under(Operator::Expand(added));
     value_columns
 }

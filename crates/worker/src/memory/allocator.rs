@@ -3,13 +3,15 @@
 //! Each thread spends a small allowance, and asks the ceiling for another when it runs out. Frees
 //! are not counted, and need not be: resident memory cannot have grown by more than was allocated
 //! since it was last measured. So the usual cost is one thread-local subtraction.
+//!
+//! A coordinator has no ceiling. There it is the work of statements that is held up: see [`crossdock_resources::blocking`].
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 
 use tikv_jemallocator::Jemalloc;
 
-use super::ceiling;
+use super::{ceiling, jemalloc};
 
 const ALLOWANCE_BYTES: usize = 256 << 10;
 
@@ -22,7 +24,7 @@ pub(crate) fn exempt_this_thread() {
     ALLOWANCE.set(usize::MAX);
 }
 
-/// The global allocator of a process that may become a worker. In any other, the gate stays open.
+/// The global allocator of a process that may become a worker or a coordinator. In any other, the gate stays open.
 pub struct Allocator;
 
 #[inline]
@@ -33,6 +35,7 @@ fn gated(bytes: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
     }
     // Renewed first, so that anything which the ceiling itself allocates cannot come back to it.
     ALLOWANCE.set(ALLOWANCE_BYTES);
+    crossdock_resources::admit_allocation(bytes, jemalloc::balance_of_this_thread);
     let _admission = ceiling::admit(bytes as u64 + ALLOWANCE_BYTES as u64);
     allocate()
 }

@@ -19,6 +19,13 @@ pub(super) fn resident_bytes() -> u64 {
     epoch::advance().and_then(|_| stats::resident::read()).unwrap_or(0) as u64
 }
 
+/// All that this thread has allocated, less all that it has freed.
+pub(super) fn balance_of_this_thread() -> i64 {
+    // SAFETY: these controls' values are each a `uint64_t`.
+    let count = |name: &[u8]| unsafe { raw::read::<u64>(name) }.unwrap_or(0);
+    count(b"thread.allocated\0").wrapping_sub(count(b"thread.deallocated\0")) as i64
+}
+
 /// Gives every arena's free pages back to the kernel.
 pub(super) fn purge() {
     const ALL_ARENAS: &CStr = c"arena.4096.purge";

@@ -155,7 +155,7 @@ impl Client {
 
     async fn parse<T: DeserializeOwned + Send + 'static>(&self, body: Vec<u8>) -> Result<T> {
         let parse = move || serde_json::from_slice(if body.is_empty() { b"null" } else { &body });
-        let parsed = tokio::task::spawn_blocking(parse).await.ok().and_then(Result::ok);
+        let parsed = crossdock_resources::blocking(move || Ok(parse().ok())).await?;
         // The parser's own message could quote a credential.
         parsed.ok_or_else(|| {
             self.error(ErrorKind::StoreUnavailable, "its answer is not that of an Iceberg REST catalog")

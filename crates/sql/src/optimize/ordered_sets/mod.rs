@@ -7,7 +7,7 @@
 mod selection;
 
 use arrow::datatypes::DataType::{self, Float64, Int64};
-use crossdock_expression::fold;
+use crossdock_expression::{NEAR_FRACTION, fold};
 use crossdock_plan::BinaryOperator::{self, Greater, GreaterOrEqual, LessOrEqual, Multiply, Subtract};
 use crossdock_plan::{
     AggregateCall, Expression, ExpressionKind, Frame, FrameBound, FrameUnits, SortKey, WindowCall,
@@ -22,7 +22,7 @@ use crate::tree::{Column, Columns, Node, Operator, Tree, ranking, scalar};
 
 pub(super) const ORDERED_SETS: [&str; 4] = ["median", "mode", "percentile_cont", "percentile_disc"];
 
-/// Each fraction costs a test of every row.
+/// A list of up to this many constant fractions becomes a call for each, which need not sort a large group.
 const MAX_FRACTIONS: usize = 128;
 
 pub fn find_deciding_rows(tree: &mut Tree) {
@@ -55,6 +55,8 @@ fn rewrite(mut node: Node, rewriter: &mut Rewriter) -> Node {
                     rows.narrow_percentile(call, float(fraction));
                     // A window's call is never descending, and ranks its own values.
                     call.order.clear();
+                } else if has_list_of_fractions(call) {
+                    rows.narrow_percentiles(call);
                 }
             }
             node
@@ -72,6 +74,7 @@ fn by_sorting(mut node: Node, columns: &mut Columns) -> Node {
         match fraction(call) {
             Some(fraction) => rows.narrow_percentile(call, float(fraction)),
             None if has_computed_fraction(call) => rows.narrow_computed_percentile(call),
+            None if has_list_of_fractions(call) => rows.narrow_percentiles(call),
             None if call.function == "mode" => rows.replace_mode(call),
             None => {}
         }
@@ -145,6 +148,12 @@ fn fraction(call: &AggregateCall) -> Option<f64> {
 fn has_computed_fraction(call: &AggregateCall) -> bool {
     matches!((call.function.as_str(), &call.arguments[..]), ("percentile_cont" | "percentile_disc", [_, fraction])
         if fraction.data_type.is_numeric() && !fraction.is_volatile())
+}
+
+fn has_list_of_fractions(call: &AggregateCall) -> bool {
+    let is_list = |of: &DataType| matches!(of, DataType::List(element) if !element.data_type().is_nested());
+    matches!((call.function.as_str(), &call.arguments[..]), ("percentile_cont" | "percentile_disc", [_, fractions])
+        if is_list(&fractions.data_type) && !fractions.is_volatile())
 }
 
 struct Input<'a> {
@@ -254,6 +263,21 @@ impl<'a> Input<'a> {
         let is_valid = scalar::all([bounded(GreaterOrEqual, 0.0), bounded(LessOrEqual, 1.0)]);
         self.narrow_percentile(call, scalar::when(is_valid.clone(), fraction.clone(), float(0.0)));
         call.arguments[1] = scalar::when(is_valid, call.arguments[1].clone(), fraction);
+    }
+
+    /// The call is given only the rows near its fractions, each with its number and the count of all. The
+    /// first row always reaches it, and alone carries the fractions.
+    fn narrow_percentiles(&mut self, call: &mut AggregateCall) {
+        let Ranking { order, number, count } = self.rank(take_value(call));
+        let [value, number, count] = [Column(order.column), number, count].map(|of| self.columns.value(of));
+        let fractions = scalar::cast(call.arguments[1].clone(), &DataType::new_list(Float64, true));
+        let is_first = scalar::equal(number.clone(), scalar::bigint(1));
+        let operands = vec![fractions.clone(), number.clone(), count.clone()];
+        let is_near = scalar::call(NEAR_FRACTION, operands, DataType::Boolean);
+        let otherwise = scalar::null(&fractions.data_type);
+        call.arguments = vec![value, scalar::when(is_first.clone(), fractions, otherwise), number, count];
+        call.filter = Some(scalar::any([is_first, is_near]));
+        call.order.clear();
     }
 
     fn narrow_percentile(&mut self, call: &mut AggregateCall, fraction: Expression) {

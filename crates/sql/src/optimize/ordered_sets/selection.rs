@@ -5,6 +5,7 @@
 //! in such ranges, and only they are sorted. Percentiles of different values are found apart, and joined.
 
 use arrow::datatypes::DataType::{Float64, Int64};
+use crossdock_expression::RANK_MARGIN;
 use crossdock_plan::BinaryOperator::{Add, GreaterOrEqual, LessOrEqual, Multiply, Subtract};
 use crossdock_plan::{Expression, ExpressionKind, FrameBound, SortKey};
 
@@ -21,9 +22,6 @@ const ROWS_FOR_EACH_VALUE: f64 = 16.0;
 
 /// Each value costs two passes over the input.
 const MAX_VALUES: usize = 8;
-
-/// The ranks that decide a percentile lie within this many of its fraction of the count.
-const RANK_MARGIN: f64 = 3.0;
 
 /// The percentiles of one value in one direction.
 struct Branch {

@@ -1,0 +1,18 @@
+# Nothing stops a statement that allocates what nobody charged for
+
+Crash. Fixed.
+
+**How it showed.** `array_replace` of 20,000 elements by a string of 100 kB, in a query that reads no table, took the coordinator past
+2 GiB, with `--client-memory 512MiB`.
+
+**Cause.** The coordinator relied on every path charging its memory in advance. One that was overlooked had no bound at all.
+
+**Fix.** The allocator's gate, which workers had, now holds on the coordinator too, for all that it runs off its I/O threads: parsing, planning,
+queries that read no table, decoding and encoding results, `COPY`, footers and manifests (`resources/src/gate.rs`). Together such work may hold half of
+`--client-memory`, or 512 MiB if that is more. Beyond that it takes turns. One piece that needs more by itself is abandoned, and its
+statement gets 53200. Making the allocation fail instead was ruled out: stable Rust then aborts the process.
+
+**Cost.** An abandoned thread sleeps for good. What it held is lost until the coordinator restarts, which is logged, and half of that
+comes off the limit. So this is a last resort, and every known path is also bounded in advance.
+
+**Test.** `crates/worker/tests/gate.rs`.
