@@ -251,10 +251,14 @@ def test_settings(cluster):
         assert connection.execute("SELECT current_setting('statement_timeout')").fetchone() == ("70s",)
         connection.execute("COMMIT")
         assert show("statement_timeout") == "90min"
+        assert connection.execute("SELECT current_setting('nothing', true), current_setting(NULL)").fetchone() == (None, None)
+        assert connection.execute("SELECT bool_and(current_setting(name) = setting) FROM pg_settings").fetchone() == (True,)
         connection.execute("RESET ALL; SET application_name = 'nightly'")
         assert (show("statement_timeout"), connection.info.parameter_status("application_name")) == ("2min", "nightly")
         for sql, error in [("SET TIME ZONE 'Asia/Atlantis'", errors.InvalidParameterValue),
                            ("SET work_mem = '1GB'", errors.UndefinedObject),
+                           ("SELECT 1 WHERE current_setting('app.tenant') = 'a'", errors.UndefinedObject),
+                           ("SELECT current_setting(name, false) FROM (VALUES ('timezone'), ('nothing')) v(name)", errors.UndefinedObject),
                            ("SET statement_timeout = -1", errors.InvalidParameterValue)]:
             with pytest.raises(error):
                 connection.execute(sql)

@@ -76,6 +76,7 @@ pub(super) fn all() -> Vec<Function> {
         builtin("quote_ident", [overload(&[Text], TEXT, |arguments| quote(arguments, 'I', false))]),
         builtin("quote_literal", [overload(&[Rest], TEXT, |arguments| quote(arguments, 'L', false))]),
         builtin("quote_nullable", [overload(&[Rest], TEXT, |arguments| quote(arguments, 'L', true))]),
+        builtin("_unknown_setting", [overload(&[Text], TEXT, unknown_setting)]),
         builtin("num_nulls", [overload(&[Rest], COUNT, |arguments| count_nulls(arguments, true))]),
         builtin("num_nonnulls", [overload(&[Rest], COUNT, |arguments| count_nulls(arguments, false))]),
     ]
@@ -305,6 +306,15 @@ fn quote(arguments: &Arguments, style: char, spells_null: bool) -> Result<ArrayR
     arguments.map_text(|row, result| {
         *result = quoted(at(values, row), style)?;
         Ok(spells_null || values.is_valid(row))
+    })
+}
+
+/// Raises the error of `current_setting`, whose lookup is a query of the catalog.
+fn unknown_setting(arguments: &Arguments) -> Result<ArrayRef> {
+    let name = arguments.text(0);
+    arguments.map_text(|row, _| {
+        Err(ErrorKind::UndefinedObject
+            .with(format!("unrecognized configuration parameter \"{}\"", name(row))))
     })
 }
 

@@ -29,7 +29,15 @@ const RELATION: &str = "replace(CAST($1 AS text), '\"', '')";
 /// A name that ends in `/N` is for calls with N arguments.
 const FUNCTIONS: &[(&str, &str)] = &[
     ("current_database", "'crossdock'"),
-    ("current_setting", "(SELECT _value FROM pg_catalog._settings WHERE lower(_name) = lower($1))"),
+    (
+        "current_setting/1",
+        "coalesce((SELECT _value FROM pg_catalog._settings WHERE lower(_name) = lower($1)), _unknown_setting($1))",
+    ),
+    (
+        "current_setting/2",
+        "coalesce((SELECT _value FROM pg_catalog._settings WHERE lower(_name) = lower($1)),
+           CASE WHEN NOT $2 THEN _unknown_setting($1) END)",
+    ),
     ("has_database_privilege", "true"),
     ("col_description", "(SELECT _comment FROM pg_catalog._columns WHERE _relation = $1 AND _number = $2)"),
     ("obj_description", "(SELECT min(_comment) FROM pg_catalog._comments WHERE _oid = $1 AND _number = 0)"),
