@@ -122,6 +122,14 @@ def a_result_that_a_damaged_spool_cut_short(history):
     fail_a_read_during(history, "damage", "XX001")
 
 
+@caught_by("handovers_interrupt_nothing")
+def a_query_that_a_handover_gave_no_time(history):
+    read = history.completed("read")[0]
+    vars(read).update(complete=False, sqlstate="57P01", error="shutting down")
+    history.events["query"].append(Event(query="q1_1", number=read.number, at=read.sent, spilled=False))
+    history.faults.append(Event(kind="handover", nodes=["coordinator0"], at=(read.sent + read.at) / 2, until=read.at))
+
+
 @caught_by("cancel_means_stop")
 def a_thread_that_runs_on(history):
     later(history, "worker", 6, queries=["q1_1"])

@@ -7,5 +7,6 @@ The parts share nothing but a folder of records, so they can run on different ma
     watch                          what the kernel and the disks say of each node
     faults, testbed                what is done to the nodes, when all are on this machine
     reruns, losses                 a second workload and its faults, which aim at recomputation
+    standby                        handovers, takeovers and clocks that jump
     judge                          the verdict, from the record alone
 """

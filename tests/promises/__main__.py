@@ -9,7 +9,7 @@ from pathlib import Path
 
 from harness.network import enter_namespaces
 
-from . import exports, faults, losses
+from . import exports, faults, losses, standby
 from .clients import SIDE_CLIENTS, Client, Crowd
 from .judge import DELETE_S, History, breaches, leftovers, tally
 from .record import Recorder, read_record
@@ -29,10 +29,15 @@ def exchange(options):
     return harm_and_judge(options, Rerunner, losses.play, losses.NEEDED)
 
 
-def harm_and_judge(options, chooser, play, needed=None):
+def handover(options):
+    """The same, with a standby that takes over again and again, and clocks that jump."""
+    return harm_and_judge(options, Workload, partial(faults.play, core_faults=standby.Successions), standby.NEEDED, has_standby=True)
+
+
+def harm_and_judge(options, chooser, play, needed=None, has_standby=False):
     enter_namespaces()
     testbed = Testbed(options.record / "nodes", options.workers, options.stores, options.cores, options.memory_mib,
-                      options.workers_a_machine)
+                      options.workers_a_machine, has_standby)
     client = Client([node.host for node in testbed.coordinators], testbed.password, options.record, 0)
     has_stopped = threading.Event()
     watcher = threading.Thread(target=watch, args=(testbed.folder, client.recorder, has_stopped, testbed.bucket), daemon=True)
@@ -72,7 +77,7 @@ def settle(testbed, client):
 
 
 def restart_everything(testbed, client):
-    running = [*testbed.own_stores, testbed.coordinator, *testbed.workers]
+    running = testbed.members()
     client.recorder.note("fault", kind="kill", nodes=[node.name for node in running])
     for node in running:
         node.kill(wipe_disk=node not in testbed.stores)
@@ -134,14 +139,15 @@ def parse():
 
     load = {"seed": 1, "clients": 8, "orders": 60_000}
     shape = {"rounds": 1, "stores": 2, "cores": 1, "memory_mib": 256, "store_mbit": 0}
-    command(local, **load, **shape, longest_outage_s=8, workers=4, workers_a_machine=1)
+    for run in local, handover:
+        command(run, **load, **shape, longest_outage_s=8, workers=4, workers_a_machine=1)
     command(exchange, **load, **shape, longest_outage_s=4, workers=6, workers_a_machine=2)
     for options in command(drive, **load, seconds=120), command(audit):
         options.add_argument("coordinators", help="HOST,...: wherever a coordinator may be, on its usual ports")
     command(observe).add_argument("nodes", type=Path, help="the folder that holds the nodes' folders")
     options = command(note)
     options.add_argument("event", choices=["fault", "mended"])
-    options.add_argument("kind", choices=["kill", "power", "drain", "pause", "cut", "replace", "empty", "old", "damage"])
+    options.add_argument("kind", choices=["kill", "power", "drain", "handover", "pause", "cut", "replace", "empty", "old", "damage"])
     options.add_argument("nodes", help="NAME,...: the names of their folders, such as worker2 or coordinator0")
     options.add_argument("--peers", choices=["coordinators", "stores", "workers", "nodes"], help="from whom a cut parts them")
     command(judge)

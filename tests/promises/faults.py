@@ -282,8 +282,8 @@ def wait_for_workers(client, count):
                f"{count} active workers", PATIENCE_S)
 
 
-def play(testbed, crowd, seed, rounds, outage_s):
-    lanes = [lane(testbed, crowd, random.Random(f"{seed} {lane.__name__}"), outage_s) for lane in (WorkerFaults, CoreFaults)]
+def play(testbed, crowd, seed, rounds, outage_s, core_faults=CoreFaults):
+    lanes = [lane(testbed, crowd, random.Random(f"{seed} {lane.__name__}"), outage_s) for lane in (WorkerFaults, core_faults)]
     with ThreadPoolExecutor() as pool:
         for playing in [pool.submit(lane.play, rounds) for lane in lanes]:
             playing.result()

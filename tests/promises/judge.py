@@ -6,13 +6,13 @@ from types import SimpleNamespace
 from .bank import rows_after
 from .protocols import CANCELS, PATIENCE_S
 
-STOP_S, DELETE_S = 5, 60
+STOP_S, DELETE_S, DRAIN_S = 5, 60, 25
 # Between the clocks of different machines, and between a fault's note and its effect.
 SKEW_S = 0.25
 # The only errors after which a write may have happened all the same say so.
 IN_DOUBT = "may have been saved"
 # Faults that end a process. Those of a coordinator end its queries too.
-FATAL = {"kill", "power", "drain", "replace", "empty", "old", "damage"}
+FATAL = {"kill", "power", "drain", "handover", "replace", "empty", "old", "damage"}
 # How often a statement that stands alone is run again if it loses a conflict.
 RERUNS = 20
 
@@ -126,6 +126,20 @@ def failures_have_a_cause(history):
             yield f"{statement} hung"
         elif not (is_own_doing or is_expected or is_orphaned):
             yield f"{statement} failed for no reason that is allowed"
+
+
+def running_at_a_handover(history):
+    """Each statement whose query the coordinator had listed before it got SIGTERM, with that fault."""
+    for handover in history.faults_on("coordinator", {"handover"}):
+        listed = {query.number for query in history.events["query"] if query.at < handover.at}
+        yield from ((statement, handover) for statement in history.statements if statement.number in listed and handover.at < statement.at)
+
+
+def handovers_interrupt_nothing(history):
+    for statement, handover in running_at_a_handover(history):
+        if not statement.complete and statement.sqlstate in (None, "57P01") and not statement.gave_up:
+            if statement.at < handover.at + DRAIN_S - SKEW_S:
+                yield f"{statement} had {statement.at - handover.at:.1f} s to finish"
 
 
 def has_a_rival(transaction, history):
@@ -322,6 +336,7 @@ def tally(history):
     for damage in history.events["damaged"]:
         counts[f"damaged {damage.what}"] += damage.files
     counts.update(survivals(history))
+    counts.update("complete after a handover began" for statement, _ in running_at_a_handover(history) if statement.complete)
     counts["audits"] = sum(bool(read.is_audit) for read in history.completed("ledger"))
     return counts
 
@@ -341,9 +356,9 @@ def the_run_proves_something(history):
     yield from (f"there was no \"{what}\"" for what in needed if not counts[what])
 
 
-CHECKS = [one_version, exact_or_an_error, failures_have_a_cause, cancel_means_stop, nothing_is_left, memory_is_a_ceiling,
-          saved_is_saved, exports_are_whole, tables_come_and_go, transactions_are_whole, no_node_exits_by_itself,
-          the_run_proves_something]
+CHECKS = [one_version, exact_or_an_error, failures_have_a_cause, handovers_interrupt_nothing, cancel_means_stop, nothing_is_left,
+          memory_is_a_ceiling, saved_is_saved, exports_are_whole, tables_come_and_go, transactions_are_whole,
+          no_node_exits_by_itself, the_run_proves_something]
 
 
 def breaches(history):

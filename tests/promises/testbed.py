@@ -11,6 +11,7 @@ from itertools import count
 from pathlib import Path
 
 from harness import Bucket, Node, SeaweedFS
+from harness.clock import ShiftedClock
 from harness.cluster import base_environment
 
 # Workers know the coordinator by this name, and so follow it when it moves.
@@ -23,15 +24,16 @@ def shell(script, node=None):
 
 class Testbed:
     """There are two places for a coordinator. `coordinator` is the one that ought to be serving.
+    With `has_standby` both run and settle that among themselves, and each node has a `clock` that can be moved.
 
     With no `stores` of ours it uses real S3. Its one store is then only a host, on which the `bucket`'s proxy runs."""
 
     USUAL_S3 = {"median_ms": 10, "p99_ms": 100, "fail": 0.01, "fail_after": 0.01, "cut": 0.01, "reads_per_s": 5500, "writes_per_s": 3500}
 
-    def __init__(self, folder, workers, stores, cores, memory_mib, workers_a_machine=1):
+    def __init__(self, folder, workers, stores, cores, memory_mib, workers_a_machine=1, has_standby=False):
         self.folder, self.nodes, self.password, self._cuts = folder, [], secrets.token_hex(12), count()
         self._environment = base_environment() | {"CROSSDOCK_SECRET": secrets.token_hex(24), "CROSSDOCK_PASSWORD": self.password}
-        self.exports = folder.with_name("exports")
+        self.exports, self.has_standby = folder.with_name("exports"), has_standby
         folder.mkdir(parents=True)
         self.exports.mkdir()
         shell("""mount -t tmpfs run /run; touch /run/hosts; mount --bind /run/hosts /etc/hosts; ip link set lo up
@@ -40,8 +42,11 @@ class Testbed:
         self.bucket = None if stores else self._start_s3()
         self.own_stores = self.stores[:stores]
         urls = ",".join(f"http://{store.host}:9000" for store in self.own_stores) or self.bucket.cluster_options["store_urls"][0]
-        self.coordinators = [self._add("coordinator", number, ["--store", urls, "--empty-stores", "found"]) for number in range(2)]
-        options = ["--coordinator", f"{COORDINATOR_NAME}:7400", "--cores", cores, "--memory", f"{memory_mib}MiB"]
+        self._coordinator_options = ["--store", urls, *["--standby"] * has_standby]
+        self.coordinators = [self._add("coordinator", number, [*self._coordinator_options, "--empty-stores", "found"])
+                             for number in range(2)]
+        hosts = [node.host for node in self.coordinators] if has_standby else [COORDINATOR_NAME]
+        options = ["--coordinator", ",".join(f"{host}:7400" for host in hosts), "--cores", cores, "--memory", f"{memory_mib}MiB"]
         self.workers = [self._add("worker", number, options) for number in range(workers)]
         for number, worker in enumerate(self.workers):
             worker.machine = f"machine{number // workers_a_machine}"
@@ -58,6 +63,11 @@ class Testbed:
     def _add(self, role, number, options):
         node = Node(f"{role}{number}", role, f"10.0.0.{len(self.nodes) + 1}", self.folder, options, self._environment)
         node.launcher = ["nsenter", f"--net=/run/netns/{node.name}"]
+        if self.has_standby:
+            folder = self.folder.with_name("clocks") / node.name
+            folder.mkdir(parents=True)
+            node.clock = ShiftedClock(folder)
+            node.environment |= node.clock.environment
         shell(f"""ip netns add {node.name}; ip link add {node.name} type veth peer name wire netns {node.name}
                   ip link set {node.name} master switch up""")
         shell(f"ip link set lo up; ip address add {node.host}/24 dev wire; ip link set wire up", node)
@@ -75,9 +85,16 @@ class Testbed:
         self.coordinator = coordinator
         Path("/run/hosts").write_text(f"{coordinator.host} {COORDINATOR_NAME}\n")
 
+    def members(self):
+        """The nodes that run when nothing is wrong."""
+        return [*self.own_stores, *(self.coordinators if self.has_standby else [self.coordinator]), *self.workers]
+
     def start(self):
-        for node in [*self.own_stores, self.coordinator, *self.workers]:
+        for node in self.members():
             node.start()
+        # Only the first start may take empty stores for a new cluster without waiting.
+        for node in self.coordinators:
+            node.options = self._coordinator_options
 
     def stop(self):
         for node in self.nodes:

@@ -1,0 +1,57 @@
+"""Faults of a cluster with a standby: handovers and takeovers, while workers fail and every node's clock jumps."""
+from harness import wait_until
+
+from .faults import CoreFaults
+from .protocols import PATIENCE_S, is_serving
+
+# What the record must show, or else the faults have missed.
+NEEDED = ["read: complete", "append: complete", "ledger: complete", "transfer: complete", "audits", "threads seen",
+          "complete in parts", "complete over load", "complete after a handover began", "retried: worker lost"]
+
+
+class Successions(CoreFaults):
+    def all(self):
+        return [*[self.hand_over] * 4, self.kill_coordinator, self.depose_coordinator, self.restart_store, *[self.jump_clock] * 4]
+
+    def serving_and_standby(self):
+        """Once each statement that an earlier fault could have failed has ended."""
+        coordinators = self.testbed.coordinators
+        serving = wait_until(lambda: next((node for node in coordinators if is_serving(node.host)), None), "a coordinator", PATIENCE_S)
+        [standby] = [node for node in coordinators if node is not serving]
+        wait_until(lambda: "standing by" in standby.log().rpartition("serving clients")[2], "a standby", PATIENCE_S)
+        self.let_every_client_finish()
+        return serving, standby
+
+    def wait_for(self, successor):
+        wait_until(lambda: is_serving(successor.host), "the standby to take over", PATIENCE_S)
+
+    def hand_over(self):
+        serving, standby = self.serving_and_standby()
+        with self.noted("handover", [serving]):
+            serving.terminate()
+            assert serving.wait(PATIENCE_S) == 0
+            self.wait_for(standby)
+            serving.start()
+
+    def kill_coordinator(self):
+        serving, standby = self.serving_and_standby()
+        with self.noted("kill", [serving]):
+            serving.kill(wipe_disk=self.rng.random() < 0.5)
+            self.wait_for(standby)
+            serving.start()
+
+    def depose_coordinator(self):
+        """It wakes with clients of its own, after its successor has begun to take writes."""
+        serving, standby = self.serving_and_standby()
+        with self.noted("pause", [serving]), self.noted("replace", [serving]):
+            serving.pause()
+            self.wait_for(standby)
+            self.client.send(self.append(), host=standby.host)
+            serving.resume()
+            wait_until(lambda: not is_serving(serving.host), "the old coordinator to step down", PATIENCE_S)
+            self.let_every_client_finish()
+
+    def jump_clock(self):
+        node, minutes = self.rng.choice(self.testbed.nodes), self.rng.choice([-1, 1]) * self.rng.choice([1, 60, 10_000])
+        with self.noted("clock", [node], minutes=minutes):
+            node.clock.move_to(minutes)
