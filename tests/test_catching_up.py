@@ -7,7 +7,6 @@ import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import psycopg
 import pyarrow.parquet
@@ -271,8 +270,7 @@ def test_a_disk_that_has_missed_only_a_deletion_catches_up(start_cluster, tmp_pa
     assert uploaded()
     backup = store.copy_disk(tmp_path / "backup")
     for url in urls:
-        with suppress(OSError):
-            table.io.delete(url)
+        table.io.delete(url)
     lose_disk(cluster, store, backup)
     assert not uploaded()
 

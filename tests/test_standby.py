@@ -14,8 +14,8 @@ from http.client import HTTPConnection
 import psycopg
 import pyarrow.parquet
 import pytest
-from harness import BINARY, Reading, Relay, Running, wait_until
-from harness.clients import flight, http, open_http, silent_query, wait_for_state
+from harness import BINARY, Reading, Relay, wait_until
+from harness.clients import flight, http, open_http
 
 FAILOVERS = int(os.environ.get("FAILOVERS", 3))
 
@@ -192,27 +192,6 @@ def test_an_upgrade_to_another_build_fails_no_statement(start_cluster, tmp_path)
     assert all("another build" in worker.log() for worker in cluster.workers)
     assert http(f"{cluster.http_url}/api/workers", headers={"Authorization": f"Bearer {token}"})[0] == 200
     installed.unlink()
-
-
-@pytest.mark.parametrize("way", ["cancel request", "console"])
-def test_a_query_can_be_cancelled_during_a_handover(start_cluster, way):
-    cluster = start_cluster(workers=1, coordinator_options=["--standby", "--drain-seconds", 600])
-    sql, idle = silent_query(), cluster.connect()
-    job = Running(cluster, sql)
-    query = wait_for_state(cluster, sql, "running")
-    cluster.coordinator.terminate()
-    with pytest.raises(psycopg.errors.AdminShutdown):
-        wait_until(lambda: not idle.execute("SELECT 1"), "idle connections to be closed")
-    if way == "console":
-        login = ("admin", cluster.password)
-        assert [listed["id"] for listed in http(f"{cluster.http_url}/api/queries", login)[1]["in_flight"]] == [query]
-        # The coordinator may close the connection as it leaves.
-        with suppress(OSError):
-            http(f"{cluster.http_url}/api/queries/{query}/cancel", login, "")
-    else:
-        job.cancel()
-    with pytest.raises(psycopg.errors.QueryCanceled):
-        job.rows()
 
 
 def test_a_handover_waits_for_the_parts_of_a_result_that_have_not_been_asked_for(start_cluster):

@@ -1,16 +1,18 @@
 # During a handover, no query can be cancelled
 
-Broken promise. Partly fixed.
+Broken promise. Fixed.
 
 **How it showed.** After SIGTERM, cancel requests and the console waited for up to 25 s, and one runaway query kept every new client
 out meanwhile.
 
 **Cause.** Every new connection was held unread, to be passed on to the successor.
 
-**Fix.** A held connection's first bytes are looked at. A cancel request is served, and so are the console's requests to watch and
-cancel. An encrypted connection shows nothing, and once it is decrypted it can no longer be passed on, so those still wait. So do
-`CANCEL QUERY` and `pg_cancel_backend`: their session looks like any other until it has logged in, and cannot be passed on after that. Closing the
-query's own connection cancels it in any case.
+**Fix.** Looking at a held connection's first bytes served only plain cancel requests and the plain console: an encrypted connection shows nothing, and a session
+that will say `CANCEL QUERY` looks like any other until it has logged in. Now such a latecomer is decrypted and logs in. What watches or cancels is served. For any
+other request, the connection is passed on inside the TLS that nodes use between themselves. The successor is told the user and the cancel key, and is sent the
+session's `SET` and `BEGIN` statements again. Simply serving latecomers would have let new work hold up the drain, and then be cut short by its end.
 
-**Test.** `tests/test_standby.py::test_a_query_can_be_cancelled_during_a_handover`. What is left is in
-`tests/known_issues/test_disks.py`.
+**Cost.** The PostgreSQL and HTTPS ports take a new kind of connection from a predecessor, so handing over to an earlier version closes those clients' connections.
+A latecomer's `SET` is twice in the audit trail. A latecomer that has watched or cancelled gets 57P01 for anything else.
+
+**Test.** `tests/test_handover.py`

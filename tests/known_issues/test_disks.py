@@ -1,12 +1,8 @@
 """Known issues of old and empty disks, and of coordinators that have been replaced."""
-import subprocess
-import time
-
 import psycopg
 import pytest
 
-from harness import Relay, Running, wait_until
-from harness.clients import silent_query, wait_for_state
+from harness import Relay, wait_until
 
 
 @pytest.mark.xfail(strict=True, reason="unless founding is ruled out, emptied stores are taken for new once the time for witnesses is up")
@@ -23,6 +19,22 @@ def test_emptied_stores_are_not_served_however_late_the_only_witness_is(start_cl
         wait_until(lambda: "coordinating" in cluster.coordinator.log().rpartition("starting role")[2], "a new cluster", timeout_s=30)
 
 
+@pytest.mark.xfail(strict=True, reason="old disks are served once the time for witnesses is up, though a worker that remembers more is still away")
+def test_old_disks_are_not_served_however_late_the_only_witness_is(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 1])
+    *put_back, witness = cluster.nodes
+    cluster.query("CREATE SCHEMA kept")
+    backups = [node.copy_disk(tmp_path / node.name) for node in put_back]
+    cluster.query("CREATE TABLE t AS SELECT 1 AS id")
+    witness.kill()
+    for node, backup in zip(put_back, backups):
+        node.swap_disk(backup)
+    for node in put_back:
+        node.start()
+    with pytest.raises(AssertionError):
+        wait_until(lambda: "coordinating" in cluster.coordinator.log().rpartition("starting role")[2], "the old state", timeout_s=30)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
                    reason="a replaced coordinator that is cut off, with a worker, from both the store and its successor lets in a dropped user")
 def test_a_replaced_coordinator_that_nobody_can_tell_lets_in_no_dropped_user(start_cluster):
@@ -37,33 +49,6 @@ def test_a_replaced_coordinator_that_nobody_can_tell_lets_in_no_dropped_user(sta
     cluster.query("DROP USER eve")
     with pytest.raises(psycopg.OperationalError):
         psycopg.connect(at_the_old, connect_timeout=10)
-
-
-@pytest.mark.xfail(strict=True, reason="an encrypted request to cancel waits until a handover is over")
-def test_an_encrypted_cancel_is_served_during_a_handover(start_cluster, tmp_path):
-    subprocess.run("openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test -keyout key.pem -out chain.pem".split(),
-                   cwd=tmp_path, check=True, capture_output=True)
-    cluster = start_cluster(workers=1, coordinator_options=[
-        "--standby", "--drain-seconds", 600, "--tls-certificate", tmp_path / "chain.pem", "--tls-key", tmp_path / "key.pem"])
-    sql = silent_query()
-    job = Running(cluster, sql)
-    wait_for_state(cluster, sql, "running")
-    cluster.coordinator.terminate()
-    wait_until(lambda: "draining" in cluster.coordinator.log(), "the drain to begin")
-    time.sleep(1)
-    job.connection.cancel_safe(timeout=5)
-
-
-@pytest.mark.xfail(strict=True, reason="CANCEL QUERY needs a new session, which waits until a handover is over")
-def test_cancel_query_is_served_during_a_handover(start_cluster):
-    cluster = start_cluster(workers=1, coordinator_options=["--standby", "--drain-seconds", 600])
-    sql, idle = silent_query(), cluster.connect()
-    Running(cluster, sql)
-    query = wait_for_state(cluster, sql, "running")
-    cluster.coordinator.terminate()
-    with pytest.raises(psycopg.errors.AdminShutdown):
-        wait_until(lambda: not idle.execute("SELECT 1"), "idle connections to be closed")
-    psycopg.connect(cluster.url(), connect_timeout=3).execute(f"CANCEL QUERY '{query}'")
 
 
 @pytest.mark.xfail(strict=True, reason="a file that a stalled attempt finishes after 256 later commits is not looked for")

@@ -190,7 +190,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         tls,
         token_secret: options.standby.then(|| node.secret.clone()),
         history_retention: Duration::from_hours(24 * u64::from(options.history_days)),
-        handover: Handover::default(),
+        handover: Handover::new(&node.secret),
     };
     crossdock_resources::limit_blocking_work(MIN_STATEMENT_BYTES.max(config.client_memory_bytes / 2));
     let runtime =

@@ -1,26 +1,32 @@
 //! Moves clients to another coordinator without failing what they are doing.
 //!
 //! First the coordinator drains: connections that are open finish their statements and transactions, and are
-//! then closed. New connections are accepted but left unanswered. Once the successor serves, each of those is
-//! joined to it byte for byte, so a client only sees a slow login, whatever its protocol and encryption.
-//! Only a connection that has come to watch or cancel a query is still served, since the drain may be waiting for that query.
+//! then closed. New connections are held. Once the successor serves, each of those is joined to it byte for byte,
+//! so a client only sees a slow answer.
+//!
+//! The drain may be waiting for a query that someone wants to cancel. So a PostgreSQL or HTTP client that comes
+//! during it, a latecomer, is decrypted and listened to. What only watches or cancels queries is served. For anything
+//! else the connection is passed on as it then stands, inside the TLS that nodes use between themselves.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_coordinator::ClientAddresses;
-use crossdock_protocol::Result;
+use crossdock_protocol::{Result, Secret};
 use crossdock_session::Audit;
 use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use crate::sockets::accept;
+use crate::sockets::{Socket, accept};
 
 /// Lets a client that has just connected run its first few statements before it is asked to leave.
 const GRACE: Duration = Duration::from_secs(2);
@@ -31,9 +37,11 @@ const AUDIT_PATIENCE: Duration = Duration::from_secs(2);
 const CONNECT_PAUSE: Duration = Duration::from_millis(20);
 /// For each port. Further clients wait in the kernel's queue.
 const MAX_FORWARDED: usize = 4096;
+/// The first byte of a connection on which a predecessor passes on a latecomer. No client's protocol begins with it.
+const PASSED_ON: u8 = 0xff;
 
 /// A cheap handle; clones share everything.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Handover {
     pub(crate) postgres: Gate,
     pub(crate) flight: Gate,
@@ -42,79 +50,50 @@ pub struct Handover {
 }
 
 /// The state of one port.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Gate {
     draining: CancellationToken,
     /// Open connections are to end as soon as they are idle.
     pub closing: CancellationToken,
+    /// Nothing more is done for latecomers, and new connections are held unread.
+    leaving: CancellationToken,
     closed: CancellationToken,
     /// Loads, and results that are sent in parts. They open new connections as they go, and a successor would
     /// not know them. So new clients are served for as long as there is one.
     pub under_way: TaskTracker,
     served: TaskTracker,
+    /// Latecomers' logins and requests.
+    served_late: TaskTracker,
     forwarded: TaskTracker,
     successor: Arc<SetOnce<String>>,
-    urgent: Arc<OnceLock<Urgent>>,
-    /// Clients that came during the drain, and have turned out to be urgent.
-    recalled: Arc<Mutex<Vec<(TcpStream, SocketAddr)>>>,
-    has_recalled: Arc<Notify>,
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
 }
 
-/// Which of a port's new connections are served during a drain. They are known by their first bytes, so none is encrypted.
-#[derive(Clone, Copy)]
-pub(crate) enum Urgent {
-    CancelRequests { has_tls: bool },
-    WatchingAndCancelling,
-}
-
-impl Urgent {
-    /// It leaves `client` fit to be passed on, also if it is dropped.
-    async fn is_met_by(self, client: &TcpStream) -> std::io::Result<bool> {
-        // PostgreSQL's first packets have a length and a code.
-        const CANCEL_CODE: &[u8] = &80_877_102_u32.to_be_bytes();
-        const TLS_CODE: &[u8] = &80_877_103_u32.to_be_bytes();
-        const ROUTES: [&str; 5] = [
-            "GET /api/queries",
-            "POST /api/queries/",
-            "POST /api/login",
-            "GET /api/workers",
-            "GET /api/load ",
-        ];
-        match self {
-            Self::WatchingAndCancelling => {
-                let start: [u8; 18] = peek(client).await?;
-                Ok(ROUTES.iter().any(|route| start.starts_with(route.as_bytes())))
-            }
-            Self::CancelRequests { has_tls } => {
-                let mut start: [u8; 8] = peek(client).await?;
-                // The client says what it wants only once it has heard that there is no TLS.
-                if start.ends_with(TLS_CODE) && !has_tls {
-                    client.writable().await?;
-                    client.try_read(&mut start)?;
-                    client.try_write(b"N")?;
-                    start = peek(client).await?;
-                }
-                Ok(start.ends_with(CANCEL_CODE))
-            }
-        }
-    }
-}
-
-async fn peek<const BYTES: usize>(client: &TcpStream) -> std::io::Result<[u8; BYTES]> {
-    let mut start = [0; BYTES];
-    loop {
-        match client.peek(&mut start).await? {
-            0 => return Err(std::io::ErrorKind::UnexpectedEof.into()),
-            found if found == BYTES => return Ok(start),
-            _ => sleep(CONNECT_PAUSE).await,
-        }
-    }
+/// A client that is to be served. The drain waits while this is held, though only briefly if the client is late.
+pub(crate) struct Admission {
+    pub is_late: bool,
+    _token: TaskTrackerToken,
 }
 
 impl Handover {
+    pub fn new(secret: &Secret) -> Self {
+        let flight = Gate::new(secret);
+        // One of its connections carries any kind of call.
+        flight.leaving.cancel();
+        Self { postgres: Gate::new(secret), flight, http: Gate::new(secret), audit: Arc::default() }
+    }
+
     /// Returns once every connection that was being served has ended.
     pub async fn drain(&self) {
+        let gates = [&self.postgres, &self.http];
+        let leave_when_dropped = gates.map(|gate| gate.leaving.clone().drop_guard());
         tokio::join!(self.postgres.drain(), self.flight.drain(), self.http.drain());
+        drop(leave_when_dropped);
+        for gate in gates {
+            gate.served_late.close();
+            timeout(GRACE, gate.served_late.wait()).await.ok();
+        }
     }
 
     /// The last thing that a coordinator writes. It gives up soon if the store is away.
@@ -145,34 +124,92 @@ impl Handover {
 }
 
 impl Gate {
-    pub fn let_through(&self, urgent: Urgent) {
-        self.urgent.get_or_init(|| urgent);
+    fn new(secret: &Secret) -> Self {
+        Self {
+            draining: CancellationToken::new(),
+            closing: CancellationToken::new(),
+            leaving: CancellationToken::new(),
+            closed: CancellationToken::new(),
+            under_way: TaskTracker::new(),
+            served: TaskTracker::new(),
+            served_late: TaskTracker::new(),
+            forwarded: TaskTracker::new(),
+            successor: Arc::default(),
+            acceptor: crossdock_link::tls::server_config(secret).into(),
+            connector: crossdock_link::tls::client_config(secret).into(),
+        }
     }
 
-    /// The next client to serve, with a token to hold while doing so. `None` once the port is to close.
-    pub async fn admit(&self, listener: &TcpListener) -> Option<(TcpStream, SocketAddr, TaskTrackerToken)> {
+    /// The next client to serve. `None` once the port is to close.
+    pub async fn admit(&self, listener: &TcpListener) -> Option<(TcpStream, SocketAddr, Admission)> {
         loop {
-            if let Some((client, peer)) = self.recalled.lock().pop() {
-                return Some((client, peer, self.served.token()));
-            }
-            let (client, peer) = tokio::select! {
-                accepted = accept(listener) => accepted,
-                () = self.has_recalled.notified() => continue,
-                () = self.closed.cancelled() => return None,
-            };
-            let token = self.served.token();
-            // A load may have begun since the drain did, on a connection that was open.
-            let is_awaited = !self.under_way.is_empty() && !self.successor.initialized();
-            if !self.draining.is_cancelled() || is_awaited {
-                return Some((client, peer, token));
-            }
-            drop(token);
-            let gate = self.clone();
-            self.forwarded.spawn(async move { gate.park(client, peer).await.ok() });
             while self.forwarded.len() >= MAX_FORWARDED {
                 self.closed.run_until_cancelled(sleep(CONNECT_PAUSE)).await?;
             }
+            let (client, peer) = self.closed.run_until_cancelled(accept(listener)).await?;
+            let usual = Admission { is_late: false, _token: self.served.token() };
+            // A load may have begun since the drain did, on a connection that was open.
+            let is_awaited = !self.under_way.is_empty() && !self.successor.initialized();
+            if !self.draining.is_cancelled() || is_awaited {
+                return Some((client, peer, usual));
+            }
+            match self.admit_late() {
+                Some(late) => return Some((client, peer, late)),
+                None => self.pass_on(Box::new(client), false),
+            }
         }
+    }
+
+    /// For a latecomer's login, or one of its requests. `None` once the drain is over.
+    pub fn admit_late(&self) -> Option<Admission> {
+        let admission = Admission { is_late: true, _token: self.served_late.token() };
+        (!self.leaving.is_cancelled()).then_some(admission)
+    }
+
+    pub async fn until_drained(&self) {
+        self.leaving.cancelled().await;
+    }
+
+    pub async fn until_there_is_a_successor(&self) {
+        self.successor.wait().await;
+    }
+
+    /// Joins `client` to the successor, once there is one. `is_decrypted` says that its own TLS ends here.
+    pub fn pass_on(&self, mut client: Socket, is_decrypted: bool) {
+        self.forward(move |gate| async move {
+            let mut successor = match is_decrypted {
+                true => gate.connect_as_predecessor().await?,
+                false => Box::new(gate.connect().await?),
+            };
+            Ok(copy_bidirectional(&mut client, &mut successor).await.map(drop)?)
+        });
+    }
+
+    /// Runs `work` even after the ports have closed. The process stays until it has ended.
+    pub fn forward<Work: Future<Output = Result<()>> + Send + 'static>(
+        &self,
+        work: impl FnOnce(Self) -> Work,
+    ) {
+        self.forwarded.spawn(work(self.clone()));
+    }
+
+    pub async fn connect_as_predecessor(&self) -> Result<Socket> {
+        let mut socket = self.connect().await?;
+        socket.write_u8(PASSED_ON).await?;
+        let name = ServerName::from(socket.peer_addr()?.ip());
+        let handshake = timeout(SUCCESSOR_TIMEOUT, self.connector.connect(name, socket));
+        Ok(Box::new(handshake.await.map_err(std::io::Error::from)??))
+    }
+
+    /// Waits for the first byte. Also returns whether the caller is a predecessor, and has proved the cluster's secret.
+    pub async fn recognize(&self, mut socket: TcpStream) -> Result<(Socket, bool)> {
+        let mut first = [0];
+        socket.peek(&mut first).await?;
+        if first != [PASSED_ON] {
+            return Ok((Box::new(socket), false));
+        }
+        socket.read_u8().await?;
+        Ok((Box::new(self.acceptor.accept(socket).await?), true))
     }
 
     async fn drain(&self) {
@@ -193,38 +230,17 @@ impl Gate {
         self.closed.cancel();
     }
 
-    /// Holds a client until there is a successor to pass it on to, unless it is urgent.
-    async fn park(&self, mut client: TcpStream, peer: SocketAddr) -> Result<()> {
-        let is_urgent = match self.urgent.get() {
-            Some(urgent) => tokio::select! {
-                biased;
-                _ = self.successor.wait() => false,
-                is_urgent = urgent.is_met_by(&client) => is_urgent?,
-            },
-            None => false,
-        };
-        if is_urgent {
-            self.recalled.lock().push((client, peer));
-            self.has_recalled.notify_one();
-            return Ok(());
-        }
-        let mut successor = self.connect().await?;
-        successor.set_nodelay(true)?;
-        tokio::io::copy_bidirectional(&mut client, &mut successor).await?;
-        Ok(())
-    }
-
     /// The successor is named a moment before it listens.
     async fn connect(&self) -> std::io::Result<TcpStream> {
         let address = self.successor.wait().await;
         let connect = async {
             loop {
                 match TcpStream::connect(address).await {
-                    Ok(socket) => return socket,
+                    Ok(socket) => return socket.set_nodelay(true).map(|()| socket),
                     Err(_) => sleep(CONNECT_PAUSE).await,
                 }
             }
         };
-        Ok(timeout(SUCCESSOR_TIMEOUT, connect).await?)
+        timeout(SUCCESSOR_TIMEOUT, connect).await?
     }
 }

@@ -39,25 +39,32 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
 pub(crate) type Socket = Box<dyn Duplex>;
 
 /// For a protocol that is encrypted from its first byte, if at all. Dropping this closes every connection.
+/// `attend` is told whether the client is a latecomer to a handover.
 pub(crate) async fn serve_each<Attending: Future<Output = Result<()>> + Send>(
     listener: TcpListener,
     tls: Option<Tls>,
     protocol: &'static [u8],
     gate: &Gate,
-    attend: impl Fn(Socket, IpAddr) -> Attending + Clone + Send + 'static,
+    attend: impl Fn(Socket, IpAddr, bool) -> Attending + Clone + Send + 'static,
 ) {
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     let mut connections = JoinSet::new();
     while let Ok(place) = places.clone().acquire_owned().await {
         let Some((socket, peer, serving)) = gate.admit(&listener).await else { return };
         while connections.try_join_next().is_some() {}
-        let (tls, attend) = (tls.clone(), attend.clone());
+        let (tls, gate, attend, is_late) = (tls.clone(), gate.clone(), attend.clone(), serving.is_late);
         let attending = while_present(socket, move |socket| async move {
             let socket: Socket = match tls {
-                Some(tls) => tls.encrypt(Box::new(socket), protocol).await?,
+                Some(tls) => tokio::select! {
+                    recognized = gate.recognize(socket) => match recognized? {
+                        (from_predecessor, true) => from_predecessor,
+                        (from_client, false) => tls.encrypt(from_client, protocol).await?,
+                    },
+                    error = too_late_to_log_in() => return Err(error),
+                },
                 None => Box::new(socket),
             };
-            attend(socket, peer.ip()).await
+            attend(socket, peer.ip(), is_late).await
         });
         connections.spawn(async move {
             if let Err(error) = attending.await {

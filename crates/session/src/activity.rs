@@ -53,10 +53,15 @@ pub(crate) enum Signal {
 }
 
 impl Backends {
-    pub fn register(self: &Arc<Self>, user: User, canceller: Canceller) -> Arc<Backend> {
+    pub fn register(
+        self: &Arc<Self>,
+        user: User,
+        canceller: Canceller,
+        wanted_pid: Option<i32>,
+    ) -> Arc<Backend> {
         let mut register = self.0.lock();
         // The number is half of the key that cancels the session's statements, so it must be hard to guess.
-        let mut pid = 0;
+        let mut pid = wanted_pid.unwrap_or(0);
         while pid == 0 || register.contains_key(&pid) {
             pid = rand::random_range(1..=i32::MAX);
         }

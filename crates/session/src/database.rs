@@ -67,7 +67,12 @@ impl Database {
     }
 
     pub fn session(&self, user: User) -> Session {
-        Session::new(self.clone(), user)
+        self.session_numbered(user, None)
+    }
+
+    /// A session that has come from another coordinator keeps its `pg_backend_pid()`, if that is free.
+    pub fn session_numbered(&self, user: User, wanted_pid: Option<i32>) -> Session {
+        Session::new(self.clone(), user, wanted_pid)
     }
 
     /// Oldest first.

@@ -44,7 +44,7 @@ pub use query::Description;
 pub use relations::{Relation, RelationKind};
 pub use rows::{Column, Rows};
 pub use session::{Outcome, Session};
-pub use statement::Statement;
+pub use statement::{Purpose, Statement};
 pub use tables::{IfExists, Load, LoadColumn, check_row_size};
 pub use transaction::{Moment, TransactionState};
 pub use types::{PostgresType, ScalarType};

@@ -78,7 +78,7 @@ impl Outcome {
 }
 
 impl Session {
-    pub(crate) fn new(database: Database, user: User) -> Self {
+    pub(crate) fn new(database: Database, user: User, wanted_pid: Option<i32>) -> Self {
         let (settings, canceller) = (Settings::new(&user), Canceller::default());
         Self {
             catalog: database.transaction(&user),
@@ -89,7 +89,7 @@ impl Session {
             stores_rows: false,
             reads: Mutex::default(),
             ingestions: HashMap::new(),
-            backend: database.backends().register(user.clone(), canceller.clone()),
+            backend: database.backends().register(user.clone(), canceller.clone(), wanted_pid),
             database,
             user,
             settings,

@@ -35,6 +35,16 @@ pub struct Statement {
     pub(crate) catalog_query: Option<Arc<CatalogQuery>>,
 }
 
+/// What a statement is for, as far as a coordinator that is handing over needs to know. Of several, the greatest counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    /// It touches only the session's own state, and does the same at any coordinator.
+    SettingUp,
+    /// It looks at queries, sessions or workers, or cancels some.
+    Watching,
+    Other,
+}
+
 /// What is learnt of a statement while it is prepared.
 struct Findings {
     parameter_count: usize,
@@ -262,6 +272,22 @@ impl Statement {
             }
             Some(Close { .. } | Deallocate { .. } | Discard { .. } | Fetch { .. } | UNLISTEN { .. }) => false,
             _ => self.takes_a_snapshot() && !matches!(self.parsed.kind, StatementKind::CancelQuery(_)),
+        }
+    }
+
+    pub fn purpose(&self) -> Purpose {
+        let sends_signals = self.catalog_query.as_ref().is_some_and(|query| !query.signals.is_empty());
+        let is_watched =
+            |table: &TableRef| system::shows_cluster_state(table) || pg_catalog::is_activity(table);
+        let watches =
+            || crossdock_sql::table_references(&self.parsed, &Default::default()).iter().any(is_watched);
+        match self.syntax() {
+            _ if !self.takes_a_snapshot() => Purpose::SettingUp,
+            _ if matches!(self.parsed.kind, StatementKind::CancelQuery(_)) => Purpose::Watching,
+            Some(ast::Statement::Query(_)) if !self.needs_the_catalog() && (sends_signals || watches()) => {
+                Purpose::Watching
+            }
+            _ => Purpose::Other,
         }
     }
 

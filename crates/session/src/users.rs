@@ -113,6 +113,7 @@ pub struct S3Key {
 enum Purpose {
     Token,
     S3,
+    Handover,
 }
 
 fn new_claim(user: &User) -> String {
@@ -297,6 +298,16 @@ impl Users {
         let expected = self.sign(Purpose::Token, claim, &user);
         verify_slices_are_equal(expected.as_bytes(), signature.as_bytes()).map_err(|_| expired())?;
         Ok(User { address: Some(address), ..user })
+    }
+
+    /// Tells a successor, on a connection that proves the cluster's secret, with which password `user` has logged in.
+    pub fn vouch_for(&self, user: &User) -> String {
+        self.sign(Purpose::Handover, &user.name, user)
+    }
+
+    /// Fails if the user has been dropped since, or has another password.
+    pub fn accept_voucher(&self, name: &str, voucher: &str) -> Result<User> {
+        self.challenge(name).0.filter(|user| self.vouch_for(user) == voucher).ok_or_else(expired)
     }
 
     /// Lasts as long as a token. Its id appears in URLs and logs, so it proves nothing without the secret.

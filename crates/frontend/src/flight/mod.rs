@@ -55,7 +55,7 @@ struct Door {
 pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, gate: &Gate) {
     let closing = gate.closing.clone();
     let parted = Arc::new(PartedResults::new(gate.under_way.clone()));
-    serve_each(listener, tls, b"h2", gate, move |socket, peer| {
+    serve_each(listener, tls, b"h2", gate, move |socket, peer, _| {
         attend(socket, peer, database.clone(), parted.clone(), closing.clone())
     })
     .await;

@@ -27,6 +27,7 @@ use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
@@ -34,10 +35,21 @@ pub(crate) use self::error::HttpError;
 use self::login::Peer;
 pub(crate) use self::login::{LoggedIn, authenticate};
 use crate::Handover;
-use crate::handover::Urgent;
+use crate::handover::Gate;
 use crate::sockets::{Socket, Tls, serve_each};
 
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How the requests begin by which the console watches and cancels queries. They are served during a handover.
+const URGENT_REQUESTS: [&str; 7] = [
+    "GET / ",
+    "GET /console/",
+    "GET /api/queries",
+    "GET /api/workers",
+    "GET /api/load ",
+    "POST /api/login",
+    "POST /api/queries/",
+];
 
 /// Only our own files may run, nothing may frame them, and no string can ever become markup.
 const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
@@ -71,11 +83,40 @@ fn router(database: Database, has_tls: bool) -> Router {
 
 /// Serves until dropped, which closes every connection.
 pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, handover: &Handover) {
-    let router = router(database, tls.is_some()).layer(Extension(handover.http.under_way.clone()));
-    handover.http.let_through(Urgent::WatchingAndCancelling);
-    let closing = handover.http.closing.clone();
-    let attend = move |socket, peer| attend(socket, peer, router.clone(), closing.clone());
+    let (gate, has_tls) = (handover.http.clone(), tls.is_some());
+    let router = router(database, has_tls).layer(Extension(gate.under_way.clone()));
+    let attend = move |socket, peer, is_late| {
+        let (router, gate) = (router.clone(), gate.clone());
+        async move {
+            match is_late {
+                true => attend_latecomer(socket, peer, router, &gate, has_tls).await,
+                false => attend(socket, peer, router, gate.closing).await,
+            }
+        }
+    };
     serve_each(listener, tls, b"http/1.1", &handover.http, attend).await;
+}
+
+async fn attend_latecomer(
+    socket: Socket,
+    peer: IpAddr,
+    router: Router,
+    gate: &Gate,
+    has_tls: bool,
+) -> Result<()> {
+    let mut socket = BufReader::new(socket);
+    let start = tokio::select! {
+        biased;
+        () = gate.until_drained() => &[],
+        start = socket.fill_buf() => start?,
+    };
+    if !URGENT_REQUESTS.iter().any(|request| start.starts_with(request.as_bytes())) {
+        gate.pass_on(Box::new(socket), has_tls);
+        return Ok(());
+    }
+    let closing = CancellationToken::new();
+    closing.cancel();
+    attend(Box::new(socket), peer, router, closing).await
 }
 
 async fn attend(socket: Socket, peer: IpAddr, router: Router, closing: CancellationToken) -> Result<()> {

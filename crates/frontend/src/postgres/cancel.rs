@@ -4,12 +4,13 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Both halves are random, so a stranger must guess 63 bits. The first is the session's `pg_backend_pid()`.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CancelKey {
     pub process: i32,
     pub secret: i32,
@@ -22,9 +23,8 @@ type Receipt = oneshot::Sender<()>;
 pub struct CancelKeys(Mutex<HashMap<CancelKey, mpsc::Sender<Receipt>>>);
 
 impl CancelKeys {
-    pub fn register(&self, process: i32) -> Cancels<'_> {
+    pub fn register(&self, key: CancelKey) -> Cancels<'_> {
         let (sender, requests) = mpsc::channel(1);
-        let key = CancelKey { process, secret: rand::random() };
         self.0.lock().insert(key, sender);
         Cancels { key, requests, keys: self }
     }

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::cancel::Cancels;
 use super::copy_in::CopyIn;
 use super::extended::Extended;
+use super::latecomer::{Latecomer, Verdict};
 use super::results::{OpenResult, copy_out, describe_rows, wire_columns};
 use super::wire::{Input, Output, Wire};
 
@@ -31,13 +32,22 @@ pub struct Connection {
     reported: HashMap<&'static str, String>,
 }
 
+/// Where a client is in its series of requests.
+struct Progress {
+    /// Between two transactions.
+    is_idle: bool,
+    /// After an error, the extended protocol ignores every request until the next `Sync`.
+    skipping_to_sync: bool,
+}
+
 impl Connection {
-    /// Once `closing` is cancelled, the connection ends between two transactions.
+    /// Once `closing` is cancelled, the connection ends between two transactions, unless it is a `latecomer`.
     pub async fn run(
         wire: Wire,
         session: Session,
         mut cancels: Cancels<'_>,
         closing: &CancellationToken,
+        mut latecomer: Option<Latecomer>,
     ) -> Result<()> {
         let Wire { mut input, output } = wire;
         input.charge = Some(session.allowance().nothing());
@@ -53,63 +63,99 @@ impl Connection {
         this.ready()?;
         this.output.flush().await?;
 
-        // After an error, the extended protocol ignores every request until the next `Sync`.
-        let mut skipping_to_sync = false;
-        let mut is_idle = true;
         let backend = this.session.backend().clone();
+        let mut progress = Progress { is_idle: true, skipping_to_sync: false };
         loop {
-            let request = tokio::select! {
-                biased;
-                reason = backend.revoked() => return this.output.refuse(reason).await,
-                () = closing.cancelled(), if is_idle => break,
-                request = cancels.ignored_during(input.next()) => request,
+            let verdict = match &mut latecomer {
+                None => Ok(Verdict::Serve),
+                Some(latecomer) => tokio::select! {
+                    biased;
+                    reason = backend.revoked() => Err(reason),
+                    verdict = latecomer.screen(&this.session, &mut input, &mut cancels) => verdict,
+                },
             };
-            let request = match request {
-                Ok(request) => request,
+            let request = match verdict {
+                Ok(Verdict::Serve) => tokio::select! {
+                    biased;
+                    reason = backend.revoked() => Err(reason),
+                    () = closing.cancelled(), if progress.is_idle && latecomer.is_none() => break,
+                    request = cancels.ignored_during(input.next()) => request,
+                },
+                Ok(Verdict::Fail(error)) => {
+                    this.fail(&error)?;
+                    this.ready()?;
+                    this.output.flush().await?;
+                    continue;
+                }
+                Ok(Verdict::PassOn) if let Some(latecomer) = latecomer.take() => {
+                    // The buffer is no longer this session's to pay for.
+                    input.charge = None;
+                    latecomer.pass_on(Wire { input, output: this.output });
+                    return Ok(());
+                }
+                Ok(Verdict::PassOn | Verdict::Close) => break,
+                Err(error) => Err(error),
+            };
+            match request {
+                Ok(Request::Terminate(_)) => return Ok(()),
+                Ok(request) => this.obey(request, &mut progress, &mut input, &mut cancels).await?,
                 Err(error) => return this.output.refuse(error).await,
-            };
-            let ends_requests = matches!(request, Request::Query(_) | Request::Sync(_));
-            let must_flush = match request {
-                Request::Terminate(_) => return Ok(()),
-                Request::Flush(_) => true,
-                Request::Sync(_) => {
-                    skipping_to_sync = false;
-                    this.end_requests(&mut input, &mut cancels).await?;
-                    true
-                }
-                _ if skipping_to_sync => false,
-                // What a client had already sent when its `COPY` failed.
-                Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => false,
-                request => {
-                    let simple = !request.is_extended_query();
-                    if matches!(request, Request::Execute(_))
-                        && !cancels.ignored_during(input.next_is_sync()).await?
-                    {
-                        this.session.begin_implicit_block();
-                    }
-                    let outcome = this.answer_with_rows_received(request, &mut input, &mut cancels).await?;
-                    if let Err(error) = &outcome {
-                        this.fail(error)?;
-                        skipping_to_sync = !simple;
-                    }
-                    if simple {
-                        this.end_requests(&mut input, &mut cancels).await?;
-                    }
-                    simple || outcome.is_err()
-                }
-            };
-            is_idle = ends_requests && this.session.transaction_state() == TransactionState::Idle;
-            if must_flush || this.output.is_full() {
-                cancels.ignored_during(this.output.flush()).await?;
             }
         }
+        this.close_for_handover(input).await
+    }
+
+    async fn obey(
+        &mut self,
+        request: Request,
+        progress: &mut Progress,
+        input: &mut Input,
+        cancels: &mut Cancels<'_>,
+    ) -> Result<()> {
+        let ends_requests = matches!(request, Request::Query(_) | Request::Sync(_));
+        let must_flush = match request {
+            Request::Flush(_) => true,
+            Request::Sync(_) => {
+                progress.skipping_to_sync = false;
+                self.end_requests(input, cancels).await?;
+                true
+            }
+            _ if progress.skipping_to_sync => false,
+            // What a client had already sent when its `COPY` failed.
+            Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => false,
+            request => {
+                let simple = !request.is_extended_query();
+                if matches!(request, Request::Execute(_))
+                    && !cancels.ignored_during(input.next_is_sync()).await?
+                {
+                    self.session.begin_implicit_block();
+                }
+                let outcome = self.answer_with_rows_received(request, input, cancels).await?;
+                if let Err(error) = &outcome {
+                    self.fail(error)?;
+                    progress.skipping_to_sync = !simple;
+                }
+                if simple {
+                    self.end_requests(input, cancels).await?;
+                }
+                simple || outcome.is_err()
+            }
+        };
+        progress.is_idle = ends_requests && self.session.transaction_state() == TransactionState::Idle;
+        if must_flush || self.output.is_full() {
+            cancels.ignored_during(self.output.flush()).await?;
+        }
+        Ok(())
+    }
+
+    async fn close_for_handover(mut self, mut input: Input) -> Result<()> {
         // A reason that comes with the last answer is taken for a notice, so a busy client gets it as its next answer.
         tokio::time::timeout(LINGER, input.next()).await.ok();
         // If the socket closed with a request unread, the client would get a reset in place of the reason.
-        this.output.warn_of_end(&handed_over()).await?;
+        self.output.warn_of_end(&handed_over()).await?;
         let discard = async { while input.next().await.is_ok() {} };
         tokio::time::timeout(LINGER, discard).await.ok();
-        this.output.close().await
+        self.output.close().await
     }
 
     /// Commits the statements that the client sent together, and tells it that we are ready for more.
@@ -271,7 +317,7 @@ async fn under_watch(
             biased;
             outcome = &mut answer => return Ok(outcome),
             error = input.hung_up() => return Err(error),
-            () = cancels.next() => ErrorKind::Cancelled.with("canceling statement due to user request"),
+            () = cancels.next() => cancelled_by_user(),
             Some(reason) = from_other_sessions.recv() => reason,
         };
         if !canceller.interrupt(reason.clone()) {
@@ -280,7 +326,11 @@ async fn under_watch(
     }
 }
 
-fn handed_over() -> Error {
+pub fn cancelled_by_user() -> Error {
+    ErrorKind::Cancelled.with("canceling statement due to user request")
+}
+
+pub fn handed_over() -> Error {
     let error =
         ErrorKind::Superseded.with("terminating connection because another coordinator is taking over");
     error.with_hint("Connect again. No statement was interrupted, and one that was just sent has not run.")

@@ -1,7 +1,8 @@
-//! The start of a connection: encryption, then either a cancel request or a SCRAM login.
+//! The start of a connection: encryption, then either a cancel request or a SCRAM login. A predecessor that passes a
+//! session on says instead who has logged in to it.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
@@ -13,18 +14,24 @@ use tokio::net::TcpStream;
 
 use super::Server;
 use super::cancel::CancelKey;
+use super::latecomer::Introduction;
 use super::wire::{Wire, malformed};
+use crate::sockets::Socket;
 
 /// Begins a startup parameter that asks for an extension of the protocol. We know none.
 const EXTENSION_PREFIX: &str = "_pq_.";
 
 pub enum Greeting {
-    Session(Wire, Box<Session>),
+    Session(Wire, Box<Session>, Box<Introduction>),
     Cancel(CancelKey, Wire),
 }
 
 pub async fn greet(server: &Server, socket: TcpStream) -> Result<Greeting> {
-    let peer = socket.peer_addr()?.ip();
+    let peer = socket.peer_addr()?;
+    let (socket, is_passed_on) = server.gate.recognize(socket).await?;
+    if is_passed_on {
+        return resume_session(server, socket).await;
+    }
     let (mut wire, encrypted) = negotiate_encryption(server, socket).await?;
     let session = match wire.input.next().await {
         Ok(Request::CancelRequest(request)) => {
@@ -39,14 +46,30 @@ pub async fn greet(server: &Server, socket: TcpStream) -> Result<Greeting> {
         Err(error) => Err(error),
     };
     match session {
-        Ok(session) => Ok(Greeting::Session(wire, Box::new(session))),
+        Ok((session, introduction)) => Ok(Greeting::Session(wire, Box::new(session), Box::new(introduction))),
         Err(error) => wire.output.refuse(error).await,
     }
 }
 
+async fn resume_session(server: &Server, mut predecessor: Socket) -> Result<Greeting> {
+    let mut introduction = Introduction::read(&mut predecessor).await?;
+    server.database.coordinator().confirm_epoch_for_token().await?;
+    let user = server.database.users().accept_voucher(&introduction.user, &introduction.voucher)?;
+    let user = user.at(Some(introduction.client.ip()));
+    let mut session = server.database.session_numbered(user, Some(introduction.key.process));
+    // It is another only if that one was taken.
+    introduction.key.process = session.backend().pid();
+    apply_settings(&mut session, &introduction.parameters)?;
+    let mut wire = Wire::new(predecessor);
+    wire.input.context.awaiting_frontend_ssl = false;
+    wire.input.context.awaiting_frontend_startup = false;
+    wire.input.context.authentication_in_progress = false;
+    Ok(Greeting::Session(wire, Box::new(session), Box::new(introduction)))
+}
+
 /// Also returns whether the connection is now encrypted.
-async fn negotiate_encryption(server: &Server, socket: TcpStream) -> Result<(Wire, bool)> {
-    let mut wire = Wire::new(Box::new(socket));
+async fn negotiate_encryption(server: &Server, socket: Socket) -> Result<(Wire, bool)> {
+    let mut wire = Wire::new(socket);
     let mut encrypted = false;
     loop {
         match (wire.input.next().await?, &server.tls) {
@@ -67,7 +90,12 @@ async fn negotiate_encryption(server: &Server, socket: TcpStream) -> Result<(Wir
     Ok((wire, encrypted))
 }
 
-async fn start_session(server: &Server, wire: &mut Wire, peer: IpAddr, startup: Startup) -> Result<Session> {
+async fn start_session(
+    server: &Server,
+    wire: &mut Wire,
+    client: SocketAddr,
+    startup: Startup,
+) -> Result<(Session, Introduction)> {
     const VERSION_3_0: i32 = 3 << 16;
     wire.input.context.awaiting_frontend_startup = false;
     let parameters = startup.parameters;
@@ -78,27 +106,28 @@ async fn start_session(server: &Server, wire: &mut Wire, peer: IpAddr, startup: 
     }
 
     let name = parameters.get("user").ok_or_else(|| ErrorKind::Protocol.with("no user name was given"))?;
-    let user = authenticate(server, wire, name, peer).await?;
+    let user = authenticate(server, wire, name, client.ip()).await?;
     if let Some(database) = parameters.get("database").filter(|database| *database != DATABASE_NAME) {
         let error = ErrorKind::UndefinedDatabase.with(format!("database \"{database}\" does not exist"));
         return Err(error.with_hint(format!("The database is called {DATABASE_NAME}.")));
     }
     wire.input.context.authentication_in_progress = false;
 
+    let (name, voucher) = (user.name.to_string(), server.database.users().vouch_for(&user));
     let mut session = server.database.session(user);
-    for (name, value) in settings(&parameters) {
-        session.set_at_login(name, value)?;
-    }
-    Ok(session)
+    apply_settings(&mut session, &parameters)?;
+    let key = CancelKey { process: session.backend().pid(), secret: rand::random() };
+    Ok((session, Introduction { user: name, voucher, client, parameters, key }))
 }
 
-/// The startup parameters that are settings, with `options` spread into its own.
-fn settings(parameters: &BTreeMap<String, String>) -> impl Iterator<Item = (&str, &str)> {
+/// Applies the startup parameters that are settings, with `options` spread into its own.
+fn apply_settings(session: &mut Session, parameters: &BTreeMap<String, String>) -> Result<()> {
     let all = parameters.iter().flat_map(|(name, value)| match name.as_str() {
         "options" => options(value).collect(),
         name => vec![(name, value.as_str())],
     });
     all.filter(|(name, _)| !matches!(*name, "user" | "database") && !name.starts_with(EXTENSION_PREFIX))
+        .try_for_each(|(name, value)| session.set_at_login(name, value))
 }
 
 /// The settings in `-c name=value --name=value`.

@@ -6,13 +6,14 @@
 //!
 //! A connection passes through [`login`] into [`connection`], which answers simple queries itself and
 //! leaves prepared ones to [`extended`]. Their rows go back through [`results`], which has [`rows`]
-//! encode each batch, and out through [`wire`].
+//! encode each batch, and out through [`wire`]. During a handover, [`latecomer`] screens a new session's requests.
 
 mod binary;
 mod cancel;
 mod connection;
 mod copy_in;
 mod extended;
+mod latecomer;
 mod login;
 mod parameters;
 mod results;
@@ -27,12 +28,12 @@ use crossdock_session::Database;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
-use tokio_util::sync::CancellationToken;
 
 use self::cancel::CancelKeys;
 use self::connection::Connection;
+use self::latecomer::Latecomer;
 use self::login::Greeting;
-use crate::handover::{Gate, Urgent};
+use crate::handover::{Admission, Gate};
 use crate::presence::while_present;
 use crate::sockets::{Tls, too_late_to_log_in};
 
@@ -46,29 +47,22 @@ struct Server {
     tls: Option<Tls>,
     cancel_keys: CancelKeys,
     sessions: Semaphore,
-    closing: CancellationToken,
+    gate: Gate,
 }
 
 /// Serves until dropped, which closes every connection.
 pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, gate: &Gate) {
-    gate.let_through(Urgent::CancelRequests { has_tls: tls.is_some() });
     let sessions = Semaphore::new(MAX_SESSIONS);
-    let server = Arc::new(Server {
-        database,
-        tls,
-        cancel_keys: CancelKeys::default(),
-        sessions,
-        closing: gate.closing.clone(),
-    });
+    let server =
+        Arc::new(Server { database, tls, cancel_keys: CancelKeys::default(), sessions, gate: gate.clone() });
     let logins = Arc::new(Semaphore::new(MAX_LOGINS));
     let mut connections = JoinSet::new();
     while let Ok(login) = logins.clone().acquire_owned().await {
-        let Some((socket, peer, serving)) = gate.admit(&listener).await else { return };
+        let Some((socket, peer, admission)) = gate.admit(&listener).await else { return };
         while connections.try_join_next().is_some() {}
         let server = server.clone();
         connections.spawn(async move {
-            let _serving = serving;
-            match while_present(socket, |socket| server.attend(socket, login)).await {
+            match while_present(socket, |socket| server.attend(socket, login, admission)).await {
                 Err(error) if error.kind == ErrorKind::Authentication => {
                     tracing::warn!(%peer, error = ?error.message, "refused a login")
                 }
@@ -80,14 +74,18 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, 
 }
 
 impl Server {
-    async fn attend(&self, socket: TcpStream, login: OwnedSemaphorePermit) -> Result<()> {
-        let peer = socket.peer_addr()?;
+    async fn attend(
+        &self,
+        socket: TcpStream,
+        login: OwnedSemaphorePermit,
+        admission: Admission,
+    ) -> Result<()> {
         let greeting = tokio::select! {
             greeting = login::greet(self, socket) => greeting?,
             error = too_late_to_log_in() => return Err(error),
         };
-        let (mut wire, session) = match greeting {
-            Greeting::Session(wire, session) => (wire, session),
+        let (mut wire, session, introduction) = match greeting {
+            Greeting::Session(wire, session, introduction) => (wire, session, introduction),
             Greeting::Cancel(key, mut wire) => {
                 self.cancel_keys.cancel(key).await;
                 return wire.output.close().await;
@@ -98,9 +96,14 @@ impl Server {
         };
         drop(login);
         let backend = session.backend().clone();
-        backend.set_client(peer);
+        backend.set_client(introduction.client);
+        let cancels = self.cancel_keys.register(introduction.key);
+        let latecomer = match admission.is_late {
+            true => Some(Latecomer::new(self.gate.clone(), *introduction, admission)),
+            false => None,
+        };
         tokio::select! {
-            ended = Connection::run(wire, *session, self.cancel_keys.register(backend.pid()), &self.closing) => ended,
+            ended = Connection::run(wire, *session, cancels, &self.gate.closing, latecomer) => ended,
             () = backend.terminated() => Err(ErrorKind::Cancelled.with("another session terminated it")),
         }
     }

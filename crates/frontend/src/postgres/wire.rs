@@ -14,6 +14,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use crate::sockets::Socket;
 
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// A message's type and its length.
+const HEADER_BYTES: usize = 5;
 const READ_BYTES: usize = 8 << 10;
 const FREE_BUFFER_BYTES: usize = 16 * READ_BYTES;
 
@@ -42,6 +44,12 @@ impl Wire {
             return Err(ErrorKind::Protocol.with("unencrypted data followed the request for TLS"));
         }
         Ok(self.input.reader.unsplit(self.output.writer))
+    }
+
+    /// Takes the socket back, to pass it on. It first gives again what has been received but not taken.
+    pub fn into_socket_with_unread(self) -> Socket {
+        let unread = std::io::Cursor::new(self.input.buffer);
+        Box::new(tokio::io::join(AsyncReadExt::chain(unread, self.input.reader), self.output.writer))
     }
 }
 
@@ -81,6 +89,29 @@ impl Input {
         Ok(self.buffer[0] == pgwire::messages::extendedquery::MESSAGE_TYPE_BYTE_SYNC)
     }
 
+    /// The next messages, up to one after which the client waits for an answer or leaves. They are not taken.
+    /// It is empty if they are longer than `max_bytes`.
+    pub async fn peek_batch(&mut self, max_bytes: usize) -> Result<Bytes> {
+        let mut length = 0;
+        loop {
+            match split_message(&self.buffer[length..self.buffer.len().min(max_bytes)]) {
+                Some((kind, body, _)) => {
+                    length += HEADER_BYTES + body.len();
+                    if matches!(kind, b'Q' | b'S' | b'H' | b'X') {
+                        return Ok(Bytes::copy_from_slice(&self.buffer[..length]));
+                    }
+                }
+                None if self.buffer.len() >= max_bytes => return Ok(Bytes::new()),
+                None => self.read().await?,
+            }
+        }
+    }
+
+    /// Takes the `bytes` that [`Self::peek_batch`] has shown.
+    pub fn discard(&mut self, bytes: usize) {
+        self.buffer.advance(bytes);
+    }
+
     /// Resolves when the client goes away. What it sends meanwhile is kept for [`Self::next`].
     pub async fn hung_up(&mut self) -> Error {
         while self.buffer.len() < MAX_MESSAGE_BYTES {
@@ -112,11 +143,17 @@ impl Input {
     }
 }
 
+/// The type and the body of the first message of `buffer`, if it is whole, and what follows it.
+pub fn split_message(buffer: &[u8]) -> Option<(u8, &[u8], &[u8])> {
+    let (&[kind, a, b, c, d], rest) = buffer.split_first_chunk::<HEADER_BYTES>()?;
+    let (body, rest) = rest.split_at_checked((u32::from_be_bytes([a, b, c, d]) as usize).checked_sub(4)?)?;
+    Some((kind, body, rest))
+}
+
 /// Checks the first message of `buffer`, if it is whole and brings a statement. The library would replace bytes that
 /// are not UTF-8, and would drop whatever follows a zero byte, such as a `WHERE` clause.
 fn flaw_of_statement(buffer: &[u8]) -> Option<Error> {
-    let (&[kind @ (b'Q' | b'P'), a, b, c, d], rest) = buffer.split_first_chunk()? else { return None };
-    let mut body = rest.get(..(u32::from_be_bytes([a, b, c, d]) as usize).checked_sub(4)?)?;
+    let (kind @ (b'Q' | b'P'), mut body, _) = split_message(buffer)? else { return None };
     let malformed = || Some(ErrorKind::Protocol.with("invalid message format"));
     // `Parse` has a name before its statement, and the types of its parameters after it.
     for _ in 0..if kind == b'P' { 2 } else { 1 } {

@@ -105,7 +105,11 @@ pub(crate) fn view(name: &TableRef) -> Option<String> {
 
 /// Whether a client may need it to find a session to cancel. Nothing in these is kept in the catalog.
 pub(crate) fn shows_sessions(name: &TableRef) -> bool {
-    ["pg_stat_activity", "_session"].iter().any(|table| *name == TableRef::current(SCHEMAS[0], *table))
+    is_activity(name) || *name == TableRef::current(SCHEMAS[0], "_session")
+}
+
+pub(crate) fn is_activity(name: &TableRef) -> bool {
+    *name == TableRef::current(SCHEMAS[0], "pg_stat_activity")
 }
 
 fn is_always_empty(name: &ast::ObjectName) -> bool {

@@ -59,12 +59,16 @@ impl Signals {
         Self(signals)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn describe(&self, columns: &mut [Column]) {
         self.0.iter().for_each(|&(position, _)| columns[position].data_type = DataType::Boolean);
     }
 
     pub fn send_with(&self, mut rows: Rows, session: &Session) -> Rows {
-        if self.0.is_empty() {
+        if self.is_empty() {
             return rows;
         }
         self.describe(&mut rows.columns);

@@ -151,6 +151,11 @@ impl S3 for Bucket {
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
+        // After a deletion, Arrow writes a marker that keeps the file's folder in being. Folders need none here.
+        if request.input.key.ends_with('/') && request.input.content_length == Some(0) {
+            self.user_of(&request).await?;
+            return Ok(S3Response::new(PutObjectOutput { e_tag: tag(), ..Default::default() }));
+        }
         self.check_writable(&request, &request.input.key).await?;
         self.check_absent(&request.input.key).await?;
         let _turn = self.uploads.acquire().await;

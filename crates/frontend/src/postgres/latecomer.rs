@@ -1,0 +1,187 @@
+//! A session that begins while its coordinator is draining.
+//!
+//! It may watch and cancel queries here, and may set itself up, as drivers do unasked. Any other statement waits for
+//! the successor. That is then told who has logged in, is sent the setting up again, and takes over the connection.
+//! A session that has watched or cancelled cannot be repeated like that, so it is closed like those that came earlier.
+
+use std::collections::BTreeMap;
+use std::ffi::CStr;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_session::{Purpose, Session, TransactionState};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
+
+use super::cancel::{CancelKey, Cancels};
+use super::connection::{cancelled_by_user, handed_over};
+use super::wire::{Input, Wire, split_message};
+use crate::handover::{Admission, Gate};
+use crate::sockets::Socket;
+
+/// For the requests that are looked at together, and for all that are to be repeated.
+const MAX_BYTES: usize = 32 << 10;
+
+/// What a successor needs to go on with a session that has logged in to its predecessor.
+#[derive(Serialize, Deserialize)]
+pub struct Introduction {
+    pub user: String,
+    /// See [`crossdock_session::Users::vouch_for`].
+    pub voucher: String,
+    pub client: SocketAddr,
+    /// Those of the client's startup message.
+    pub parameters: BTreeMap<String, String>,
+    pub key: CancelKey,
+}
+
+impl Introduction {
+    pub async fn read(predecessor: &mut Socket) -> Result<Self> {
+        let mut json = vec![0; predecessor.read_u32().await? as usize];
+        predecessor.read_exact(&mut json).await?;
+        serde_json::from_slice(&json).map_err(|error| ErrorKind::Protocol.with(error.to_string()))
+    }
+}
+
+pub struct Latecomer {
+    gate: Gate,
+    introduction: Introduction,
+    /// The batches of requests that have been answered here. `None` if they cannot be repeated.
+    answered: Option<Vec<Bytes>>,
+    /// How many messages are left of the batch that is being served.
+    messages_left: usize,
+    serving: Option<Admission>,
+}
+
+/// What to do about a latecomer's next message.
+pub enum Verdict {
+    Serve,
+    /// Its batch was cancelled while it waited, and has been discarded.
+    Fail(Error),
+    PassOn,
+    Close,
+}
+
+impl Latecomer {
+    pub fn new(gate: Gate, introduction: Introduction, login: Admission) -> Self {
+        Self { gate, introduction, answered: Some(Vec::new()), messages_left: 0, serving: Some(login) }
+    }
+
+    pub async fn screen(
+        &mut self,
+        session: &Session,
+        input: &mut Input,
+        cancels: &mut Cancels<'_>,
+    ) -> Result<Verdict> {
+        if self.messages_left > 0 {
+            self.messages_left -= 1;
+            return Ok(Verdict::Serve);
+        }
+        self.serving = None;
+        let batch = tokio::select! {
+            biased;
+            () = self.gate.until_drained(), if self.answered.is_none() => return Ok(Verdict::Close),
+            () = self.gate.until_there_is_a_successor() => return Ok(Verdict::PassOn),
+            batch = cancels.ignored_during(input.peek_batch(MAX_BYTES)) => batch?,
+        };
+        let messages: Vec<_> = messages_in(&batch).collect();
+        // A batch that ends in `Flush` gets no `ReadyForQuery`, and leaves its client in the middle of something.
+        let is_whole = matches!(messages.last(), Some((b'Q' | b'S' | b'X', _)));
+        let purpose = if batch.is_empty() { Purpose::Other } else { purpose_of(&messages, session).await };
+        if let Some(admission) = self.gate.admit_late()
+            && self.accept(purpose, &batch, is_whole)
+        {
+            self.serving = Some(admission);
+            self.messages_left = messages.len() - 1;
+            return Ok(Verdict::Serve);
+        }
+        if self.answered.is_none() {
+            return Ok(Verdict::Close);
+        }
+        tokio::select! {
+            biased;
+            error = input.hung_up() => return Err(error),
+            () = cancels.next() => {}
+            () = self.gate.until_there_is_a_successor() => return Ok(Verdict::PassOn),
+        }
+        if !is_whole {
+            return Err(cancelled_by_user());
+        }
+        input.discard(batch.len());
+        self.answered.take_if(|_| session.transaction_state() != TransactionState::Idle);
+        Ok(Verdict::Fail(cancelled_by_user()))
+    }
+
+    /// Returns whether the batch may be served here.
+    fn accept(&mut self, purpose: Purpose, batch: &Bytes, is_whole: bool) -> bool {
+        match (purpose, &mut self.answered) {
+            (Purpose::Other, _) => return false,
+            (Purpose::SettingUp, Some(answered)) => {
+                if !is_whole || answered.iter().chain([batch]).map(Bytes::len).sum::<usize>() > MAX_BYTES {
+                    return false;
+                }
+                answered.push(batch.clone());
+            }
+            _ => self.answered = None,
+        }
+        true
+    }
+
+    pub fn pass_on(self, mut wire: Wire) {
+        self.gate.clone().forward(|gate| async move {
+            let Ok(mut successor) = self.resume_at_successor(&gate).await else {
+                return wire.output.refuse(handed_over()).await;
+            };
+            let mut client = wire.into_socket_with_unread();
+            Ok(copy_bidirectional(&mut client, &mut successor).await.map(drop)?)
+        });
+    }
+
+    /// Returns once the successor has said all that the client has already heard from us.
+    async fn resume_at_successor(&self, gate: &Gate) -> Result<BufReader<Socket>> {
+        let answered = self.answered.as_ref().ok_or_else(handed_over)?;
+        let mut successor = BufReader::new(gate.connect_as_predecessor().await?);
+        let json = serde_json::json!(self.introduction).to_string();
+        let greeting = Bytes::from([&(json.len() as u32).to_be_bytes(), json.as_bytes()].concat());
+        for request in [&greeting].into_iter().chain(answered) {
+            successor.write_all(request).await?;
+            successor.flush().await?;
+            while skip_message(&mut successor).await? != b'Z' {}
+        }
+        Ok(successor)
+    }
+}
+
+/// Returns its type.
+async fn skip_message(successor: &mut BufReader<Socket>) -> Result<u8> {
+    let kind = successor.read_u8().await?;
+    let length = successor.read_u32().await?.saturating_sub(4);
+    tokio::io::copy(&mut successor.take(length.into()), &mut tokio::io::sink()).await?;
+    Ok(kind)
+}
+
+fn messages_in(mut batch: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
+    std::iter::from_fn(move || {
+        let (kind, body, rest) = split_message(batch)?;
+        batch = rest;
+        Some((kind, body))
+    })
+}
+
+/// Only `Query` and `Parse` are looked at. The others can run nothing that has not come in one of those.
+async fn purpose_of(messages: &[(u8, &[u8])], session: &Session) -> Purpose {
+    let mut purpose = Purpose::SettingUp;
+    for &(kind, body) in messages {
+        let text = match kind {
+            b'Q' => Some(body),
+            // The statement's name comes first.
+            b'P' => body.splitn(2, |&byte| byte == 0).nth(1),
+            _ => continue,
+        };
+        let text = text.and_then(|text| CStr::from_bytes_until_nul(text).ok()?.to_str().ok());
+        let Some(text) = text else { return Purpose::Other };
+        let Ok(statements) = session.parse(text.to_owned()).await else { return Purpose::Other };
+        purpose = statements.iter().map(|statement| statement.purpose()).fold(purpose, Ord::max);
+    }
+    purpose
+}

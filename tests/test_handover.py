@@ -1,0 +1,130 @@
+"""Clients that connect while a coordinator is draining. They can watch and cancel queries, and are passed on for all else."""
+import socket
+import ssl
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from harness import Running, wait_until
+from harness.clients import Wire, http, message, silent_query, wait_for_state
+
+
+class Handover:
+    """The coordinator is draining, and waits for one endless query. A standby is ready."""
+
+    def __init__(self, start_cluster, folder=None):
+        """With a `folder` for the certificate, every port requires TLS."""
+        options, self.tls = ["--standby", "--drain-seconds", 600], None
+        if folder:
+            subprocess.run("openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test -keyout key.pem -out chain.pem".split(),
+                           cwd=folder, check=True, capture_output=True)
+            options += ["--tls-certificate", folder / "chain.pem", "--tls-key", folder / "key.pem"]
+            self.tls = ssl._create_unverified_context()
+        self.cluster = cluster = start_cluster(workers=1, coordinator_options=options)
+        self.standby = cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
+        cluster.query("CREATE SCHEMA sales; CREATE VIEW sales.total AS SELECT 7 AS n; CREATE USER ana PASSWORD 'her-own-password'")
+        sql, idle = silent_query(), cluster.connect()
+        self.job = Running(cluster, sql)
+        self.pid, self.query = self.job.connection.info.backend_pid, wait_for_state(cluster, sql, "running")
+        wait_until(lambda: "standing by" in self.standby.log(), "the standby")
+        cluster.coordinator.terminate()
+        with pytest.raises(psycopg.errors.AdminShutdown):
+            wait_until(lambda: not idle.execute("SELECT 1"), "idle connections to be closed")
+
+    def http(self, path, body=None):
+        url = self.cluster.http_url.replace("http:", "https:" if self.tls else "http:")
+        return http(url + path, ("admin", self.cluster.password), body, tls=self.tls)
+
+    def at_successor(self):
+        self.cluster.host = self.standby.host
+        return self.cluster
+
+
+@pytest.fixture(params=["plain", "encrypted"])
+def handover(request, start_cluster, tmp_path):
+    return Handover(start_cluster, tmp_path if request.param == "encrypted" else None)
+
+
+def by_cancel_request(handover):
+    handover.job.connection.cancel_safe(timeout=30)
+
+
+def by_console(handover):
+    assert "<title>" in handover.http("/")[1]
+    assert [listed["id"] for listed in handover.http("/api/queries")[1]["in_flight"]] == [handover.query]
+    assert handover.http(f"/api/queries/{handover.query}/cancel", "")[1]["cancelled"]
+
+
+def by_cancel_query(handover):
+    with handover.cluster.connect() as connection:
+        running = connection.execute("SELECT query_id FROM system.queries WHERE sql LIKE %s", ["%n % 7 = 9"])
+        connection.execute(f"CANCEL QUERY '{running.fetchone()[0]}'")
+
+
+def by_pg_cancel_backend(handover):
+    connection = handover.cluster.connect(autocommit=False)
+    assert connection.execute("SELECT pg_cancel_backend(%s)", [handover.pid]).fetchall() == [(True,)]
+
+
+def by_pg_terminate_backend(handover):
+    handover.cluster.query(f"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = {handover.pid}")
+
+
+@pytest.mark.parametrize("cancel, is_encrypted", [
+    (by_cancel_request, False), (by_cancel_request, True), (by_console, False), (by_console, True),
+    (by_cancel_query, False), (by_pg_cancel_backend, True), (by_pg_terminate_backend, False)])
+def test_a_query_can_be_cancelled_during_a_handover(start_cluster, tmp_path, cancel, is_encrypted):
+    handover = Handover(start_cluster, tmp_path if is_encrypted else None)
+    cancel(handover)
+    with pytest.raises(psycopg.OperationalError if cancel is by_pg_terminate_backend else psycopg.errors.QueryCanceled):
+        handover.job.rows()
+    assert handover.cluster.coordinator.wait() == 0
+
+
+def test_latecomers_go_on_at_the_successor_as_they_had_set_themselves_up(handover):
+    cluster = handover.cluster
+    idle, busy = cluster.connect(), cluster.connect("ana", "her-own-password", autocommit=False, application_name="late")
+    busy.execute("SET search_path = sales")
+    busy.execute("SHOW search_path", prepare=True)
+    with ThreadPoolExecutor() as threads:
+        asked = threads.submit(busy.execute, "SELECT n + %s, current_user::text, pg_backend_pid() FROM total", [1])
+        listed = threads.submit(handover.http, "/api/tables")
+        wait_until(lambda: busy.info.transaction_status.name == "ACTIVE", "the statement to be sent")
+        assert handover.http("/api/queries")[0] == 200 and not asked.done() and not listed.done()
+        handover.job.cancel()
+        assert asked.result().fetchall() == [(8, "ana", busy.info.backend_pid)]
+        assert listed.result()[0] == 200
+    assert busy.info.transaction_status.name == "INTRANS"
+    assert busy.execute("SHOW search_path", prepare=True).fetchall() == [("sales",)]
+    assert idle.execute("SELECT usename::text FROM pg_stat_activity WHERE application_name = 'late'").fetchall() == [("ana",)]
+    assert handover.at_successor().value("SELECT pid FROM pg_stat_activity WHERE application_name = 'late'") == busy.info.backend_pid
+    idle.close(), busy.close()
+    assert cluster.coordinator.wait() == 0
+
+
+def test_a_statement_that_waits_for_the_successor_can_be_cancelled(start_cluster):
+    handover = Handover(start_cluster)
+    cluster = handover.cluster
+    with Wire(cluster) as wire, ThreadPoolExecutor() as threads:
+        wire.send(message(b"Q", "CREATE SCHEMA never"))
+        answer = threads.submit(wire.tags)
+        wait_until(lambda: wire.connection.cancel_safe() or answer.done(), "the cancel to arrive", interval_s=0.2)
+        assert answer.result() == "[57014]"
+        wire.send(message(b"Q", "CREATE SCHEMA never"))
+        handover.job.cancel()
+        assert wire.tags() == "C"
+
+
+def test_a_session_that_has_watched_is_closed_rather_than_repeated(start_cluster):
+    handover = Handover(start_cluster)
+    with handover.cluster.connect() as connection:
+        connection.execute("SELECT * FROM system.workers")
+        with pytest.raises(psycopg.errors.AdminShutdown):
+            connection.execute("CREATE SCHEMA never")
+
+
+def test_a_stranger_cannot_pose_as_a_predecessor(cluster):
+    with socket.create_connection((cluster.host, cluster.postgres_port)) as link, pytest.raises(ssl.SSLError):
+        link.sendall(b"\xff")
+        ssl._create_unverified_context().wrap_socket(link).recv(1)
