@@ -20,8 +20,8 @@ and the exotic SQL must run.
 
 ## Two compromises
 
-**A query that we cannot plan gets a second try**, with the tables of keys and functions taken as empty. The answer is then
-incomplete, but the alternative is a tool that lists no tables at all. The first try is always the true one.
+**A query that we cannot plan gets a second try**, without the parts that must come out empty: those about keys if there are none,
+and those about functions outside `pg_catalog`. The alternative is a tool that lists no tables at all.
 
 **`pg_cancel_backend` works only as a whole column of a result.** No plan may have an effect, since any part of it may run twice or on
 a worker. So the query computes the argument, and the signal is sent as each row leaves.

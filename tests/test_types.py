@@ -5,6 +5,8 @@ What their operators and functions give is held by the files in crates/sql/tests
 import uuid
 
 import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from psycopg.types.json import Jsonb
 
@@ -152,3 +154,42 @@ def test_a_copy_of_a_char_column_ignores_padding_unless_it_was_cast_to_text(clus
     cluster.query("CREATE TABLE recopied_codes AS SELECT * FROM copied_codes")
     cluster.query("INSERT INTO recopied_codes VALUES ('FR ', 'FR ')")
     assert cluster.query("SELECT length(code), length(name) FROM recopied_codes ORDER BY code") == [(2, 2), (2, 3)]
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "MATERIALIZED VIEW"])
+def test_a_copy_of_mixed_chars_keeps_their_padding_and_ignores_it(cluster, kind):
+    name = f"mixed_codes_{len(kind)}"
+    cluster.query(f"""CREATE {kind} {name} AS SELECT code, 'DE '::varchar AS label
+                      FROM (SELECT 'DE'::char(3) AS code UNION ALL SELECT 'none' UNION ALL SELECT 'DE') codes""")
+    assert cluster.query(f"SELECT code FROM {name} WHERE code = 'DE  ' AND code = label ORDER BY octet_length(code)") == [("DE",), ("DE ",)]
+    assert cluster.value(f"SELECT count(DISTINCT code) FROM {name}") == 2
+
+
+def test_only_a_varchar_column_loses_its_trailing_spaces_beside_a_char(cluster):
+    cluster.query("CREATE TABLE three_strings (code char(3), label varchar(5), name text, codes char(3)[])")
+    cluster.query("""INSERT INTO three_strings VALUES ('DE', 'DE ', 'DE ', '{"DE  ", F}')""")
+    compared = "SELECT code = label, code = name, code = label::text, code = ANY (codes) FROM three_strings"
+    assert cluster.query(compared) == [(True, False, False, True)]
+    assert cluster.query("SELECT code, codes FROM three_strings") == [("DE ", ["DE ", "F  "])]
+    assert cluster.value("SELECT count(*) FROM three_strings WHERE code = %s AND code = ANY (%s)", ["DE ", ["DE "]]) == 1
+    assert cluster.query("SELECT name, label FROM three_strings WHERE code = 'DE' GROUP BY name::text, label::text") == [("DE ", "DE ")]
+    cluster.query("ALTER TABLE three_strings ALTER COLUMN label TYPE text")
+    cluster.query("ALTER TABLE three_strings ALTER COLUMN name TYPE varchar(9)")
+    assert cluster.query(compared) == [(False, True, False, True)]
+
+
+def test_a_char_column_is_planned_as_text_is(cluster):
+    def plan(name, kind):
+        cluster.query(f"CREATE TABLE {name} (code {kind}, flag {kind})")
+        cluster.query(f"INSERT INTO {name} VALUES ('a', 'b')")
+        rows = cluster.query(f"""EXPLAIN SELECT count(*), length(max(b.flag)) FROM {name} a JOIN {name} b USING (code)
+                                 WHERE a.flag IN ('x', 'y') AND b.flag LIKE 'z%' AND b.code IS NOT NULL GROUP BY a.flag""")
+        return [line.replace(name, "t") for line, in rows]
+
+    assert plan("planned_char", "char(3)") == plan("planned_text", "text")
+
+
+def test_a_stored_struct_whose_members_are_numbered_is_not_taken_for_a_row(cluster, tmp_path):
+    pq.write_table(pa.table({"pair": [{"c0": 1, "c1": 2}]}), tmp_path / "pairs.parquet")
+    cluster.load("pairs_named_as_rows", tmp_path)
+    assert cluster.query("SELECT to_json(pair)::text, (pair).c1, pair = (1, 2) FROM pairs_named_as_rows") == [('{"c0":1,"c1":2}', 2, True)]

@@ -1,6 +1,6 @@
 # `ILIKE`, `initcap`, `split_part` and others differ from PostgreSQL
 
-Wrong answer. Partly fixed.
+Wrong answer. Fixed.
 
 **How it showed.** `ILIKE` folded case in one way for a constant pattern and in another for a column. `initcap('ßa')`,
 `split_part` from the end, `sha256('\x41')`, `numeric` to `real`, `IN` over `real`s, `pg_typeof` with `COLLATE` and the groups of
@@ -8,7 +8,9 @@ Wrong answer. Partly fixed.
 
 **Cause.** Most were a library's functions, with the library's rules.
 
-**Fix.** Each follows PostgreSQL. In a regular expression, alternatives that are plain words are tried longest first. Other groups
-that could take more or less of one match still take what they would in Perl, since the library's automata cannot do otherwise.
+**Fix.** Each follows PostgreSQL. The library's automata fill groups by Perl's rules, and trying the longest words first mended only
+choices among plain words. Now they only find the match, and `functions/dissection.rs` divides it as PostgreSQL does.
 
-**Test.** `crates/sql/tests/logic/text.slt` and `numbers.slt`, and for what is left, `tests/known_issues/test_queries.py`
+**Cost.** Reading a group takes a few more passes over the match, if the pattern has a choice, or repeats more than single characters.
+
+**Test.** `crates/sql/tests/logic/text.slt` and `numbers.slt`

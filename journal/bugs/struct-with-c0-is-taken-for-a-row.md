@@ -1,13 +1,15 @@
 # A struct whose first member is called `c0` loses its names
 
-Wrong answer. Partly fixed.
+Wrong answer. Fixed.
 
 **How it showed.** `to_json({'c0': 1, 'name': 2})` had the keys `f1` and `f2`.
 
 **Cause.** A row value was recognised by the name of its first member.
 
-**Fix.** All its members must be named for their places. A statement may not write a struct with just those names. Changing the
-names of rows would have changed stored tables,
-so a file's struct with just those names is still taken for a row.
+**Fix.** A row's members are named like `c0:f1`, as those of a table's row already were. Asking that all members be named for their
+places was not enough, since files have such structs.
 
-**Test.** `crates/sql/tests/logic/extensions.slt`, and for what is left, `tests/known_issues/test_queries.py`
+**Cost.** Flight SQL and exported files show the new names. A row value that an earlier version stored is now the struct that its
+table's schema says it is, with the members `c0`, `c1` and so on.
+
+**Test.** `tests/test_types.py::test_a_stored_struct_whose_members_are_numbered_is_not_taken_for_a_row`, and `crates/sql/tests/logic/extensions.slt`

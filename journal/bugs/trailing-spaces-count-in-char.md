@@ -1,22 +1,21 @@
 # Trailing spaces count in `char(n)`
 
-Wrong answer. Partly fixed.
+Wrong answer. Fixed.
 
 **How it showed.** The padded values of a dump matched nothing.
 
 **Cause.** The column was plain text.
 
-**Fix.** Such a column stores its values without trailing spaces. Text that is compared with it, or with a cast to `char(n)`, loses
-its own, and `LIKE` sees it padded. The first fix forgot the type after `WITH`, `UNION`, an aggregate or a subquery, so a padded literal
-matched nothing there. `bind/origins.rs` now follows it through the whole plan, and into the table that `CREATE TABLE AS` makes. At first
-it also followed a cast to `text`, which left no trace in the plan, so `code::text LIKE 'DE'` saw padding and matched nothing.
-Such a cast now stays until the uses have been mended.
+**Fix.** `char(n)` and `varchar` are types of their own while a statement is bound, with PostgreSQL's rules for how they meet `text`
+(`typing/strings.rs`). Afterwards each column of such a type holds plain text without padding (`bind/strings.rs`), so its plans are
+those of `text`. A mix of lengths is PostgreSQL's `bpchar`. It keeps its type and its spaces while the query runs, and in a table.
 
-Three cases are left. `text` cannot be told from `varchar`, so its trailing spaces are ignored too, where PostgreSQL counts them.
-`CREATE TABLE AS` makes text of a column that mixes a `char(n)` with literals or other lengths, since it has no one length.
-Columns that were made earlier are text, since nothing recorded how they were declared.
+The first fix left the values as text, and guessed from the finished plan which of them had been a `char(n)`. It lost the type in one
+construct after another, could not tell `text` from `varchar`, and made `name` and `name::text` two grouping keys.
 
-**Cost.** A table property, `crossdock.char-length.ID`, for each such column.
+Columns that earlier versions made are text, since nothing recorded how they were declared.
 
-**Test.** `tests/test_types.py::test_trailing_spaces_do_not_count_in_a_char_column` and the test after it, `crates/sql/tests/logic/text.slt`, and for what is left,
-`tests/known_issues/test_queries.py`
+**Cost.** A `char(n)` now comes to clients padded. A table property for each column of `char(n)` (`crossdock.char-length.ID`), and of `varchar`
+or `bpchar` (`crossdock.type.ID`). A statement that has both a `char` and a `varchar` is bound twice. A `bpchar` is slower to group than text.
+
+**Test.** `tests/test_types.py::test_trailing_spaces_do_not_count_in_a_char_column` and the four after it, and `crates/sql/tests/logic/text.slt`

@@ -82,3 +82,12 @@ def test_rewriting_for_the_catalog_changes_no_answer(cluster):
             cluster.query("SELECT conname FROM pg_constraint WHERE length(to_tsvector('simple', conname::text)) > 0")
     finally:
         cluster.query("DROP TABLE has_a_key")
+
+
+def test_a_question_about_functions_that_cannot_be_planned_is_refused_unless_it_is_about_none(cluster):
+    question = "SELECT to_tsvector('simple', proname::text) FROM pg_proc p LEFT JOIN pg_namespace n ON n.oid = p.pronamespace WHERE "
+    for condition in ["true", "n.nspname = 'pg_catalog'", "n.nspname <> 'public'", "n.nspname = 'public' OR proname = 'sum'"]:
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            cluster.query(question + condition)
+    for condition in ["n.nspname <> 'pg_catalog' AND true", "n.nspname IN ('public')"]:
+        assert cluster.query(question + condition) == []

@@ -11,7 +11,7 @@ use iceberg::spec::{NestedField, NestedFieldRef, TableMetadata, UnboundPartition
 use crate::fit::widens;
 use crate::layout::{
     NewColumn, built, changing, children_of, extension_of, name_mapping, schema_of, type_property_names,
-    with_name_mapping,
+    varchar_property, with_name_mapping,
 };
 use crate::types::{from_iceberg, to_iceberg};
 
@@ -62,6 +62,15 @@ impl TableChange {
                 let mut last_id = metadata.last_column_id() + 1;
                 properties.extend(column.type_property(last_id));
                 fields.push(column.to_field(last_id, &mut last_id)?);
+            }
+            Self::Column { name, change: ColumnChange::Widen(wider) }
+                if Extension::of(wider) == Some(Extension::Varchar) =>
+            {
+                ColumnChange::Widen(DataType::Utf8View).apply(name, &mut fields, &metadata)?;
+                for field in fields.iter().filter(|field| field.name == *name) {
+                    removed.extend(type_property_names(field.id));
+                    properties.extend([varchar_property(field.id)]);
+                }
             }
             Self::Column { name, change } => {
                 change.apply(name, &mut fields, &metadata)?;
@@ -132,7 +141,9 @@ fn widen(field: &mut NestedField, wider: &DataType, metadata: &TableMetadata) ->
     let stored = to_iceberg(wider, &mut 0)?;
     let new_type = from_iceberg(&stored)?;
     let old_type = match extension_of(field, metadata) {
-        Some(Extension::Json | Extension::Jsonb) if new_type == DataType::Utf8View => DataType::Utf8View,
+        Some(Extension::Json | Extension::Jsonb | Extension::Char(_)) if new_type == DataType::Utf8View => {
+            DataType::Utf8View
+        }
         Some(extension) => extension.data_type(),
         None => from_iceberg(&field.field_type)?,
     };

@@ -40,6 +40,8 @@ pub struct NewColumn {
     pub second_digits: Option<u8>,
     /// See [`TableColumn::char_length`].
     pub char_length: Option<u64>,
+    /// See [`Extension::Varchar`].
+    pub is_varchar: bool,
     /// See [`TableColumn::has_derived_scale`].
     pub has_derived_scale: bool,
 }
@@ -53,6 +55,7 @@ impl NewColumn {
             not_null: false,
             second_digits: None,
             char_length: None,
+            is_varchar: false,
         }
     }
 
@@ -80,12 +83,19 @@ impl NewColumn {
         if let Some(length) = self.char_length {
             return Some((length_property_name(id), length.to_string()));
         }
+        if self.is_varchar {
+            return Some(varchar_property(id));
+        }
         if let Some(digits) = self.second_digits {
             return Some((digits_property_name(id), digits.to_string()));
         }
         let json = Extension::of(&self.data_type).filter(|&extension| extension != Extension::Uuid)?;
         Some((type_property_name(id), json.name().to_owned()))
     }
+}
+
+pub(crate) fn varchar_property(field_id: i32) -> (String, String) {
+    (type_property_name(field_id), Extension::Varchar.label())
 }
 
 fn type_property_name(field_id: i32) -> String {
@@ -119,8 +129,10 @@ fn second_digits_of(field: &NestedField, metadata: &TableMetadata) -> Option<u8>
 pub(crate) fn extension_of(field: &NestedField, metadata: &TableMetadata) -> Option<Extension> {
     match field.field_type.as_primitive_type()? {
         PrimitiveType::Uuid => Some(Extension::Uuid),
-        PrimitiveType::String => Extension::named(metadata.properties().get(&type_property_name(field.id))?)
-            .filter(|&named| named != Extension::Uuid),
+        PrimitiveType::String => {
+            Extension::labelled(metadata.properties().get(&type_property_name(field.id))?)
+                .filter(|named| matches!(named, Extension::Json | Extension::Jsonb | Extension::Char(None)))
+        }
         _ => None,
     }
 }
@@ -211,6 +223,14 @@ pub(crate) fn schema_of(fields: Vec<NestedFieldRef>, identifier_ids: Vec<i32>) -
     Schema::builder().with_fields(fields).with_identifier_field_ids(identifier_ids).build().map_err(refused)
 }
 
+/// Whether it is text, or an array of that.
+fn is_of_text(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::List(element) => is_of_text(element.data_type()),
+        other => *other == DataType::Utf8View,
+    }
+}
+
 pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Vec<TableColumn>> {
     let mapping = name_mapping(metadata)?;
     let mapped: Option<Vec<_>> = mapping.as_ref().map(|mapping| mapping.fields().iter().collect());
@@ -220,8 +240,11 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
                 extension: extension_of(field, metadata),
                 second_digits: second_digits_of(field, metadata),
                 char_length: (metadata.properties().get(&length_property_name(field.id)))
-                    .filter(|_| column.data_type == DataType::Utf8View)
+                    .filter(|_| is_of_text(&column.data_type))
                     .and_then(|length| length.parse().ok()),
+                is_varchar: is_of_text(&column.data_type)
+                    && metadata.properties().get(&type_property_name(field.id))
+                        == Some(&Extension::Varchar.label()),
                 has_derived_scale: (metadata.properties().get(&scale_property_name(field.id)))
                     .map_or(column.has_derived_scale, |is_derived| is_derived == "true"),
                 ..column

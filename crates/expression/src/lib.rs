@@ -23,13 +23,13 @@ mod value;
 
 pub use cast::{
     canonical_type, cast, cast_exactly, check_escapes, finer_than_microseconds, has_digits, has_nanoseconds,
-    refuse_finer_times, refuse_zero_bytes, shown, write_date, write_timestamp, zone_label,
+    refuse_finer_times, refuse_zero_bytes, shown, unwrapped, write_date, write_timestamp, zone_label,
 };
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::{
     AS_CHAR, AS_NUMERIC, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, Function, Functions,
     NEAR_FRACTION, ORDER_BUCKET, RANK_MARGIN, ROUGH_AVERAGE, ROUGH_EXP, ROUGH_POWER, ROUGH_QUOTIENT,
-    Resolved, SERIES_PART_VALUES, WITH_SECOND_DIGITS, functions, with_second_digits,
+    Resolved, SERIES_PART_VALUES, WITH_PADDING, WITH_SECOND_DIGITS, functions, with_second_digits,
 };
 pub use kernels::decimal::MIN_SIGNIFICANT_DIGITS;
 pub use kernels::membership::pack_long_list;

@@ -1,10 +1,12 @@
 //! When two values are the same key, and which sorts first.
 //!
 //! Joins, groups, sorts and the exchange must all agree on this, on every node, so it is decided
-//! here and nowhere else. SQL differs from the bits in five ways: `-0.0` equals `0.0`, every NaN
+//! here and nowhere else. SQL differs from the bits in seven ways: `-0.0` equals `0.0`, every NaN
 //! equals every other and is greater than any number, intervals compare by their length, `jsonb` by
-//! its value and not its text, and what lies under a null means nothing.
+//! its value and not its text, a `char` without its trailing spaces, arrays of several dimensions by
+//! their elements before their shapes, and what lies under a null means nothing.
 
+mod dimensions;
 mod encoder;
 mod hash;
 mod jsonb;

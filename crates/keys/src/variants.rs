@@ -1,5 +1,5 @@
-//! Values that SQL calls equal, though a function can tell them apart: 0 and -0, a month and 30 days, and
-//! 1.0 and 1 in `jsonb`. Such values are *variants* of each other.
+//! Values that SQL calls equal, though a function can tell them apart: 0 and -0, a month and 30 days,
+//! 1.0 and 1 in `jsonb`, and a `char` with more or fewer trailing spaces. Such values are *variants* of each other.
 
 use std::sync::Arc;
 
@@ -9,11 +9,12 @@ use arrow::datatypes::{
 };
 use crossdock_plan::Extension;
 
-use crate::jsonb;
+use crate::{dimensions, jsonb};
 
 /// Turns `-0.0` into `0.0` and every NaN into one positive NaN, inside lists and structs too.
 /// An interval becomes days and less than a day, with months of 30 days.
-/// `jsonb` becomes text that sorts as it does, and is no longer JSON. Any other array is returned as it is.
+/// `jsonb` becomes text that sorts as it does, and is no longer JSON. A `char` loses its trailing spaces.
+/// An array of several dimensions becomes a [key](crate::dimensions) of the same type. Any other array is returned as it is.
 pub fn normalize(array: &ArrayRef) -> ArrayRef {
     match array.data_type() {
         DataType::Float32 => Arc::new(array.as_primitive::<Float32Type>().unary::<_, Float32Type>(single)),
@@ -21,9 +22,15 @@ pub fn normalize(array: &ArrayRef) -> ArrayRef {
         DataType::Interval(IntervalUnit::MonthDayNano) => Arc::new(
             array.as_primitive::<IntervalMonthDayNanoType>().unary::<_, IntervalMonthDayNanoType>(interval),
         ),
+        lists if dimensions::are_several(lists) => Arc::new(dimensions::keys(array.as_list())),
         DataType::Struct(members) if Extension::of(array.data_type()) == Some(Extension::Jsonb) => {
             let texts = array.as_struct().column(0).as_string_view();
             let keys: StringViewArray = texts.iter().map(|text| text.map(jsonb::key_as_text)).collect();
+            Arc::new(StructArray::new(members.clone(), vec![Arc::new(keys)], array.nulls().cloned()))
+        }
+        DataType::Struct(members) if matches!(Extension::of(array.data_type()), Some(Extension::Char(_))) => {
+            let texts = array.as_struct().column(0).as_string_view();
+            let keys: StringViewArray = texts.iter().map(|text| Some(text?.trim_end_matches(' '))).collect();
             Arc::new(StructArray::new(members.clone(), vec![Arc::new(keys)], array.nulls().cloned()))
         }
         nested if has_variants(nested) => {
@@ -55,15 +62,16 @@ fn interval(value: IntervalMonthDayNano) -> IntervalMonthDayNano {
     IntervalMonthDayNano::new(months as i32, (length / DAY - months * 30) as i32, (length % DAY) as i64)
 }
 
-/// Whether two values of this type can be equal without being the same.
+/// Whether [`normalize`] changes values of this type. If not, two of them are equal only if they are the same.
 pub fn has_variants(data_type: &DataType) -> bool {
     match data_type {
         DataType::Float32 | DataType::Float64 | DataType::Interval(IntervalUnit::MonthDayNano) => true,
+        lists if dimensions::are_several(lists) => true,
         DataType::List(element)
         | DataType::LargeList(element)
         | DataType::FixedSizeList(element, _)
         | DataType::Map(element, _) => has_variants(element.data_type()),
-        _ if Extension::of(data_type) == Some(Extension::Jsonb) => true,
+        _ if matches!(Extension::of(data_type), Some(Extension::Jsonb | Extension::Char(_))) => true,
         DataType::Struct(fields) => fields.iter().any(|field| has_variants(field.data_type())),
         _ => false,
     }

@@ -39,6 +39,6 @@ pub use table::{
 pub use task::{KeyRange, Partitioning, Source, Task};
 pub use types::{
     Assignment, Extension, NUMERIC, has_part, has_plain_numeric, is_row, map_of, map_parts, matching_members,
-    member_names,
+    member_names, row_member_name, with_strings_as,
 };
 pub use values::{Literal, Rows};

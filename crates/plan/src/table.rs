@@ -85,9 +85,12 @@ pub struct TableColumn {
     /// For `timestamp(0)` and its like, the digits after the point to which new values are rounded.
     #[serde(default)]
     pub second_digits: Option<u8>,
-    /// The `n` of `char(n)`. Trailing spaces count for nothing there, so new values are stored without them.
+    /// The `n` of `char(n)`, or of an array of that. Trailing spaces count for nothing there, so they need not be stored.
     #[serde(default)]
     pub char_length: Option<u64>,
+    /// See [`Extension::Varchar`].
+    #[serde(default)]
+    pub is_varchar: bool,
     /// Whether the scale of its numbers was not declared, but came from a query or is that of plain `numeric`. See [`Assignment`].
     #[serde(default)]
     pub has_derived_scale: bool,
@@ -118,6 +121,13 @@ impl TableColumn {
     /// The type that queries see, and that new values must have.
     pub fn sql_type(&self) -> DataType {
         self.extension.map_or_else(|| self.data_type.clone(), Extension::data_type)
+    }
+
+    /// The kind of `char` or `varchar` that it is, or that its elements are.
+    pub fn string_type(&self) -> Option<Extension> {
+        let kind = self.char_length.map(|length| Extension::Char(Some(length)));
+        kind.or(self.is_varchar.then_some(Extension::Varchar))
+            .or(self.extension.filter(|kind| kind.is_string()))
     }
 
     pub fn assignment(&self) -> Assignment {
@@ -167,6 +177,7 @@ impl TableColumn {
             extension: None,
             second_digits: None,
             char_length: None,
+            is_varchar: false,
             fixed_bytes: None,
             is_required: false,
             ignores_case: false,

@@ -18,6 +18,11 @@ pub enum Extension {
     Jsonb,
     /// Sixteen bytes.
     Uuid,
+    /// Text whose trailing spaces are shown, but count for nothing else. Each value of a `char(n)` is padded to that
+    /// length. Without a length it is PostgreSQL's `bpchar`, whose values have the spaces that they came with.
+    Char(Option<u64>),
+    /// Text that differs from `text` in one way: it loses its trailing spaces when it is compared with a `char`.
+    Varchar,
 }
 
 impl Extension {
@@ -25,10 +30,23 @@ impl Extension {
         [Self::Json, Self::Jsonb, Self::Uuid].into_iter().find(|extension| extension.name() == name)
     }
 
+    /// The inverse of [`Self::label`].
+    pub fn labelled(label: &str) -> Option<Self> {
+        match label {
+            "bpchar" => Some(Self::Char(None)),
+            "varchar" => Some(Self::Varchar),
+            _ if let Some(length) = label.strip_prefix("char(") => {
+                Some(Self::Char(Some(length.strip_suffix(')')?.parse().ok()?)))
+            }
+            _ => Self::named(label),
+        }
+    }
+
     pub fn of(data_type: &DataType) -> Option<Self> {
         let DataType::Struct(members) = data_type else { return None };
         let [member] = &members[..] else { return None };
-        Self::named(member.name().strip_prefix('$')?).filter(|found| found.storage() == *member.data_type())
+        Self::labelled(member.name().strip_prefix('$')?)
+            .filter(|found| found.storage() == *member.data_type())
     }
 
     pub fn name(self) -> &'static str {
@@ -36,7 +54,19 @@ impl Extension {
             Self::Json => "json",
             Self::Jsonb => "jsonb",
             Self::Uuid => "uuid",
+            Self::Char(_) => "bpchar",
+            Self::Varchar => "varchar",
         }
+    }
+
+    /// Its name, with its length if it has one.
+    pub fn label(self) -> String {
+        if let Self::Char(Some(length)) = self { format!("char({length})") } else { self.name().to_owned() }
+    }
+
+    /// Whether it is one of the types that stand beside `text`, and are converted to that wherever it is needed.
+    pub fn is_string(self) -> bool {
+        matches!(self, Self::Char(_) | Self::Varchar)
     }
 
     /// The type of its one member, and of a table's column that holds it.
@@ -45,7 +75,7 @@ impl Extension {
     }
 
     pub fn member(self) -> Field {
-        Field::new(format!("${}", self.name()), self.storage(), true)
+        Field::new(format!("${}", self.label()), self.storage(), true)
     }
 
     pub fn data_type(self) -> DataType {
@@ -53,22 +83,25 @@ impl Extension {
     }
 }
 
-/// A row value is a struct whose members are named for their places: `c0`, or `c0:name` in a table's row.
+/// A row value is a struct each of whose members is named for its place, and then for what SQL calls it.
+pub fn row_member_name(place: usize, name: &str) -> String {
+    format!("c{place}:{name}")
+}
+
 pub fn is_row(data_type: &DataType) -> bool {
     let is_placed =
-        |(place, member): (usize, &Arc<Field>)| member.name().split(':').next() == Some(&format!("c{place}"));
+        |(place, member): (usize, &Arc<Field>)| member.name().starts_with(&row_member_name(place, ""));
     matches!(data_type, DataType::Struct(members) if !members.is_empty() && members.iter().enumerate().all(is_placed))
 }
 
 /// What SQL calls each member of a struct. A row's are `f1`, `f2` and so on, unless it is a table's.
 pub fn member_names(data_type: &DataType) -> Vec<String> {
     let DataType::Struct(members) = data_type else { return Vec::new() };
-    let name = |(member, number): (&Arc<Field>, usize)| match member.name().split_once(':') {
-        _ if !is_row(data_type) => member.name().clone(),
-        Some((_, name)) => name.to_owned(),
-        None => format!("f{number}"),
+    let name = |member: &Arc<Field>| match member.name().split_once(':') {
+        Some((_, name)) if is_row(data_type) => name.to_owned(),
+        _ => member.name().clone(),
     };
-    members.iter().zip(1..).map(name).collect()
+    members.iter().map(name).collect()
 }
 
 /// For each member of the struct `to`, the place of the member of `from` that a cast takes for it. Members go by
@@ -114,6 +147,20 @@ pub fn has_part(data_type: &DataType, test: &dyn Fn(&DataType) -> bool) -> bool 
             DataType::List(inner) | DataType::Map(inner, _) => has_part(inner.data_type(), test),
             _ => false,
         }
+}
+
+/// The same type, with each `char` and `varchar` in it replaced.
+pub fn with_strings_as(data_type: &DataType, replacement: &dyn Fn(Extension) -> DataType) -> DataType {
+    let replaced = |field: &Arc<Field>| {
+        Arc::new(Field::clone(field).with_data_type(with_strings_as(field.data_type(), replacement)))
+    };
+    match (Extension::of(data_type), data_type) {
+        (Some(string), _) if string.is_string() => replacement(string),
+        (None, DataType::Struct(members)) => DataType::Struct(members.iter().map(replaced).collect()),
+        (_, DataType::List(element)) => DataType::List(replaced(element)),
+        (_, DataType::Map(entries, sorted)) => DataType::Map(replaced(entries), *sorted),
+        _ => data_type.clone(),
+    }
 }
 
 pub fn map_of(key: DataType, value: DataType) -> DataType {

@@ -186,7 +186,7 @@ impl ScalarType {
                 Some(Extension::Json) => Self::Json,
                 Some(Extension::Jsonb) => Self::Jsonb,
                 Some(Extension::Uuid) => Self::Uuid,
-                None => Self::Text,
+                Some(Extension::Char(_) | Extension::Varchar) | None => Self::Text,
             },
         }
     }

@@ -35,7 +35,7 @@ pub use syntax::{
 };
 pub use syntax::{Script, parse_name, split, with_numbered_parameters};
 pub use syntax::{default_placeholder, position_of_default, written_text};
-pub use typing::names::{char_length, data_type, second_digits};
+pub use typing::names::{data_type, second_digits, string_type};
 pub use typing::zone::in_zone;
 
 #[derive(Clone, Debug)]
@@ -54,6 +54,8 @@ pub struct Description {
     pub parameter_types: Vec<DataType>,
     pub column_names: Vec<String>,
     pub column_types: Vec<DataType>,
+    /// One for each column.
+    pub declarations: Vec<Declaration>,
 }
 
 /// Plans [`Statement::query`].

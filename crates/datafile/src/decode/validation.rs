@@ -26,6 +26,7 @@ impl Footer {
             Some(Extension::Uuid) => *self.fields()[field].data_type() == DataType::BinaryView,
             // Statements write field ids, and loads do not.
             Some(Extension::Json | Extension::Jsonb) => self.field_id(field).is_none(),
+            Some(Extension::Char(_) | Extension::Varchar) => false,
             None => column.folder_value().is_some(),
         }
     }

@@ -9,8 +9,8 @@ use arrow::array::{
 };
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
-use crossdock_expression::{cast, with_second_digits};
-use crossdock_plan::{TableColumn, batch_of, has_part};
+use crossdock_expression::{cast, unwrapped, with_second_digits};
+use crossdock_plan::{Extension, TableColumn, batch_of, has_part};
 use crossdock_protocol::{ErrorKind, Result};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
@@ -18,9 +18,10 @@ use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 /// `values` have the column's SQL type.
 pub fn as_stored(values: &ArrayRef, column: &TableColumn) -> Result<ArrayRef> {
     let stored = match (column.extension, column.second_digits) {
+        (Some(Extension::Char(_)), _) => unwrapped(values)?,
         (Some(_), _) => cast(values, &column.data_type)?,
         (_, Some(digits)) => with_second_digits(values, digits)?,
-        _ if column.char_length.is_some() => {
+        _ if column.char_length.is_some() && column.children.is_empty() => {
             let texts = values.as_string_view().iter().map(|text| Some(text?.trim_end_matches(' ')));
             Arc::new(texts.collect::<StringViewArray>())
         }

@@ -1,10 +1,12 @@
-//! Conversions to and from `json`, `jsonb` and `uuid`.
+//! Conversions to and from `json`, `jsonb`, `uuid`, `char` and `varchar`.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray, StructArray, make_array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray, StringViewBuilder, StructArray, make_array,
+};
 use arrow::datatypes::DataType;
-use crossdock_plan::{Extension, type_name};
+use crossdock_plan::{Extension, type_name, with_strings_as};
 use crossdock_protocol::{ErrorKind, Result};
 use uuid::Uuid;
 
@@ -18,7 +20,7 @@ pub(crate) fn wrapped(stored: ArrayRef, extension: Extension) -> Result<ArrayRef
 }
 
 /// The text or the bytes of an extension's values.
-pub(crate) fn unwrapped(array: &ArrayRef) -> Result<ArrayRef> {
+pub fn unwrapped(array: &ArrayRef) -> Result<ArrayRef> {
     let stored = array.as_struct().column(0);
     if stored.nulls() == array.nulls() {
         return Ok(stored.clone());
@@ -35,6 +37,13 @@ pub(super) fn from_extension(
 ) -> Result<ArrayRef> {
     let stored = unwrapped(array)?;
     match source {
+        Extension::Char(_)
+            if *target == DataType::Utf8View || Extension::of(target) == Some(Extension::Varchar) =>
+        {
+            let texts = stored.as_string_view().iter().map(|text| Some(text?.trim_end_matches(' ')));
+            convert(&(Arc::new(texts.collect::<StringViewArray>()) as ArrayRef), target, on_failure)
+        }
+        Extension::Char(_) | Extension::Varchar => convert(&stored, target, on_failure),
         _ if *target == source.storage() => Ok(stored),
         Extension::Uuid => {
             let text = |bytes: Option<&[u8]>| Some(Uuid::from_slice(bytes?).ok()?.to_string());
@@ -71,6 +80,8 @@ pub(super) fn to_extension(array: &ArrayRef, target: Extension, on_failure: OnFa
     let valid =
         texts.iter().map(|text| text.filter(|text| target == Extension::Uuid || json::is_valid(text)));
     let stored: ArrayRef = match target {
+        Extension::Char(Some(length)) => Arc::new(padded(texts, length as usize)?),
+        Extension::Char(None) | Extension::Varchar => Arc::new(texts.clone()),
         Extension::Uuid => Arc::new(valid.map(|text| parse_uuid(text?)).collect::<BinaryViewArray>()),
         Extension::Json => Arc::new(valid.collect::<StringViewArray>()),
         Extension::Jsonb => {
@@ -94,6 +105,36 @@ pub(super) fn to_extension(array: &ArrayRef, target: Extension, on_failure: OnFa
         ErrorKind::InvalidText.with(message)
     };
     wrapped(on_failure.check(texts, stored, invalid)?, target)
+}
+
+/// A text that is longer than `length` is not cut.
+fn padded(texts: &StringViewArray, length: usize) -> Result<StringViewArray> {
+    let mut builder = StringViewBuilder::with_capacity(texts.len());
+    for text in texts {
+        match text.map(|text| text.trim_end_matches(' ')) {
+            Some(text) => builder.try_append_value(
+                text.to_owned() + &" ".repeat(length.saturating_sub(text.chars().count())),
+            )?,
+            None => builder.append_null(),
+        }
+    }
+    Ok(builder.finish())
+}
+
+/// Makes text of each `char` and `varchar`, at any depth. Unlike a cast, this keeps their trailing spaces.
+pub(crate) fn with_padding(array: &ArrayRef) -> Result<ArrayRef> {
+    let data_type = with_strings_as(array.data_type(), &|_| DataType::Utf8View);
+    if data_type == *array.data_type() {
+        return Ok(array.clone());
+    }
+    if data_type == DataType::Utf8View {
+        return unwrapped(array);
+    }
+    let data = array.to_data();
+    let children =
+        data.child_data().iter().map(|child| Ok(with_padding(&make_array(child.clone()))?.to_data()));
+    let children = children.collect::<Result<_>>()?;
+    Ok(make_array(data.into_builder().data_type(data_type).child_data(children).build()?))
 }
 
 /// As in PostgreSQL, there may be braces around it, and a hyphen after any four digits.

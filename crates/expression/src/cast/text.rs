@@ -12,14 +12,14 @@ use arrow::temporal_conversions::timestamp_us_to_datetime;
 use crossdock_protocol::Result;
 use itertools::Itertools;
 
-use super::{OnFailure, by_arrow, cast, check_escapes, write_date, write_timestamp};
+use super::{OnFailure, by_arrow, cast, check_escapes, with_padding, write_date, write_timestamp};
 use crate::stop;
 
 /// Values as a client is shown them, which for a boolean is shorter than its cast to text.
 pub fn shown(array: &ArrayRef) -> Result<StringViewArray> {
     Ok(match array.as_boolean_opt() {
         Some(booleans) => booleans.iter().map(|value| Some(if value? { "t" } else { "f" })).collect(),
-        None => cast(array, &DataType::Utf8View)?.as_string_view().clone(),
+        None => cast(&with_padding(array)?, &DataType::Utf8View)?.as_string_view().clone(),
     })
 }
 

@@ -25,7 +25,7 @@ const CLASS_COST: usize = 100;
 const CASELESS_CLASS_COST: usize = 1500;
 /// Each state of the NFA keeps a place for each group.
 const MAX_GROUPS_TIMES_BYTES: usize = 64 << 20;
-const BYTES_BETWEEN_CHECKS: usize = 32;
+pub(super) const BYTES_BETWEEN_CHECKS: usize = 32;
 
 pub(super) struct Automaton {
     library: meta::Regex,
@@ -203,7 +203,7 @@ pub(super) fn check_length(source: &str) -> Result<()> {
     if source.len() > MAX_COMPILING_COST { Err(too_complex(())) } else { Ok(()) }
 }
 
-fn too_complex<Reason>(_: Reason) -> Error {
+pub(super) fn too_complex<Reason>(_: Reason) -> Error {
     invalid("it is too complex")
 }
 
@@ -285,6 +285,16 @@ fn walk(
     Ok(Ok(length))
 }
 
+/// The state that follows one which reads a byte.
+pub(super) fn after(state: &State, byte: u8) -> Option<StateID> {
+    match state {
+        State::ByteRange { trans } => trans.matches_byte(byte).then_some(trans.next),
+        State::Sparse(transitions) => transitions.matches_byte(byte),
+        State::Dense(transitions) => transitions.matches_byte(byte),
+        _ => None,
+    }
+}
+
 /// Pike's method. Paths are kept in order of preference, and of those that meet, the first goes on.
 fn follow_paths(nfa: &NFA, input: &Input, kind: MatchKind) -> Result<Option<Slots>> {
     let start =
@@ -299,13 +309,7 @@ fn follow_paths(nfa: &NFA, input: &Input, kind: MatchKind) -> Result<Option<Slot
             if std::mem::replace(&mut last_visit[id], at) == at {
                 continue;
             }
-            let mut step = |to: Option<StateID>| next.extend(to.map(|to| (to, slots.clone())));
             match nfa.state(id) {
-                State::ByteRange { trans } => {
-                    step(byte.filter(|&byte| trans.matches_byte(byte)).map(|_| trans.next))
-                }
-                State::Sparse(transitions) => step(byte.and_then(|byte| transitions.matches_byte(byte))),
-                State::Dense(transitions) => step(byte.and_then(|byte| transitions.matches_byte(byte))),
                 State::Look { look, next } if nfa.look_matcher().matches(*look, input.haystack(), at) => {
                     pending.push((*next, slots))
                 }
@@ -323,7 +327,7 @@ fn follow_paths(nfa: &NFA, input: &Input, kind: MatchKind) -> Result<Option<Slot
                         pending.clear();
                     }
                 }
-                State::Look { .. } | State::Match { .. } | State::Fail => {}
+                state => next.extend(byte.and_then(|byte| after(state, byte)).map(|to| (to, slots))),
             }
         }
         if next.is_empty() || (input.get_earliest() && found.is_some()) {

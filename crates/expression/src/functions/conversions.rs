@@ -11,13 +11,15 @@ use super::calendar::with_second_digits;
 use super::signature::Parameter::{Any, Integer};
 use super::signature::{Function, Returns, builtin, overload};
 use super::strings::skip_characters;
-use crate::cast::{cast, cast_exactly};
+use crate::cast::{cast, cast_exactly, with_padding};
 use crate::kernels::decimal::has_enough_digits;
 
 /// `(value, length)`: a cast to `varchar(length)`, or to an array of that.
 pub const AS_VARCHAR: &str = "cast.varchar";
-/// The same for `char(length)`. PostgreSQL pads it with spaces that count for nothing, and here it has none.
+/// The same for `char(length)`, as text without its padding.
 pub const AS_CHAR: &str = "cast.char";
+/// `(value)`: the same with text for each `char` and `varchar` in it, which keeps its trailing spaces.
+pub const WITH_PADDING: &str = "cast.with_padding";
 /// `(value, digits)`: rounds the seconds of the times in an array.
 pub const WITH_SECOND_DIGITS: &str = "cast.second_digits";
 /// `(value)`: text, JSON or a float as a plain `numeric`, which has only so many digits after the point.
@@ -41,6 +43,12 @@ pub(super) fn all() -> Vec<Function> {
             WITH_SECOND_DIGITS,
             [overload(&[Any, Integer], SAME, |times| {
                 modify(times, |times, digits| with_second_digits(times, digits as u8))
+            })],
+        ),
+        builtin(
+            WITH_PADDING,
+            [overload(&[Any], SAME, |arguments| {
+                with_padding(&arguments.values[0].clone().into_array(arguments.rows)?)
             })],
         ),
         builtin(AS_NUMERIC, [overload(&[Any], SAME, plain_numeric)]),

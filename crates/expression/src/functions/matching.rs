@@ -111,7 +111,7 @@ fn chosen_group<'a>(search: &mut Search<'a>, row: usize) -> Result<(&'a str, Opt
     let (start, number) = (start_byte(arguments, 2, row, text)?, at_least(arguments, 3, row, 1)?);
     let is_found = pattern.count(text, start, number)? == number;
     let group = if group == 1 { pattern.reported_groups().start } else { group };
-    Ok((text, pattern.group(group).filter(|_| is_found)))
+    Ok((text, if is_found { pattern.group(text, group)? } else { None }))
 }
 
 fn locate(arguments: &Arguments) -> Result<ArrayRef> {
@@ -141,8 +141,8 @@ pub(super) fn substring(arguments: &Arguments) -> Result<ArrayRef> {
     };
     arguments.collect::<_, StringViewArray>(|row| {
         let pattern = compiled.get((source(row), escape(row)), compile)?;
-        let found = pattern.find(text(row), 0)?.and_then(|_| pattern.group(pattern.reported_groups().start));
-        Ok(found.map(|found| &text(row)[found]))
+        pattern.find(text(row), 0)?;
+        Ok(pattern.group(text(row), pattern.reported_groups().start)?.map(|found| &text(row)[found]))
     })
 }
 
@@ -166,7 +166,7 @@ fn replace(arguments: &Arguments) -> Result<ArrayRef> {
             number += 1;
             if number >= wanted {
                 result.push_str(&text[copied..found.start]);
-                expand(replacement(row), pattern, text, result);
+                expand(replacement(row), pattern, text, result)?;
                 copied = found.end;
             }
         }
@@ -176,20 +176,23 @@ fn replace(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 /// In a replacement, `\1` stands for a group and `\&` for the whole match.
-fn expand(replacement: &str, pattern: &Pattern, text: &str, result: &mut String) {
+fn expand(replacement: &str, pattern: &mut Pattern, text: &str, result: &mut String) -> Result<()> {
     let mut letters = replacement.chars().peekable();
     while let Some(letter) = letters.next() {
         match letters.next_if(|next| letter == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
             None | Some('\\') => result.push(letter),
-            Some(name) => {
-                result.extend(pattern.group(name.to_digit(10).unwrap_or(0) as usize).map(|at| &text[at]))
-            }
+            Some(name) => result
+                .extend(pattern.group(text, name.to_digit(10).unwrap_or(0) as usize)?.map(|at| &text[at])),
         }
     }
+    Ok(())
 }
 
-fn groups<'a>(pattern: &Pattern, text: &'a str) -> impl Iterator<Item = Option<&'a str>> {
-    pattern.reported_groups().map(|number| pattern.group(number).map(|found| &text[found]))
+fn groups<'a>(pattern: &mut Pattern, text: &'a str) -> Result<Vec<Option<&'a str>>> {
+    pattern
+        .reported_groups()
+        .map(|number| Ok(pattern.group(text, number)?.map(|found| &text[found])))
+        .collect()
 }
 
 fn lists_of_text<'a>(
@@ -203,7 +206,11 @@ fn first_groups(arguments: &Arguments) -> Result<ArrayRef> {
     let mut search = Search::new(arguments, 2);
     lists_of_text(arguments, |row, texts| {
         let (text, pattern) = search.row(row)?;
-        Ok(pattern.find(text, 0)?.map(|_| texts.extend(groups(pattern, text))).is_some())
+        let is_found = pattern.find(text, 0)?.is_some();
+        if is_found {
+            texts.extend(groups(pattern, text)?);
+        }
+        Ok(is_found)
     })
 }
 
@@ -214,7 +221,7 @@ fn all_groups(arguments: &Arguments) -> Result<ArrayRef> {
         if !arguments.is_null(row) {
             let ((text, pattern), mut start) = (search.row(row)?, 0);
             while (start == 0 || flags(row).contains('g')) && pattern.next(text, &mut start)?.is_some() {
-                rows.values().append_value(groups(pattern, text));
+                rows.values().append_value(groups(pattern, text)?);
             }
         }
         rows.append(true);

@@ -11,6 +11,7 @@ mod call;
 mod conversions;
 mod date_format;
 mod date_reading;
+mod dissection;
 mod effort;
 mod fields;
 mod fractions;
@@ -34,7 +35,7 @@ use std::sync::{Arc, LazyLock};
 
 pub use calendar::with_second_digits;
 pub(crate) use call::Call;
-pub use conversions::{AS_CHAR, AS_NUMERIC, AS_VARCHAR, WITH_SECOND_DIGITS};
+pub use conversions::{AS_CHAR, AS_NUMERIC, AS_VARCHAR, WITH_PADDING, WITH_SECOND_DIGITS};
 pub use fractions::{NEAR_FRACTION, RANK_MARGIN};
 pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET};
 pub(crate) use pattern::Pattern;

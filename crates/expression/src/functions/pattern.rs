@@ -12,6 +12,7 @@ use regex_syntax::ast::parse::ParserBuilder;
 use regex_syntax::ast::{AssertionKind, Ast, RepetitionKind};
 
 use super::automaton::{self, Automaton, invalid};
+use super::dissection::{self, Dissection};
 use super::greed::{self, Greed};
 
 /// A regular expression, and the groups of its last match.
@@ -19,6 +20,17 @@ pub(crate) struct Pattern {
     first: Automaton,
     ending: Ending,
     groups: Captures,
+    /// For a pattern whose groups the automata may fill wrongly.
+    division: Option<Box<Division>>,
+}
+
+struct Division {
+    pattern: Ast,
+    syntax: syntax::Config,
+    /// Made when a group is first read.
+    dissection: Option<Dissection>,
+    /// Whether the groups of the last match have been put right.
+    is_done: bool,
 }
 
 /// Which of the matches that start first is wanted.
@@ -29,8 +41,6 @@ enum Ending {
     Shortest,
     /// The pattern ends in a `.*` that takes all the rest of the text. This is what comes before that.
     WithTheRest(Box<Automaton>),
-    /// We can tell only whether there is a match.
-    Unknown,
 }
 
 /// What a pattern's flags come to. Of two that disagree, the later one counts.
@@ -97,13 +107,6 @@ impl Pattern {
             translate(source, options.stops_at_newline)?
         };
         automaton::check_length(&text)?;
-        let parse = |text: &str| {
-            ParserBuilder::new().ignore_whitespace(options.ignore_whitespace).build().parse(text).ok()
-        };
-        let text = match (text.contains('|') && !options.ignore_whitespace).then(|| parse(&text)).flatten() {
-            Some(tree) => greed::with_longest_words_first(&text, &tree),
-            None => text,
-        };
         let syntax = syntax::Config::new()
             .case_insensitive(options.ignore_case)
             .ignore_whitespace(options.ignore_whitespace)
@@ -111,22 +114,29 @@ impl Pattern {
             .dot_matches_new_line(!options.stops_at_newline);
         let build = |kind| Automaton::new(&text, syntax, kind);
         let first = build(MatchKind::LeftmostFirst)?;
-        let longest = || build(MatchKind::All).map(Box::new).map(Ending::Longest);
-        let groups = first.create_captures();
-        let has_groups = groups.group_info().group_len(PatternID::ZERO) > 1;
-        let has_choices = ["|", "?", ")*", ")+", "){"].iter().any(|choice| text.contains(choice));
-        let ending = match has_choices.then(|| parse(&text)).flatten() {
-            Some(tree) if has_groups && greed::has_mixed_group(&tree) => Ending::Unknown,
+        let has_choices = options.ignore_whitespace
+            || ["|", "?", ")*", ")+", "){"].iter().any(|choice| text.contains(choice));
+        let parse =
+            || ParserBuilder::new().ignore_whitespace(options.ignore_whitespace).build().parse(&text).ok();
+        let tree = has_choices.then(parse).flatten();
+        let ending = match &tree {
             _ if let Some(head) = before_the_rest(&text, syntax) => {
                 Ending::WithTheRest(Box::new(Automaton::new(head, syntax, MatchKind::LeftmostFirst)?))
             }
-            Some(tree) if greed::of(&tree) == Some(Greed::Longest) => longest()?,
+            None => Ending::First,
+            Some(tree) if greed::divides_as_in_perl(tree) && !greed::is_mixed(tree) => Ending::First,
+            Some(tree) if greed::of(tree) != Some(Greed::Shortest) => {
+                Ending::Longest(Box::new(build(MatchKind::All)?))
+            }
             // All its matches end in one place.
-            Some(_) if text.ends_with('$') && !syntax.get_multi_line() => Ending::First,
-            Some(tree) if greed::is_mixed(&tree) || text.contains('|') => Ending::Shortest,
-            _ => Ending::First,
+            Some(_) if text.ends_with('$') && !syntax.get_multi_line() && !options.ignore_whitespace => {
+                Ending::First
+            }
+            Some(_) => Ending::Shortest,
         };
-        Ok(Self { groups, first, ending })
+        let division = |pattern| Box::new(Division { pattern, syntax, dissection: None, is_done: false });
+        let division = tree.filter(dissection::is_needed).map(division);
+        Ok(Self { groups: first.create_captures(), first, ending, division })
     }
 
     /// A `LIKE` pattern whose escape character is the backslash.
@@ -143,7 +153,7 @@ impl Pattern {
         }
         let syntax = syntax::Config::new().case_insensitive(ignore_case).dot_matches_new_line(true);
         let first = Automaton::new(&(text + "$"), syntax, MatchKind::LeftmostFirst)?;
-        Ok(Self { groups: first.create_captures(), first, ending: Ending::First })
+        Ok(Self { groups: first.create_captures(), first, ending: Ending::First, division: None })
     }
 
     #[inline]
@@ -179,9 +189,9 @@ impl Pattern {
                 let Some(start) = self.first.start(&input)? else { return Ok(None) };
                 self.first.step_through(&from(start).earliest(true), &mut self.groups)?
             }
-            Ending::Unknown => return Err(unsupported("a group with both greedy and lazy quantifiers")),
         }
-        Ok(self.group(0))
+        self.division.iter_mut().for_each(|division| division.is_done = false);
+        Ok(self.groups.get_match().map(|found| found.range()))
     }
 
     /// Like `find`, but moves `start` to where the next search must begin.
@@ -202,9 +212,20 @@ impl Pattern {
         Ok(count)
     }
 
-    /// Group 0 is the whole match.
-    pub fn group(&self, number: usize) -> Option<Range<usize>> {
-        self.groups.get_group(number).map(|span| span.range())
+    /// A group of the last match, which was in `text`. Group 0 is the whole match.
+    pub fn group(&mut self, text: &str, number: usize) -> Result<Option<Range<usize>>> {
+        if let Some(division) = self.division.as_mut().filter(|division| number > 0 && !division.is_done)
+            && let Some(found) = self.groups.get_match()
+        {
+            let dissection = match &mut division.dissection {
+                Some(dissection) => dissection,
+                unmade => unmade.insert(Dissection::new(&division.pattern, division.syntax)?),
+            };
+            self.groups.slots_mut()[2..].fill(None);
+            dissection.divide(text, found.range(), self.groups.slots_mut())?;
+            division.is_done = true;
+        }
+        Ok(self.groups.get_group(number).map(|span| span.range()))
     }
 
     /// The numbers of the groups in brackets, or of the whole match if there are none.
@@ -376,22 +397,22 @@ pub(super) fn with_backslashes(pattern: &str, escape: &str) -> Result<String> {
 }
 
 /// The regular expression that a `SIMILAR TO` pattern stands for. Its only group is the part
-/// between escaped quotes, and what precedes that takes as little as it can.
+/// between escaped quotes. What precedes that takes as little as it can, and the group then as much.
 pub(super) fn similar_to(pattern: &str, escape: &str) -> Result<String> {
     automaton::check_length(pattern)?;
     let characters = characters(pattern, escape)?;
     let parts: Vec<_> = characters.split(|character| *character == ('"', true)).collect();
     Ok(match parts[..] {
-        [whole] => format!("^(?:{})$", similar_part(whole, "")),
+        [whole] => format!("^(?:{})$", similar_part(whole)),
         [before, wanted, ref after @ ..] if after.len() < 2 => {
-            let after = after.first().map_or(String::new(), |after| similar_part(after, ""));
-            format!("^(?:{})({})(?:{after})$", similar_part(before, "?"), similar_part(wanted, ""))
+            let after = after.first().map_or(String::new(), |after| similar_part(after));
+            format!("^(?:{}){{1,1}}?({}){{1,1}}(?:{after})$", similar_part(before), similar_part(wanted))
         }
         _ => return Err(invalid("it has more than two escaped quotes")),
     })
 }
 
-fn similar_part(characters: &[(char, bool)], laziness: &str) -> String {
+fn similar_part(characters: &[(char, bool)]) -> String {
     let (mut expression, mut open_brackets) = (String::new(), 0_usize);
     for &(character, is_escaped) in characters {
         match character {
@@ -402,8 +423,7 @@ fn similar_part(characters: &[(char, bool)], laziness: &str) -> String {
                 expression.push(character);
             }
             _ if open_brackets > 0 => expression.push(character),
-            '%' => expression.extend([".*", laziness]),
-            '*' | '+' => expression.extend([character].into_iter().chain(laziness.chars())),
+            '%' => expression.push_str(".*"),
             '_' => expression.push('.'),
             '(' => expression.push_str("(?:"),
             '.' | '^' | '$' => expression.extend(['\\', character]),

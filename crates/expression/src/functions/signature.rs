@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::TimeUnit;
+use crossdock_plan::Extension;
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
 use datafusion_expr::ScalarUDF;
@@ -180,7 +181,9 @@ impl Parameter {
             (Self::Real, _) => (*argument == Float32, Float32),
             (Self::Float, _) | (Self::Number, Null) => (argument.is_numeric(), Float64),
             (Self::Number, _) => (argument.is_numeric(), argument.clone()),
-            (Self::Text, _) => (argument.is_string(), Utf8View),
+            (Self::Text, _) => {
+                (argument.is_string() || Extension::of(argument).is_some_and(Extension::is_string), Utf8View)
+            }
             (Self::Bytes, _) => (*argument == BinaryView, BinaryView),
             (Self::Date, _) => (*argument == Date32, Date32),
             (Self::Time, _) => (matches!(argument, Time64(_)), Time64(TimeUnit::Microsecond)),

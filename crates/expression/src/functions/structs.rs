@@ -9,7 +9,7 @@ use arrow::buffer::OffsetBuffer;
 use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field};
 use arrow::row::{RowConverter, SortField};
-use crossdock_plan::{Extension, map_of, map_parts};
+use crossdock_plan::{Extension, map_of, map_parts, row_member_name};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -17,7 +17,7 @@ use itertools::Itertools;
 use super::arguments::Arguments;
 use super::signature::Parameter::{Any, List, Map, Rest, Text};
 use super::signature::{Function, Returns, builtin, overload};
-use crate::cast::{cast_exactly, wrapped};
+use crate::cast::{cast, cast_exactly, wrapped};
 use crate::take;
 
 pub(super) fn all() -> Vec<Function> {
@@ -47,8 +47,9 @@ pub(super) fn all() -> Vec<Function> {
 
 /// A row's members are named for their places. The binder gives a struct's members their own names.
 fn row_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
-    let member =
-        |(place, data_type): (usize, &DataType)| Field::new(format!("c{place}"), data_type.clone(), true);
+    let member = |(place, data_type): (usize, &DataType)| {
+        Field::new(row_member_name(place, &format!("f{}", place + 1)), data_type.clone(), true)
+    };
     DataType::Struct(types.iter().enumerate().map(member).collect())
 }
 
@@ -88,10 +89,11 @@ fn extension(arguments: &Arguments) -> Result<ArrayRef> {
     let stored = arguments.values[0].clone().into_array(arguments.rows)?;
     let extension =
         Extension::of(&arguments.result).filter(|extension| extension.storage() == *stored.data_type());
-    wrapped(
-        stored,
-        extension.ok_or_else(|| ErrorKind::UndefinedFunction.with("function extension does not exist"))?,
-    )
+    match extension.ok_or_else(|| ErrorKind::UndefinedFunction.with("function extension does not exist"))? {
+        // It is stored without its padding.
+        Extension::Char(_) => cast(&stored, &arguments.result),
+        extension => wrapped(stored, extension),
+    }
 }
 
 fn random_uuids(arguments: &Arguments) -> Result<ArrayRef> {

@@ -6,7 +6,7 @@ use crossdock_plan::{Extension, member_names};
 use crossdock_protocol::Result;
 
 use super::{write_all, write_string};
-use crate::cast::{cast, unwrapped};
+use crate::cast::{cast, unwrapped, with_padding};
 use crate::trimmed;
 
 /// A null stays a null, except inside an array or a struct.
@@ -56,7 +56,7 @@ pub fn to_json(array: &ArrayRef) -> Result<StringViewArray> {
 }
 
 fn texts(array: &ArrayRef) -> Result<StringViewArray> {
-    Ok(cast(array, &DataType::Utf8View)?.as_string_view().clone())
+    Ok(cast(&with_padding(array)?, &DataType::Utf8View)?.as_string_view().clone())
 }
 
 fn write_scalar(text: &str, data_type: &DataType, out: &mut String) {

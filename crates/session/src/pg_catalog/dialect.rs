@@ -140,7 +140,8 @@ fn catalog_type(data_type: &DataType) -> Option<CatalogType> {
         "int4" => CatalogType::Plain(DataType::Integer(None)),
         "int2" => CatalogType::Plain(DataType::SmallInt(None)),
         "bool" => CatalogType::Plain(DataType::Boolean),
-        "char" | "name" | "text" | "varchar" => CatalogType::Plain(DataType::Text),
+        "char" | "name" | "text" => CatalogType::Plain(DataType::Text),
+        "varchar" => CatalogType::Plain(DataType::Varchar(None)),
         _ => return None,
     })
 }

@@ -11,6 +11,7 @@ mod facts;
 mod functions;
 mod keys;
 mod signals;
+mod user_functions;
 mod wire_types;
 
 use std::collections::HashMap;
@@ -32,7 +33,7 @@ pub(crate) struct CatalogQuery {
 
 /// What to plan in place of a catalog query that could not be. Tools ask about keys and functions in
 /// SQL that only PostgreSQL has, and then show nothing at all if that fails. They are told of none,
-/// unless there are keys.
+/// if that is the truth.
 pub(crate) fn without_incidentals(
     statement: &crossdock_sql::Statement,
     error: &Error,
@@ -52,10 +53,11 @@ pub(crate) fn without_incidentals(
         table_name(name).is_ok_and(|name| name.schema == SCHEMAS[0] && tables.contains(&name.name.as_str()))
     }
     let mut pruned = ast::Statement::clone(syntax);
+    user_functions::mark_as_empty(&mut pruned);
     match has_keys {
-        true => emptiness::prune(&mut pruned, |name| is_among(name, &["pg_proc"])),
+        true => emptiness::prune(&mut pruned, |name| is_among(name, &["_user_functions"])),
         false => emptiness::prune(&mut pruned, |name| {
-            is_among(name, &["pg_constraint", "pg_index", "pg_indexes", "pg_proc"])
+            is_among(name, &["pg_constraint", "pg_index", "pg_indexes", "_user_functions"])
         }),
     }
     let mut simpler = statement.clone();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crossdock_catalog::{ColumnChange, Object, Privilege, TEMPORARY_SCHEMA, Table, TableChange, View};
+use crossdock_plan::Extension;
 use crossdock_plan::{TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{ast, data_type, identifier};
@@ -104,12 +105,15 @@ impl Session {
         let change = |change| vec![TableChange::Column { name: column.name.clone(), change }];
         Ok(match operation {
             SetDataType { data_type: wider, using: None, .. } => {
-                if crossdock_sql::second_digits(wider).is_some()
-                    || crossdock_sql::char_length(wider).is_some()
+                let string = crossdock_sql::string_type(wider);
+                if crossdock_sql::second_digits(wider).is_some() || matches!(string, Some(Extension::Char(_)))
                 {
                     return Err(unsupported(format_args!("changing a column's type to {wider}")));
                 }
-                change(ColumnChange::Widen(data_type(wider)?))
+                let stored = data_type(wider)?;
+                change(ColumnChange::Widen(
+                    string.filter(|_| stored.is_string()).map_or(stored, Extension::data_type),
+                ))
             }
             DropNotNull => change(ColumnChange::AllowNulls),
             DropDefault => {

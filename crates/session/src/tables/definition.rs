@@ -2,11 +2,13 @@
 
 use std::collections::HashMap;
 
+use arrow::datatypes::DataType;
 use crossdock_catalog::{NewColumn, TableDefinition};
+use crossdock_plan::Extension;
 use crossdock_plan::{PartitionKey, TableColumn, Transform};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
-use crossdock_sql::{Bound, ast, char_length, data_type, declares_scale, identifier, second_digits};
+use crossdock_sql::{Bound, ast, data_type, declares_scale, identifier, second_digits, string_type};
 
 use super::declarations::{Key, KeyKind, properties_of};
 use super::unsupported;
@@ -41,10 +43,28 @@ pub(super) fn derived_columns(bound: &Bound) -> Vec<NewColumn> {
     columns
         .map(|((name, data_type), declared)| NewColumn {
             has_derived_scale: declared.has_derived_scale,
-            char_length: declared.char_length,
-            ..NewColumn::new(name, data_type)
+            ..new_column(name.clone(), data_type, declared.string_type)
         })
         .collect()
+}
+
+/// A `char(n)` or a `varchar` is stored as plain text, so that files can be skipped and partitioned by it.
+pub(super) fn new_column(name: String, data_type: DataType, string_type: Option<Extension>) -> NewColumn {
+    let plain = NewColumn::new(name, data_type);
+    match string_type {
+        Some(bpchar @ Extension::Char(None)) => {
+            NewColumn { data_type: with_elements_as(&plain.data_type, bpchar), ..plain }
+        }
+        Some(Extension::Char(char_length)) => NewColumn { char_length, ..plain },
+        other => NewColumn { is_varchar: other == Some(Extension::Varchar), ..plain },
+    }
+}
+
+fn with_elements_as(data_type: &DataType, kind: Extension) -> DataType {
+    match data_type {
+        DataType::List(element) => DataType::new_list(with_elements_as(element.data_type(), kind), true),
+        _ => kind.data_type(),
+    }
 }
 
 /// Its default and its keys are left to the caller.
@@ -63,12 +83,12 @@ pub(super) fn column(column: &ast::ColumnDef) -> Result<NewColumn> {
     if not_null && is_nullable || defaults > 1 {
         return Err(ErrorKind::Syntax.with(format!("conflicting declarations for column {}", column.name)));
     }
-    let typed = NewColumn::new(identifier(&column.name), data_type(&column.data_type)?);
+    let typed =
+        new_column(identifier(&column.name), data_type(&column.data_type)?, string_type(&column.data_type));
     Ok(NewColumn {
         not_null,
         has_derived_scale: typed.has_derived_scale && !declares_scale(&column.data_type),
         second_digits: second_digits(&column.data_type),
-        char_length: char_length(&column.data_type),
         ..typed
     })
 }

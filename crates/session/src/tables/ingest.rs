@@ -381,6 +381,7 @@ fn is_assignable(sent: &DataType, wanted: &DataType) -> bool {
         (Null, _) | (Date32 | Timestamp(..), Date32 | Timestamp(..)) => true,
         (sent, _) if let Some(extension) = Extension::of(wanted) => match extension {
             Extension::Uuid => matches!(sent, Utf8View | BinaryView),
+            Extension::Char(_) | Extension::Varchar => *sent == Utf8View,
             Extension::Json | Extension::Jsonb => *sent == Utf8View || sent.is_nested(),
         },
         (List(sent), List(wanted)) => is_assignable(sent.data_type(), wanted.data_type()),

@@ -36,10 +36,13 @@ fn view_statements(name: &TableRef, view: &View) -> Vec<String> {
 }
 
 fn declared_type(column: &TableColumn) -> String {
-    if let Some(length) = column.char_length {
-        return format!("character({length})");
-    }
     let mut name = type_name(&column.sql_type()).to_string();
+    if let Some(length) = column.char_length {
+        return name.replace("text", &format!("character({length})"));
+    }
+    if column.is_varchar {
+        return name.replace("text", "character varying");
+    }
     if let Some(digits) = column.second_digits {
         name.insert_str(name.find(' ').unwrap_or(name.len()), &format!("({digits})"));
     }

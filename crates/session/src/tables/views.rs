@@ -11,11 +11,12 @@ use crossdock_catalog::{
     View,
 };
 use crossdock_coordinator::{Pinned, planning};
-use crossdock_plan::{Origin, Relation, TableColumn, TableRef, has_part};
+use crossdock_plan::{Origin, Relation, TableColumn, TableRef, has_part, is_row, with_strings_as};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier, meaning_has_changed};
 
 use super::declarations::quoted;
+use super::definition::new_column;
 use super::replace::{not_materialized, urls_of};
 use super::unsupported;
 use super::write::positions_of;
@@ -142,10 +143,10 @@ impl Session {
     /// A table that has the columns of a stored query.
     async fn table_for(&self, source: &Statement) -> Result<TableDefinition> {
         let found = self.describe_query(source, Vec::new(), None).await.map_err(without_position)?;
-        let columns = found.column_names.into_iter().zip(found.column_types);
-        let columns = columns.map(|(name, data_type)| NewColumn {
+        let columns = found.column_names.into_iter().zip(found.column_types).zip(found.declarations);
+        let columns = columns.map(|((name, data_type), declared)| NewColumn {
             has_derived_scale: has_part(&data_type, &DataType::is_decimal),
-            ..NewColumn::new(name, data_type)
+            ..new_column(name, data_type, declared.string_type)
         });
         Ok(TableDefinition { columns: columns.collect(), ..TableDefinition::default() })
     }
@@ -242,7 +243,21 @@ fn is_kept_exactly(from: &DataType, to: &DataType) -> bool {
         DataType::Decimal128(_, scale) => Some(*scale),
         _ => number.is_integer().then_some(0),
     };
+    let has_alike_parts = match (from, to) {
+        (DataType::List(from), DataType::List(to)) => is_kept_exactly(from.data_type(), to.data_type()),
+        // An earlier version named the members of a row `c0`, `c1` and so on.
+        (DataType::Struct(new), DataType::Struct(kept)) if is_row(from) && new.len() == kept.len() => {
+            new.iter().zip(kept).all(|(new, kept)| {
+                (new.name() == kept.name() || !is_row(to))
+                    && is_kept_exactly(new.data_type(), kept.data_type())
+            })
+        }
+        _ => false,
+    };
     from == to
+        || has_alike_parts
+        // An earlier version made text of a `char`.
+        || with_strings_as(from, &|_| DataType::Utf8View) == *to
         || matches!((from, to), (DataType::Float32, DataType::Float64))
         || scale(from).zip(scale(to)).is_some_and(|(from, to)| from <= to)
 }

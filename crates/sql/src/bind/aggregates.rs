@@ -10,8 +10,8 @@ use super::scope::Clause;
 use super::select::{Direction, sortable};
 use super::{Binder, refuse};
 use crate::tree::{Column, ColumnSet, Scalar, safety, scalar};
-use crate::typing::arrays;
 use crate::typing::calls::{self, scalar_call};
+use crate::typing::{arrays, is_compound};
 
 impl Binder<'_> {
     /// `(array_agg(..))[1]` is PostgreSQL's way to ask for a group's first value, which takes no list.
@@ -33,12 +33,12 @@ impl Binder<'_> {
         let value = self.aggregate(|binder| {
             let list = binder.aggregate_call(&call)?;
             Ok(match list.arguments[0].data_type.clone() {
-                data_type if data_type.is_nested() => list,
+                data_type if is_compound(&data_type) => list,
                 data_type => AggregateCall { function: "first_value".to_owned(), data_type, ..list },
             })
         })?;
         refuse([(arrays::dimensions(&value.data_type) > 1, "one subscript of array_agg of arrays")])?;
-        match value.data_type.is_nested() {
+        match is_compound(&value.data_type) {
             true => scalar_call("array_element", vec![value, scalar::bigint(1)]).map(Some),
             false => Ok(Some(value)),
         }
@@ -155,40 +155,24 @@ impl Binder<'_> {
         own.unwrap_or_else(|| pending.compute(&mut tree.columns, if_passed(key, call.filter.as_ref())))
     }
 
-    /// An aggregate of groups, and not of a window.
-    pub(super) fn group_call(&mut self, syntax: &Call) -> Result<AggregateCall> {
-        let call = self.aggregate_call(syntax)?;
-        // Arrays of several dimensions are not in the order of the lists that hold them.
-        if !["min", "max"].contains(&call.function.as_str()) || arrays::dimensions(&call.data_type) < 2 {
-            return Ok(call);
-        }
-        let function = format!("arg_{}", call.function);
-        let arguments = vec![call.arguments[0].clone(); 2];
-        Ok(self.first_by_key(AggregateCall { function, arguments, distinct: false, ..call }))
-    }
-
     /// `arg_max(value, key)` is the value in the row that has the greatest key, of those that have one.
-    fn by_extreme(&mut self, call: AggregateCall, syntax: &Call) -> Result<AggregateCall> {
+    fn by_extreme(&mut self, mut call: AggregateCall, syntax: &Call) -> Result<AggregateCall> {
         refuse([(
             syntax.distinct || !syntax.order.is_empty(),
             "DISTINCT or ORDER BY in arg_max and arg_min",
         )])?;
-        Ok(self.first_by_key(call))
-    }
-
-    fn first_by_key(&mut self, mut call: AggregateCall) -> AggregateCall {
         let key = call.arguments.remove(1);
         let column = self.sort_column(sortable(key), &call);
         let direction = Direction { descending: call.function == "arg_max", nulls_first: false };
         let filter = scalar::all(
             call.filter.take().into_iter().chain([scalar::is_not_null(self.tree.columns.value(column))]),
         );
-        AggregateCall {
+        Ok(AggregateCall {
             function: "first_value".to_owned(),
             order: vec![direction.key(column)],
             filter: Some(filter),
             ..call
-        }
+        })
     }
 }
 

@@ -142,7 +142,7 @@ impl Binder<'_> {
             return finish_aggregate(&call.name, self.window_call(&call, window)?);
         }
         if calls::is_aggregate(&call.name) && call.name != "grouping" {
-            return finish_aggregate(&call.name, self.aggregate(|binder| binder.group_call(&call))?);
+            return finish_aggregate(&call.name, self.aggregate(|binder| binder.aggregate_call(&call))?);
         }
         refuse([(call.ignore_nulls, &format!("IGNORE NULLS in {} without OVER", call.name))])?;
         if hypothetical::FUNCTIONS.contains(&call.name.as_str()) && !call.within_group.is_empty() {
@@ -154,6 +154,7 @@ impl Binder<'_> {
             );
         }
         call.check_is_plain()?;
+        self.strings.shows_varchars |= call.name == "pg_typeof";
         match (call.name.as_str(), &call.arguments[..]) {
             ("pg_typeof", [value])
                 if let Expr::Cast { data_type, .. } = unbracketed(value)
@@ -185,6 +186,9 @@ impl Binder<'_> {
         }
         if call.name == "grouping" {
             return self.grouping(arguments);
+        }
+        if let ("bpchar", [value]) = (call.name.as_str(), &arguments[..]) {
+            return Ok(self.as_bpchar(value.clone()));
         }
         if call.name == "nullif" {
             arguments = self.repeatable(arguments);

@@ -2,17 +2,17 @@
 
 use arrow::datatypes::DataType;
 use crossdock_expression::{AS_CHAR, AS_NUMERIC, AS_VARCHAR, WITH_SECOND_DIGITS};
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension};
 use crossdock_protocol::Result;
 use sqlparser::ast::{self, ArrayElemTypeDef, DateTimeField, ExactNumberInfo};
 
-use super::{Binder, char_padding, unsupported};
+use super::{Binder, unsupported};
 use crate::tree::{Scalar, scalar};
 use crate::typing::calls::scalar_call;
-use crate::typing::{self, INTERVAL, arrays, literals, names, operators};
+use crate::typing::{self, INTERVAL, arrays, literals, names, operators, strings};
 
 impl Binder<'_> {
-    pub(super) fn cast(&self, mut value: Expression, name: &ast::DataType) -> Result<Expression> {
+    pub(super) fn cast(&mut self, mut value: Expression, name: &ast::DataType) -> Result<Expression> {
         use ast::DataType::{Dec, Decimal, Interval, Numeric, Timestamp};
         let mut data_type = names::data_type(name)?;
         if data_type.is_temporal() {
@@ -27,8 +27,7 @@ impl Binder<'_> {
             })
             .last();
             let element = element.cloned().unwrap_or(DataType::Null);
-            data_type = (0..arrays::dimensions(&value.data_type).max(1))
-                .fold(element, |inner, _| typing::list_of(inner));
+            data_type = arrays::nested(element, arrays::dimensions(&value.data_type).max(1));
         }
         if data_type == typing::list_of(names::NUMERIC) {
             literals::read_as_numbers(&mut value)?;
@@ -48,7 +47,13 @@ impl Binder<'_> {
             }
             Interval { fields: Some(_), .. } => Err(unsupported(format!("a cast to {name}"))),
             Timestamp(None, _) if typing::zone::local_type(&value.data_type) == data_type => Ok(value),
-            _ => with_modifier(typing::convert(value, &data_type).map(typing::settled)?, name),
+            _ => {
+                if names::string_type(name) == Some(Extension::Char(None)) {
+                    value = strings::with_padding(value);
+                }
+                let value = with_modifier(typing::convert(value, &data_type).map(typing::settled)?, name)?;
+                Ok(self.with_string_type(value, names::string_type(name)))
+            }
         }
     }
 
@@ -60,10 +65,9 @@ impl Binder<'_> {
         let data_type = typing::convert(operand.clone(), &names::data_type(name)?)?.data_type;
         let kind = ExpressionKind::Cast { null_on_failure: true };
         let read_as = if is_literal { typing::zone::literal_type(&data_type) } else { data_type.clone() };
-        with_modifier(
-            scalar::cast(Expression { kind, operands: vec![operand], data_type: read_as }, &data_type),
-            name,
-        )
+        let value =
+            scalar::cast(Expression { kind, operands: vec![operand], data_type: read_as }, &data_type);
+        Ok(self.with_string_type(with_modifier(value, name)?, names::string_type(name)))
     }
 
     /// In `ARRAY[1, 'NaN']::float8[]` each element is cast by itself, so they need have no type in common.
@@ -87,11 +91,7 @@ impl Binder<'_> {
             }
             _ => self.value_or_whole_row(value)?,
         };
-        self.has_chars |= names::char_length(name).is_some();
-        let may_be_char = self.has_chars && value.data_type == typing::TEXT && value.as_literal().is_none();
-        let value = self.cast(value, name)?;
-        let is_plain_text = value.data_type == typing::TEXT && !is_blank_padded(name);
-        Ok(if may_be_char && is_plain_text { char_padding::as_plain_text(value) } else { value })
+        self.cast(value, name)
     }
 
     /// `'today'` and its like.
@@ -181,11 +181,6 @@ fn with_modifier(value: Expression, name: &ast::DataType) -> Result<Expression> 
         _ if has_modifier(name) => Err(unsupported(format!("a cast to {name} here"))),
         _ => Ok(value),
     }
-}
-
-fn is_blank_padded(name: &ast::DataType) -> bool {
-    names::char_length(name).is_some()
-        || matches!(name, ast::DataType::Custom(name, _) if crate::references::name_parts(name) == ["bpchar"])
 }
 
 fn has_modifier(name: &ast::DataType) -> bool {

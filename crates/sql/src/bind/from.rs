@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{AsOf, BinaryOperator, Expression, Origin, TableColumn, TableRef};
+use crossdock_plan::{AsOf, BinaryOperator, Expression, Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -141,18 +141,12 @@ impl Binder<'_> {
                     statistics: statistics.clone(),
                     files: files.clone(),
                 };
-                let output = self.tree.columns.read(
-                    Source::Table(Arc::new(table)),
-                    columns.iter().map(|column| column.data_type.clone()),
-                );
-                let typed = |(stored, column): (Expression, &TableColumn)| match column.extension {
-                    Some(extension) => typing::extensions::wrap(stored, extension),
-                    None => stored,
-                };
+                let types: Vec<_> = columns.iter().map(|column| self.type_as_read(column)).collect();
+                let output = self.tree.columns.read(Source::Table(Arc::new(table)), types);
+                let stored = self.tree.columns.values(&output.columns).into_iter().zip(columns);
                 let values: Vec<_> =
-                    self.tree.columns.values(&output.columns).into_iter().zip(columns).map(typed).collect();
+                    stored.map(|(stored, column)| self.typed_column(stored, column)).collect();
                 let output = self.tree.columns.project(output.node, values);
-                self.has_chars |= columns.iter().any(|stored| stored.char_length.is_some());
                 let declared =
                     output.columns.iter().zip(columns).filter(|(_, stored)| !stored.has_derived_scale);
                 self.scales.extend(declared.map(|(&column, _)| (column, Scale::Declared)));

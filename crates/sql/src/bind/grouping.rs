@@ -12,7 +12,7 @@ use sqlparser::ast;
 
 use super::scope::{self, Clause, Field, Level};
 use super::select::{Item, selected_item};
-use super::{Binder, refuse};
+use super::{Binder, refuse, strings};
 use crate::identifier;
 use crate::limits::MAX_GROUPING_SETS;
 
@@ -231,11 +231,9 @@ impl Binder<'_> {
             None => (input.aggregate(&sources, calls), &sources),
         };
 
-        let regrouping = Regrouping {
-            keys: group_by.keys.iter().map(fold).zip(columns.values(results)).collect(),
-            hidden,
-            fields: &level.fields,
-        };
+        let mut keys = group_by.keys.iter().map(fold).zip(columns.values(results)).collect_vec();
+        keys.extend(keys.iter().filter_map(|(key, result)| strings::same_key(key, result)).collect_vec());
+        let regrouping = Regrouping { keys, hidden, fields: &level.fields };
         for (index, item) in items.enumerate() {
             match group_by.items.iter().position(|&named| named == Some(index)) {
                 Some(key) => item.value = regrouping.keys[key].1.clone(),

@@ -6,7 +6,6 @@
 mod aggregates;
 mod calls;
 mod casts;
-mod char_padding;
 mod column_names;
 mod from;
 mod grouping;
@@ -23,6 +22,7 @@ mod resolutions;
 mod scales;
 mod scope;
 mod select;
+mod strings;
 mod table_functions;
 mod value;
 mod whole_rows;
@@ -33,7 +33,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Expression, ExpressionKind, TableRef};
+use crossdock_plan::{Expression, ExpressionKind, Extension, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast::Spanned;
@@ -51,12 +51,12 @@ use scope::Level;
 const MAX_PARAMETERS: usize = u16::MAX as usize;
 
 /// What a column's type does not show, and a table that copies the column must keep.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Declaration {
     /// Whether it has decimals whose scale was not declared.
     pub has_derived_scale: bool,
-    /// The length of a `char(n)`.
-    pub char_length: Option<u64>,
+    /// The kind of `char` or `varchar` that it is.
+    pub string_type: Option<Extension>,
 }
 
 /// The tree, the names and declarations of its result's columns, and the choices made.
@@ -65,11 +65,14 @@ pub fn bind(
     context: &Context,
 ) -> Result<(Tree, Vec<String>, Vec<Declaration>, Resolutions)> {
     let mut binder = Binder::new(context, &context.parameters);
-    let (names, derived_scales) = binder.statement(statement)?;
+    let (mut names, mut declarations) = binder.statement(statement)?;
+    if binder.strings.needs_varchars() {
+        binder = Binder::new(context, &context.parameters);
+        binder.strings.tells_varchars = true;
+        (names, declarations) = binder.statement(statement)?;
+    }
     origins::mend_uses::<numeric_text::AddedZeros>(&mut binder.tree);
-    let declarations = (derived_scales.into_iter().zip(char_padding::ignore_padding(&mut binder.tree)))
-        .map(|(has_derived_scale, char_length)| Declaration { has_derived_scale, char_length })
-        .collect();
+    strings::hold_as_text(&mut binder.tree)?;
     Ok((binder.tree, names, declarations, binder.resolutions))
 }
 
@@ -81,19 +84,25 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
     let mut parameters = context.parameters.clone();
     for (index, data_type) in binder.inferred_types() {
         parameters.resize(parameters.len().max(index + 1), ScalarValue::Null);
-        parameters[index] = ScalarValue::try_from(&data_type)?;
+        parameters[index] = ScalarValue::try_from(&typing::strings::plain_type(&data_type))?;
     }
     parameters
         .iter_mut()
         .filter(|value| **value == ScalarValue::Null)
         .for_each(|value| *value = ScalarValue::Utf8View(None));
-    let mut binder = Binder::new(context, &parameters);
-    let (column_names, _) = binder.statement(statement)?;
+    // A materialized view keeps the declarations, so they tell varchars if the statement allows that.
+    let bound = |tells_varchars| {
+        let mut binder = Binder::new(context, &parameters);
+        binder.strings.tells_varchars = tells_varchars;
+        binder.statement(statement).map(|columns| (binder, columns))
+    };
+    let (binder, (column_names, declarations)) = bound(true).or_else(|_| bound(false))?;
     let column_types = binder.tree.columns.types_of(&binder.tree.root.columns);
     Ok(Description {
         parameter_types: parameters.iter().map(ScalarValue::data_type).collect(),
         column_names,
         column_types,
+        declarations,
     })
 }
 
@@ -115,8 +124,7 @@ struct Binder<'a> {
     /// Whether the query is that of `CREATE TABLE AS`, which alone needs `scales`.
     creates_table: bool,
     scales: BTreeMap<Column, scales::Scale>,
-    /// Whether a `char(n)` has been met, in a table or a cast.
-    has_chars: bool,
+    strings: strings::Strings,
     parameters: Vec<Expression>,
     /// While describing: a made-up column for each parameter whose type is to be found.
     untyped: Option<BTreeMap<usize, Column>>,
@@ -163,7 +171,7 @@ impl<'a> Binder<'a> {
             named_columns: ColumnSet::new(),
             creates_table: false,
             scales: BTreeMap::new(),
-            has_chars: false,
+            strings: strings::Strings::default(),
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
             consumed: Vec::new(),
@@ -172,10 +180,11 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn statement(&mut self, statement: &Statement) -> Result<(Vec<String>, Vec<bool>)> {
+    fn statement(&mut self, statement: &Statement) -> Result<(Vec<String>, Vec<Declaration>)> {
         let query = statement.query().ok_or_else(|| unsupported("planning a statement that has no query"))?;
         self.note_row_names(query);
         self.creates_table = matches!(&statement.kind, StatementKind::Sql(syntax) if matches!(**syntax, sqlparser::ast::Statement::CreateTable(_)));
+        self.strings.tells_varchars |= self.creates_table;
         let wanted = self.context.result_types.as_deref();
         let Named { output, names } = match wanted {
             Some(wanted) => self.inserted(query, wanted)?,
@@ -188,17 +197,23 @@ impl<'a> Binder<'a> {
                     typing::assign_to_column(literal_behind(&output, position).unwrap_or(value), column)
                 }
                 None if value.data_type == DataType::Null => typing::convert(value, &TEXT),
-                None if self.creates_table => Ok(self.as_stored(output.columns[position])),
-                None => Ok(typing::zone::local(value)),
+                None if self.creates_table => {
+                    Ok(strings::as_stored(self.as_stored(output.columns[position])))
+                }
+                None => Ok(typing::strings::with_padding(typing::zone::local(value))),
             }
         });
         let values = values.collect::<Result<Vec<_>>>()?;
         if wanted.is_some_and(|types| types.len() != values.len()) {
             return Err(ErrorKind::Syntax.with("INSERT must have as many expressions as target columns"));
         }
-        let derived_scales = output.columns.iter().map(|&column| self.has_derived_scale(column)).collect();
+        let declared = |&column: &Column| Declaration {
+            has_derived_scale: self.has_derived_scale(column),
+            string_type: typing::strings::kind_of(self.tree.columns.type_of(column)),
+        };
+        let declarations = output.columns.iter().map(declared).collect();
         self.tree.root = self.tree.columns.project(output.node, values);
-        Ok((names, derived_scales))
+        Ok((names, declarations))
     }
 
     fn parameter(&mut self, name: &str) -> Result<Expression> {

@@ -10,7 +10,7 @@ use super::predicates::negated_if;
 
 use crate::sugar::subqueries;
 use crate::tree::{Node, Operator, Output, scalar};
-use crate::typing::{self, TEXT, calls::scalar_call, operators};
+use crate::typing::{self, TEXT, calls::scalar_call, operators, strings};
 
 #[derive(Clone, Copy)]
 pub struct Matching<'a> {
@@ -129,11 +129,14 @@ impl Binder<'_> {
             (Language::Similar, escape) => {
                 let pattern =
                     scalar_call("similar_to_escape", vec![pattern, escape.unwrap_or(scalar::text("\\"))])?;
-                scalar_call("regexp_like", vec![text, pattern])
+                scalar_call("regexp_like", vec![strings::with_padding(text), pattern])
             }
             (Language::Regular, _) => {
                 let flags = matching.ignore_case.then(|| scalar::text("i"));
-                scalar_call("regexp_like", [text, pattern].into_iter().chain(flags).collect())
+                scalar_call(
+                    "regexp_like",
+                    [strings::with_padding(text), pattern].into_iter().chain(flags).collect(),
+                )
             }
         };
         Ok(negated_if(matching.negated, found?))

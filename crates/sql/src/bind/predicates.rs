@@ -14,7 +14,7 @@ use crate::references::name_parts;
 use crate::sugar::subqueries;
 use crate::syntax::Modifier;
 use crate::tree::scalar;
-use crate::typing::{self, calls::scalar_call, operators};
+use crate::typing::{self, calls::scalar_call, operators, strings};
 
 impl Binder<'_> {
     /// The expressions that give a boolean.
@@ -146,7 +146,7 @@ impl Binder<'_> {
         };
         // Comparing rows by their order reads a field twice.
         let [left, right] = [left, right].map(|row| if row.len() > 1 { self.repeatable(row) } else { row });
-        let is_one_row = |side: &[Expression]| matches!(side, [value] if typing::is_row(&value.data_type));
+        let is_one_row = |side: &[Expression]| matches!(side, [value] if matches!(value.data_type, DataType::Struct(_)) && typing::is_compound(&value.data_type));
         let as_one = |fields| scalar_call("struct", fields).map(|row| vec![row]);
         match (left.len(), right.len()) {
             (2.., _) if is_one_row(&right) => subqueries::compare_rows(as_one(left)?, operator, right),
@@ -176,7 +176,7 @@ impl Binder<'_> {
     fn in_list(&mut self, value: &Expr, list: &[Expr]) -> Result<Expression> {
         let row = self.repeatable_row(value)?;
         if row.len() == 1 {
-            return operators::in_list([row, self.values(list)?].concat());
+            return operators::in_list(strings::with_constants_alike([row, self.values(list)?].concat())?);
         }
         let matches = list.iter().map(|other| {
             self.row(other)
@@ -208,13 +208,16 @@ impl Binder<'_> {
         if value.data_type.is_decimal() {
             typing::literals::read_as_numbers(&mut list)?;
         }
-        if typing::is_untyped(&list) {
+        // A client's array of text may have been sent without a type, or as one of `varchar`.
+        let is_parameter =
+            matches!(right, Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(_), .. }));
+        if typing::is_untyped(&list) || is_parameter && strings::is_char(&value.data_type) {
             list = typing::convert(
                 list,
                 &typing::list_of(if typing::is_untyped(&value) {
                     typing::TEXT
                 } else {
-                    value.data_type.clone()
+                    strings::without_lengths(&value.data_type)
                 }),
             )?;
         }

@@ -45,7 +45,11 @@ impl Binder<'_> {
             Expr::Value(value) => self.literal(&value.value),
             Expr::TypedString(typed) => {
                 let text = self.literal(&typed.value.value)?;
-                self.cast(text, &typed.data_type)
+                match typed.data_type {
+                    // Only in a cast does `char` mean `char(1)`.
+                    ast::DataType::Char(None) | ast::DataType::Character(None) => Ok(self.as_bpchar(text)),
+                    _ => self.cast(text, &typed.data_type),
+                }
             }
             Expr::Interval(interval) => self.interval(interval),
             Expr::Tuple(fields) => scalar_call("struct", self.values(fields)?),
@@ -255,7 +259,14 @@ impl Binder<'_> {
             let condition = self.guarded(&conditions, None, |binder| match &operand {
                 Some(operand) => {
                     let candidate = binder.row(&branch.condition)?;
-                    subqueries::compare_rows(operand.clone(), BinaryOperator::Equal, candidate)
+                    let operand = match &candidate[..] {
+                        // PostgreSQL makes text of a literal here, whose trailing spaces then count.
+                        [value] if typing::strings::is_char(&value.data_type) => {
+                            operand.iter().cloned().map(typing::settled).collect()
+                        }
+                        _ => operand.clone(),
+                    };
+                    subqueries::compare_rows(operand, BinaryOperator::Equal, candidate)
                 }
                 None => binder.condition(&branch.condition, "CASE/WHEN"),
             })?;

@@ -6,7 +6,7 @@
 use std::ops::ControlFlow;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::Expression;
+use crossdock_plan::{Expression, row_member_name};
 use crossdock_protocol::Result;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
 
@@ -72,7 +72,7 @@ impl Binder<'_> {
         let row = scalar_call("struct", self.values_of(table)?)?;
         let members = self.fields_of(table)?.zip(&row.operands).enumerate();
         let members = members
-            .map(|(place, (field, value))| (format!("c{place}:{}", field.name), value.data_type.clone()));
+            .map(|(place, (field, value))| (row_member_name(place, &field.name), value.data_type.clone()));
         let row = Expression { data_type: typing::struct_of(members.collect())?, ..row };
         let absent = scalar::null(&row.data_type);
         Ok(scalar::when(self.presence(table)?, row, absent))

@@ -73,7 +73,7 @@ pub fn join(
     };
     let mut results = own[0].iter().copied().zip(columns.values(&union.columns[carried_end..])).collect_vec();
     for (&column, wrapped) in own[1].iter().zip(carried) {
-        let value = scalar_call("get_field", vec![wrapped, scalar::text("c0")])?;
+        let value = crate::typing::member(wrapped, "f1")?;
         results.push((column, scalar::cast(value, columns.type_of(column))));
     }
     let is_kept =

@@ -247,7 +247,7 @@ pub fn any_in_array(
     operator: BinaryOperator,
     subquery: Output,
 ) -> Result<Expression> {
-    if !tree.columns.types_of(&subquery.columns).iter().any(DataType::is_nested) {
+    if !tree.columns.types_of(&subquery.columns).iter().any(typing::is_compound) {
         return any(tree, pending, vec![value], operator, subquery);
     }
     let list = typing::arrays::flattened(array(tree, pending, subquery)?)?;

@@ -219,7 +219,12 @@ impl<'a> Lexer<'a> {
     fn token(&mut self, first: char) -> Result<Token> {
         let digit_follows = self.rest[first.len_utf8()..].starts_with(|next: char| next.is_ascii_digit());
         match first {
-            _ if self.eat("'") || self.eat("n'") => self.string(false).map(Token::SingleQuotedString),
+            _ if self.eat("'") => self.string(false).map(Token::SingleQuotedString),
+            // This is a `char`, which differs from other strings only by its trailing spaces.
+            _ if self.eat("n'") => self.string(false).map(|text| match text.ends_with(' ') {
+                true => Token::NationalStringLiteral(text),
+                false => Token::SingleQuotedString(text),
+            }),
             _ if self.eat("e'") => self.string(true).map(Token::SingleQuotedString),
             _ if self.eat("\"") => name(&self.quoted_name()?, Some('"')),
             _ if self.eat("u&'") => {

@@ -30,6 +30,12 @@ impl Grammar {
                 self.advance();
                 parameter
             }
+            Token::NationalStringLiteral(text) => {
+                let value = Value::SingleQuotedString(text.clone()).with_span(self.span());
+                self.advance();
+                let data_type = ast::DataType::Char(None);
+                Expr::TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false })
+            }
             Token::LParen if self.at_subquery(0) => Expr::Subquery(self.subquery()?),
             Token::LParen => {
                 let mut values = self.bracketed_list(Self::expression)?;

@@ -20,6 +20,11 @@ pub fn dimensions(data_type: &DataType) -> usize {
     if let DataType::List(element) = data_type { 1 + dimensions(element.data_type()) } else { 0 }
 }
 
+/// The type of an array of so many dimensions, or with none, that of its element.
+pub fn nested(element: DataType, dimensions: usize) -> DataType {
+    (0..dimensions).fold(element, |inner, _| list_of(inner))
+}
+
 /// All the elements of an array, in one dimension.
 pub fn flattened(list: Expression) -> Result<Expression> {
     (1..dimensions(&list.data_type)).try_fold(list, |list, _| scalar_call("array_flatten", vec![list]))

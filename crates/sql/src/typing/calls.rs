@@ -11,7 +11,7 @@ use itertools::Itertools;
 use super::missing::{is_missing, is_missing_form};
 use super::{
     INTERVAL, TIME, TIMESTAMP, arrays, convert, digits, extensions, is_row, is_untyped, literals, operators,
-    suggest, timestamp_with_zone, unify, untyped_text, zone,
+    strings, suggest, timestamp_with_zone, unify, untyped_text, zone,
 };
 use crate::tree::scalar;
 
@@ -29,20 +29,7 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
             let data_type = values[0].data_type.clone();
             return Ok(scalar::call("coalesce", values, data_type));
         }
-        ("nullif", [value, other]) if !value.is_volatile() => {
-            let is_same = operators::binary(value.clone(), BinaryOperator::Equal, other.clone())?;
-            // It has the type that it was compared as, and integers of any two widths compare as they are.
-            let value = match digits(&value.data_type) {
-                Some((precision, scale)) if other.data_type.is_decimal() => {
-                    scalar::cast(value.clone(), &DataType::Decimal128(precision, scale))
-                }
-                Some(_) if other.data_type.is_floating() => is_same.operands[0].clone(),
-                _ if is_untyped(value) && !other.data_type.is_nested() => is_same.operands[0].clone(),
-                _ if is_untyped(value) => convert(value.clone(), &other.data_type)?,
-                _ => value.clone(),
-            };
-            return Ok(scalar::when(is_same, scalar::null(&value.data_type), value));
-        }
+        ("nullif", [value, other]) if !value.is_volatile() => return null_if(value.clone(), other),
         ("greatest" | "least", [_, ..]) => {
             let values = unify(arguments, &name.to_uppercase())?;
             refuse_json(name, &values)?;
@@ -59,6 +46,7 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
         ("date_part" | "datepart", [field, day]) if day.data_type == DataType::Date32 => {
             vec![field.clone(), scalar::cast(day.clone(), &TIMESTAMP)]
         }
+        ("octet_length", [value]) => vec![strings::with_padding(value.clone())],
         ("quote_literal" | "quote_nullable", [value]) => vec![convert(value.clone(), &super::TEXT)?],
         // PostgreSQL can round only a numeric to some digits.
         ("round" | "trunc", [value, digits]) if is_untyped(value) => {
@@ -104,6 +92,26 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
     })
 }
 
+/// The result has the type that it was compared as, and integers of any two widths compare as they are.
+fn null_if(value: Expression, other: &Expression) -> Result<Expression> {
+    let is_same = operators::binary(value.clone(), BinaryOperator::Equal, other.clone())?;
+    let value = match (digits(&value.data_type), strings::kind_of(&value.data_type)) {
+        (Some((precision, scale)), _) if other.data_type.is_decimal() => {
+            scalar::cast(value, &DataType::Decimal128(precision, scale))
+        }
+        (Some(_), _) if other.data_type.is_floating() => is_same.operands[0].clone(),
+        (_, Some(Extension::Char(_))) if other.data_type != super::TEXT || is_untyped(other) => value,
+        (_, Some(_)) if strings::is_char(&other.data_type) => {
+            scalar::cast(value, &strings::without_lengths(&other.data_type))
+        }
+        (_, Some(_)) => strings::as_text(value),
+        _ if is_untyped(&value) && !other.data_type.is_nested() => is_same.operands[0].clone(),
+        _ if is_untyped(&value) => convert(value, &strings::without_lengths(&other.data_type))?,
+        _ => value,
+    };
+    Ok(scalar::when(is_same, scalar::null(&value.data_type), value))
+}
+
 /// Asked before a call's arguments are read, since they may be of types that we lack too.
 pub fn check_is_supported(name: &str) -> Result<()> {
     if is_missing(name) && !name.starts_with("json") {
@@ -125,6 +133,9 @@ pub fn aggregate_call(name: &str, arguments: Vec<Expression>) -> Result<Aggregat
         return Ok(scalar::aggregate(name, arguments, DataType::Int64));
     }
     let arguments = match (name, arguments.as_slice()) {
+        ("min" | "max", [text]) if strings::kind_of(&text.data_type) == Some(Extension::Varchar) => {
+            vec![strings::as_text(text.clone())]
+        }
         ("sum" | "avg", [time]) if time.data_type == TIME => vec![scalar::cast(time.clone(), &INTERVAL)],
         _ => arguments,
     };

@@ -6,7 +6,7 @@ use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, 
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::calls::{scalar_call, undefined};
-use super::{TEXT, arrays, convert, is_untyped, list_of, operators, settled};
+use super::{TEXT, convert, is_compound, is_untyped, list_of, operators, settled, strings};
 use crate::tree::scalar;
 
 /// Takes text or bytes that are known to be in the right form for a value of the type.
@@ -30,12 +30,7 @@ pub fn comparable(value: Expression) -> Result<Expression> {
             .with("values of type json cannot be compared")
             .with_hint("Cast them to jsonb.")),
         Some(Jsonb) => scalar_call("json.sort_key", vec![unwrap(value)]),
-        // Such arrays go by their elements, and only then by their shapes.
-        None if arrays::dimensions(&value.data_type) > 1 && !value.is_volatile() => {
-            let length = scalar_call("array_length", vec![value.clone(), scalar::bigint(1)])?;
-            let key = scalar_call("struct", vec![arrays::flattened(value.clone())?, length, value.clone()])?;
-            Ok(scalar::when(scalar::is_null(value), scalar::null(&key.data_type), key))
-        }
+        Some(string) if string.is_string() => Ok(value),
         _ => Ok(unwrap(value)),
     }
 }
@@ -70,7 +65,7 @@ fn part(value: Expression, step: Expression, flavour: Extension, as_text: bool) 
 
 /// `None` unless the operator is one of JSON's.
 pub fn operator(left: &Expression, symbol: &str, right: &Expression) -> Result<Option<Expression>> {
-    let is_text = |value: &Expression| value.data_type == TEXT && !is_untyped(value);
+    let is_text = |value: &Expression| strings::is_string(&value.data_type) && !is_untyped(value);
     // No other type has these operators, so a literal before one is `jsonb`.
     let is_implied =
         is_untyped(left) && (matches!(symbol, "?" | "?|" | "?&") || symbol == "-" && is_text(right));
@@ -83,6 +78,7 @@ pub fn operator(left: &Expression, symbol: &str, right: &Expression) -> Result<O
         return Ok(None);
     }
     let restated = || {
+        let right = &strings::as_text(right.clone());
         let value = text_of(left, flavour)?;
         let has_keys =
             |keys, all| scalar_call("json.has_keys", vec![value.clone(), keys, scalar::boolean(all)]);
@@ -203,8 +199,7 @@ pub fn aggregate(name: &str, arguments: &[Expression]) -> Result<Option<Aggregat
     };
     let (item, separator) = match (split_name(name), arguments) {
         (Some((_, "agg")), [value]) => {
-            let is_compound = value.data_type.is_nested() && Extension::of(&value.data_type).is_none();
-            (json(value)?, if is_compound { ", \n " } else { ", " })
+            (json(value)?, if is_compound(&value.data_type) { ", \n " } else { ", " })
         }
         (Some((_, "object_agg")), [key, value]) => {
             (joined([scalar_call("json.key", vec![key.clone()])?, scalar::text(" : "), json(value)?])?, ", ")

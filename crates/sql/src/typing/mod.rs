@@ -9,6 +9,7 @@ pub mod literals;
 mod missing;
 pub mod names;
 pub mod operators;
+pub mod strings;
 pub mod zone;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, IntervalUnit, TimeUnit};
@@ -30,6 +31,11 @@ pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None)
 pub const TIME: DataType = DataType::Time64(TimeUnit::Microsecond);
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
+/// Whether it is an array, a row, a struct or a map.
+pub fn is_compound(data_type: &DataType) -> bool {
+    data_type.is_nested() && Extension::of(data_type).is_none()
+}
+
 pub fn list_of(element: DataType) -> DataType {
     canonical_type(&DataType::new_list(element, true))
 }
@@ -46,7 +52,7 @@ pub fn struct_of(members: Vec<(String, DataType)>) -> Result<DataType> {
 /// The type of a struct whose members the statement names.
 pub fn written_struct(members: Vec<(String, DataType)>) -> Result<DataType> {
     let refusal =
-        || ErrorKind::Unsupported.with("a struct whose members are just c0, c1 and so on is not supported");
+        || ErrorKind::Unsupported.with("a struct whose members are named like \"c0:name\" is not supported");
     Some(struct_of(members)?).filter(|written| !is_row(written)).ok_or_else(refusal)
 }
 
@@ -131,6 +137,8 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
     Some(match (left, right) {
         _ if left == right => left.clone(),
         (Null, other) | (other, Null) => other.clone(),
+        // Each of these can be cast to each of the others, so the first has its way.
+        _ if strings::is_string(left) && strings::is_string(right) => strings::without_lengths(left),
         _ if Extension::of(left).or(Extension::of(right)).is_some() => return None,
         _ if let (Some([key, value]), Some([other_key, other_value])) =
             (map_parts(left), map_parts(right)) =>
@@ -194,6 +202,9 @@ pub fn unify(mut values: Vec<Expression>, construct: &str) -> Result<Vec<Express
     if common == DataType::Null && values.iter().any(|value| value.data_type == TEXT) {
         common = TEXT;
     }
+    if values.iter().any(|value| untyped_text(value).is_some()) {
+        common = strings::without_lengths(&common);
+    }
     values.into_iter().map(|value| convert(value, &common)).collect()
 }
 
@@ -235,7 +246,8 @@ pub fn settled(value: Expression) -> Expression {
 pub fn can_cast(from: &DataType, to: &DataType) -> bool {
     use DataType::*;
     match (from, to) {
-        (Null | &TEXT, _) | (_, &TEXT) | (&TIME, &INTERVAL) | (&INTERVAL, &TIME) => true,
+        _ if strings::is_string(from) || strings::is_string(to) => true,
+        (Null, _) | (&TIME, &INTERVAL) | (&INTERVAL, &TIME) => true,
         _ if Extension::of(from).or(Extension::of(to)).is_some() => {
             match (Extension::of(from), Extension::of(to)) {
                 (Some(Extension::Json | Extension::Jsonb), Some(Extension::Json | Extension::Jsonb)) => true,
@@ -299,7 +311,7 @@ pub fn assign(value: Expression, data_type: &DataType) -> Result<Expression> {
         .iter()
         .all(|side| matches!(Extension::of(side), Some(Extension::Json | Extension::Jsonb)));
     if is_untyped(&value)
-        || *data_type == TEXT
+        || strings::is_string(data_type)
         || are_json
         || common_type(&value.data_type, data_type).is_some()
     {

@@ -6,8 +6,11 @@ use crossdock_plan::{Extension, map_of, type_name};
 use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo, TimezoneInfo};
 
-use super::{INTERVAL, TEXT, TIME, TIMESTAMP, list_of, timestamp_with_zone, written_struct};
+use super::{INTERVAL, TEXT, TIME, TIMESTAMP, list_of, strings, timestamp_with_zone, written_struct};
 use crate::references::{identifier, name_parts};
+
+/// Of a `char(n)`, as in PostgreSQL.
+const MAX_LENGTH: u64 = 10 << 20;
 
 /// The digits after the point that a time or a timestamp keeps, if they are fewer than six.
 pub fn second_digits(name: &ast::DataType) -> Option<u8> {
@@ -35,6 +38,26 @@ pub fn char_length(name: &ast::DataType) -> Option<u64> {
     written.as_ref().map_or(Some(1), length)
 }
 
+/// The name of an array's elements. Any other name is handed back as it is.
+fn element_name(name: &ast::DataType) -> &ast::DataType {
+    match name {
+        ast::DataType::Array(
+            ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _),
+        ) => element_name(element),
+        _ => name,
+    }
+}
+
+/// Which kind of `char` or `varchar` a name stands for, or is an array of. To [`data_type`] they are all text.
+pub fn string_type(name: &ast::DataType) -> Option<Extension> {
+    use ast::DataType::{CharVarying, CharacterVarying, Custom, Varchar};
+    match element_name(name) {
+        Varchar(_) | CharVarying(_) | CharacterVarying(_) => Some(Extension::Varchar),
+        Custom(name, _) => Extension::labelled(name_parts(name).last()?).filter(|found| found.is_string()),
+        other => Some(Extension::Char(Some(char_length(other)?))),
+    }
+}
+
 /// The type that stands for a SQL type name.
 pub fn data_type(name: &ast::DataType) -> Result<DataType> {
     use ast::DataType as Sql;
@@ -47,6 +70,10 @@ pub fn data_type(name: &ast::DataType) -> Result<DataType> {
         Sql::Real | Sql::Float4 | Sql::Float(ExactNumberInfo::Precision(..=24)) => DataType::Float32,
         Sql::Float(_) | Sql::Float8 | Sql::Double(_) | Sql::DoublePrecision => DataType::Float64,
         Sql::Numeric(digits) | Sql::Decimal(digits) | Sql::Dec(digits) => decimal(digits)?,
+        _ if char_length(name).is_some_and(|length| !(1..=MAX_LENGTH).contains(&length)) => {
+            return Err(ErrorKind::InvalidArgument
+                .with(format!("the length of {name} must be from 1 to {MAX_LENGTH}")));
+        }
         Sql::Text
         | Sql::String(_)
         | Sql::Varchar(_)
@@ -103,6 +130,8 @@ pub fn by_internal_name(name: &str) -> Option<DataType> {
 pub fn formal_name(data_type: &DataType) -> String {
     match data_type {
         DataType::Null => "text".to_owned(),
+        _ if strings::is_char(data_type) => "character".to_owned(),
+        _ if strings::kind_of(data_type).is_some() => "character varying".to_owned(),
         DataType::Decimal128(..) => "numeric".to_owned(),
 
         &TIME | &TIMESTAMP => format!("{} without time zone", type_name(data_type)),
@@ -113,8 +142,7 @@ pub fn formal_name(data_type: &DataType) -> String {
 
 /// Whether a type's values are `text` here, but have a type of their own in PostgreSQL.
 pub fn is_alias_of_text(name: &ast::DataType) -> bool {
-    let name = name.to_string().to_lowercase();
-    name.contains("char") || name.starts_with("name")
+    name.to_string().to_lowercase().starts_with("name")
 }
 
 fn decimal(digits: &ExactNumberInfo) -> Result<DataType> {

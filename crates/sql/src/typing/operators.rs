@@ -5,10 +5,11 @@ use crossdock_plan::BinaryOperator::{self, *};
 use crossdock_plan::{Expression, ExpressionKind, UnaryOperator, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
+use itertools::Itertools;
 
 use super::{
     INTERVAL, TEXT, TIMESTAMP, arrays, common_type, condition, convert, decimal, digits, extensions,
-    is_untyped, literals, unify, whole_digits, zone,
+    is_untyped, literals, strings, unify, whole_digits, zone,
 };
 use crate::tree::scalar;
 
@@ -47,7 +48,7 @@ pub fn binary(left: Expression, operator: BinaryOperator, right: Expression) -> 
                 }
                 _ => Err(mismatch()),
             }),
-        _ => comparable(widened([left, right])).map(|operands| Expression {
+        _ => comparable(widened(compared_strings([left, right]))).map(|operands| Expression {
             kind: ExpressionKind::Binary(operator),
             operands,
             data_type: DataType::Boolean,
@@ -81,6 +82,11 @@ fn widened(operands: [Expression; 2]) -> Vec<Expression> {
     operands.map(widen).into()
 }
 
+fn compared_strings([left, right]: [Expression; 2]) -> [Expression; 2] {
+    let types = [left.data_type.clone(), right.data_type.clone()];
+    [strings::compared_with(&types[1], left), strings::compared_with(&types[0], right)]
+}
+
 fn comparable(operands: Vec<Expression>) -> Result<Vec<Expression>> {
     let operands = unify(operands, "IN")?;
     if operands[0].data_type != DataType::Null {
@@ -91,6 +97,14 @@ fn comparable(operands: Vec<Expression>) -> Result<Vec<Expression>> {
 
 /// If the values have no type in common, each is compared with the first by itself.
 pub fn in_list(mut operands: Vec<Expression>) -> Result<Expression> {
+    if strings::has_only_strings(&operands) {
+        let pairs = operands[1..].iter().map(|item| compared_strings([operands[0].clone(), item.clone()]));
+        let lists = pairs.chunk_by(|[value, _]| value.clone());
+        let tests = lists
+            .into_iter()
+            .map(|(value, pairs)| in_list([value].into_iter().chain(pairs.map(|[_, item]| item)).collect()));
+        return tests.try_collect().map(|tests: Vec<_>| scalar::any(tests));
+    }
     let mut types = operands.iter().filter(|operand| !is_untyped(operand)).map(|operand| &operand.data_type);
     if types.try_fold(DataType::Null, |common, next| common_type(&common, next)).is_none() {
         let tests = operands[1..].iter().map(|other| binary(operands[0].clone(), Equal, other.clone()));
@@ -108,6 +122,8 @@ pub fn in_list(mut operands: Vec<Expression>) -> Result<Expression> {
 }
 
 pub fn like(text: Expression, pattern: Expression, ignore_case: bool) -> Result<Expression> {
+    let text = strings::as_seen_by(&pattern, text);
+    let pattern = strings::as_text(pattern);
     if text.data_type == DataType::BinaryView {
         return Err(ErrorKind::Unsupported.with("LIKE is not supported for type bytea"));
     }
@@ -179,8 +195,10 @@ pub fn negate(value: Expression) -> Result<Expression> {
 
 pub fn case(branches: Vec<(Expression, Expression)>, otherwise: Option<Expression>) -> Result<Expression> {
     let (conditions, mut values): (Vec<_>, Vec<_>) = branches.into_iter().unzip();
-    values.push(otherwise.unwrap_or(Expression::literal(ScalarValue::Null)));
-    let values = unify(values, "CASE")?;
+    // As in PostgreSQL, `ELSE` has the first say in the type.
+    values.insert(0, otherwise.unwrap_or(Expression::literal(ScalarValue::Null)));
+    let mut values = unify(values, "CASE")?;
+    values.rotate_left(1);
     let data_type = values[0].data_type.clone();
     let mut conditions = conditions.into_iter();
     let mut operands = Vec::new();
@@ -330,7 +348,12 @@ fn concatenate(left: Expression, right: Expression) -> Result<Expression> {
         (List(_), _) | (_, List(_)) => return arrays::concatenate(left, right),
         (BinaryView, BinaryView) => BinaryView,
         (BinaryView, _) | (_, BinaryView) if is_untyped(&left) || is_untyped(&right) => BinaryView,
-        _ if [&left, &right].iter().any(|operand| operand.data_type == TEXT || is_untyped(operand)) => TEXT,
+        _ if [&left, &right]
+            .iter()
+            .any(|operand| strings::is_string(&operand.data_type) || is_untyped(operand)) =>
+        {
+            TEXT
+        }
         _ => return Err(mismatch()),
     };
     Ok(operation(convert(left, &data_type)?, Concatenate, convert(right, &data_type)?, data_type))

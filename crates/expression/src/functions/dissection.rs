@@ -1,0 +1,305 @@
+//! Divides a match among the groups of its pattern, by PostgreSQL's rules.
+//!
+//! Perl lets each quantifier and each choice have its way in turn. PostgreSQL works from the outside in. The first part
+//! of a sequence takes the most text that lets the rest match, or the least if it is lazy, however it has to match that.
+//! Only then is that part's own text divided. So in `ab`, the first group of `(a|a.)(b?)` takes both letters.
+//!
+//! An automaton of the part, run forwards, finds where it can end. One of the rest, run backwards, finds where that
+//! can begin.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use crossdock_protocol::Result;
+use itertools::Itertools;
+use regex_automata::nfa::thompson::{self, NFA, State, WhichCaptures};
+use regex_automata::util::primitives::{NonMaxUsize, StateID};
+use regex_automata::util::syntax;
+use regex_syntax::ast::{Ast, Repetition};
+
+use super::automaton::{BYTES_BETWEEN_CHECKS, after, too_complex};
+use super::greed::{self, Greed};
+use crate::stop;
+
+/// For all the automata of one pattern.
+const MAX_BYTES: usize = 64 << 20;
+
+/// A pattern, or a part of one.
+pub(super) enum Dissection {
+    /// It has no group, so it does not matter how it matches.
+    Whole,
+    Group(usize, Box<Dissection>),
+    /// Up to the last part that has a group.
+    Sequence(Vec<Step>),
+    /// The first branch that matches all the text takes it.
+    Choice(Vec<Part>),
+    /// From none to `most` times. Its groups are those of the last time.
+    Loop {
+        body: Box<Part>,
+        most: Option<u32>,
+    },
+}
+
+pub(super) struct Part {
+    forwards: Scanner,
+    is_lazy: bool,
+    inside: Dissection,
+}
+
+pub(super) struct Step {
+    part: Part,
+    /// What follows the part, backwards.
+    rest: Scanner,
+}
+
+/// Whether a pattern has groups that Perl's rules could fill wrongly.
+pub(super) fn is_needed(pattern: &Ast) -> bool {
+    // PostgreSQL has no flags inside a pattern, and a part would lose those that are set around it.
+    let sets_flags = |part: &Ast| match part {
+        Ast::Group(group) => group.flags().is_some_and(|flags| !flags.items.is_empty()),
+        _ => matches!(part, Ast::Flags(_)),
+    };
+    has_groups(pattern) && !greed::divides_as_in_perl(pattern) && !greed::has_part(pattern, &sets_flags)
+}
+
+fn has_groups(pattern: &Ast) -> bool {
+    greed::has_part(pattern, &|part| matches!(part, Ast::Group(group) if group.is_capturing()))
+}
+
+impl Dissection {
+    pub fn new(pattern: &Ast, syntax: syntax::Config) -> Result<Self> {
+        Compiler { syntax, bytes: 0 }.dissection(pattern)
+    }
+
+    /// Sets the `slots` of the groups that take part: two for each. `span` must be a match.
+    pub fn divide(
+        &mut self,
+        text: &str,
+        mut span: Range<usize>,
+        slots: &mut [Option<NonMaxUsize>],
+    ) -> Result<()> {
+        match self {
+            Self::Whole => {}
+            Self::Group(number, inside) => {
+                slots[2 * *number] = NonMaxUsize::new(span.start);
+                slots[2 * *number + 1] = NonMaxUsize::new(span.end);
+                inside.divide(text, span, slots)?;
+            }
+            Self::Sequence(steps) => {
+                for step in steps {
+                    let end = step.end(text, &span)?;
+                    step.part.inside.divide(text, span.start..end, slots)?;
+                    span.start = end;
+                }
+            }
+            Self::Choice(branches) => {
+                for branch in branches {
+                    if branch.matches(text, &span)? {
+                        return branch.inside.divide(text, span, slots);
+                    }
+                }
+            }
+            Self::Loop { body, most } => {
+                if let Some(start) = body.start_of_last_time(text, &span, *most)? {
+                    body.inside.divide(text, start..span.end, slots)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Step {
+    /// Where the part ends, if it and the rest match `span`.
+    fn end(&mut self, text: &str, span: &Range<usize>) -> Result<usize> {
+        let mut ends = self.part.forwards.stops(text, span, |_| false)?;
+        if let [first, _, ..] = ends[..] {
+            let starts = self.rest.stops(text, &(first..span.end), |_| false)?;
+            ends.retain(|end| starts.binary_search_by(|start| end.cmp(start)).is_ok());
+        }
+        Ok(*if self.part.is_lazy { ends.first() } else { ends.last() }.unwrap_or(&span.end))
+    }
+}
+
+impl Part {
+    fn matches(&mut self, text: &str, span: &Range<usize>) -> Result<bool> {
+        Ok(self.forwards.stops(text, span, |_| false)?.last() == Some(&span.end))
+    }
+
+    /// Each time takes as much or as little as lets the later ones take the rest, and none is empty unless the text is.
+    fn start_of_last_time(
+        &mut self,
+        text: &str,
+        span: &Range<usize>,
+        most: Option<u32>,
+    ) -> Result<Option<usize>> {
+        if span.is_empty() {
+            return Ok((!self.is_lazy && self.matches(text, span)?).then_some(span.start));
+        }
+        let mut starts = vec![span.start];
+        // The places from which the end was out of reach, each with the number of times that had been used up.
+        let mut dead_ends = HashMap::new();
+        while let Some(&start) = starts.last() {
+            let used = most.map_or(0, |_| starts.len());
+            let may_go_on = most.is_none_or(|most| used < most as usize);
+            let fits = |end: usize| {
+                end == span.end
+                    || may_go_on && end > start && dead_ends.get(&end).is_none_or(|&dead| used + 1 < dead)
+            };
+            let ends = self.forwards.stops(text, &(start..span.end), |end| self.is_lazy && fits(end))?;
+            match ends.into_iter().rfind(|&end| fits(end)) {
+                Some(end) if end == span.end => return Ok(Some(start)),
+                Some(end) => starts.push(end),
+                None => dead_ends.extend(starts.pop().map(|start| (start, used))),
+            }
+        }
+        Ok(None)
+    }
+}
+
+struct Compiler {
+    syntax: syntax::Config,
+    bytes: usize,
+}
+
+impl Compiler {
+    fn dissection(&mut self, pattern: &Ast) -> Result<Dissection> {
+        Ok(match pattern {
+            _ if !has_groups(pattern) => Dissection::Whole,
+            Ast::Group(group) => match group.capture_index() {
+                Some(number) => Dissection::Group(number as usize, Box::new(self.dissection(&group.ast)?)),
+                None => self.dissection(&group.ast)?,
+            },
+            Ast::Alternation(choice) => {
+                Dissection::Choice(choice.asts.iter().map(|branch| self.part(branch)).try_collect()?)
+            }
+            Ast::Concat(sequence) => self.sequence(&sequence.asts)?,
+            Ast::Repetition(repetition) => self.repetition(repetition, greed::of(pattern))?,
+            _ => Dissection::Whole,
+        })
+    }
+
+    /// Neighbours without groups are one part, for as long as they are all greedy or all lazy.
+    fn sequence(&mut self, mut rest: &[Ast]) -> Result<Dissection> {
+        let mut steps = Vec::new();
+        while rest.iter().any(has_groups) {
+            let first_greed = rest.iter().find_map(greed::of);
+            let is_alike = |next: &&Ast| {
+                !has_groups(next) && !greed::is_mixed(next) && [None, first_greed].contains(&greed::of(next))
+            };
+            let part = match rest.iter().take_while(is_alike).count() {
+                0 => self.part(rest.split_off_first().expect("a part with a group is left"))?,
+                count => {
+                    let run = rest.split_off(..count).unwrap_or_default();
+                    self.whole(&run.iter().join(""), first_greed)?
+                }
+            };
+            steps.push(Step { part, rest: self.scanner(&rest.iter().join(""), true)? });
+        }
+        Ok(Dissection::Sequence(steps))
+    }
+
+    /// What must match at least once is all its earlier times, as one part, and then its last.
+    fn repetition(&mut self, repetition: &Repetition, greed: Option<Greed>) -> Result<Dissection> {
+        let body = self.part(&repetition.ast)?;
+        let (least, most) = greed::bounds(&repetition.op.kind);
+        if least == 0 {
+            return Ok(Dissection::Loop { body: Box::new(body), most });
+        }
+        let (source, most) = (repetition.ast.to_string(), most.map(|most| most - 1));
+        let earlier =
+            self.whole(&format!("(?:{source}){{{},{}}}", least - 1, most.iter().join("")), greed)?;
+        Ok(Dissection::Sequence(vec![
+            Step { part: earlier, rest: self.scanner(&source, true)? },
+            Step { part: body, rest: self.scanner("", true)? },
+        ]))
+    }
+
+    fn part(&mut self, pattern: &Ast) -> Result<Part> {
+        Ok(Part {
+            inside: self.dissection(pattern)?,
+            ..self.whole(&pattern.to_string(), greed::of(pattern))?
+        })
+    }
+
+    fn whole(&mut self, source: &str, greed: Option<Greed>) -> Result<Part> {
+        let forwards = self.scanner(source, false)?;
+        Ok(Part { forwards, is_lazy: greed == Some(Greed::Shortest), inside: Dissection::Whole })
+    }
+
+    fn scanner(&mut self, source: &str, is_backwards: bool) -> Result<Scanner> {
+        stop::check()?;
+        let config = NFA::config()
+            .reverse(is_backwards)
+            .which_captures(WhichCaptures::None)
+            .nfa_size_limit(Some(MAX_BYTES.saturating_sub(self.bytes)));
+        let nfa = thompson::Compiler::new().syntax(self.syntax).configure(config).build(source);
+        let nfa = nfa.map_err(too_complex)?;
+        self.bytes += nfa.memory_usage();
+        Ok(Scanner { last_visit: vec![0; nfa.states().len()], nfa, steps: 0 })
+    }
+}
+
+/// Follows every path of an automaton at once.
+struct Scanner {
+    nfa: NFA,
+    /// For each state, the number of the step that last reached it.
+    last_visit: Vec<usize>,
+    steps: usize,
+}
+
+impl Scanner {
+    /// Sets out from one edge of `span`, and gives each place at which it has a match, until one `is_enough`.
+    fn stops(
+        &mut self,
+        text: &str,
+        span: &Range<usize>,
+        is_enough: impl Fn(usize) -> bool,
+    ) -> Result<Vec<usize>> {
+        let (text, is_backwards) = (text.as_bytes(), self.nfa.is_reverse());
+        let (mut stops, mut pending, mut next) = (Vec::new(), vec![self.nfa.start_anchored()], Vec::new());
+        for walked in 0..=span.len() {
+            self.steps += 1;
+            if self.steps.is_multiple_of(BYTES_BETWEEN_CHECKS) {
+                stop::check()?;
+            }
+            let at = if is_backwards { span.end - walked } else { span.start + walked };
+            let byte = text.get(at.wrapping_sub(is_backwards.into())).copied();
+            let is_match = self.step(&mut pending, &mut next, byte, text, at);
+            stops.extend(is_match.then_some(at));
+            if next.is_empty() || is_match && is_enough(at) {
+                break;
+            }
+            std::mem::swap(&mut pending, &mut next);
+        }
+        Ok(stops)
+    }
+
+    /// Takes the `pending` states over `byte` to the `next`, and says whether there is a match before that byte.
+    fn step(
+        &mut self,
+        pending: &mut Vec<StateID>,
+        next: &mut Vec<StateID>,
+        byte: Option<u8>,
+        text: &[u8],
+        at: usize,
+    ) -> bool {
+        let mut is_match = false;
+        while let Some(id) = pending.pop() {
+            if std::mem::replace(&mut self.last_visit[id], self.steps) == self.steps {
+                continue;
+            }
+            match self.nfa.state(id) {
+                State::Look { look, next } => {
+                    let look = if self.nfa.is_reverse() { look.reversed() } else { *look };
+                    pending.extend(self.nfa.look_matcher().matches(look, text, at).then_some(next));
+                }
+                State::Union { alternates } => pending.extend(alternates),
+                State::BinaryUnion { alt1, alt2 } => pending.extend([alt1, alt2]),
+                State::Match { .. } => is_match = true,
+                state => next.extend(byte.and_then(|byte| after(state, byte))),
+            }
+        }
+        is_match
+    }
+}
