@@ -13,6 +13,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 from harness import wait_until
+from harness.clients import new_user
 from harness.s3 import CREDENTIALS
 from lake.catalogs import KEYS
 from lake.parties import Lake, Place, admits_doubt, error_of, kill_coordinator, refuse_staging
@@ -46,6 +47,44 @@ def wait_for_cleaning(lake):
     lake.catalog.once(is_commit, lambda _: (403, {}, b"{}"))
     assert error_of(lake.cluster, "INSERT INTO lake.sales.later VALUES (1)")
     wait_until(lambda: lake.warehouse.keys() <= before, "the files of a refused write to be deleted")
+
+
+def test_a_write_does_not_land_after_its_right_was_revoked(lake):
+    lake.make([1])
+    login = new_user(lake.cluster, "none")
+    for change in "INSERT INTO lake.sales.t VALUES (2)", "CREATE TABLE lake.sales.u AS SELECT 2 AS n":
+        def revoke(request):
+            lake.cluster.query(f"REVOKE ALL ON SCHEMA lake.sales FROM {login[0]}")
+            was_revoked.set()
+            return request.forward()
+
+        was_revoked = threading.Event()
+        lake.cluster.query(f"GRANT INSERT, CREATE ON SCHEMA lake.sales TO {login[0]}")
+        lake.files.once(lambda request: request.method in ("PUT", "POST") and ".parquet" in request.path, revoke)
+        with lake.cluster.connect(*login) as connection, pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute(change)
+        assert was_revoked.is_set()
+    assert lake.their_numbers() == [1] and lake.theirs.list_tables("sales") == [("sales", "t")]
+
+
+def test_replacing_an_attached_table_shows_no_row_that_a_view_hides(lake):
+    lake.make([1])
+    login = new_user(lake.cluster, "none")
+    view = "CREATE OR REPLACE VIEW v AS SELECT n FROM staff JOIN lake.sales.t USING (n)"
+    lake.cluster.query(f"CREATE TABLE staff AS SELECT 2 AS n; {view}; GRANT SELECT ON v TO public; GRANT CREATE, ALTER ON SCHEMA lake.sales TO public")
+    with lake.cluster.connect(*login) as connection:
+        def replace():
+            connection.execute("DROP TABLE lake.sales.t")
+            connection.execute("CREATE TABLE lake.sales.t AS SELECT 2 AS n")
+            return connection.execute("TABLE v").fetchall()
+
+        with pytest.raises(psycopg.errors.DuplicateTable):
+            connection.execute("CREATE TABLE lake.sales.t AS SELECT 2 AS n")
+        assert connection.execute("TABLE v").fetchall() == []
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="has been replaced"):
+            replace()
+        lake.cluster.query(view)
+        assert replace() == [(2,)]
 
 
 def test_an_insert_keeps_the_counts_in_a_version_1_manifest_list(lake):

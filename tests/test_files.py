@@ -204,6 +204,19 @@ def test_a_location_over_the_nodes_folders_does_not_open_them(start_cluster):
         cluster.query(f"COPY t TO '{objects}/catalog/root.json'")
 
 
+def test_a_backslash_leads_into_no_closed_folder_of_a_bucket(start_cluster, bucket):
+    """SeaweedFS takes it for a slash."""
+    cluster, url = start_cluster(workers=1, **bucket.cluster_options), f"s3://{bucket.name}"
+    cluster.query(f"CREATE LOCATION everything '{url}' WITH (writable)")
+    cluster.query(f"CREATE LOCATION hr '{url}/data/hr' WITH (writable, administrators_only)")
+    cluster.query(f"COPY (SELECT 1 AS pay) TO '{url}/data/hr/pay.csv'")
+    with cluster.connect(*new_user(cluster, "write")) as connection:
+        for path in r"crossdock\catalog/root.json", r"data\hr/pay.csv", r"data/\hr\pay.csv":
+            for statement in "SELECT * FROM read_files('{}')", "COPY (SELECT 2 AS pay) TO '{}'":
+                with pytest.raises(InsufficientPrivilege):
+                    connection.execute(statement.format(f"{url}/{path}"))
+
+
 def test_a_location_over_the_clusters_own_bucket_does_not_open_its_files(start_cluster, bucket):
     cluster = start_cluster(workers=1, **bucket.cluster_options)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")

@@ -4,6 +4,7 @@ import secrets
 
 import psycopg
 import pytest
+from harness.clients import new_user
 
 
 @pytest.fixture
@@ -132,6 +133,24 @@ def test_for_update_is_obeyed_in_a_view_that_an_earlier_version_stored(start_clu
             with pytest.raises(psycopg.errors.SerializationFailure):
                 connection.execute("UPDATE t SET n = 0; COMMIT")
     assert cluster.query("SELECT * FROM locked") == [(4,)]
+
+
+def test_changing_a_replaced_table_does_not_make_an_old_view_accept_it(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE staff AS SELECT 2 AS n; CREATE TABLE allowed AS SELECT 1 AS n")
+    store_as_an_earlier_version_did(cluster, "old", "SELECT n FROM staff JOIN allowed USING (n)")
+    login = new_user(cluster, "none")
+    cluster.query(f"GRANT CREATE, ALTER ON SCHEMA public TO {login[0]}; GRANT SELECT ON old TO {login[0]}")
+    with cluster.connect(*login) as connection:
+        connection.execute("CREATE OR REPLACE TABLE allowed AS SELECT 2 AS n; ALTER TABLE allowed ADD COLUMN other int")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="has been replaced"):
+            connection.execute("TABLE old")
+
+
+def test_a_view_has_no_earlier_versions(run):
+    run("CREATE TABLE t AS SELECT 1 AS n", "CREATE VIEW v AS TABLE t", "INSERT INTO t VALUES (2)")
+    with pytest.raises(psycopg.errors.WrongObjectType):
+        run("SELECT * FROM v FOR VERSION AS OF 1")
 
 
 def test_a_view_that_an_earlier_version_stored_reads_no_column_that_takes_the_name_of_another(start_cluster):

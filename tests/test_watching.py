@@ -62,6 +62,20 @@ def test_a_statement_that_was_not_understood_leaves_no_secret_in_the_trail(clust
     assert cluster.query("SELECT sql FROM system.audit WHERE concat(sql, error) LIKE '%open' || ' sesame%'") == []
 
 
+def test_a_password_in_a_query_enters_no_history_and_no_log(cluster):
+    for sql in ("SELECT * FROM read_parquet('s3://key:#@bucket/x')", "SELECT * FROM read_files('s3://bucket/x', secret_access_key => '#')",
+                "COPY (SELECT 1) TO 's3://bucket/x' (secret_access_key '#')", "SELECT dblink('host=there password=#', 'SELECT 1')",
+                "SELECT * FROM 'https://bucket/x.csv?X-Amz-Signature=#'", "CALL register_table(t, 's3://key:#@bucket/x')",
+                "CREATE LOCATION keyed 's3://key:#@bucket'"):
+        with pytest.raises(psycopg.Error):
+            cluster.query(sql.replace("#", "open-sesame"))
+    for table in "audit", "queries":
+        rows = f"SELECT sql FROM system.{table} WHERE concat(sql, error) LIKE %s"
+        assert cluster.query(rows, ["%open-sesame%"]) == []
+        assert cluster.query(rows, ["SELECT dblink%"]) == [("SELECT dblink('host=there password=...', 'SELECT 1')",)]
+    assert "open-sesame" not in cluster.coordinator.log()
+
+
 def test_a_statement_that_waits_for_the_catalog_shows_no_secret(start_cluster):
     cluster = start_cluster(workers=1)
     listed = "SELECT sql FROM system.queries WHERE sql LIKE 'CREATE%'"

@@ -5,8 +5,12 @@ import select
 import socket
 import ssl
 from contextlib import ExitStack, closing, suppress
+from datetime import UTC, datetime
 
+import botocore.auth
+import botocore.awsrequest
 import botocore.config
+import botocore.credentials
 import botocore.exceptions
 import botocore.session
 import psycopg
@@ -232,6 +236,11 @@ def test_a_strangers_request_is_small_and_soon_ends(cluster):
 
     for port in cluster.http_port, cluster.store_port:
         assert b" 431 " in answer(port, b"GET / HTTP/1.1\r\nPadding: " + b"a" * 17_000)
+    now = datetime.now(UTC)
+    for port, key in (cluster.http_port, base64.urlsafe_b64encode(b"9999999999:nobody1").decode()), (cluster.store_port, "crossdock"):
+        signature = f"Credential={key}/{now:%Y%m%d}/us-east-1/sts/aws4_request, SignedHeaders=host;x-amz-date, Signature={'0' * 64}"
+        assert b" 403 " in answer(port, f"POST /crossdock HTTP/1.1\r\nHost: h\r\nX-Amz-Date: {now:%Y%m%dT%H%M%SZ}\r\nContent-Length: 10\r\n"
+                                        f"Authorization: AWS4-HMAC-SHA256 {signature}\r\n\r\n".encode())
     form = b"POST /iceberg/v1/oauth/tokens HTTP/1.1\r\nHost: h\r\nContent-Type: application/x-www-form-urlencoded\r\n"
     assert b" 413 " in answer(cluster.http_port, form + b"Content-Length: 2000000\r\n\r\n" + b"a" * 9000)
     assert b" 403 " in answer(cluster.http_port, form + b"Sec-Fetch-Site: cross-site\r\nContent-Length: 0\r\n\r\n")
@@ -263,3 +272,58 @@ def test_the_bodies_of_requests_to_the_catalog_count_towards_their_users_memory(
             with suppress(OSError):
                 link.sendall(head + b" " * 1_999_999)
         assert select.select(links, [], [], 60)[0], "no request was refused"
+
+
+def largest_file(cluster):
+    return max(cluster.table_files(), key=lambda path: path.stat().st_size).relative_to(cluster.stores[0].dir / "objects")
+
+
+def signed_head(cluster, method, path, body_bytes):
+    """Of a new reader's request to the tables' bucket."""
+    key = botocore.credentials.Credentials(*s3_key_of(cluster, new_user(cluster, "read")))
+    request = botocore.awsrequest.AWSRequest(method, cluster.http_url + path, {"X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD"})
+    botocore.auth.SigV4Auth(key, "s3", "us-east-1").add_auth(request)
+    headers = dict(request.headers) | {"Host": f"{cluster.host}:{cluster.http_port}", "Content-Length": body_bytes}
+    return (f"{method} {path} HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in headers.items()) + "\r\n").encode()
+
+
+def test_requests_to_the_tables_bucket_count_towards_their_users_memory(start_cluster):
+    cluster = start_cluster(workers=1, coordinator_options=["--client-memory", "128MiB"])
+    cluster.query("CREATE TABLE private AS SELECT md5(n::text) FROM generate_series(1, 1000000) AS g(n)")
+    largest = largest_file(cluster)
+
+    def statuses(method, path, count, body=b""):
+        """Of the answers that come while no body is finished, and no answer is read."""
+        head = signed_head(cluster, method, path, len(body) + bool(body))
+        with ExitStack() as stack:
+            links = [stack.enter_context(socket.create_connection((cluster.host, cluster.http_port), 60)) for _ in range(count)]
+            for link in links:
+                with suppress(OSError):
+                    link.sendall(head + body)
+            return {link.recv(12)[-3:] for link in (select.select(links, [], [], 60)[0] if body else links)}
+
+    assert statuses("POST", "/crossdock?delete", 1, b" " * 1000) == {b"501"}
+    assert statuses("POST", f"/crossdock/{largest}?uploadId=1", 20, b" " * 4_000_000), "no request was refused"
+    assert statuses("GET", f"/crossdock/{largest}", 60) == {b"200", b"503"}
+
+
+def test_a_void_token_or_key_is_recorded_as_a_failed_login(target):
+    name, _ = login = new_user(target, "read")
+    token, key = token_of(target, login), s3_key_of(target, login)
+    target.query(f"ALTER USER {name} PASSWORD 'another'")
+    assert ask(target.host, target.http_port, "GET", "/api/tables", Authorization=f"Bearer {token}")[0] == 401
+    refused(s3(target.http_url, *key).get_object, Key=data_file(target))
+    failed = "SELECT DISTINCT user_name FROM system.audit WHERE action = 'login' AND sqlstate = '28P01' AND address IS NOT NULL ORDER BY 1"
+    assert target.query(failed) == [("",), (name,)]
+
+
+def test_downloads_that_are_not_read_hold_up_nobody(start_cluster):
+    cluster = start_cluster(workers=1, coordinator_options=["--client-memory", "8GiB"])
+    cluster.query("CREATE TABLE private AS SELECT md5(n::text) FROM generate_series(1, 1000000) AS g(n)")
+    request = signed_head(cluster, "GET", f"/crossdock/{largest_file(cluster)}", 0)
+    with ExitStack() as stack:
+        for _ in range(300):
+            link = stack.enter_context(socket.create_connection((cluster.host, cluster.http_port), 60))
+            link.sendall(request)
+            assert link.recv(12).endswith(b"200")
+        cluster.query("CREATE TABLE other AS SELECT 1 AS n")

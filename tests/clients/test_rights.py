@@ -293,6 +293,72 @@ def test_replacing_what_a_view_reads_shows_no_hidden_row(scene, replacement):
     assert scene.admin("TABLE {s}.v") == [(SECRET,)]
 
 
+@pytest.mark.parametrize("setup, replacement", [
+    ("CREATE TABLE {s}_lists.allowed AS SELECT 1 AS n; GRANT CREATE ON CATALOG crossdock TO {group}",
+     "DROP SCHEMA {s}_lists CASCADE; CREATE SCHEMA {s}_lists; CREATE TABLE {s}_lists.allowed AS SELECT 2 AS n"),
+    ("CREATE VIEW {s}_lists.allowed AS SELECT 1 AS n; GRANT INSERT, DELETE ON SCHEMA {s}_lists TO {group}",
+     "CREATE OR REPLACE VIEW {s}_lists.allowed AS SELECT 2 AS n"),
+    ("CREATE TABLE {s}_lists.source AS SELECT 1 AS n; CREATE MATERIALIZED VIEW {s}_lists.allowed AS TABLE {s}_lists.source",
+     "CREATE OR REPLACE TABLE {s}_lists.source AS SELECT 2 AS n; REFRESH MATERIALIZED VIEW {s}_lists.allowed"),
+], ids=["its schema", "a view among tables that they may change", "the source of a materialized view"])
+def test_replacing_a_list_by_a_detour_shows_no_hidden_row_even_once_its_maker_is_dropped(scene, setup, replacement):
+    view = "CREATE OR REPLACE VIEW {s}.v AS SELECT note FROM {t} WHERE n IN (TABLE {s}_lists.allowed)"
+    scene.admin("CREATE SCHEMA {s}_lists", setup, view, "GRANT CREATE, ALTER ON SCHEMA {s}_lists TO {group}", "GRANT SELECT ON {s}.v TO public")
+    scene.sql(replacement)
+    with pytest.raises(errors.InsufficientPrivilege, match="has been replaced"):
+        scene.sql("TABLE {s}.v")
+    scene.admin("ALTER TABLE {s}_lists.allowed OWNER TO admin", "DROP USER {user}")
+    scene.login = new_user(scene.cluster, "none")
+    with pytest.raises(errors.InsufficientPrivilege, match="has been replaced"):
+        scene.sql("TABLE {s}.v")
+    scene.admin(view)
+    assert scene.sql("TABLE {s}.v") == [(SECRET,)]
+    scene.admin("DROP SCHEMA {s}_lists CASCADE")
+
+
+def test_a_user_goes_on_replacing_tables_in_a_schema_that_they_made_before_the_view(scene):
+    scene.admin("GRANT CREATE ON CATALOG crossdock TO {group}")
+    scene.sql("CREATE SCHEMA {s}_lists")
+    scene.admin("CREATE TABLE {s}_lists.allowed AS SELECT 2 AS n", "CREATE VIEW {s}.v AS SELECT note FROM {t} JOIN {s}_lists.allowed USING (n)",
+                "GRANT SELECT ON {s}.v TO {user}")
+    scene.sql("CREATE OR REPLACE TABLE {s}_lists.allowed AS SELECT 1 AS n")
+    assert scene.sql("TABLE {s}.v") == [("1",)]
+    scene.sql("DROP SCHEMA {s}_lists CASCADE")
+
+
+def test_a_users_view_meets_no_hidden_row_in_an_administrators_query(scene):
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n", "CREATE VIEW {s}.v AS SELECT * FROM {t} WHERE n IN (TABLE {s}.allowed)",
+                "CREATE VIEW {s}.source AS SELECT 0 AS n", "CREATE MATERIALIZED VIEW {s}.m AS TABLE {s}.source",
+                "GRANT SELECT ON {s}.v TO {user}", "GRANT ALTER ON {s}.source, {s}.m TO {user}")
+    scene.sql("CREATE OR REPLACE VIEW {s}.source AS SELECT n FROM {s}.v WHERE note::int = 1")
+    scene.sql("REFRESH MATERIALIZED VIEW {s}.m")
+    assert scene.admin("TABLE {s}.m") == scene.admin("TABLE {s}.source") == [(1,)]
+
+
+def test_a_refresh_that_fails_quotes_no_row_that_is_closed_to_whoever_asked(scene):
+    scene.admin("CREATE TABLE {s}.u AS SELECT '1' AS note", "CREATE MATERIALIZED VIEW {s}.m AS SELECT note::int FROM {s}.u",
+                "INSERT INTO {s}.u SELECT note FROM {t}", "GRANT ALTER, SELECT ON {s}.m TO {user}")
+    with pytest.raises(errors.InvalidTextRepresentation) as failure:
+        scene.sql("REFRESH MATERIALIZED VIEW {s}.m")
+    assert SECRET not in str([failure.value, scene.sql("SELECT error FROM system.queries")])
+    scene.admin("GRANT SELECT ON {s}.u TO {user}")
+    with pytest.raises(errors.InvalidTextRepresentation, match=SECRET):
+        scene.sql("REFRESH MATERIALIZED VIEW {s}.m")
+
+
+@pytest.mark.parametrize("reader", ["current_user", "(TABLE {s}.me)", "current_setting('session_authorization')"])
+def test_nobodys_view_has_an_administrator_store_their_own_rows_of_another_view(scene, reader):
+    scene.admin("CREATE VIEW {s}.me AS SELECT session_user", f"CREATE VIEW {{s}}.v AS SELECT note FROM {{t}} WHERE n = 1 OR {reader} = 'admin'",
+                "CREATE VIEW {s}.source AS SELECT 'nothing' AS note", "CREATE MATERIALIZED VIEW {s}.m AS TABLE {s}.source",
+                "GRANT SELECT ON {s}.v, {s}.m TO {user}", "GRANT ALTER ON {s}.source, {s}.m TO {user}")
+    scene.sql("CREATE OR REPLACE VIEW {s}.source AS TABLE {s}.v")
+    for run, statement in (scene.sql, "REFRESH MATERIALIZED VIEW {s}.m"), (scene.admin, "CREATE TABLE {s}.copied AS TABLE {s}.source"):
+        with pytest.raises(errors.InsufficientPrivilege):
+            run(statement)
+    scene.admin("CREATE TABLE {s}.copied AS TABLE {s}.v")
+    scene.sql("CREATE OR REPLACE VIEW {s}.source AS SELECT current_user::text AS note; REFRESH MATERIALIZED VIEW {s}.m")
+
+
 def test_a_view_goes_on_over_a_replacement_that_gains_its_maker_nothing(scene):
     joined = "CREATE OR REPLACE VIEW {s}.v AS SELECT note FROM {t} JOIN {s}.allowed USING (n)"
     replace = "CREATE OR REPLACE TABLE {s}.allowed AS SELECT 2 AS n"

@@ -123,8 +123,8 @@ pub struct Acl {
     pub owner: Option<UserId>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub grants: BTreeSet<(UserId, Privilege)>,
-    /// Who gave a relation its name or its query, if they could neither read every table nor change the rows of all
-    /// in its schema. A view that was written for an earlier relation of that name must not take their word for what to show.
+    /// Who made a schema, or gave a relation its name or its query, if they could not read every table. A view that
+    /// was written for an earlier object of that name must not take their word for what to show.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub placed_by: Option<UserId>,
 }
@@ -363,18 +363,32 @@ impl Transaction {
     /// Checks that the actor may make `object`, and makes them its owner.
     pub(crate) fn own_new(&mut self, object: &Object) -> Result<()> {
         self.require_creation(object)?;
-        self.set_acl(
-            object,
-            Acl { owner: self.actor_id(), placed_by: self.placer_of(object), ..Acl::default() },
-        )
+        self.set_acl(object, Acl { owner: self.actor_id(), placed_by: self.placer(), ..Acl::default() })
     }
 
     /// See [`Acl::placed_by`].
-    fn placer_of(&self, object: &Object) -> Option<UserId> {
-        use Privilege::*;
-        let gains_nothing = self.may(Select, &Object::own_catalog())
-            || [Insert, Delete].into_iter().all(|privilege| self.may(privilege, &object.parent()));
-        self.actor_id().filter(|_| object.as_own_relation().is_some() && !gains_nothing)
+    fn placer(&self) -> Option<UserId> {
+        self.actor_id().filter(|_| !self.may(Privilege::Select, &Object::own_catalog()))
+    }
+
+    /// For a materialized view that has been filled from what `placer` put in the place of one of its sources.
+    pub fn pass_on_placer(&mut self, name: &TableRef, placer: UserId) -> Result<()> {
+        let object = Object::relation(name);
+        match self.acl(&object) {
+            acl if acl.placed_by == Some(placer) => Ok(()),
+            acl => self.change_acl(&object, Acl { placed_by: Some(placer), ..acl }),
+        }
+    }
+
+    /// For a table that is about to be made in an attached catalog. Like that, it commits by itself.
+    pub async fn note_placer(&self, object: &Object) -> Result<()> {
+        let (mut apart, placed_by) = (self.outside().transaction(), self.placer());
+        let acl = apart.acl(object);
+        if acl.placed_by == placed_by {
+            return Ok(());
+        }
+        apart.set_acl(object, Acl { placed_by, ..acl })?;
+        apart.commit().await
     }
 
     pub fn require_creation(&self, object: &Object) -> Result<()> {
@@ -389,7 +403,7 @@ impl Transaction {
     pub(crate) fn take_ownership(&mut self, object: &Object) -> Result<()> {
         let acl = self.acl(object);
         let owner = acl.owner.filter(|&owner| self.acts_for(owner)).or(self.actor_id());
-        let placed_by = if owner == acl.owner { acl.placed_by } else { self.placer_of(object) };
+        let placed_by = if owner == acl.owner { acl.placed_by } else { self.placer() };
         // Set even if it is the same, so that the commit fails if the view has been given away meanwhile.
         self.set_acl(object, Acl { owner, placed_by, ..acl })?;
         owner.inspect(|&owner| self.rely_on(Right::Membership(owner), object));
@@ -406,7 +420,7 @@ impl Transaction {
         }
         // Views name what they read, so taking a name is as good as making a table there.
         self.require_creation(to)?;
-        self.set_acl(to, Acl { placed_by: self.placer_of(to), ..self.acl(from) })?;
+        self.set_acl(to, Acl { placed_by: self.placer(), ..self.acl(from) })?;
         self.set_acl(from, Acl::default())
     }
 

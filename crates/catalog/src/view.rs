@@ -44,6 +44,12 @@ pub struct QueryEnvironment {
     /// See [`crate::Acl::placed_by`].
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub trusted: BTreeMap<String, BTreeSet<UserId>>,
+    /// Those of the relations that were views, materialized or not. A right to change rows gave no say in theirs.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub views_read: BTreeSet<String>,
+    /// Who had placed the schemas of those relations, where that is recorded.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub schemas_placed_by: BTreeMap<String, UserId>,
 }
 
 /// Older roots hold only a view's query.
@@ -54,7 +60,7 @@ enum StoredView {
     Whole {
         query: String,
         #[serde(default)]
-        environment: QueryEnvironment,
+        environment: Box<QueryEnvironment>,
         #[serde(default)]
         comments: BTreeMap<String, String>,
         #[serde(default)]
@@ -67,7 +73,7 @@ impl From<StoredView> for View {
         match stored {
             StoredView::Query(query) => Self { query, ..Self::default() },
             StoredView::Whole { query, environment, comments, is_external_table } => {
-                Self { query, environment, comments, is_external_table }
+                Self { query, environment: *environment, comments, is_external_table }
             }
         }
     }
@@ -79,6 +85,8 @@ impl View {
         let texts = self.comments.iter().flat_map(|(column, text)| [column, text]).chain(columns);
         let texts =
             texts.chain(self.environment.resolutions.iter().flatten()).chain(self.environment.trusted.keys());
+        let texts =
+            texts.chain(&self.environment.views_read).chain(self.environment.schemas_placed_by.keys());
         self.query.len() + texts.map(String::len).sum::<usize>()
     }
 }

@@ -61,6 +61,11 @@ impl QueryHandle {
         self.record.is_confidential.store(true, Relaxed);
     }
 
+    /// Keeps the message of its error out of the history and the log.
+    pub fn withhold_error(&self) {
+        self.record.withholds_error.store(true, Relaxed);
+    }
+
     pub fn is_confidential(&self) -> bool {
         self.record.is_confidential.load(Relaxed)
     }

@@ -39,6 +39,7 @@ pub(crate) struct Record {
     pub(crate) user_id: UserId,
     pub(crate) limits: OnceLock<Limits>,
     pub(crate) is_confidential: AtomicBool,
+    pub(crate) withholds_error: AtomicBool,
     user: Arc<str>,
     sql: Arc<str>,
     submitted: (SystemTime, Instant),
@@ -75,6 +76,7 @@ impl Record {
             user_id,
             limits: OnceLock::new(),
             is_confidential: AtomicBool::new(false),
+            withholds_error: AtomicBool::new(false),
             sql: shortened(sql, MAX_TEXT_BYTES).into(),
             submitted: (SystemTime::now(), Instant::now()),
             ending: OnceLock::new(),
@@ -272,7 +274,8 @@ impl Record {
             spooled_bytes: progress.spooled_bytes,
             result_rows: progress.result_rows,
             is_confidential: self.is_confidential.load(Relaxed),
-            error,
+            error: error
+                .map(|error| if self.withholds_error.load(Relaxed) { error.withheld() } else { error }),
         }
     }
 

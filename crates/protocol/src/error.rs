@@ -171,6 +171,11 @@ impl Error {
         self
     }
 
+    /// Only its kind, for those who may not see what its message quotes.
+    pub fn withheld(&self) -> Self {
+        self.kind.with("the message is left out, since it may quote a secret")
+    }
+
     /// Says where the error happened, keeping its kind.
     pub fn context(mut self, context: impl std::fmt::Display) -> Self {
         self.message = bounded(format!("{context}: {}", self.message));

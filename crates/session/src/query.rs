@@ -174,7 +174,11 @@ impl Session {
 
     /// From here on the statement shows in `system.queries`, and every kind of cancel reaches it.
     pub(crate) fn begin_query(&self, statement: &Statement) -> Result<(QueryHandle, Deadline)> {
-        self.begin_query_of(statement.parsed.text())
+        let (handle, deadline) = self.begin_query_of(statement.shown_text())?;
+        if statement.has_masked_secrets() {
+            handle.withhold_error();
+        }
+        Ok((handle, deadline))
     }
 
     /// Makes sure that the catalog is current. Every statement passes here before it takes its snapshot.
@@ -251,9 +255,9 @@ impl Session {
         self.check_replaced_sources(statement, &context)?;
         *self.reads.lock() = reads_of(&context).into_iter().cloned().collect();
         if self.stores_rows {
-            self.check_reads_of_others_views(&context).await?;
+            self.check_reads_of_others_views(statement, &context).await?;
         }
-        if context.rights.as_ref().is_some_and(|rights| !rights.guarded_views.is_empty()) {
+        if context.rights.as_ref().is_some_and(|rights| rights.is_confidential) {
             handle.make_confidential();
         }
         let names = context.tables.keys().chain(pinned.keys()).chain(context.known_as.values());
@@ -338,6 +342,7 @@ impl Session {
             }
         }
         context.rights = Some(rights);
+        self.guard_views_from_owners(&mut context);
         Ok((context, pinned, rows_charge))
     }
 
@@ -381,6 +386,10 @@ impl Session {
             .await;
         }
         if let Some(view) = self.catalog.view(name) {
+            if name.version.is_some() {
+                let message = format!("\"{}.{}\" is a view, and has no versions", name.schema, name.name);
+                return Err(ErrorKind::WrongObjectType.with(message));
+            }
             return Ok(Some(Table::View(View {
                 text: view.query.clone(),
                 zone_of_literals: view.environment.time_zone.clone(),

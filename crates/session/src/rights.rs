@@ -197,7 +197,10 @@ impl Session {
         // The system's own views have no owner. Whoever may read one may read what is behind it.
         let is_of_system = view.as_ref().is_some_and(|view| view.schema == system::SCHEMA);
         let is_allowed = is_of_system || allowed_through(view.as_ref());
-        rights.guarded_views.extend(view.filter(|_| !allowed_through(None)));
+        if let Some(view) = view.filter(|_| !allowed_through(None)) {
+            rights.guarded_views.insert(view);
+            rights.is_confidential = true;
+        }
         let is_missing =
             name.origin == Origin::Cluster && name.schema != system::SCHEMA && !self.catalog.contains(name);
         if is_allowed || !is_missing {

@@ -142,7 +142,7 @@ impl Session {
     ) -> BoxFuture<'a, Result<Outcome>> {
         Box::pin(async move {
             self.database.audit().wait_for_room(&self.user).await;
-            let mut entry = self.begin_entry("statement").of_sql(&statement.text_without_secrets());
+            let mut entry = self.begin_entry("statement").of_statement(statement);
             let outcome = self.execute_unrecorded(statement, parameters).await;
             self.stop_statement_clock();
             let outcome = self.conclude(outcome).await;
@@ -194,7 +194,7 @@ impl Session {
             statement.changes_tables() || matches!(statement.parsed.kind, StatementKind::Export(_));
         // Statements that are ours alone may hold a password or a key.
         self.backend.begin_statement(if statement.syntax().is_some() || statement.changes_tables() {
-            statement.parsed.text()
+            statement.shown_text()
         } else {
             ""
         });

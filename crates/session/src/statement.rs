@@ -4,14 +4,13 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use crossdock_catalog::Table;
+use crossdock_catalog::{QueryEnvironment, Table};
 use crossdock_coordinator::{Allowance, Charge, Meter};
 use crossdock_plan::{Expression, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{ConnectionChange, Context, StatementKind, UserChange, ast};
 
 use crate::pg_catalog::{self, CatalogQuery};
-use crate::view_rights::Trusted;
 use crate::{Column, PostgresType, copy, set_config, shorthand, system};
 
 /// The wire protocol counts parameters in 16 bits.
@@ -21,6 +20,8 @@ const MAX_PARAMETERS: usize = u16::MAX as usize;
 #[derive(Clone)]
 pub struct Statement {
     pub(crate) parsed: crossdock_sql::Statement,
+    /// Its text, if that had secrets to mask.
+    masked_text: Option<Arc<str>>,
     parameter_count: usize,
     pub(crate) set_config: Vec<set_config::Call>,
     /// For all the statements of one text.
@@ -31,7 +32,7 @@ pub struct Statement {
     /// For a stored query, the time zone of the session that wrote it.
     pub(crate) zone_of_literals: Option<String>,
     /// Present for the query of a materialized view.
-    pub(crate) trusted: Option<Arc<Trusted>>,
+    pub(crate) environment: Option<Arc<QueryEnvironment>>,
     pub(crate) catalog_query: Option<Arc<CatalogQuery>>,
 }
 
@@ -47,6 +48,7 @@ pub enum Purpose {
 
 /// What is learnt of a statement while it is prepared.
 struct Findings {
+    masked_text: Option<Arc<str>>,
     parameter_count: usize,
     set_config: Vec<set_config::Call>,
     catalog_query: Option<Arc<CatalogQuery>>,
@@ -89,17 +91,19 @@ impl Statement {
         let findings: Vec<_> = parsed.iter_mut().map(Self::prepare).collect::<Result<_>>()?;
         charge.resize(meter.held_bytes())?;
         let charge = Arc::new(charge);
-        let statement = |(parsed, Findings { parameter_count, set_config, catalog_query })| Self {
-            set_config,
-            catalog_query,
-            parsed,
-            parameter_count,
-            charge: charge.clone(),
-            private_tables: Vec::new(),
-            defaults: HashMap::new(),
-            zone_of_literals: None,
-            trusted: None,
-        };
+        let statement =
+            |(parsed, Findings { masked_text, parameter_count, set_config, catalog_query })| Self {
+                masked_text,
+                set_config,
+                catalog_query,
+                parsed,
+                parameter_count,
+                charge: charge.clone(),
+                private_tables: Vec::new(),
+                defaults: HashMap::new(),
+                zone_of_literals: None,
+                environment: None,
+            };
         Ok(parsed.into_iter().zip(findings).map(statement).collect())
     }
 
@@ -123,6 +127,7 @@ impl Statement {
         }
         let set_config = set_config::extract(parsed);
         Ok(Findings {
+            masked_text: crossdock_sql::with_secrets_masked(parsed.text()).map(Arc::from),
             parameter_count,
             set_config,
             catalog_query: pg_catalog::restate(parsed)?.map(Arc::new),
@@ -164,6 +169,18 @@ impl Statement {
         })
     }
 
+    /// For the history, the log and the audit trail, if the statement is not one of those that take a secret.
+    pub(crate) fn shown_text(&self) -> &str {
+        self.masked_text.as_deref().unwrap_or(self.parsed.text())
+    }
+
+    /// Its errors may then quote them, and are for its client alone.
+    pub(crate) fn has_masked_secrets(&self) -> bool {
+        let takes_a_secret =
+            matches!(self.parsed.kind, StatementKind::User { .. } | StatementKind::Connection(_));
+        self.masked_text.is_some() && !takes_a_secret
+    }
+
     pub(crate) fn text_without_secrets(&self) -> String {
         match &self.parsed.kind {
             StatementKind::User {
@@ -182,7 +199,7 @@ impl Statement {
             {
                 format!("CREATE {} {} ...", connection.kind, connection.name)
             }
-            _ => self.parsed.text().to_owned(),
+            _ => self.shown_text().to_owned(),
         }
     }
 

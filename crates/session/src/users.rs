@@ -293,6 +293,17 @@ impl Users {
     }
 
     pub fn redeem_token(&self, token: &str, address: IpAddr) -> Result<User> {
+        let claim = token.split('.').next().unwrap_or_default();
+        self.holder_of(token, address).inspect_err(|_| self.record_refusal(claim, address))
+    }
+
+    /// For a token or an S3 key that was not accepted. `claim` is the part of it that names a user, or empty.
+    pub fn record_refusal(&self, claim: &str, address: IpAddr) {
+        let name = read_claim(claim).map(|(_, name)| shortened(&name)).unwrap_or_default();
+        self.audit.begin_as("login", &name, Some(address)).note::<()>(Err(expired())).ok();
+    }
+
+    fn holder_of(&self, token: &str, address: IpAddr) -> Result<User> {
         let (claim, signature) = token.split_once('.').ok_or_else(expired)?;
         let user = self.claimant(claim).ok_or_else(expired)?;
         let expected = self.sign(Purpose::Token, claim, &user);

@@ -4,12 +4,14 @@
 //! session's user. So whoever may give something a name could otherwise choose what another's view shows,
 //! or what another's job stores.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
+use std::ops::ControlFlow;
 
-use crossdock_catalog::{Object, Principal, Privilege};
+use crossdock_catalog::{Object, Principal, Privilege, QUERY, QueryEnvironment};
+use crossdock_coordinator::Pinned;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result, UserId};
-use crossdock_sql::Context;
+use crossdock_sql::{Context, Table, ast};
 use futures::future::BoxFuture;
 
 use crate::pg_catalog::Facts;
@@ -19,20 +21,73 @@ use crate::{Session, Statement, audit, pg_catalog, system};
 /// A view, or with `None` the statement itself, and a relation that it names.
 pub(crate) type Read = (Option<TableRef>, TableRef);
 
-/// See [`crossdock_catalog::QueryEnvironment::trusted`].
-pub(crate) type Trusted = BTreeMap<String, BTreeSet<UserId>>;
-
 /// The tables behind `pg_catalog` that list only the relations on which the session's user has a right.
 const LISTINGS: [&str; 4] = ["_relations", "_columns", "_keys", "_key_columns"];
 
+/// The functions that give the session's user.
+const USER_FUNCTIONS: [&str; 4] = ["current_user", "current_role", "session_user", "user"];
+
 impl Session {
     /// For a view that is being written: who can already choose the rows of each relation that it names.
-    pub(crate) fn trusted_with(&self, named: &[TableRef]) -> Trusted {
-        let users_of = |name: &TableRef| {
+    pub(crate) fn trust_in(&self, named: &[TableRef], pinned: &Pinned) -> QueryEnvironment {
+        let mut environment = QueryEnvironment::default();
+        for name in named
+            .iter()
+            .filter(|name| self.catalog.contains(name) || matches!(name.origin, Origin::Catalog(_)))
+        {
             let acl = self.catalog.acl(&Object::relation(name));
-            (name.to_string(), acl.owner.into_iter().chain(acl.placed_by).collect())
-        };
-        named.iter().filter(|name| self.catalog.contains(name)).map(users_of).collect()
+            environment
+                .trusted
+                .insert(name.to_string(), acl.owner.into_iter().chain(acl.placed_by).collect());
+            if pinned.get(name).is_none_or(|table| table.properties().contains_key(QUERY)) {
+                environment.views_read.insert(name.to_string());
+            }
+            let placer = self.catalog.acl(&Object::relation(name).parent()).placed_by;
+            environment.schemas_placed_by.extend(placer.map(|placer| (name.schema.clone(), placer)));
+        }
+        environment
+    }
+
+    /// The expressions in a view are its owner's, whoever runs them. So what the views below hide from that owner
+    /// must not reach them, even in a session that may read everything.
+    pub(crate) fn guard_views_from_owners(&self, context: &mut Context) {
+        let reads = reads_of(context);
+        let mut guarded = Vec::new();
+        for (owner, below) in self.reads_by_other_owners(&reads) {
+            guarded.extend(self.views_that_hide_from(&owner, &below, &reads).cloned());
+        }
+        if let Some(rights) = &mut context.rights {
+            rights.guarded_views.extend(guarded);
+        }
+    }
+
+    /// Each other user who owns one of the views and is no administrator, with their views and all below those.
+    fn reads_by_other_owners<'a>(&self, reads: &[&'a Read]) -> Vec<(Principal, HashSet<&'a TableRef>)> {
+        let mut views_by_owner: HashMap<UserId, (Principal, HashSet<&TableRef>)> = HashMap::new();
+        for (view, _) in downwards(reads) {
+            if let Some(owner) = self.reader_for(Some(view))
+                && owner.id != self.user.id
+                && !owner.is_administrator
+            {
+                views_by_owner.entry(owner.id).or_insert((owner, HashSet::new())).1.insert(view);
+            }
+        }
+        views_by_owner
+            .into_values()
+            .map(|(owner, views)| (owner, reachable(views, downwards(reads))))
+            .collect()
+    }
+
+    /// Those of `views` that read something which `user` may not.
+    fn views_that_hide_from<'a>(
+        &self,
+        user: &Principal,
+        views: &HashSet<&TableRef>,
+        reads: &[&'a Read],
+    ) -> impl Iterator<Item = &'a TableRef> {
+        downwards(reads)
+            .filter(|(view, name)| views.contains(view) && !self.may_read(user, name))
+            .map(|(view, _)| view)
     }
 
     /// Fails if a relation has been replaced by a user who could then choose which hidden rows a view shows,
@@ -40,7 +95,7 @@ impl Session {
     pub(crate) fn check_replaced_sources(&self, statement: &Statement, context: &Context) -> Result<()> {
         let Some(rights) = &context.rights else { return Ok(()) };
         // Anyone may come to read what a materialized view stores.
-        let is_refresh = statement.trusted.is_some();
+        let is_refresh = statement.environment.is_some();
         if rights.guarded_views.is_empty() && !is_refresh {
             return Ok(());
         }
@@ -52,7 +107,7 @@ impl Session {
             }
         }
         for (user, names) in replaced {
-            let Some(user) = self.database.users().principal(user) else { continue };
+            let user = self.placer_of_id(user);
             let upwards = reads.iter().filter_map(|(view, name)| Some((name, view.as_ref()?)));
             let steered = reachable(names.iter().copied(), upwards);
             let hides_rows = |view: &Option<TableRef>| match view {
@@ -82,32 +137,65 @@ impl Session {
         view: Option<&TableRef>,
         name: &TableRef,
     ) -> Option<UserId> {
-        let placer = self.catalog.acl(&Object::relation(name)).placed_by?;
-        // A view that an earlier version wrote trusts nobody.
-        let trusted = match view {
-            Some(view) => self.catalog.view(view)?.environment.trusted.get(&name.to_string()).cloned(),
-            None => statement.trusted.as_ref()?.get(&name.to_string()).cloned(),
+        let placer = self.placer_of_id(self.catalog.acl(&Object::relation(name)).placed_by?);
+        let stored = view.and_then(|view| self.catalog.view(view));
+        let then = match view {
+            Some(_) => &stored.as_ref()?.environment,
+            None => statement.environment.as_deref()?,
         };
-        let roles = self.database.users().principal(placer)?.roles;
-        trusted.is_none_or(|trusted| roles.is_disjoint(&trusted)).then_some(placer)
+        // A view that an earlier version wrote has no such list.
+        let is_trusted =
+            then.trusted.get(&name.to_string()).is_some_and(|users| !placer.roles.is_disjoint(users));
+        // Whoever makes a schema again has every right on the new one, which says nothing of the old.
+        let schema = Object::relation(name).parent();
+        let is_same_schema = self
+            .catalog
+            .acl(&schema)
+            .placed_by
+            .is_none_or(|user| then.schemas_placed_by.get(&name.schema) == Some(&user));
+        let scope = if is_same_schema { schema } else { Object::own_catalog() };
+        let may_change_rows = !then.views_read.contains(&name.to_string())
+            && [Privilege::Insert, Privilege::Delete]
+                .into_iter()
+                .all(|right| self.catalog.allows(&placer, right, &scope));
+        (!is_trusted && !may_change_rows).then_some(placer.id)
+    }
+
+    pub(crate) fn may_read_all(&self, reads: &[Read]) -> bool {
+        self.reader_for(None).is_some_and(|user| reads.iter().all(|(_, name)| self.may_read(&user, name)))
+    }
+
+    /// Someone who has replaced one of the sources of the materialized view whose query `statement` is.
+    pub(crate) fn untrusted_placer_among(&self, reads: &[Read], statement: &Statement) -> Option<UserId> {
+        reads.iter().filter_map(|(view, name)| self.untrusted_placer(statement, view.as_ref(), name)).min()
+    }
+
+    /// What someone has placed stays when they are dropped, and is no more to be trusted for that.
+    fn placer_of_id(&self, id: UserId) -> Principal {
+        self.database.users().principal(id).unwrap_or_else(|| Principal {
+            id,
+            name: "a user who has been dropped".into(),
+            roles: std::sync::Arc::new([id].into()),
+            is_administrator: false,
+        })
     }
 
     /// Fails if another user's view would copy what only this one may see into the table that is being written.
-    pub(crate) async fn check_reads_of_others_views(&self, context: &Context) -> Result<()> {
+    pub(crate) async fn check_reads_of_others_views(
+        &self,
+        statement: &Statement,
+        context: &Context,
+    ) -> Result<()> {
         let reads = reads_of(context);
-        let downwards = || reads.iter().filter_map(|(view, name)| Some((view.as_ref()?, name)));
-        let mut views_by_owner: HashMap<UserId, (Principal, HashSet<&TableRef>)> = HashMap::new();
-        for (view, _) in downwards() {
-            if let Some(owner) = self.reader_for(Some(view))
-                && owner.id != self.user.id
-                && !owner.is_administrator
-            {
-                views_by_owner.entry(owner.id).or_insert((owner, HashSet::new())).1.insert(view);
-            }
-        }
-        for (owner, views) in views_by_owner.into_values() {
-            for name in reachable(views, downwards()) {
-                if self.shows_others_more_than(&owner, name) {
+        // Others can ask for a refresh. Any other statement of an ordinary user stores their rows by their own choice.
+        let is_job = statement.environment.is_some() || self.is_administrator();
+        for (owner, below) in self.reads_by_other_owners(&reads) {
+            let guarded = self.views_that_hide_from(&owner, &below, &reads).filter(|_| is_job);
+            let guarded = reachable(guarded, downwards(&reads));
+            for name in below {
+                if self.shows_others_more_than(&owner, name)
+                    || guarded.contains(name) && gives_the_user(name, context)?
+                {
                     let message = format!(
                         "permission denied: a view of {}'s would store your part of {name}",
                         owner.name
@@ -168,6 +256,30 @@ pub(crate) fn reads_of(context: &Context) -> Vec<&Read> {
     let reads = context.rights.iter().flat_map(|rights| &rights.may_read);
     let reads = reads.filter(|((_, name), is_allowed)| **is_allowed && context.tables.contains_key(name));
     reads.map(|(read, _)| read).collect()
+}
+
+/// From each view to each relation that it names.
+fn downwards<'a>(reads: &[&'a Read]) -> impl Iterator<Item = (&'a TableRef, &'a TableRef)> {
+    reads.iter().filter_map(|(view, name)| Some((view.as_ref()?, name)))
+}
+
+/// Whether `name` is a view that names the session's user, or the table of settings, of which the user is one.
+fn gives_the_user(name: &TableRef, context: &Context) -> Result<bool> {
+    let Some(Table::View(view)) = context.tables.get(name) else {
+        return Ok(name.name == "_settings" && pg_catalog::SCHEMAS.contains(&name.schema.as_str()));
+    };
+    let is_user = |expression: &ast::Expr| {
+        let ast::Expr::Function(call) = expression else { return false };
+        let name = call.name.0.last().and_then(ast::ObjectNamePart::as_ident);
+        name.is_some_and(|name| USER_FUNCTIONS.contains(&crossdock_sql::identifier(name).as_str()))
+    };
+    let stop_at_user = |expression: &ast::Expr| {
+        if is_user(expression) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    };
+    Ok(view
+        .parse(|_| Ok(()))?
+        .query()
+        .is_some_and(|query| ast::visit_expressions(query, stop_at_user).is_break()))
 }
 
 /// `starts`, and all that `edges` lead to from them.

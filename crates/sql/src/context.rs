@@ -43,8 +43,11 @@ pub struct Context {
 pub struct ReadRights {
     /// Whether a view, or with `None` the statement itself, may read a table. For a pair that is missing, the table does not exist.
     pub may_read: HashMap<(Option<TableRef>, TableRef), bool>,
-    /// Views that read what the user may not. The rows that they leave out must reach none of the user's expressions.
+    /// Views that read what the user may not, or the owner of a view above them. The rows that they leave out
+    /// must reach none of that user's expressions.
     pub guarded_views: HashSet<TableRef>,
+    /// Whether some view reads what the user themselves may not.
+    pub is_confidential: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -91,7 +91,7 @@ impl Storage {
     /// The grant that covers `url`, unless that is in the cluster's own tables, and the path in its store.
     fn authorize<'a>(&self, url: &'a str) -> Result<(Option<Arc<Grant>>, &'a str)> {
         let is_covered = |path: &&str| match path.split('/').next() {
-            Some(TABLES_FOLDER) => self.access.covers_own(path),
+            Some(TABLES_FOLDER) => self.access.covers_own(path) && !leads_up(path),
             Some(HISTORY_FOLDER) => self.access.covers_history(),
             _ => false,
         };
@@ -103,18 +103,16 @@ impl Storage {
         let grant = self.access.grant_for(&as_folder).ok_or_else(|| outside(url))?;
         // Our own stores call their bucket `crossdock`, but no grant can reach them.
         let mut in_buckets = self.shards.iter().filter(|shard| shard.is_own_bucket());
-        if in_buckets
-            .any(|shard| as_folder.strip_prefix(&shard.root_url).is_some_and(|rest| rest.starts_with('/')))
-        {
+        if in_buckets.any(|shard| may_be_in(&canonical, &shard.root_url)) {
             return Err(ErrorKind::Forbidden.with(format!("{url} lies among the cluster's own files")));
         }
         let (bucket, path) = split_url(&canonical).ok_or_else(|| outside(url))?;
-        if path.starts_with('/') || path.split('/').any(|part| part == "..") {
+        if path.starts_with('/') || leads_up(path) {
             return Err(outside(url));
         }
         let is_covered = match bucket {
             local::BUCKET => local::is_within(path, &grant),
-            _ => !grant.exceptions.iter().any(|closed| as_folder.starts_with(closed)),
+            _ => !grant.exceptions.iter().any(|closed| may_be_in(&canonical, closed)),
         };
         if !is_covered {
             return Err(outside(url));
@@ -213,6 +211,21 @@ impl Storage {
         }
         Ok(())
     }
+}
+
+/// The names in a path, as the most lenient of S3 services sees them. SeaweedFS takes a backslash for a slash.
+fn names_in(path: &str) -> impl Iterator<Item = &str> {
+    path.split(['/', '\\']).filter(|name| !matches!(*name, "" | "."))
+}
+
+fn leads_up(path: &str) -> bool {
+    names_in(path).any(|name| name == "..")
+}
+
+/// Whether some service would take `url` for `folder`, or for something in it.
+fn may_be_in(url: &str, folder: &str) -> bool {
+    let mut names = names_in(url);
+    names_in(folder).all(|name| names.next() == Some(name))
 }
 
 fn listed(bucket: &str, service: u64, object: ObjectMeta) -> Result<ListedFile> {

@@ -52,8 +52,8 @@ pub(crate) fn incarnation_of(tag: &str) -> Option<u64> {
 }
 
 /// Whether a request to one of our S3 endpoints may be shown to the S3 library at all. That library
-/// gathers a browser's form upload, of up to 5 GiB, before it looks at any signature. It reads no
-/// other body before access is checked, and nothing of ours takes forms.
+/// gathers a browser's form upload, of up to 5 GiB, before it looks at any signature, and waits without end for the
+/// body of a request that claims to be for AWS's token service. It reads no other body before access is checked.
 pub fn may_be_parsed(headers: &http::HeaderMap, method: &http::Method) -> bool {
     let is_form = |value: &http::HeaderValue| {
         value
@@ -62,7 +62,11 @@ pub fn may_be_parsed(headers: &http::HeaderMap, method: &http::Method) -> bool {
             .get(..9)
             .is_some_and(|kind| kind.eq_ignore_ascii_case(b"multipart"))
     };
-    method != http::Method::POST || !headers.get_all(http::header::CONTENT_TYPE).iter().any(is_form)
+    let is_for_tokens =
+        |value: &http::HeaderValue| String::from_utf8_lossy(value.as_bytes()).contains("/sts/aws4_request");
+    let posts_a_form =
+        method == http::Method::POST && headers.get_all(http::header::CONTENT_TYPE).iter().any(is_form);
+    !posts_a_form && !headers.get_all(http::header::AUTHORIZATION).iter().any(is_for_tokens)
 }
 
 /// The S3 secret key. It does not give away the secret that the nodes share.

@@ -305,7 +305,8 @@ impl Connection {
 fn is_bucket(bucket: &str) -> bool {
     match bucket.split_once("://") {
         Some(("file", host)) => host.is_empty(),
-        Some(("s3", name)) => !name.is_empty(),
+        // A key that is written into the URL would be shown wherever that is.
+        Some(("s3", name)) => !name.is_empty() && !name.contains(['@', ':']),
         _ => false,
     }
 }

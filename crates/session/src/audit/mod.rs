@@ -20,7 +20,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use self::files::Files;
-use crate::{Outcome, User};
+use crate::{Outcome, Statement, User};
 
 /// In the schema `system`. Only administrators may read them, or views that they own.
 pub(crate) const TABLES: [&str; 2] = ["audit", "history"];
@@ -127,9 +127,8 @@ pub(crate) fn empty_table() -> Result<arrow::array::RecordBatch> {
 }
 
 impl Entry {
-    /// The text must hold no secret.
-    pub(crate) fn of_sql(mut self, sql: &str) -> Self {
-        self.event.sql = Some(shortened(sql));
+    pub(crate) fn of_statement(mut self, statement: &Statement) -> Self {
+        self.event.sql = Some(shortened(&statement.text_without_secrets()));
         self
     }
 

@@ -62,7 +62,7 @@ impl Statement {
         }
     }
 
-    /// Whether its secrets are known to be left out, or it runs a query, whose text is in the history anyway.
+    /// Whether its secrets are known to be left out, or it runs a query, whose text is in the history anyway, with its secrets masked.
     fn is_understood(&self) -> bool {
         self.parsed.query().is_some() || self.syntax().is_none_or(|syntax| target_of(syntax).is_some())
     }
@@ -82,14 +82,14 @@ impl Entry {
             self.withhold(&first_words(&text), error);
         } else {
             self.event.sql = Some(super::shortened(&text));
-            self.note_error(error);
+            self.note_error(&if statement.has_masked_secrets() { error.withheld() } else { error.clone() });
         }
         is_withheld
     }
 
     fn withhold(&mut self, opening: &str, error: &Error) {
         self.event.sql = Some(format!("{opening} ..."));
-        self.note_error(&error.kind.with("the message is left out, since it may quote a secret"));
+        self.note_error(&error.withheld());
     }
 }
 

@@ -273,7 +273,10 @@ impl Session {
             let table = Object::relation(name);
             match statement.syntax() {
                 Some(ast::Statement::Insert(_)) => self.require_again(Privilege::Insert, &table)?,
-                _ => self.require_again(Privilege::Create, &table.parent())?,
+                _ => {
+                    self.require_again(Privilege::Create, &table.parent())?;
+                    self.catalog.note_placer(&table).await?;
+                }
             }
             append.commit().await
         };

@@ -80,10 +80,9 @@ impl Session {
         let time_zone = Some(self.time_zone_to_store());
         let mut environment = QueryEnvironment {
             time_zone,
-            trusted: self.trusted_with(&named),
             column_names: bound.column_names,
             resolutions: Some(bound.resolutions),
-            ..Default::default()
+            ..self.trust_in(&named, &pinned)
         };
         for node in bound.query.nodes() {
             if let Relation::Scan(scan) = node
@@ -160,7 +159,7 @@ impl Session {
         let environment: QueryEnvironment = environment.transpose().map_err(damaged)?.unwrap_or_default();
         let mut source = statement.with_query(parse_query(query)?)?;
         source.zone_of_literals.clone_from(&environment.time_zone);
-        source.trusted = Some(environment.trusted.clone().into());
+        source.environment = Some(environment.clone().into());
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
             let owner = self.session_of_owner(name)?;
@@ -174,12 +173,22 @@ impl Session {
             if environment.resolutions.as_ref().is_some_and(|first| *first != bound.resolutions) {
                 return Err(meaning_has_changed(name));
             }
-            check_columns_read(name, &environment, &pinned).map(|()| (bound, pinned))
+            check_columns_read(name, &environment, &pinned)?;
+            let reads = reader.reads.lock().clone();
+            let is_confidential = owner.is_some() && !self.may_read_all(&reads);
+            Ok((bound, pinned, reader.untrusted_placer_among(&reads, &source), is_confidential))
         });
-        let (bound, pinned) = plan.await.map_err(without_position)?;
-        let append = self
-            .write(handle, name, &table, &positions_of(&[], table.columns())?, bound.query, pinned)
-            .await?;
+        let (bound, pinned, placer, is_confidential) = plan.await.map_err(without_position)?;
+        // From here on an error may quote rows that only the owner may read.
+        if is_confidential {
+            handle.withhold_error();
+        }
+        let given = positions_of(&[], table.columns())?;
+        let written = self.write(handle, name, &table, &given, bound.query, pinned).await;
+        let append = written.map_err(|error| if is_confidential { error.withheld() } else { error })?;
+        if let Some(placer) = placer {
+            self.catalog.pass_on_placer(name, placer)?;
+        }
         self.catalog.replace(append, urls_of(&table.data_files(None).await?), Rewrite::Exclusive)
     }
 }

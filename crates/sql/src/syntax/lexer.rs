@@ -52,6 +52,17 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     }
 }
 
+/// Each token with its place in `text`, up to the first that is malformed.
+pub fn tokens_with_bytes(text: &str) -> impl Iterator<Item = (Token, std::ops::Range<usize>)> {
+    let mut lexer = Lexer { rest: text, column: 1 };
+    std::iter::from_fn(move || {
+        lexer.skip_blanks().ok()?;
+        let start = text.len() - lexer.rest.len();
+        let token = lexer.token(lexer.rest.chars().next()?).ok()?;
+        Some((token, start..text.len() - lexer.rest.len()))
+    })
+}
+
 /// A script, cut at its semicolons. The parts have no comments before them.
 #[derive(Debug, PartialEq)]
 pub struct Script<'a> {

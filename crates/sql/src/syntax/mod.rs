@@ -14,6 +14,7 @@ mod operators;
 mod primaries;
 mod queries;
 mod rights;
+mod secrets;
 mod statements;
 mod tables;
 mod users;
@@ -33,6 +34,7 @@ pub use lake::{ConnectionChange, ConnectionStatement, Export};
 pub use lexer::{Script, parse_name, split, with_numbered_parameters};
 pub use modifiers::Modifier;
 pub use rights::{ObjectKind, RightsChange};
+pub use secrets::with_secrets_masked;
 pub use users::UserChange;
 
 const MAX_TEXT_BYTES: usize = 4 << 20;

@@ -9,17 +9,20 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use axum::Router;
 use axum::extract::Request;
 use axum::http::{Method, StatusCode};
+use axum::middleware::from_fn;
 use axum::response::IntoResponse;
-use axum::routing::any;
+use axum::routing::post;
+use axum::{Extension, Router};
 use crossdock_catalog::{Object as CatalogObject, Privilege, TABLES_FOLDER};
 use crossdock_protocol::{Error, ErrorKind};
+use crossdock_resources::spawn;
 use crossdock_session::{Database, Entry, User};
 use crossdock_storage::wire::{BUCKET, may_be_parsed};
 use crossdock_storage::{Object as Stored, Storage, Upload};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::dto::*;
@@ -29,12 +32,25 @@ use tokio::sync::{Mutex, Semaphore};
 use uuid::Uuid;
 
 use crate::http::load::SILENCE_LIMIT;
-use crate::http::login::{Payer, Peer};
+use crate::http::login::{Payer, Peer, charge_for_body};
 
 const READ_BYTES: u64 = 1 << 20;
+const READS_AHEAD: usize = 2;
 const MAX_KEYS: usize = 1000;
 /// Each holds about 10 MiB. Further ones wait.
 const MAX_UPLOADS: usize = 32;
+
+const OPERATIONS: [&str; 9] = [
+    "HeadObject",
+    "GetObject",
+    "ListObjectsV2",
+    "PutObject",
+    "DeleteObject",
+    "CreateMultipartUpload",
+    "UploadPart",
+    "CompleteMultipartUpload",
+    "AbortMultipartUpload",
+];
 
 type Answer<T> = S3Result<S3Response<T>>;
 
@@ -53,21 +69,29 @@ pub(super) fn routes(database: &Database) -> Router<Database> {
         key_hasher: RandomState::new(),
     });
     service.set_auth(Keys(database.clone()));
+    service.set_access(Keys(database.clone()));
     // S3 refuses a request whose date is far off, since it may be one that was overheard. Here that would protect
     // nothing: TLS rules it out, and without TLS the key itself is overheard when the catalog hands it out.
     let mut config = S3Config::default();
     config.presigned_url_max_skew_time_secs = u32::MAX;
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     let service = service.build();
-    let serve = any(async move |request: Request| {
+    let users = database.users().clone();
+    let answer = async move |Extension(Peer(peer)), Extension(Payer(payer)), request: Request| {
         if !may_be_parsed(request.headers(), request.method()) {
             return StatusCode::FORBIDDEN.into_response();
         }
-        match service.call(request.map(s3s::Body::http_body_unsync)).await {
-            Ok(response) => response.map(axum::body::Body::new),
-            Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
+        let Ok(response) = service.call(request.map(s3s::Body::http_body_unsync)).await else {
+            return StatusCode::INTERNAL_SERVER_ERROR.into_response();
+        };
+        // Anyone whose signature holds has become the payer.
+        if response.status() == StatusCode::FORBIDDEN && payer.get().is_none() {
+            users.record_refusal("", peer);
         }
-    });
+        response.map(axum::body::Body::new)
+    };
+    // A file is passed on as it comes. The list of its parts, which is posted, is gathered.
+    let serve = post(answer.clone()).layer(from_fn(charge_for_body)).fallback(answer);
     let paths = [format!("/{BUCKET}"), format!("/{BUCKET}/"), format!("/{BUCKET}/{{*key}}")];
     paths.iter().fold(Router::new(), |router, path| router.route(path, serve.clone()))
 }
@@ -78,6 +102,26 @@ struct Keys(Database);
 impl S3Auth for Keys {
     async fn get_secret_key(&self, id: &str) -> S3Result<SecretKey> {
         self.0.users().s3_secret(id).map(|secret| secret.reveal().into()).map_err(failure)
+    }
+}
+
+#[async_trait]
+impl S3Access for Keys {
+    /// This comes before the library gathers a body, which it would even for an operation that we do not have.
+    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
+        let key = request.credentials().ok_or_else(|| s3_error!(AccessDenied))?;
+        let user = self.0.users().s3_user(&key.access_key, key.secret_key.expose()).map_err(failure)?;
+        if !OPERATIONS.contains(&request.s3_op().name()) {
+            return Err(s3_error!(NotImplemented));
+        }
+        if let Some(Payer(payer)) = request.extensions_mut().get() {
+            // This fails for one who has left too many answers unread.
+            payer.get_or_init(|| self.0.allowance(&user)).charge(1).map_err(failure)?;
+        }
+        self.0.audit().wait_for_room(&user).await;
+        let address = request.extensions_mut().get::<Peer>().map(|peer| peer.0);
+        request.extensions_mut().insert(user.at(address));
+        Ok(())
     }
 }
 
@@ -111,15 +155,19 @@ impl S3 for Bucket {
         let content_range =
             asked.as_ref().map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, found.bytes));
         let range = asked.unwrap_or(0..found.bytes);
+        // Those that are read ahead, and the one that the socket is taking.
+        let held_bytes = (range.end - range.start).min((READS_AHEAD as u64 + 1) * READ_BYTES);
+        let charge =
+            self.database.allowance(&self.user_of(&request)?).charge(held_bytes as usize).map_err(failure)?;
+        let chunks = self.read(found.path, range.clone()).inspect(move |_| {
+            let _held_until_the_end = &charge;
+        });
         Ok(S3Response::new(GetObjectOutput {
             content_length: Some((range.end - range.start) as i64),
             content_range,
             last_modified: Some(found.modified.into()),
             e_tag: tag(),
-            body: Some(
-                s3s::Body::http_body_unsync(axum::body::Body::from_stream(self.read(found.path, range)))
-                    .into(),
-            ),
+            body: Some(s3s::Body::http_body_unsync(axum::body::Body::from_stream(chunks)).into()),
             ..Default::default()
         }))
     }
@@ -153,7 +201,7 @@ impl S3 for Bucket {
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
         // After a deletion, Arrow writes a marker that keeps the file's folder in being. Folders need none here.
         if request.input.key.ends_with('/') && request.input.content_length == Some(0) {
-            self.user_of(&request).await?;
+            self.user_of(&request)?;
             return Ok(S3Response::new(PutObjectOutput { e_tag: tag(), ..Default::default() }));
         }
         self.check_writable(&request, &request.input.key).await?;
@@ -232,15 +280,10 @@ impl Bucket {
         self.storage.find(check_readable(key)?).await.map_err(failure)?.ok_or_else(|| s3_error!(NoSuchKey))
     }
 
-    async fn user_of<T>(&self, request: &S3Request<T>) -> S3Result<User> {
-        let key = request.credentials.as_ref().ok_or_else(|| s3_error!(AccessDenied))?;
-        let user =
-            self.database.users().s3_user(&key.access_key, key.secret_key.expose()).map_err(failure)?;
-        if let Some(Payer(payer)) = request.extensions.get() {
-            payer.get_or_init(|| self.database.allowance(&user));
-        }
-        self.database.audit().wait_for_room(&user).await;
-        Ok(user.at(request.extensions.get::<Peer>().map(|peer| peer.0)))
+    /// The body may have been held back since the signature was checked.
+    fn user_of<T>(&self, request: &S3Request<T>) -> S3Result<User> {
+        let user = request.extensions.get().ok_or_else(|| s3_error!(AccessDenied))?;
+        self.database.users().refresh(user).map_err(failure)
     }
 
     /// A folder that is no table's, or not yet, is for those who may read every table.
@@ -250,7 +293,7 @@ impl Bucket {
         action: &'static str,
         key: &str,
     ) -> S3Result<()> {
-        let user = self.user_of(request).await?;
+        let user = self.user_of(request)?;
         let rights = self.database.transaction(&user);
         let object = rights
             .table_in(&table_folder(key))
@@ -265,7 +308,7 @@ impl Bucket {
     }
 
     async fn check_writable<T>(&self, request: &S3Request<T>, key: &str) -> S3Result<()> {
-        let user = self.user_of(request).await?;
+        let user = self.user_of(request)?;
         let action = if request.method == Method::DELETE { "delete file" } else { "upload" };
         self.entry(action, &user, key)
             .note(self.database.transaction(&user).require_trust_with_files())
@@ -293,9 +336,12 @@ impl Bucket {
         let (storage, end) = (self.storage.clone(), range.end);
         let reads = range.step_by(READ_BYTES as usize).map(move |start| {
             let (storage, path) = (storage.clone(), path.clone());
-            async move { storage.get_range(&path, start..end.min(start + READ_BYTES)).await }
+            // As a task, it ends even if the client stops reading. Otherwise it would keep its turn at the store.
+            spawn(async move { storage.get_range(&path, start..end.min(start + READ_BYTES)).await })
         });
-        stream::iter(reads).buffered(2)
+        stream::iter(reads)
+            .buffered(READS_AHEAD)
+            .map(|read| read.map_err(|error| ErrorKind::Internal.with(error.to_string()))?)
     }
 
     async fn receive(&self, path: &str, body: Option<StreamingBlob>) -> S3Result<Upload> {
@@ -358,6 +404,7 @@ fn failure(error: Error) -> S3Error {
         ErrorKind::Forbidden => S3ErrorCode::AccessDenied,
         ErrorKind::InvalidArgument | ErrorKind::Protocol => S3ErrorCode::InvalidArgument,
         ErrorKind::StoreUnavailable => S3ErrorCode::ServiceUnavailable,
+        ErrorKind::OutOfMemory | ErrorKind::Overloaded => S3ErrorCode::SlowDown,
         _ => S3ErrorCode::InternalError,
     };
     S3Error::with_message(code, error.message)

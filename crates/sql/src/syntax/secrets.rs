@@ -1,0 +1,118 @@
+//! Masks the passwords and keys that people write into statements, as other systems have them do.
+//!
+//! Only the contents of strings are masked, so nobody can use this to hide what a statement does.
+
+use std::ops::Range;
+
+use sqlparser::tokenizer::Token;
+
+use super::lexer;
+
+/// How the name of an argument, an option, a column or a URL's parameter ends if its value is a secret.
+const ENDINGS: [&str; 12] = [
+    "password",
+    "passwd",
+    "secret",
+    "token",
+    "credential",
+    "credentials",
+    "signature",
+    "access_key",
+    "access_key_id",
+    "api_key",
+    "private_key",
+    "secret_key",
+];
+const MASK: &str = "...";
+
+/// `None` if `text` shows no sign of a secret.
+pub fn with_secrets_masked(text: &str) -> Option<String> {
+    let lowered = text.to_ascii_lowercase();
+    if !lowered.contains("://") && !ENDINGS.iter().any(|ending| lowered.contains(ending)) {
+        return None;
+    }
+    let mut secrets = Vec::new();
+    let mut follows_name = false;
+    for (token, bytes) in lexer::tokens_with_bytes(text) {
+        follows_name = match token {
+            Token::Word(word) => names_a_secret(&word.value.to_ascii_lowercase()),
+            Token::Eq | Token::RArrow | Token::Assignment => follows_name,
+            Token::SingleQuotedString(_) if follows_name => {
+                secrets.push(bytes);
+                false
+            }
+            Token::SingleQuotedString(_) => {
+                let inside = secrets_in_string(&lowered[bytes.clone()]);
+                secrets.extend(inside.map(|found| bytes.start + found.start..bytes.start + found.end));
+                false
+            }
+            _ => false,
+        };
+    }
+    (!secrets.is_empty()).then(|| masked(text, secrets))
+}
+
+fn names_a_secret(name: &str) -> bool {
+    ENDINGS.iter().any(|ending| name.ends_with(ending))
+}
+
+/// As in `s3://user:SECRET@host/path?token=SECRET` and `host=there password=SECRET`.
+fn secrets_in_string(string: &str) -> impl Iterator<Item = Range<usize>> {
+    let mut start = 0;
+    let words = string.split(|character: char| character.is_ascii_whitespace() || "'&;?".contains(character));
+    words.filter_map(move |word| {
+        let offset = start;
+        start += word.len() + 1;
+        let found = value_of_secret_parameter(word).or_else(|| password_of_url(word))?;
+        (!found.is_empty()).then(|| offset + found.start..offset + found.end)
+    })
+}
+
+fn value_of_secret_parameter(word: &str) -> Option<Range<usize>> {
+    let (name, _) = word.split_once('=')?;
+    // In a path it is a folder's name.
+    (names_a_secret(name) && !name.contains('/')).then(|| name.len() + 1..word.len())
+}
+
+/// A key for S3 may itself hold slashes, so it is taken to reach to the last `@`.
+fn password_of_url(word: &str) -> Option<Range<usize>> {
+    let user = word.find("://")? + "://".len();
+    let colon = user + word[user..].find([':', '/'])?;
+    word[colon..].starts_with(':').then_some(colon + 1..word.rfind('@')?)
+}
+
+/// `secrets` are in order, and do not overlap.
+fn masked(text: &str, secrets: Vec<Range<usize>>) -> String {
+    let mut shown = String::new();
+    let mut end = 0;
+    for secret in secrets {
+        shown.extend([&text[end..secret.start], MASK]);
+        end = secret.end;
+    }
+    shown + &text[end..]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_strings_that_are_marked_as_secrets_are_masked() {
+        for (text, expected) in [
+            (
+                "SELECT f('é', Secret_Access_Key => e'a\\'b', x => 'c')",
+                Some("SELECT f('é', Secret_Access_Key => ..., x => 'c')"),
+            ),
+            ("UPDATE t SET \"password\" = $$a$$", Some("UPDATE t SET \"password\" = ...")),
+            (
+                "TABLE 's3://é:a/b@host/x?y=1&X-Amz-Signature=é'",
+                Some("TABLE 's3://é:...@host/x?y=1&X-Amz-Signature=...'"),
+            ),
+            ("SELECT f('host=h password=a port=1')", Some("SELECT f('host=h password=... port=1')")),
+            ("TABLE 'http://a@host:80/token=1/x.csv'", None),
+            ("SELECT /* password = ' */ token = other FROM secret /* ' */", None),
+        ] {
+            assert_eq!(with_secrets_masked(text).as_deref(), expected, "{text}");
+        }
+    }
+}

@@ -1,0 +1,26 @@
+# A list of permitted rows can still be replaced by a detour
+
+Security hole. Fixed.
+
+**How it showed.** A view shows the rows whose key is in `allowed`. Users who could not change that list read every row, after they
+
+- dropped its schema and made it again;
+- replaced it, where it was a view in a schema whose tables they could write to;
+- replaced its source and refreshed it, where it was a materialized view;
+- dropped it and made it again, where it was in an attached catalog;
+- replaced it and then added a column, where the view came from an earlier version.
+
+Dropping the user who had replaced a list also lifted the refusal for everyone else.
+
+**Cause.** [The first fix](replacing-a-table-opens-what-a-view-hides.md) took anyone who could change rows in the schema at that moment to gain nothing,
+followed only plain views, and forgot a user who was dropped.
+
+**Fix.** Whoever cannot read every table is always noted, for schemas and attached tables too, and the view judges. A right to change rows counts only for what
+was a table when the view was written, in the schema that it had then. A refresh passes the note on to its materialized view.
+
+**Cost.** Two new members in a view's record. If the only claim of a table's last replacer was their right to change rows, and they lose that or are
+dropped, the view is refused until the table is replaced or the view is created again.
+
+**Test.** `tests/clients/test_rights.py::test_replacing_a_list_by_a_detour_shows_no_hidden_row_even_once_its_maker_is_dropped`,
+`tests/test_stored_sql.py::test_changing_a_replaced_table_does_not_make_an_old_view_accept_it`,
+`tests/test_attached_faults.py::test_replacing_an_attached_table_shows_no_row_that_a_view_hides`
