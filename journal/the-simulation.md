@@ -40,9 +40,10 @@ Those faults are all or nothing, and they pass, so the simulation missed every h
 kind of run harms up to half of 2 to 16 workers for good: disks and uploads hang, keys are wrong, workers flap, peers and stores are lost together.
 Besides, any two workers may be cut off from each other, one may be larger, a second store may be lost, and one user's tasks may never
 end. Those are cancelled only when every other query has ended, and each must end well within ten minutes,
-not counting the time that the winners of long tasks ran.
+not counting the time during which the winner of some long task was running. A third kind spares nobody: the endless queries belong to the
+users of the finite ones, and the large worker may be among the harmed.
 
-CI runs 3,000 of these too. A million take about an hour of CPU:
+CI runs 3,000 of each. A million take about an hour of CPU:
 
     FIRST_SEED=1000000 SEEDS=1000000 cargo test --release -p crossdock-scheduler --test scheduler every_finite_query
 

@@ -101,6 +101,17 @@ def test_large_reports_do_not_cost_the_workers_their_leases(network, start_clust
     assert tasks(cluster, "state = 'lost'") == 0
 
 
+def test_large_reports_do_not_cost_the_workers_their_leases_on_a_very_slow_link(network, start_cluster):
+    """What TCP alone would queue for this link takes longer to drain than a lease lasts."""
+    cluster = start_cluster(workers=3, cores=8, memory_mib=2048, network=network)
+    network.cap_receiving(cluster.coordinator, mbit=4)
+    sql = "SELECT gen_random_uuid()::text FROM generate_series(1, 500000) s(n) WHERE n % 10 = 0"
+    jobs = [Running(cluster, sql, {"crossdock.task_bytes": 1 << 40}) for _ in range(24)]
+    assert all(len(job.rows()) == 50_000 for job in jobs)
+    assert received_bytes(cluster.coordinator) > len(jobs) * 50_000 * 15, "the reports were small"
+    assert tasks(cluster, "state = 'lost'") == 0
+
+
 def test_our_clients_notice_a_coordinator_whose_machine_went_while_they_were_sending(network, start_cluster, tmp_path):
     """The shell sends a statement just after the loss, and a load is in the middle of its upload. They share the wait."""
     cluster, (keyboard, terminal), screen = start_cluster(workers=1, network=network), pty.openpty(), bytearray()

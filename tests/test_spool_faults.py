@@ -36,12 +36,39 @@ def test_a_limited_result_that_is_lost_while_it_is_read_is_computed_again(start_
     assert tasks(cluster, "cause = 'recomputation'")
 
 
-def test_a_partly_sent_task_that_comes_out_differently_fails_its_query(start_cluster):
+def test_a_partly_sent_task_draws_the_same_again(start_cluster):
     cluster = start_cluster(workers=2, cores=1)
-    client = paused_reader(cluster, f"{EXPORT} WHERE random() < 0.9", {"crossdock.task_bytes": 1 << 40})
+    sql = f"SELECT n, gen_random_uuid(), ARRAY[random(), NULL] FROM generate_series(1, {ROWS // 2}) s(n) WHERE random() < 0.9"
+    client = paused_reader(cluster, sql, {"crossdock.task_bytes": 1 << 40})
     lose_the_spool_and_the_copies(cluster)
-    numbers, _ = numbers_and_error(client)
-    assert client.sqlstate == "XX001" and numbers == sorted(set(numbers))
+    numbers, error = numbers_and_error(client)
+    assert error is None and numbers == sorted(set(numbers)) and 0.895 < len(numbers) / (ROWS // 2) < 0.905
+    assert tasks(cluster, "cause = 'recomputation'")
+
+
+@pytest.mark.parametrize("sql", [
+    f"{EXPORT} ORDER BY random()",
+    f"""SELECT n, md5(n::text) FROM (SELECT n, row_number() OVER (PARTITION BY lot ORDER BY n) AS nth
+        FROM (SELECT n, floor(random() * 500) AS lot FROM generate_series(1, {ROWS}) s(n)) drawn) dealt WHERE nth > 0""",
+], ids=["shuffled", "dealt"])
+def test_a_partly_sent_result_whose_order_is_random_is_computed_again(start_cluster, sql):
+    cluster = start_cluster(workers=2, cores=1)
+    client = paused_reader(cluster, sql)
+    lose_the_spool_and_the_copies(cluster)
+    numbers, error = numbers_and_error(client)
+    assert error is None and sorted(numbers) == list(range(1, ROWS + 1))
+    assert tasks(cluster, "stage = 1 AND cause = 'recomputation'")
+
+
+def test_a_partly_sent_task_is_computed_again_by_a_smaller_worker(start_cluster):
+    cluster = start_cluster(workers=1, cores=1, memory_mib=1024)
+    worker = cluster.workers[0]
+    client = paused_reader(cluster, EXPORT, {"crossdock.task_bytes": 1 << 40})
+    worker.options[worker.options.index("--memory") + 1] = "192MiB"
+    lose_the_spool_and_the_copies(cluster)
+    numbers, error = numbers_and_error(client)
+    assert error is None and numbers == list(range(1, ROWS + 1))
+    assert tasks(cluster, "cause = 'recomputation'")
 
 
 @pytest.mark.parametrize("statement", ["{}", "CREATE TABLE t AS {}"], ids=["a read", "a write"])

@@ -116,3 +116,6 @@ def test_a_repeated_lookup_goes_to_the_worker_that_has_its_file(start_cluster, h
             assert len(cluster.query(f"SELECT * FROM events WHERE event_id = {id}")) == 1
         fetched.append(cluster.value("SELECT sum(fetched_bytes) FROM system.queries WHERE sql LIKE 'SELECT * FROM events%'"))
     assert 0 < fetched[-1] < 2 * fetched[0]
+    # With no regard for files, every lone task would go to the same idle worker, and fetch as little.
+    assert cluster.value("""SELECT count(DISTINCT worker_id) FROM system.tasks JOIN system.queries USING (query_id)
+                            WHERE sql LIKE 'SELECT * FROM events%'""") > 1

@@ -236,3 +236,13 @@ def test_a_huge_error_message_fails_only_its_own_query(start_cluster):
         query.rows()
     assert len(str(raised.value)) < 20_000
     assert cluster.query("SELECT worker_id FROM system.workers ORDER BY 1") == workers
+
+
+def test_a_users_heavy_query_gets_a_slot_beside_their_own_endless_ones(start_cluster):
+    cluster = start_cluster(workers=1, cores=1)
+    runaways = [Running(cluster, ONE_ENDLESS_TASK) for _ in range(2)]
+    wait_until(lambda: cluster.value("SELECT count(*) FROM system.tasks WHERE state = 'running'") == len(runaways), "the runaways to start")
+    wait_until(lambda: cluster.value("SELECT min(elapsed_seconds) FROM system.queries WHERE sql = %s", [ONE_ENDLESS_TASK]) > 3,
+               "the runaways to prove long")
+    job = Running(cluster, "SELECT count(*) FROM generate_series(1, 2000000000) s(n) WHERE n % 7 = 0")
+    job.wait_until(lambda: cluster.value("SELECT count(*) FROM system.tasks WHERE state = 'committed'"), "a task of the heavy query had ended")

@@ -1,13 +1,15 @@
-# On one or two workers, a finite query can starve beside queries that never end
+# A query computes its inputs again for each output that the store has lost
 
-Hang. Open.
+Hang. Fixed.
 
 **How it showed.** Two seeds in a million of the simulation with partial faults ended with a finite query unfinished after ten
-minutes. In one, two workers ran four endless queries. In the other, the only worker that was well ran one, and the finite query
-needed 1.5 GiB.
+minutes, on one or two workers that also ran endless queries. It looked like starvation, but the query was busy all the time.
 
-**Cause.** Not yet known. It may be that of [a user's own endless queries](endless-queries-hold-up-their-own-user.md).
+**Cause.** A store had lost many outputs of one stage, and each was missed only when it was read. The stage's inputs were computed
+again for the first, deleted as soon as the stage was whole, and computed again for the second: 16 times in one of the runs.
 
-**Fix.** None has been tried.
+**Fix.** A stage whose stored output has been damaged keeps its inputs for as long as it is needed itself.
 
-**Test.** `tests/known_issues/test_scheduling.py::test_every_finite_query_of_the_simulation_ends`
+**Cost.** After such damage, the inputs stay in the spool or on the workers for longer.
+
+**Test.** The script `damaged_result_keeps_its_input`, and both seeds in `inputs_are_not_computed_again_for_each_lost_output`.

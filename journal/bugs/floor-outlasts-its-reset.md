@@ -8,4 +8,5 @@ Broken promise. Fixed.
 
 **Fix.** It is told with each query, and zero removes the floor.
 
-**Test.** The script `more_users_than_slots` holds the scheduler's half. Nothing tests the coordinator's.
+**Test.** The script `more_users_than_slots` holds the scheduler's half, and
+`a_users_floor_goes_with_their_first_query_that_has_none` the coordinator's.

@@ -9,6 +9,7 @@ times a second, until the task had been started 1,000 times. Each try logged the
 worker.
 
 **Fix.** An error's message and hint lose their middle where they are made, beyond 16 KiB. A manifest that is too large to send fails its
-task with 54001 for the same reason; no test reaches that size.
+task with 54001 for the same reason.
 
-**Test.** `tests/test_worker_faults.py::test_a_huge_error_message_fails_only_its_own_query`
+**Test.** `tests/test_worker_faults.py::test_a_huge_error_message_fails_only_its_own_query`, and
+`a_manifest_that_is_too_large_to_send_fails_only_its_attempt` in the worker's tests.

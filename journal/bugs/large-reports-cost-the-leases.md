@@ -1,6 +1,6 @@
 # Large reports cost the workers their leases
 
-Hang. Partly fixed.
+Hang. Fixed.
 
 **How it showed.** 24 queries each sent 0.8 MB of rows in their reports, over a link of 20 Mbit/s. 51 attempts were lost with their leases,
 and were run and sent again.
@@ -8,11 +8,10 @@ and were run and sent again.
 **Cause.** [Large tasks](large-tasks-cost-the-leases.md) were sent in parts, but in the other direction heartbeats still queued behind whole reports.
 
 **Fix.** A worker sends a large message in parts of 32 KiB, which heartbeats pass. Those of a draining worker do not, since it leaves
-once one is answered. No heartbeat can pass what the network itself has queued: at 4 Mbit/s with a deep queue, one run in twelve still lost a lease.
+once one is answered. That was not enough: no heartbeat can pass what the socket and the network have queued, and at 4 Mbit/s one run in
+twelve still lost a lease. So each part is acknowledged, in both directions, and the sender has only as many under way as are
+acknowledged within 200 ms.
 
-**Cost.** A new message, `Part`.
+**Cost.** New messages, `Part` and `PartReceived`. After a pause, a task or a report of a megabyte takes four more round trips.
 
-**Test.** `tests/test_partial_faults.py::test_large_reports_do_not_cost_the_workers_their_leases`
-
-**What is left.** At 4 Mbit/s a lease was still lost in one run of twelve or more, probably in the link's own queue. That race is in
-`tests/known_issues/test_scheduling.py`.
+**Test.** `tests/test_partial_faults.py::test_large_reports_do_not_cost_the_workers_their_leases`, and the same `_on_a_very_slow_link`.

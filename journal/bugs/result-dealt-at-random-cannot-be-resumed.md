@@ -1,14 +1,17 @@
-# A partly sent result that was dealt at random fails if its spool is lost
+# A partly sent result that depends on `random()` fails if its spool is lost
 
-Broken promise. Open.
+Broken promise. Fixed.
 
-**How it showed.** XX001 after a store lost its spool, for a result whose rows are always the same, but pass through a window that is
-partitioned by `random()`. Its client had some rows already. It never gets a wrong or repeated one.
+**How it showed.** XX001 after a store lost its spool, for an export with `ORDER BY random()`, or with a window that is
+partitioned by `random()`. Its client had some rows already. It never got a wrong or repeated one.
 
-**Cause.** The stage that calls `random()` has to run again, and deals the rows to other tasks. A result is resumed by position, and the
-client's rows are no longer the first ones. The engine cannot know that this query's set of rows is the same.
+**Cause.** The stage that calls `random()` has to run again, and drew other numbers. So the client's rows were no longer the first ones.
 
-**Fix.** None has been tried. It needs either a seed for each task's `random()` and the same order of input each time, or a record of
-every row that was sent. The query can be sent again.
+**Fix.** Each attempt is given a seed for `random()` and `gen_random_uuid()`. Once the client has rows, a task that is computed again
+gets the seed that it won with. Nothing rests on that: its output is still compared with the old.
 
-**Test.** `tests/known_issues/test_scheduling.py::test_a_partly_sent_result_that_was_dealt_at_random_is_computed_again`.
+**Cost.** A task's assignment has 16 more bytes.
+
+**Test.** In `tests/test_spool_faults.py`, `test_a_partly_sent_result_whose_order_is_random_is_computed_again` and
+`test_a_partly_sent_task_draws_the_same_again`. That other rows still end in XX001 is held by
+`a_partly_sent_task_goes_on_only_if_it_begins_with_the_rows_that_were_sent` in the coordinator's tests.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_catalog::{Awaited, Catalog};
-use crossdock_link::{Listener, MAX_MESSAGE_BYTES, Receiver, Sender};
+use crossdock_link::{Listener, MAX_MESSAGE_BYTES, MAX_PARTS_UNDER_WAY, Receiver, Sender};
 use crossdock_plan::Relation;
 use crossdock_planner::{Outputs, Stage};
 use crossdock_protocol::messages::{
@@ -262,8 +262,10 @@ impl Host {
             return self.doubt_the_stores(remembered, &registration.host, refusal);
         }
         self.catalog.add_witness(registration.host.clone());
-        // Room for a start and a stop in every slot, and for the leases of a worker that is not reading.
-        let (outbox, outgoing) = mpsc::channel(256 + 16 * registration.cores.min(4096) as usize);
+        // Room for a start and a stop in every slot, for receipts, and for the leases of a worker that is not reading.
+        let (outbox, outgoing) =
+            mpsc::channel(256 + MAX_PARTS_UNDER_WAY + 16 * registration.cores.min(4096) as usize);
+        let (receipts, incoming_receipts) = mpsc::channel(MAX_PARTS_UNDER_WAY);
         let expelled = CancellationToken::new();
         let mut checkpoints = self.catalog.checkpoints();
         let checkpoint = *checkpoints.borrow_and_update();
@@ -272,8 +274,8 @@ impl Host {
         let worker = self.control.join(registration, outbox.clone(), expelled.clone(), welcome);
         tracing::info!(%worker, %peer, "a worker joined");
         let reason = tokio::select! {
-            error = self.listen(worker, receiver) => error,
-            error = self.speak(worker, sender, outgoing) => error,
+            error = self.listen(worker, receiver, outbox.clone(), receipts) => error,
+            error = self.speak(worker, sender, outgoing, incoming_receipts) => error,
             () = tell_of_commits(checkpoints, outbox) => expulsion(),
             () = expelled.cancelled() => expulsion(),
         };
@@ -300,10 +302,17 @@ impl Host {
         }
     }
 
-    async fn listen(&self, worker: WorkerId, mut receiver: Receiver<ToCoordinator>) -> Error {
+    /// `receipts` gets one for each part of a task that the worker has received.
+    async fn listen(
+        &self,
+        worker: WorkerId,
+        mut receiver: Receiver<ToCoordinator>,
+        outbox: mpsc::Sender<Outgoing>,
+        receipts: mpsc::Sender<()>,
+    ) -> Error {
         let mut parts = Vec::new();
         loop {
-            match receive_whole(&mut receiver, &mut parts).await {
+            match receive_whole(&mut receiver, &mut parts, &outbox).await {
                 Ok(ToCoordinator::Heartbeat(heartbeat)) => self.control.hear(worker, heartbeat),
                 Ok(ToCoordinator::Finished { attempt, outcome, usage, profile, unreadable_input }) => {
                     self.control.finish(worker, attempt, outcome, usage, profile, unreadable_input);
@@ -311,6 +320,7 @@ impl Host {
                 Ok(ToCoordinator::Uploaded { attempt, scope, outcome }) => {
                     self.control.finish_upload(worker, attempt, scope, outcome);
                 }
+                Ok(ToCoordinator::PartReceived) => _ = receipts.try_send(()),
                 Ok(ToCoordinator::Register(_) | ToCoordinator::Inquire | ToCoordinator::Announce(_)) => {
                     return ErrorKind::Protocol.with("it registered twice");
                 }
@@ -329,6 +339,7 @@ impl Host {
         worker: WorkerId,
         mut sender: Sender<ToWorker>,
         mut outgoing: mpsc::Receiver<Outgoing>,
+        mut receipts: mpsc::Receiver<()>,
     ) -> Error {
         let mut waiting = Vec::new();
         let mut preparing = FuturesOrdered::new();
@@ -345,7 +356,8 @@ impl Host {
                     attempts.pop_front();
                     queue.extend(prepared);
                 }
-                () = std::future::ready(()), if !queue.is_empty() => {}
+                Some(()) = receipts.recv() => queue.window.note_received(),
+                () = std::future::ready(()), if queue.is_ready() => {}
             }
             for next in waiting.drain(..) {
                 let attempt = match next {
@@ -365,7 +377,7 @@ impl Host {
                     queue.extend(prepared);
                 }
             }
-            if !queue.is_empty()
+            if queue.is_ready()
                 && let Err(error) = sender.send_all(&queue.take_batch()).await
             {
                 return error;
@@ -455,7 +467,11 @@ fn another_cluster(ours: ClusterId, theirs: ClusterId) -> Error {
 }
 
 /// The next message that has come in full. `parts` holds what has come of a large one, which others may pass.
-async fn receive_whole(receiver: &mut Receiver<ToCoordinator>, parts: &mut Vec<u8>) -> Result<ToCoordinator> {
+async fn receive_whole(
+    receiver: &mut Receiver<ToCoordinator>,
+    parts: &mut Vec<u8>,
+    outbox: &mpsc::Sender<Outgoing>,
+) -> Result<ToCoordinator> {
     loop {
         let message = receiver.receive().await?;
         let ToCoordinator::Part { bytes, is_last } = message else { return Ok(message) };
@@ -463,6 +479,7 @@ async fn receive_whole(receiver: &mut Receiver<ToCoordinator>, parts: &mut Vec<u
             return Err(ErrorKind::Protocol.with("the parts of a message are too large"));
         }
         parts.extend_from_slice(&bytes);
+        outbox.try_send(Outgoing::Message(ToWorker::PartReceived)).map_err(|_| expulsion())?;
         if is_last {
             return crossdock_link::decode(&std::mem::take(parts));
         }

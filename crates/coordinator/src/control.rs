@@ -276,7 +276,7 @@ impl Control {
     /// The client is about to get rows. Returns false if the result has started over since they were made.
     pub(crate) fn begin_sending(&self, query: QueryId, restarts: u32) -> bool {
         let state = &mut *self.state.lock();
-        let is_current = state.change_run(query, |run| run.result_restarts() == restarts) == Some(true);
+        let is_current = state.change_run(query, |run| run.begin_sending(restarts)) == Some(true);
         if is_current {
             self.apply(state, Event::RowsSent(query), None);
         }
@@ -418,6 +418,7 @@ impl State {
         let Some(run) = self.runs.get_mut(&attempt.query()) else { return };
         let (stage, inline_bytes) = run.attempt_started(attempt);
         let memory_bytes = run.usable_bytes(attempt, cause, granted_bytes);
+        let seed = run.seed_for(attempt);
         run.record.attempt_started(attempt, worker, cause, memory_bytes);
         if cause == AttemptCause::Recomputation {
             run.note_recomputation(stage.id);
@@ -427,6 +428,7 @@ impl State {
             attempt,
             task: Default::default(),
             memory_bytes,
+            seed,
             inline_bytes: if may_inline { inline_bytes } else { 0 },
             placement: self.placement(&stage),
             priority,

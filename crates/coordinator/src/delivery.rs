@@ -2,7 +2,7 @@
 //!
 //! Rows are sent only from committed output, and only once the scheduler has said that no loss of workers
 //! could call for it to be computed again. The store may still lose it. Then a task of which the client has
-//! no row simply runs again, and one of which it has some goes on only if it writes the very same bytes.
+//! no row simply runs again, and one of which it has some goes on only if it begins with those very rows.
 //! So no retry can repeat or withdraw a row.
 
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use crossdock_planner::Stage;
-use crossdock_protocol::{Error, ErrorKind, Fingerprint, Manifest, Result, StageId};
+use crossdock_protocol::{Error, ErrorKind, Manifest, Result, StageId};
 use crossdock_resources::Resources;
 use tokio::runtime::Handle;
 
@@ -18,6 +18,7 @@ use crate::admission::Turn;
 use crate::control::Control;
 use crate::driver::Driver;
 use crate::limits::Permits;
+use crate::prefix::Prefix;
 use crate::rows::Rows;
 use crate::run::{Delivery, Run};
 use crate::{Coordinator, Pinned};
@@ -42,7 +43,7 @@ pub(crate) struct Delivering {
     /// The first task that is not being read, and has not been.
     next_task: u32,
     /// Set if the client has some rows of that task, from an output that was then lost.
-    partly_sent: Option<PartlySent>,
+    partly_sent: Option<Prefix>,
     read_bytes: u64,
     reading: Option<Reading>,
     /// It ends at the first rows. From then on the client sets the pace, and must not keep others waiting.
@@ -52,18 +53,15 @@ pub(crate) struct Delivering {
     _permits: Option<Permits>,
 }
 
-struct PartlySent {
-    rows: u64,
-    fingerprint: Fingerprint,
-}
-
 /// Some result tasks' output.
 struct Reading {
     outputs: Vec<Arc<Manifest>>,
     rows: Rows,
-    /// Counted from the start of `outputs`. More may have been sent than read, by an earlier reading.
-    read_rows: u64,
-    sent_rows: u64,
+    /// How many of `outputs` have been read in full, and what has been read of the next.
+    done: usize,
+    read: Prefix,
+    /// What an earlier reading has sent of the first output, until this one has got as far.
+    sent: Option<Prefix>,
 }
 
 impl Delivering {
@@ -95,10 +93,14 @@ impl Delivering {
     pub(crate) async fn next(&mut self) -> Result<Option<RecordBatch>> {
         loop {
             if let Some(mut reading) = self.reading.take() {
-                match reading.next().await {
+                match reading.rows.next().await {
                     Ok(Some(batch)) if self.may_send() => {
+                        let unsent = reading.take_unsent(&batch)?;
                         self.reading = Some(reading);
-                        return Ok(Some(batch));
+                        if unsent.num_rows() > 0 {
+                            return Ok(Some(unsent));
+                        }
+                        continue;
                     }
                     Ok(Some(_)) => {}
                     Ok(None) => self.finish(&reading),
@@ -128,19 +130,15 @@ impl Delivering {
     }
 
     async fn begin(&mut self, outputs: Vec<Arc<Manifest>>) -> Result<()> {
-        let sent_rows = match self.partly_sent.take() {
-            None => 0,
-            Some(sent) if sent.fingerprint == outputs[0].fingerprint => sent.rows,
-            Some(_) => {
-                let message = "a part of the result is damaged in the store, and cannot be computed again with the same rows";
-                return Err(ErrorKind::Corrupt.with(message).with_hint("Send the query again."));
-            }
-        };
+        let sent = self.partly_sent.take();
+        if sent.is_some_and(|sent| sent.rows > outputs[0].rows()) {
+            return Err(contradiction());
+        }
         self.turn = None;
         self.next_task += outputs.len() as u32;
         self.charge_for(&outputs).await?;
         let rows = read(&self.driver, &outputs, &self.types);
-        self.reading = Some(Reading { outputs, rows, read_rows: 0, sent_rows });
+        self.reading = Some(Reading { outputs, rows, done: 0, read: Prefix::default(), sent });
         Ok(())
     }
 
@@ -154,16 +152,8 @@ impl Delivering {
     fn have_recomputed(&mut self, reading: &Reading, error: Error) -> Result<()> {
         let Some(unreadable) = reading.rows.unreadable_input() else { return Err(error) };
         self.control().report_unreadable_result(unreadable, error);
-        self.next_task -= reading.outputs.len() as u32;
-        let mut rows = reading.sent_rows;
-        for output in &reading.outputs {
-            if rows < output.rows() {
-                self.partly_sent = (rows > 0).then_some(PartlySent { rows, fingerprint: output.fingerprint });
-                break;
-            }
-            rows -= output.rows();
-            self.next_task += 1;
-        }
+        self.next_task -= (reading.outputs.len() - reading.done) as u32;
+        self.partly_sent = reading.sent.or(Some(reading.read).filter(|read| read.rows > 0));
         Ok(())
     }
 
@@ -184,18 +174,44 @@ impl Delivering {
 }
 
 impl Reading {
-    /// The next rows that have not been sent. They count as sent from now on.
-    async fn next(&mut self) -> Result<Option<RecordBatch>> {
-        while let Some(batch) = self.rows.next().await? {
-            self.read_rows += batch.num_rows() as u64;
-            if self.read_rows > self.sent_rows {
-                let new_rows = (self.read_rows - self.sent_rows) as usize;
-                self.sent_rows = self.read_rows;
-                return Ok(Some(batch.slice(batch.num_rows() - new_rows, new_rows)));
-            }
+    /// The rows of the next batch that have not been sent. They count as sent from now on.
+    fn take_unsent(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
+        let Some(sent) = self.sent else {
+            self.note_sent(batch.clone())?;
+            return Ok(batch.clone());
+        };
+        let repeated = batch.num_rows().min((sent.rows - self.read.rows) as usize);
+        self.read.extend(&batch.slice(0, repeated))?;
+        let rest = batch.slice(repeated, batch.num_rows() - repeated);
+        if self.read.rows < sent.rows {
+            return Ok(rest);
         }
-        Ok(None)
+        if self.read != sent {
+            return Err(contradiction());
+        }
+        self.sent = None;
+        self.take_unsent(&rest)
     }
+
+    /// Only a task that is left partly sent needs its rows remembered.
+    fn note_sent(&mut self, mut batch: RecordBatch) -> Result<()> {
+        while let Some(output) = self.outputs.get(self.done) {
+            let unread = (output.rows() - self.read.rows) as usize;
+            if batch.num_rows() < unread {
+                return self.read.extend(&batch);
+            }
+            batch = batch.slice(unread, batch.num_rows() - unread);
+            self.done += 1;
+            self.read = Prefix::default();
+        }
+        Ok(())
+    }
+}
+
+fn contradiction() -> Error {
+    let message =
+        "a part of the result is damaged in the store, and cannot be computed again with the same rows";
+    ErrorKind::Corrupt.with(message).with_hint("Send the query again.")
 }
 
 pub(crate) fn read(driver: &Driver, outputs: &[Arc<Manifest>], types: &[DataType]) -> Rows {

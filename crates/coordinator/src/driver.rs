@@ -111,18 +111,23 @@ impl Driver {
 
     /// The rows of the last stage of a plan that has no client. `None` if they are too large.
     pub(crate) async fn rows_of(&self, last: &Stage) -> Result<Option<RecordBatch>> {
-        let outputs = self.winners(last.id).await?;
-        if outputs.iter().map(|output| output.decoded_bytes).sum::<u64>() > MAX_SCOUTED_BYTES {
-            self.control().release(last.id);
-            return Ok(None);
+        self.winners(last.id).await?;
+        loop {
+            let outputs = self.until(|run| run.output_of(last.id)).await?;
+            if outputs.iter().map(|output| output.decoded_bytes).sum::<u64>() > MAX_SCOUTED_BYTES {
+                self.control().release(last.id);
+                return Ok(None);
+            }
+            let mut rows = read(self, &outputs, &last.fragment.types());
+            match (rows.read_all().await, rows.unreadable_input()) {
+                (Ok(batches), _) => {
+                    self.control().release(last.id);
+                    return Ok(Some(concat_batches(&last.fragment.schema(), &batches)?));
+                }
+                (Err(error), Some(unreadable)) => self.control().report_unreadable_result(unreadable, error),
+                (Err(error), None) => return Err(error),
+            }
         }
-        let mut rows = read(self, &outputs, &last.fragment.types());
-        let mut batches = Vec::new();
-        while let Some(batch) = rows.next().await? {
-            batches.push(batch);
-        }
-        self.control().release(last.id);
-        Ok(Some(concat_batches(&last.fragment.schema(), &batches)?))
     }
 
     async fn winners(&self, stage: StageId) -> Result<Vec<Arc<Manifest>>> {

@@ -33,6 +33,7 @@ mod load;
 mod local;
 mod meter;
 mod planning;
+mod prefix;
 mod record;
 mod registry;
 mod rows;

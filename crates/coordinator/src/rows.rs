@@ -141,6 +141,14 @@ impl Rows {
         }
         Ok(self.ready.pop_front())
     }
+
+    pub(crate) async fn read_all(&mut self) -> Result<Vec<RecordBatch>> {
+        let mut batches = Vec::new();
+        while let Some(batch) = self.next().await? {
+            batches.push(batch);
+        }
+        Ok(batches)
+    }
 }
 
 impl Drop for Rows {

@@ -11,6 +11,7 @@ use crossdock_protocol::{
 };
 use crossdock_scheduler::AttemptCause;
 use tokio::sync::Notify;
+use uuid::Uuid;
 
 use crate::record::Record;
 
@@ -41,16 +42,18 @@ pub(crate) struct Run {
     stopped: bool,
     /// Whether the client may read the result's winners.
     is_delivering: bool,
+    has_sent_rows: bool,
     /// How often the result has been discarded, which happens only before any row is sent.
     result_restarts: u32,
 }
 
-/// What a running attempt has spooled, what it may yet send inline, and what memory it may use.
+/// What a running attempt has spooled, what it may yet send inline, what memory it may use, and its seed.
 #[derive(Clone, Copy, Default)]
 struct Running {
     memory_bytes: u64,
     spooled_bytes: u64,
     inline_bytes: u64,
+    seed: u128,
 }
 
 struct StageRun {
@@ -61,6 +64,8 @@ struct StageRun {
     output: Option<Arc<[Arc<Manifest>]>>,
     /// By task: the memory of its latest winner, even if that is forgotten.
     winning_bytes: HashMap<u32, u64>,
+    /// Likewise its seed.
+    winning_seeds: HashMap<u32, u128>,
     /// Known once it has been complete.
     tasks: Option<u32>,
     held_bytes: u64,
@@ -110,6 +115,7 @@ impl Run {
             first_attempt_bytes,
             stopped: false,
             is_delivering: false,
+            has_sent_rows: false,
             result_restarts: 0,
         }
     }
@@ -148,6 +154,7 @@ impl Run {
             winners: BTreeMap::new(),
             output: None,
             winning_bytes: HashMap::new(),
+            winning_seeds: HashMap::new(),
             tasks: None,
             held_bytes: 0,
             spooled_bytes: 0,
@@ -204,6 +211,15 @@ impl Run {
         usable_bytes
     }
 
+    /// Once the client has rows, a task that is computed again must not contradict them, so it draws what it drew before.
+    pub(crate) fn seed_for(&mut self, attempt: AttemptId) -> u128 {
+        let won_with = self.stages[&attempt.task.stage.number].winning_seeds.get(&attempt.task.number);
+        let seed =
+            won_with.copied().filter(|_| self.has_sent_rows).unwrap_or_else(|| Uuid::new_v4().as_u128());
+        self.running.entry(attempt).and_modify(|running| running.seed = seed);
+        seed
+    }
+
     /// Returns the attempt's stage, and how much of its output may skip the spool.
     pub(crate) fn attempt_started(&mut self, attempt: AttemptId) -> (Arc<Stage>, u32) {
         let stage = self.stages[&attempt.task.stage.number].stage.clone();
@@ -244,6 +260,7 @@ impl Run {
         stage.spooled_bytes += spooled_bytes(&manifest);
         stage.inline_bytes += manifest.bytes() - spooled_bytes(&manifest);
         stage.winning_bytes.insert(attempt.task.number, ended.memory_bytes);
+        stage.winning_seeds.insert(attempt.task.number, ended.seed);
         stage.winners.insert(attempt.task.number, Winner { attempt, manifest });
         if stage.stage.is_result {
             self.news.notify_one();
@@ -266,6 +283,11 @@ impl Run {
         self.news.notify_one();
     }
 
+    /// The winners' manifests of a stage that is not the result, if it is complete.
+    pub(crate) fn output_of(&self, id: StageId) -> Option<Arc<[Arc<Manifest>]>> {
+        self.stages.get(&id.number)?.output.clone()
+    }
+
     pub(crate) fn take_completed(&mut self) -> Option<Vec<Completed>> {
         (!self.completed.is_empty()).then(|| std::mem::take(&mut self.completed))
     }
@@ -275,8 +297,10 @@ impl Run {
         self.news.notify_one();
     }
 
-    pub(crate) fn result_restarts(&self) -> u32 {
-        self.result_restarts
+    /// False if the result has started over since it had done so `restarts` times.
+    pub(crate) fn begin_sending(&mut self, restarts: u32) -> bool {
+        self.has_sent_rows = restarts == self.result_restarts;
+        self.has_sent_rows
     }
 
     /// The outputs of up to `most` result tasks from `first` on, for a reader that knows of so many `restarts`.

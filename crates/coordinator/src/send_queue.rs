@@ -5,21 +5,22 @@
 
 use std::collections::VecDeque;
 
+use crossdock_link::{PART_BYTES, Window};
 use crossdock_protocol::AttemptId;
 use crossdock_protocol::messages::ToWorker;
-
-const PART_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub(crate) struct SendQueue {
     small: Vec<ToWorker>,
     /// Large starts, and the stops that must not pass them.
     large: VecDeque<ToWorker>,
+    pub(crate) window: Window,
 }
 
 impl SendQueue {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.small.is_empty() && self.large.is_empty()
+    /// Whether anything may be sent now.
+    pub(crate) fn is_ready(&self) -> bool {
+        !self.small.is_empty() || (!self.large.is_empty() && self.window.is_open())
     }
 
     pub(crate) fn extend(&mut self, messages: impl IntoIterator<Item = ToWorker>) {
@@ -40,7 +41,9 @@ impl SendQueue {
     /// All that is small, and the next part of what is large.
     pub(crate) fn take_batch(&mut self) -> Vec<ToWorker> {
         let next = match self.large.front_mut() {
+            _ if !self.window.is_open() => None,
             Some(ToWorker::Start(assignment)) if assignment.task.len() > PART_BYTES => {
+                self.window.note_sent(PART_BYTES);
                 Some(ToWorker::TaskPart {
                     attempt: assignment.attempt,
                     bytes: assignment.task.split_to(PART_BYTES),

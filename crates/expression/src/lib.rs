@@ -26,6 +26,7 @@ pub use cast::{
     refuse_finer_times, refuse_zero_bytes, shown, unwrapped, write_date, write_timestamp, zone_label,
 };
 pub use evaluator::{Evaluator, Projection, fold};
+pub use functions::seed_draws;
 pub use functions::{
     AS_CHAR, AS_NUMERIC, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, Function, Functions,
     NEAR_FRACTION, ORDER_BUCKET, RANK_MARGIN, ROUGH_AVERAGE, ROUGH_EXP, ROUGH_POWER, ROUGH_QUOTIENT,

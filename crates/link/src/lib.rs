@@ -9,6 +9,7 @@ mod fingerprint;
 mod frames;
 mod handshake;
 pub mod tls;
+mod window;
 
 use std::marker::PhantomData;
 use std::net::SocketAddr;
@@ -19,6 +20,7 @@ pub use frames::{MAX_MESSAGE_BYTES, Receiver, Sender, decode, encode, encoded_by
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+pub use window::{MAX_PARTS_UNDER_WAY, PART_BYTES, Window};
 
 /// Strangers cannot hold more sockets than this, and each only until its handshake times out.
 const MAX_HANDSHAKES: usize = 1024;

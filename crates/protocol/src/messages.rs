@@ -49,6 +49,8 @@ pub enum ToCoordinator {
         bytes: Bytes,
         is_last: bool,
     },
+    /// Answers each [`ToWorker::TaskPart`].
+    PartReceived,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +68,8 @@ pub enum ToWorker {
         attempt: AttemptId,
         bytes: Bytes,
     },
+    /// Answers each [`ToCoordinator::Part`].
+    PartReceived,
     Start(Assignment),
     Stop {
         attempt: AttemptId,
@@ -177,6 +181,8 @@ pub struct Assignment {
     /// An encoded `crossdock_plan::Task`.
     pub task: Bytes,
     pub memory_bytes: u64,
+    /// Decides what `random()` and its like draw.
+    pub seed: u128,
     /// An output no larger than this rides in `Finished`.
     pub inline_bytes: u32,
     pub placement: Placement,

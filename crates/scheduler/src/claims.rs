@@ -49,26 +49,41 @@ impl Scheduler {
         }
     }
 
+    /// The most memory that the task can hope for. A worker on which it hangs has none to offer.
+    pub(crate) fn most_bytes_for(&self, task: &Task) -> u64 {
+        let others = self.pool.iter().filter(|worker| !task.hangs_on(&worker.spec, self.now));
+        let largest = others.map(|worker| worker.spec.grantable_bytes).max();
+        let hangs_anywhere = self.pool.iter().any(|worker| task.hangs_on(&worker.spec, self.now));
+        largest.filter(|_| hangs_anywhere).unwrap_or(u64::MAX).min(self.largest_worker.0)
+    }
+
     /// The active workers that have more memory than the task has outgrown. The largest is always among them.
-    pub(crate) fn large_enough_for(&self, task: &Task) -> impl Iterator<Item = &Worker> {
-        let least_bytes = task.outgrown_bytes.map_or(0, |bytes| self.largest_worker.0.min(bytes + 1));
+    pub(crate) fn large_enough_for(&self, task: &Task) -> impl Iterator<Item = &Worker> + use<'_> {
+        let least_bytes = task.outgrown_bytes.map_or(0, |bytes| self.most_bytes_for(task).min(bytes + 1));
         self.active_workers().filter(move |worker| worker.spec.grantable_bytes >= least_bytes)
+    }
+
+    /// Of the workers that could run the task, those on which it has had the least trouble. A broken worker
+    /// fails fast, so it is always free. Another is worth waiting for.
+    pub(crate) fn best_workers_for(&self, task: &Task) -> Vec<&Worker> {
+        let mut workers: Vec<_> =
+            self.large_enough_for(task).filter(|worker| !task.runs_on(worker.spec.id)).collect();
+        let is_too_small = |worker: &Worker| task.winning_bytes > Some(worker.spec.grantable_bytes);
+        let rank = |worker: &Worker| (task.aversion_to(&worker.spec), is_too_small(worker));
+        let best = workers.iter().map(|worker| rank(worker)).min();
+        workers.retain(|worker| Some(rank(worker)) == best);
+        workers
     }
 
     fn choose_with_care(&self, id: TaskId, need: Need) -> Option<&Worker> {
         let task = self.queries[&id.stage.query].unsettled(id).expect("the task is wanted");
-        let eligible = || self.large_enough_for(task).filter(|worker| !task.runs_on(worker.spec.id));
-        // A broken worker fails fast, so it is always free. Another is worth waiting for.
-        let least_aversion = eligible().map(|worker| task.aversion_to(&worker.spec)).min()?;
         let has_just_failed = task.failures.last().is_some_and(|&(_, at)| self.now - at < SAME_WORKER_PAUSE);
         // Or a few tasks that keep claiming a worker could keep another from it for ever.
         let is_far_junior = |claim: Claim| {
             task.waiting_since.is_some_and(|since| since + CLAIM_PATIENCE < claim.waiting_since)
         };
-        let free = eligible().filter(|worker| {
-            worker.claim.is_none_or(is_far_junior)
-                && task.aversion_to(&worker.spec) == least_aversion
-                && !(has_just_failed && task.has_failed_on(worker.spec.id))
+        let free = self.best_workers_for(task).into_iter().filter(|worker| {
+            worker.claim.is_none_or(is_far_junior) && !(has_just_failed && task.has_failed_on(worker.spec.id))
         });
         free.min_by_key(|worker| {
             let grant = worker.grant_for(need);
@@ -106,7 +121,6 @@ impl Scheduler {
         let Some(claim) = worker.claim.filter(|claim| self.now - claim.since >= CLAIM_MOVES_AFTER) else {
             return;
         };
-        let grant = worker.grant_for(claim.need);
         let other = self.choose_with_care(claim.task, claim.need);
         if let Some(other) = other.filter(|other| other.has_room(other.grant_for(claim.need))) {
             let (other, grant) = (other.spec.id, other.grant_for(claim.need));
@@ -116,7 +130,7 @@ impl Scheduler {
         if self.now - claim.since < CLAIM_PATIENCE {
             return;
         }
-        if !claim.has_preempted && self.preempt_for_claim(id, grant) {
+        if !claim.has_preempted && self.preempt_for_claim(id, claim) {
             let renewed = Claim { since: self.now, has_preempted: true, ..claim };
             self.pool.change(id, |worker| worker.claim = Some(renewed));
             return;

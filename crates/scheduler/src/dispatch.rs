@@ -118,6 +118,7 @@ impl Scheduler {
 
     /// There is room in `lane`.
     fn place(&mut self, id: TaskId, lane: Lane) {
+        self.ask_for_winning_memory(id, lane);
         let stage = &self.queries[&id.stage.query].stages[&id.stage.number];
         let task = &stage.unsettled[&id.number];
         if !task.is_plain() {

@@ -17,8 +17,8 @@
 //!
 //! `dispatch` places the tasks of the queries that `admission` lets run, in the order that
 //! `fairness` chooses, where `pool` has room and `homes` or `affinity` has their input. `claims` places
-//! those that have had trouble. `outcomes` decides what follows an attempt, and `timers`, `stragglers` and
-//! `preemption` what follows from time passing. `durability` gets
+//! those that have had trouble. `outcomes` decides what follows an attempt, and `timers`, `stragglers`,
+//! `preemption` and `starvation` what follows from time passing. `durability` gets
 //! outputs into the store, and `recovery` has those that were lost computed again.
 
 mod admission;
@@ -35,6 +35,7 @@ mod preemption;
 mod query;
 mod recovery;
 mod stage;
+mod starvation;
 mod stragglers;
 mod task;
 mod timers;
@@ -81,6 +82,7 @@ pub struct Scheduler {
     /// By lane.
     last_start: [Instant; 2],
     last_preemption: [Instant; 2],
+    last_relief: Instant,
     commands: Vec<Command>,
 }
 
@@ -101,6 +103,7 @@ impl Scheduler {
             largest_worker: (0, now),
             last_start: [now; 2],
             last_preemption: [now; 2],
+            last_relief: now,
             commands: Vec::new(),
         }
     }
@@ -302,7 +305,7 @@ impl Scheduler {
     }
 
     fn fill_places(&mut self) {
-        while let Some(id) = self.admission.place_next() {
+        while let Some(id) = self.admission.place_next(self.now) {
             self.live_query(id).expect("an ended query does not wait").standing = Standing::Placed;
             self.requeue(id);
         }

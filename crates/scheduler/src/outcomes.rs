@@ -142,8 +142,11 @@ impl Scheduler {
         }
         let stored_at = output.copies.is_none().then_some(self.now);
         let winner = Winner { attempt: attempt.id, rows: output.rows, stored_at };
-        let task = self.stage(id.stage).expect("the task is unsettled").commit(winner, cpu, elapsed);
+        let stage = self.stage(id.stage).expect("the task is unsettled");
+        stage.history(id.number).winning_bytes = attempt.grant.bytes;
+        let task = stage.commit(winner, cpu, elapsed);
         self.stop_attempts(task);
+        self.admission.note_progress(id.stage.query, self.now);
         if let Some(copies) = output.copies {
             self.follow_output(id, worker, copies);
         }
@@ -154,6 +157,10 @@ impl Scheduler {
     fn recover(&mut self, attempt: &Attempt, worker: WorkerId, failure: Failure) {
         let Failure { error, unreadable_input } = failure;
         let id = attempt.id.task;
+        let task = self.queries.get_mut(&id.stage.query).and_then(|query| query.task(id));
+        if let (Some(task), Some(host)) = (task, self.pool.get(worker)) {
+            task.forget_stalls_on(&host.spec);
+        }
         if error.kind == ErrorKind::StoreUnavailable {
             if self.now - attempt.started > KNOWN_OUTAGE_FAILS_WITHIN {
                 self.note_setback(id, worker);
@@ -170,7 +177,9 @@ impl Scheduler {
         if error.kind != ErrorKind::OutOfMemory {
             self.note_setback(id, worker);
         }
-        let (now, largest_bytes) = (self.now, self.largest_worker.0);
+        let now = self.now;
+        let task = self.queries[&id.stage.query].unsettled(id).expect("the task is unsettled");
+        let largest_bytes = self.most_bytes_for(task);
         let task = self.task(id).expect("the task is unsettled");
         match error.kind {
             // A query is refused memory only by the largest worker.

@@ -6,6 +6,8 @@
 //! A preempted attempt's work is lost, so the youngest go first. Evening out leaves each party its
 //! oldest attempt. Where even a user's oldest must go, its task is then safe for twice as long as it had run.
 //! So every finite task ends, however often it is asked to make room.
+//!
+//! Where there is nothing to even out, `starvation` has the queries take turns.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -13,33 +15,33 @@ use std::time::{Duration, Instant};
 use crossdock_protocol::{AttemptId, QueryId, UserId, WorkerId};
 
 use crate::fairness::Lane;
-use crate::worker::{Attempt, Grant, Need, Worker};
+use crate::worker::{Attempt, Claim, Grant, Need, Worker};
 use crate::{Command, Scheduler, WorkerState};
 
 /// An attempt that has run this long since it was last billed is billed again. If it is in the
 /// express lane it was misjudged, and gives its slot back.
-const BILLING_PERIOD: Duration = Duration::from_secs(2);
+pub(crate) const BILLING_PERIOD: Duration = Duration::from_secs(2);
 
 /// With no slot of a lane coming free for this long, some are taken back.
 const EXPRESS_STANDSTILL: Duration = Duration::from_millis(250);
-const BULK_STANDSTILL: Duration = Duration::from_secs(3);
+pub(crate) const BULK_STANDSTILL: Duration = Duration::from_secs(3);
 
 /// After this long, a user who has no slot takes even another's only one. And a query that is this
 /// old gets its share from attempts that are this old, even if a few other slots do come free.
-const LONG_WAIT: Duration = Duration::from_secs(30);
+pub(crate) const LONG_WAIT: Duration = Duration::from_secs(30);
 
 /// An attempt that could be stopped. The youngest sorts last.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Victim {
-    started: Instant,
-    attempt: AttemptId,
-    worker: WorkerId,
+pub(crate) struct Victim {
+    pub(crate) started: Instant,
+    pub(crate) attempt: AttemptId,
+    pub(crate) worker: WorkerId,
 }
 
 /// The bulk attempts of one user or one query, oldest first.
 #[derive(Default)]
-struct Party {
-    attempts: Vec<Victim>,
+pub(crate) struct Party {
+    pub(crate) attempts: Vec<Victim>,
     /// How many of them its floor guarantees.
     floor: usize,
 }
@@ -55,12 +57,17 @@ impl Scheduler {
                 for attempt in host.attempts.iter_mut().filter(|attempt| is_due(attempt)) {
                     attempt.grant.lane = Lane::Bulk;
                     attempt.prepaid += BILLING_PERIOD;
-                    bills.push(attempt.id.query());
+                    bills.push(attempt.id);
                 }
             });
         }
-        for id in bills {
+        for attempt in bills {
+            let id = attempt.query();
             self.make_bulk(id);
+            // Or a worker that hangs would cost the user their turns on the others.
+            if !self.is_useful(attempt) {
+                continue;
+            }
             let user = self.queries[&id].user;
             self.turns[Lane::Bulk as usize].charge(user, id, BILLING_PERIOD, Duration::ZERO);
         }
@@ -112,17 +119,24 @@ impl Scheduler {
         } else if lane == Lane::Bulk {
             victims = self.unfair_attempts(starved, LONG_WAIT);
         }
-        if victims.is_empty() && standstill.min(self.now - self.queries[&starved].started) >= LONG_WAIT {
-            victims = self.last_resort(starved, lane);
+        let waited = standstill.min(self.now - self.queries[&starved].started);
+        if victims.is_empty() && lane == Lane::Express && waited >= LONG_WAIT {
+            victims = self.last_resort();
         }
         victims
     }
 
-    /// Stops what keeps `grant` off the worker. Returns false, and stops nothing, if some of that must stay.
-    pub(crate) fn preempt_for_claim(&mut self, worker: WorkerId, grant: Grant) -> bool {
-        let victims =
-            self.pool.get(worker).and_then(|host| self.obstacles(host, grant, &self.protected_attempts()));
-        let Some(victims) = victims else { return false };
+    /// Stops what keeps the claim's task off the worker. Returns false, and stops nothing, if some of that must stay.
+    pub(crate) fn preempt_for_claim(&mut self, worker: WorkerId, claim: Claim) -> bool {
+        let Some(host) = self.pool.get(worker) else { return false };
+        let mut protected = self.protected_attempts();
+        // Or attempts that take turns, each protected, could keep the claim waiting for ever.
+        protected.retain(|victim| victim.started <= claim.waiting_since);
+        protected
+            .extend(candidates_on(host).into_iter().filter(|victim| self.is_large_and_protected(victim)));
+        let Some(victims) = self.obstacles(host, host.grant_for(claim.need), &protected) else {
+            return false;
+        };
         victims.into_iter().for_each(|victim| self.stop_victim(victim));
         true
     }
@@ -136,14 +150,19 @@ impl Scheduler {
         for victim in &own.attempts {
             siblings.entry(victim.attempt.query()).or_default().attempts.push(*victim);
         }
-        let is_old = |victim: &Victim| self.now - victim.started > least_age;
+        let is_old =
+            |victim: &Victim| self.now - victim.started > least_age && !self.is_large_and_protected(victim);
         let wanted = query.waiting_tasks() as usize;
         let mut victims = even_out(&own, users.into_values().collect(), wanted, is_old);
         if victims.is_empty() {
             let own = siblings.remove(&starved).unwrap_or_default();
             victims = even_out(&own, siblings.into_values().collect(), wanted, is_old);
         }
-        // On a worker whose bulk lane overflows, a slot is free only once the overflow has gone too.
+        self.with_overflow(victims)
+    }
+
+    /// On a worker whose bulk lane overflows, a slot is free only once the overflow has gone too.
+    pub(crate) fn with_overflow(&self, mut victims: Vec<Victim>) -> Vec<Victim> {
         let hosts: BTreeSet<_> = victims.iter().map(|victim| victim.worker).collect();
         for host in hosts.into_iter().filter_map(|id| self.pool.get(id)) {
             let mut others = self.long_attempts_on(host);
@@ -153,22 +172,21 @@ impl Scheduler {
         victims
     }
 
-    /// One slot for a user who has none, on the worker where that loses the least work.
-    fn last_resort(&self, starved: QueryId, lane: Lane) -> Vec<Victim> {
-        let user = self.queries[&starved].user;
-        if lane == Lane::Bulk && !self.parties()[&user].attempts.is_empty() {
-            return Vec::new();
-        }
+    /// One slot for a short query, on the worker where that loses the least work.
+    fn last_resort(&self) -> Vec<Victim> {
         let protected = self.protected_attempts();
         let unclaimed = self.active_workers().filter(|host| host.claim.is_none());
-        let choices =
-            unclaimed.filter_map(|host| self.obstacles(host, host.grant_for(Need::Usual(lane)), &protected));
+        let need = Need::Usual(Lane::Express);
+        self.cheapest(unclaimed.filter_map(|host| self.obstacles(host, host.grant_for(need), &protected)))
+    }
+
+    pub(crate) fn cheapest(&self, choices: impl Iterator<Item = Vec<Victim>>) -> Vec<Victim> {
         let lost_work = |victims: &Vec<Victim>| victims.iter().map(|victim| self.now - victim.started).sum();
         choices.min_by_key::<Duration, _>(lost_work).unwrap_or_default()
     }
 
     /// The youngest attempts without which `host` has room for `grant`. `None` if too few may be stopped.
-    fn obstacles(&self, host: &Worker, grant: Grant, protected: &[Victim]) -> Option<Vec<Victim>> {
+    pub(crate) fn obstacles(&self, host: &Worker, grant: Grant, protected: &[Victim]) -> Option<Vec<Victim>> {
         let mut candidates = self.long_attempts_on(host);
         candidates.retain(|victim| !protected.contains(victim));
         let mut victims = Vec::new();
@@ -199,11 +217,8 @@ impl Scheduler {
     }
 
     /// One for each user who has a query. Stalled attempts serve nobody, and count for nobody.
-    fn parties(&self) -> BTreeMap<UserId, Party> {
-        let is_useful = |victim: &Victim| {
-            let task = self.queries[&victim.attempt.query()].unsettled(victim.attempt.task);
-            task.is_some_and(|task| !task.stalled.contains(&victim.attempt))
-        };
+    pub(crate) fn parties(&self) -> BTreeMap<UserId, Party> {
+        let is_useful = |victim: &Victim| self.is_useful(victim.attempt);
         let mut all: Vec<_> = self.active_workers().flat_map(candidates_on).filter(is_useful).collect();
         all.sort_unstable();
         let party = |user| {
@@ -217,29 +232,43 @@ impl Scheduler {
         parties
     }
 
-    /// Each user's oldest attempt, if its task has been preempted before and it has not yet run for twice as long.
-    fn protected_attempts(&self) -> Vec<Victim> {
-        let is_protected = |victim: &Victim| {
-            let task = self.queries[&victim.attempt.query()].unsettled(victim.attempt.task);
-            task.is_some_and(|task| self.now - victim.started <= 2 * task.longest_preempted)
-        };
-        self.parties()
-            .values()
-            .filter_map(|party| party.attempts.first().copied())
-            .filter(is_protected)
-            .collect()
+    fn is_useful(&self, attempt: AttemptId) -> bool {
+        let task = self.queries[&attempt.query()].unsettled(attempt.task);
+        task.is_some_and(|task| !task.stalled.contains(&attempt))
     }
 
-    fn stop_victim(&mut self, Victim { started, attempt, worker }: Victim) {
+    /// Each user's oldest attempt, if its task has been preempted before and it has not yet run for twice as long.
+    pub(crate) fn protected_attempts(&self) -> Vec<Victim> {
+        let oldest = self.parties().into_values().filter_map(|party| party.attempts.first().copied());
+        oldest.filter(|victim| self.is_protected(victim)).collect()
+    }
+
+    pub(crate) fn is_protected(&self, victim: &Victim) -> bool {
+        self.now - victim.started <= 2 * self.longest_preempted(victim)
+    }
+
+    /// A task that needs more than a slot is in the way of many, and might never end if only its user's oldest were safe.
+    fn is_large_and_protected(&self, victim: &Victim) -> bool {
+        let task = self.queries[&victim.attempt.query()].unsettled(victim.attempt.task);
+        task.is_some_and(|task| task.need(Lane::Bulk) != Need::Usual(Lane::Bulk)) && self.is_protected(victim)
+    }
+
+    /// Of the victim's task.
+    pub(crate) fn longest_preempted(&self, victim: &Victim) -> Duration {
+        let task = self.queries[&victim.attempt.query()].unsettled(victim.attempt.task);
+        task.map_or(Duration::ZERO, |task| task.longest_preempted)
+    }
+
+    pub(crate) fn stop_victim(&mut self, Victim { started, attempt, worker }: Victim) {
         self.pool.change(worker, |host| {
             host.attempts
                 .iter_mut()
                 .filter(|running| running.id == attempt)
                 .for_each(|running| running.preempted = true);
         });
-        let elapsed = self.now - started;
+        let now = self.now;
         if let Some(task) = self.task(attempt.task) {
-            task.longest_preempted = task.longest_preempted.max(elapsed);
+            task.note_preemption(attempt, now - started, now);
         }
         self.commands.push(Command::Stop { worker, attempt });
     }
@@ -274,7 +303,7 @@ fn even_out(
 }
 
 /// Oldest first.
-fn candidates_on(host: &Worker) -> Vec<Victim> {
+pub(crate) fn candidates_on(host: &Worker) -> Vec<Victim> {
     let attempts = host.attempts.iter().filter(|attempt| holds_bulk_slot(attempt, &[]));
     let victim =
         |attempt: &Attempt| Victim { started: attempt.started, attempt: attempt.id, worker: host.spec.id };

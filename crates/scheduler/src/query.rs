@@ -104,6 +104,15 @@ impl Query {
         self.retries.len() as u32 + runnable.map(Stage::waiting_tasks).sum::<u32>()
     }
 
+    pub(crate) fn next_retry(&self) -> Option<&Task> {
+        self.unsettled(*self.retries.front()?)
+    }
+
+    /// The longest that the task which it would start next had run when it was preempted.
+    pub(crate) fn longest_preempted(&self) -> Duration {
+        self.next_retry().map_or(Duration::ZERO, |task| task.longest_preempted)
+    }
+
     pub(crate) fn unsettled(&self, id: TaskId) -> Option<&Task> {
         self.stages.get(&id.stage.number)?.unsettled.get(&id.number)
     }

@@ -18,10 +18,11 @@ use std::time::Duration;
 
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Fingerprint, QueryId, StageId, TaskId};
 
+use crate::fairness::Lane;
 use crate::query::Query;
 use crate::stage::{Demand, Stage};
 use crate::task::Outage;
-use crate::worker::Attempt;
+use crate::worker::{Attempt, Need, Worker};
 use crate::{Command, Scheduler};
 
 /// A store that damages one task's output more often than this will go on doing so.
@@ -104,6 +105,7 @@ impl Scheduler {
             return self.fail_query(task.stage.query, error);
         }
         stage.history(task.number).damages += 1;
+        stage.is_damaged = true;
         self.withdraw(task);
     }
 
@@ -136,6 +138,19 @@ impl Scheduler {
     pub(crate) fn pause_before_rereading(&mut self, input: AttemptId) -> Option<Duration> {
         let stored_at = self.stage(input.task.stage)?.winner(input.task.number)?.stored_at?;
         (self.now < stored_at + ABSENCE_MARGIN).then_some(ABSENCE_PAUSE)
+    }
+
+    /// Once a client has rows, a lost output must come out the same again, and that may take the same memory.
+    /// Asks for it if there are workers that would grant less, and one that need not.
+    pub(crate) fn ask_for_winning_memory(&mut self, id: TaskId, lane: Lane) {
+        if !self.queries[&id.stage.query].has_sent_rows {
+            return;
+        }
+        let bytes = self.stage(id.stage).expect("the task is wanted").history(id.number).winning_bytes;
+        let grants_less = |worker: &Worker| worker.grant_for(Need::Usual(lane)).bytes < bytes;
+        if (1..=self.largest_worker.0).contains(&bytes) && self.pool.iter().any(grants_less) {
+            self.task(id).expect("the task is wanted").winning_bytes = Some(bytes);
+        }
     }
 
     /// Compares a task's new output with the one that its readers may have read.
@@ -186,6 +201,8 @@ impl Scheduler {
 }
 
 /// Goes from readers to their inputs, so each stage's demand is final before it is passed on.
+///
+/// A damaged stage keeps its inputs. Otherwise they would be computed again for each output that proves to be lost.
 fn update_demand(query: &mut Query) {
     let mut needed = BTreeSet::new();
     let mut kept = BTreeSet::new();
@@ -199,7 +216,7 @@ fn update_demand(query: &mut Query) {
         };
         if stage.demand == Demand::Needed && !stage.is_complete() {
             needed.extend(stage.spec.inputs.iter().copied());
-        } else if stage.demand != Demand::Unneeded && !stage.is_safe() {
+        } else if stage.demand != Demand::Unneeded && (!stage.is_safe() || stage.is_damaged) {
             kept.extend(stage.spec.inputs.iter().copied());
         }
     }

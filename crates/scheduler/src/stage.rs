@@ -26,6 +26,8 @@ pub(crate) struct Stage {
     pub(crate) locality: Locality,
     /// Whether every input is complete and can be read.
     pub(crate) has_inputs: bool,
+    /// The store has lost some of its output. More may be missing, which shows only when it is read.
+    pub(crate) is_damaged: bool,
     /// The tasks that have begun and have no winner.
     pub(crate) unsettled: BTreeMap<u32, Task>,
     /// The winners whose output is held only by workers.
@@ -66,6 +68,8 @@ pub(crate) struct History {
     pub(crate) lost_stores: u32,
     /// The largest grant that proved too small before its latest winner. A recomputation begins above it.
     outgrown_bytes: Option<u64>,
+    /// The grant of its latest winner.
+    pub(crate) winning_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -119,6 +123,7 @@ impl Stage {
             demand: Demand::Needed,
             locality,
             has_inputs: false,
+            is_damaged: false,
             unsettled: BTreeMap::new(),
             unstored: BTreeMap::new(),
             last_begun: now,

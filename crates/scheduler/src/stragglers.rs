@@ -72,13 +72,13 @@ impl Scheduler {
     }
 
     pub(crate) fn note_stall(&mut self, worker: WorkerId, id: AttemptId) {
-        let mut attempts = self.pool.get(worker).into_iter().flat_map(|host| &host.attempts);
-        let Some(attempt) = attempts.find(|attempt| attempt.id == id) else { return };
-        let elapsed = self.now - attempt.started;
-        drop(attempts);
-        let Some(stage) = self.stage(id.task.stage) else { return };
-        let is_late = elapsed > time_limit(stage, stage.mean_elapsed());
+        let Some(host) = self.pool.get(worker) else { return };
+        let Some(attempt) = host.attempts.iter().find(|attempt| attempt.id == id) else { return };
+        let query = self.queries.get_mut(&id.query()).expect("a query outlasts its attempts");
+        let Some(stage) = query.stages.get_mut(&id.task.stage.number) else { return };
+        let is_late = self.now - attempt.started > time_limit(stage, stage.mean_elapsed());
         let Some(task) = stage.unsettled.get_mut(&id.task.number) else { return };
+        task.note_stall(id, &host.spec, self.now);
         if is_late && task.running.contains(&(id, worker)) && !task.stalled.contains(&id) {
             task.stalled.push(id);
             self.note_setback(id.task, worker);

@@ -1,5 +1,6 @@
 //! A task that has begun and has no winner: its attempts, and the trouble that it has had.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::{AttemptId, WorkerId};
@@ -8,6 +9,15 @@ use crate::fairness::Lane;
 use crate::timers::STORE_PATIENCE;
 use crate::worker::Need;
 use crate::{AttemptCause, WorkerSpec};
+
+/// How much more memory an attempt gets each time that its task has run out.
+const GROWTH: u64 = 3;
+
+/// An attempt whose stalls are reported further apart than this has computed in between.
+const STALL_GAP: Duration = Duration::from_secs(10);
+
+/// A task that has stalled on a worker for longer than it would wait for a store is taken to hang there.
+const HUNG_AFTER: Duration = STORE_PATIENCE.saturating_add(STALL_GAP);
 
 /// After this many workers have died under a task, it gets no duplicate for being slow.
 const DEATHS_BEFORE_SUSPICION: u32 = 3;
@@ -28,12 +38,16 @@ pub(crate) struct Task {
     pub(crate) running: Vec<(AttemptId, WorkerId)>,
     /// Those that have stopped making progress. They may still win, but nothing waits for them.
     pub(crate) stalled: Vec<AttemptId>,
+    /// By a worker's [`WorkerSpec::home`] and its memory, which outlast a restart.
+    stalls: BTreeMap<(u64, u64), Stall>,
     /// Set from when another attempt is asked for until it starts or proves unnecessary.
     pub(crate) wanted: Option<AttemptCause>,
     /// Set while it has had trouble and waits for a suitable worker.
     pub(crate) waiting_since: Option<Instant>,
     /// The largest grant that has proved too small.
     pub(crate) outgrown_bytes: Option<u64>,
+    /// The grant with which it would write the same output as before, if that matters.
+    pub(crate) winning_bytes: Option<u64>,
     /// Those that count against it: where and when.
     pub(crate) failures: Vec<(WorkerId, Instant)>,
     /// The workers on which it has failed, stalled or kept dying, the latest last. Each has its id and its
@@ -54,6 +68,13 @@ pub(crate) struct Task {
     pub(crate) has_waited: bool,
 }
 
+/// For how long a task's attempts on one worker have not computed, and the latest report of that.
+struct Stall {
+    length: Duration,
+    attempt: AttemptId,
+    reported: Instant,
+}
+
 impl Task {
     pub(crate) fn new(cause: AttemptCause, outgrown_bytes: Option<u64>) -> Self {
         Self { wanted: Some(cause), outgrown_bytes, ..Self::default() }
@@ -61,7 +82,7 @@ impl Task {
 
     /// Whether any worker with room will do for it.
     pub(crate) fn is_plain(&self) -> bool {
-        self.outgrown_bytes.is_none() && self.setbacks.is_empty() && !self.is_quarantined()
+        matches!(self.need(Lane::Bulk), Need::Usual(_)) && self.setbacks.is_empty()
     }
 
     /// Whether it may be what kills its workers.
@@ -74,11 +95,42 @@ impl Task {
     }
 
     pub(crate) fn need(&self, lane: Lane) -> Need {
-        match self.outgrown_bytes {
+        match self.outgrown_bytes.map(|bytes| bytes * GROWTH).max(self.winning_bytes) {
             _ if self.is_quarantined() => Need::Alone,
-            Some(bytes) => Need::MoreThan(bytes),
+            Some(bytes) => Need::AtLeast(bytes),
             None => Need::Usual(lane),
         }
+    }
+
+    pub(crate) fn note_stall(&mut self, attempt: AttemptId, worker: &WorkerSpec, now: Instant) {
+        let first = Stall { length: Duration::ZERO, attempt, reported: now };
+        let stall = self.stalls.entry((worker.home, worker.grantable_bytes)).or_insert(first);
+        let length = match now - stall.reported {
+            gap if gap > STALL_GAP && stall.attempt == attempt => Duration::ZERO,
+            // Between two attempts the worker may restart, or hang under another task.
+            gap => stall.length + gap.min(HUNG_AFTER / 2),
+        };
+        *stall = Stall { length, attempt, reported: now };
+    }
+
+    /// An attempt that was not computing says nothing of how long the task takes.
+    pub(crate) fn note_preemption(&mut self, attempt: AttemptId, elapsed: Duration, now: Instant) {
+        let is_its_stall = |stall: &Stall| stall.attempt == attempt && now - stall.reported <= STALL_GAP;
+        if !self.stalls.values().any(is_its_stall) {
+            self.longest_preempted = self.longest_preempted.max(elapsed);
+        }
+    }
+
+    /// An attempt there has come to an end by itself.
+    pub(crate) fn forget_stalls_on(&mut self, worker: &WorkerSpec) {
+        self.stalls.remove(&(worker.home, worker.grantable_bytes));
+    }
+
+    pub(crate) fn hangs_on(&self, worker: &WorkerSpec, now: Instant) -> bool {
+        self.stalls.get(&(worker.home, worker.grantable_bytes)).is_some_and(|stall| {
+            let has_resumed = self.runs_on(worker.id) && now - stall.reported > STALL_GAP;
+            stall.length >= HUNG_AFTER && !has_resumed
+        })
     }
 
     pub(crate) fn runs_on(&self, worker: WorkerId) -> bool {

@@ -99,10 +99,12 @@ impl Scheduler {
             self.unpark_if_due(query);
             self.schedule_uploads(query);
         }
+        self.fill_places();
         self.bill_long_attempts();
         // Cores are idle only if they stay so after every waiting task has had its chance.
         self.dispatch();
         self.preempt();
+        self.relieve_starvation();
         self.duplicate_stragglers();
         self.fail_the_unserved();
     }

@@ -16,9 +16,6 @@ use crate::{Health, TICK, WorkerLoad, WorkerSpec, WorkerState};
 /// Operators are built to work in this much, spilling if they must.
 const MIN_SHARE_BYTES: u64 = 48 << 20;
 
-/// How much more memory an attempt gets each time that its task has run out.
-const GROWTH: u64 = 3;
-
 /// Bulk attempts give up their cores to a burst of short queries. One that lasts this long is a
 /// flood, which would starve them.
 const FLOOD_AFTER: Duration = Duration::from_secs(2);
@@ -82,8 +79,8 @@ pub(crate) struct Grant {
 pub(crate) enum Need {
     /// The lane's usual share.
     Usual(Lane),
-    /// More than an earlier attempt's grant of this many bytes.
-    MoreThan(u64),
+    /// This many bytes, or the whole worker if its bulk lane has fewer.
+    AtLeast(u64),
     /// The whole worker.
     Alone,
 }
@@ -211,10 +208,10 @@ impl Worker {
         let shared = |lane, bytes| Grant { lane, bytes, alone: false };
         match need {
             Need::Usual(lane) => shared(lane, self.layout.share_bytes[lane as usize]),
-            Need::MoreThan(bytes) if bytes * GROWTH <= self.layout.limit_bytes[Lane::Bulk as usize] => {
-                shared(Lane::Bulk, (bytes * GROWTH).max(self.bulk_share_bytes()))
+            Need::AtLeast(bytes) if bytes <= self.layout.limit_bytes[Lane::Bulk as usize] => {
+                shared(Lane::Bulk, bytes.max(self.bulk_share_bytes()))
             }
-            Need::MoreThan(_) | Need::Alone => {
+            Need::AtLeast(_) | Need::Alone => {
                 Grant { lane: Lane::Bulk, bytes: self.spec.grantable_bytes, alone: true }
             }
         }

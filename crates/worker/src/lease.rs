@@ -7,7 +7,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
-use crossdock_link::{Receiver, Sender};
+use crossdock_link::{MAX_PARTS_UNDER_WAY, Receiver, Sender};
 use crossdock_protocol::messages::{
     HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker, UploadScope, Vitals,
 };
@@ -32,10 +32,12 @@ const RESTART_LIMIT: Duration = Duration::from_secs(2);
 pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Stores) -> Result<()> {
     let Registered { connection, asked_at, .. } = registered;
     let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
+    let (receipts, incoming_receipts) = mpsc::channel(MAX_PARTS_UNDER_WAY);
     let lease = Lease {
         worker,
         stores,
         outbox,
+        receipts,
         expires_at: asked_at + LEASE,
         next_heartbeat: 0,
         unanswered: VecDeque::new(),
@@ -48,22 +50,24 @@ pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Store
     tokio::select! {
         biased;
         outcome = lease.run(connection.receiver) => outcome,
-        failure = send(outgoing, connection.sender) => failure,
+        failure = send(outgoing, incoming_receipts, connection.sender) => failure,
     }
 }
 
 /// Returns only with an error.
-async fn send(mut outgoing: mpsc::Receiver<ToCoordinator>, mut sender: Sender<ToCoordinator>) -> Result<()> {
+async fn send(
+    mut outgoing: mpsc::Receiver<ToCoordinator>,
+    mut receipts: mpsc::Receiver<()>,
+    mut sender: Sender<ToCoordinator>,
+) -> Result<()> {
     let mut queue = SendQueue::default();
     loop {
-        if queue.is_empty() {
-            let next = outgoing.recv().await;
-            queue.push(next.ok_or_else(|| ErrorKind::Internal.with("the outbox was closed"))?)?;
+        tokio::select! {
+            biased;
+            next = outgoing.recv() => queue.push(next.ok_or_else(|| ErrorKind::Internal.with("the outbox was closed"))?)?,
+            Some(()) = receipts.recv() => queue.window.note_received(),
+            () = std::future::ready(()), if queue.is_ready() => sender.send_all(&queue.take_batch()).await?,
         }
-        while let Ok(message) = outgoing.try_recv() {
-            queue.push(message)?;
-        }
-        sender.send_all(&queue.take_batch()).await?;
     }
 }
 
@@ -71,6 +75,8 @@ struct Lease<'a> {
     worker: &'a Worker,
     stores: &'a Stores,
     outbox: mpsc::Sender<ToCoordinator>,
+    /// One for each part of ours that the coordinator has received.
+    receipts: mpsc::Sender<()>,
     expires_at: Instant,
     next_heartbeat: u64,
     /// Oldest first. Bounded, since the lease lapses if they stay unanswered.
@@ -160,8 +166,10 @@ impl Lease<'_> {
         match message {
             ToWorker::Lease { heartbeat } => return Ok(self.renew(heartbeat)),
             ToWorker::TaskPart { attempt, bytes } => {
-                self.task_parts.entry(attempt).or_default().extend_from_slice(&bytes)
+                self.task_parts.entry(attempt).or_default().extend_from_slice(&bytes);
+                self.send(ToCoordinator::PartReceived)?;
             }
+            ToWorker::PartReceived => _ = self.receipts.try_send(()),
             ToWorker::Start(mut assignment) => {
                 if let Some(mut task) = self.task_parts.remove(&assignment.attempt) {
                     task.extend_from_slice(&assignment.task);

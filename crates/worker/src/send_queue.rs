@@ -6,27 +6,38 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use crossdock_link::{PART_BYTES, Window};
 use crossdock_protocol::Result;
 use crossdock_protocol::messages::ToCoordinator;
 
-const PART_BYTES: usize = 32 << 10;
+/// A larger message goes in parts, if only in one, and so waits for the window.
+const SMALL_BYTES: usize = 8 << 10;
 
 #[derive(Default)]
 pub(crate) struct SendQueue {
-    heartbeats: Vec<ToCoordinator>,
+    urgent: Vec<ToCoordinator>,
     in_order: VecDeque<ToCoordinator>,
+    pub(crate) window: Window,
 }
 
 impl SendQueue {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.heartbeats.is_empty() && self.in_order.is_empty()
+    /// Whether anything may be sent now.
+    pub(crate) fn is_ready(&self) -> bool {
+        !self.urgent.is_empty() || self.may_send_next()
+    }
+
+    fn may_send_next(&self) -> bool {
+        let may_send =
+            |next: &ToCoordinator| !matches!(next, ToCoordinator::Part { .. }) || self.window.is_open();
+        self.in_order.front().is_some_and(may_send)
     }
 
     pub(crate) fn push(&mut self, message: ToCoordinator) -> Result<()> {
         match &message {
             // A draining worker leaves once a heartbeat is answered, so then its reports must have gone before.
-            ToCoordinator::Heartbeat(heartbeat) if !heartbeat.draining => self.heartbeats.push(message),
-            _ if crossdock_link::encoded_bytes(&message) <= PART_BYTES => self.in_order.push_back(message),
+            ToCoordinator::Heartbeat(heartbeat) if !heartbeat.draining => self.urgent.push(message),
+            ToCoordinator::PartReceived => self.urgent.push(message),
+            _ if crossdock_link::encoded_bytes(&message) <= SMALL_BYTES => self.in_order.push_back(message),
             _ => {
                 let mut rest = Bytes::from(crossdock_link::encode(&message)?);
                 while !rest.is_empty() {
@@ -38,13 +49,17 @@ impl SendQueue {
         Ok(())
     }
 
-    /// The heartbeats, and about a part's worth of the rest.
+    /// What is urgent, and about a part's worth of the rest.
     pub(crate) fn take_batch(&mut self) -> Vec<ToCoordinator> {
-        let mut batch = std::mem::take(&mut self.heartbeats);
+        let mut batch = std::mem::take(&mut self.urgent);
         let mut bytes = 0;
         while bytes < PART_BYTES
+            && self.may_send_next()
             && let Some(message) = self.in_order.pop_front()
         {
+            if let ToCoordinator::Part { bytes, .. } = &message {
+                self.window.note_sent(bytes.len());
+            }
             bytes += crossdock_link::encoded_bytes(&message);
             batch.push(message);
         }

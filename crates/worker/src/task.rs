@@ -15,9 +15,10 @@ use crate::stores::Clients;
 
 /// When this returns a manifest, the output would outlast this machine.
 pub(crate) fn run(assignment: Assignment, clients: Arc<Clients>, resources: &Resources) -> Result<Manifest> {
-    let Assignment { attempt, task: encoded, inline_bytes, placement, priority, .. } = assignment;
+    let Assignment { attempt, task: encoded, seed, inline_bytes, placement, priority, .. } = assignment;
     let Task { fragment, sources, output } = Task::decode(&encoded)?;
     drop(encoded);
+    crossdock_expression::seed_draws(seed);
     let exchange = clients.exchange.with_priority(match priority {
         Priority::Short => crossdock_storage::Priority::Interactive,
         Priority::Yielding | Priority::Level => crossdock_storage::Priority::Bulk,

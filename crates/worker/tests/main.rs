@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::thread::JoinHandle;
 
+use arrow::datatypes::DataType;
 use bytes::Bytes;
 use crossdock_link::{Connection, Listener};
-use crossdock_plan::{Aggregate, AggregatePhase, Partitioning, Relation, Task};
+use crossdock_plan::{Aggregate, AggregatePhase, Expression, ExpressionKind, Partitioning, Relation, Task};
 use crossdock_protocol::messages::{
     Assignment, Heartbeat, Placement, Priority, Registration, Stores, ToCoordinator, ToWorker, Welcome,
 };
@@ -75,16 +76,7 @@ impl Link {
     }
 
     async fn start(&mut self, number: u32, task: Bytes) {
-        let attempt = attempt(number);
-        let assignment = Assignment {
-            attempt,
-            task,
-            memory_bytes: 64 << 20,
-            inline_bytes: 1 << 20,
-            placement: Placement::Store,
-            priority: Priority::Short,
-        };
-        self.send(ToWorker::Start(assignment)).await;
+        self.send(ToWorker::Start(assignment(number, task))).await;
     }
 
     /// The next message. A heartbeat is answered with a lease.
@@ -112,6 +104,18 @@ impl Link {
 
 fn attempt(number: u32) -> AttemptId {
     QueryId { epoch: Epoch(1), number: 1 }.stage(0).task(number).attempt(0)
+}
+
+fn assignment(number: u32, task: Bytes) -> Assignment {
+    Assignment {
+        attempt: attempt(number),
+        task,
+        memory_bytes: 64 << 20,
+        seed: 0,
+        inline_bytes: 1 << 20,
+        placement: Placement::Store,
+        priority: Priority::Short,
+    }
 }
 
 fn encode(fragment: Relation) -> Bytes {
@@ -145,6 +149,27 @@ async fn a_bad_task_or_a_panic_fails_only_its_attempt() {
     assert!(link.outcome_of(2).await.unwrap_err().message.contains("panicked"));
     link.start(3, encode(series(10))).await;
     assert_eq!(link.outcome_of(3).await.unwrap().rows(), 10);
+}
+
+/// The output takes over 50 MiB, and is allowed to ride in its manifest.
+#[tokio::test]
+async fn a_manifest_that_is_too_large_to_send_fails_only_its_attempt() {
+    let mut rig = Rig::start().await;
+    let (mut link, _) = rig.welcome().await;
+    let kind = ExpressionKind::Call { function: "random".into(), volatile: true };
+    let draw = Expression { kind, operands: Vec::new(), data_type: DataType::Float64 };
+    let fragment = Relation::Project { input: Box::new(series(8_500_000)), columns: vec![draw] };
+    let output = Partitioning::Hash { columns: vec![0], count: 2048 };
+    let task = Task { fragment, sources: BTreeMap::new(), output }.encode().unwrap();
+    link.send(ToWorker::Start(Assignment {
+        memory_bytes: 900 << 20,
+        inline_bytes: u32::MAX,
+        ..assignment(1, task)
+    }))
+    .await;
+    assert_eq!(link.outcome_of(1).await.unwrap_err().kind, ErrorKind::TooComplex);
+    link.start(2, encode(series(10))).await;
+    assert_eq!(link.outcome_of(2).await.unwrap().rows(), 10);
 }
 
 #[tokio::test]

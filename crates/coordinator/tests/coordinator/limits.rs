@@ -1,7 +1,7 @@
 //! Everything that clients and workers can make the coordinator hold is bounded.
 
-use crossdock_coordinator::QueryState;
-use crossdock_plan::{Relation, Rows, batch_of, schema_of};
+use crossdock_coordinator::{Floor, Limits, Pinned, QueryState, Tuning};
+use crossdock_plan::{Query, Relation, Rows, batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, UserId};
 use crossdock_resources::spawn;
 use futures::StreamExt;
@@ -75,4 +75,27 @@ async fn history_keeps_the_latest_and_whatever_is_in_flight() {
         .for_each(|_| rig.coordinator.begin("analyst", UserId(1), "another").unwrap().succeed().unwrap());
     let queries = rig.coordinator.queries();
     assert_eq!((queries.len(), queries[0].id, queries[1].id.number), (1001, in_flight.id(), 2002));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_users_floor_goes_with_their_first_query_that_has_none() {
+    for is_reset in [false, true] {
+        let rig = Rig::start().await;
+        let floor = Some(Floor { group: UserId(1), percent: 100 });
+        let mut clients = Vec::new();
+        for (user, floor) in [(1, floor), (1, floor.filter(|_| !is_reset)), (2, None)] {
+            let mut handle = rig.coordinator.begin("analyst", UserId(user), "a test").unwrap();
+            handle.tune(Tuning { task_bytes: Some(8000), ..Tuning::default() });
+            handle.limit(Limits { floor, ..Limits::default() });
+            let id = handle.id();
+            clients.push((id, spawn(numbers(handle.run(Query::of(series(10_000)), Pinned::new())))));
+            until(async || !rig.coordinator.query(id).unwrap().stages.is_empty()).await;
+        }
+        let mut worker = rig.worker().await;
+        let mut served = Vec::new();
+        for _ in 0..4 {
+            served.push(worker.assignment().await.attempt.query());
+        }
+        assert_eq!(served.contains(&clients[2].0), is_reset);
+    }
 }

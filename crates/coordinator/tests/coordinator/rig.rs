@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use arrow::array::AsArray;
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Int64Type};
 use crossdock_coordinator::{Coordinator, CoordinatorConfig, Pinned, QueryControl, Results, Tuning};
 use crossdock_exchange::{Destination, Exchange, Writer, spool};
 use crossdock_operators::{KeyFilters, Leaves};
-use crossdock_plan::{Batches, Query, Relation, Scan, SortKey, Source, SourceId, Task, WriteTarget};
+use crossdock_plan::{
+    Batches, Query, Relation, Scan, SortKey, Source, SourceId, TableRef, Task, WriteTarget,
+};
 use crossdock_protocol::messages::{
     Assignment, HEARTBEAT_INTERVAL, Heartbeat, Placement, Registration, ToCoordinator, ToWorker, Usage,
 };
@@ -64,10 +66,42 @@ impl Rig {
         handle.run(Query::of(root), Pinned::new())
     }
 
+    pub fn results_of_one_task(&self, root: Relation) -> Results {
+        let mut handle = self.coordinator.begin("analyst", UserId(1), "a test").unwrap();
+        handle.tune(Tuning { task_bytes: Some(1 << 40), ..Tuning::default() });
+        handle.run(Query::of(root), Pinned::new())
+    }
+
     /// With a client that reads all of it.
     pub fn run(&self, root: Relation) -> (QueryControl, AbortOnDropHandle<Result<Vec<i64>>>) {
         let results = self.results("analyst", root);
         (results.control(), spawn(numbers(results)))
+    }
+
+    /// Loads a table of that many files. Returns a scan of it, and the table to pin.
+    pub async fn table(&self, files: usize) -> (Relation, Pinned) {
+        let (catalog, name) = (self.coordinator.catalog(), TableRef::current("public", "sevens"));
+        let mut writer = crossdock_datafile::parquet_writer(Vec::new(), seven().schema()).unwrap();
+        writer.write(&seven()).unwrap();
+        writer.finish().unwrap();
+        let bytes = std::mem::take(writer.output());
+        let mut append = catalog.begin_load(&name).await.unwrap();
+        for number in 0..files {
+            let path = format!("{}/{number}.parquet", append.folder());
+            self.store.storage().put(&path, bytes.clone().into()).await.unwrap();
+            append.add_loaded_file(&path, bytes.len() as u64).await.unwrap();
+        }
+        append.commit().await.unwrap();
+        let table = catalog.pin(&name).await.unwrap().unwrap();
+        let scan = Scan {
+            source: SourceId(0),
+            table: name.clone(),
+            files: table.files(),
+            columns: table.columns().to_vec(),
+            filter: None,
+            output: vec![0],
+        };
+        (Relation::Scan(scan), Pinned::from([(name, table)]))
     }
 
     pub async fn spool(&self) -> Vec<String> {
@@ -271,6 +305,10 @@ pub fn heartbeat(spooled_bytes: Vec<(AttemptId, u64)>) -> ToCoordinator {
     ToCoordinator::Heartbeat(heartbeat)
 }
 
+fn seven() -> RecordBatch {
+    RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from(vec![7])) as ArrayRef)]).unwrap()
+}
+
 struct Exchanges(Task, Storage, Resources);
 
 impl Leaves for Exchanges {
@@ -279,11 +317,12 @@ impl Leaves for Exchanges {
         Ok(crossdock_exchange::read(pieces, range, types, Exchange::new(self.1.clone()), self.2.clone()))
     }
 
+    /// Every scan finds one row, which holds 7.
     fn scan(&self, _: &Scan, _: KeyFilters) -> Result<Batches> {
-        unreachable!("these tests have no tables")
+        Ok(Box::new(std::iter::once(Ok(seven()))))
     }
 
     fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {
-        unreachable!("these tests have no tables")
+        unreachable!("these tests write no tables")
     }
 }

@@ -1,9 +1,13 @@
 //! Whatever attempts do, readers see each task's one winner and the client each row once.
 
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
 use crossdock_coordinator::{AttemptCause, AttemptState};
-use crossdock_plan::Task;
+use crossdock_exchange::spool;
+use crossdock_plan::{Aggregate, AggregatePhase, Query, Relation, Task};
 use crossdock_protocol::messages::{Assignment, Registration, ToWorker};
-use crossdock_protocol::{ErrorKind, Manifest};
+use crossdock_protocol::{ErrorKind, Manifest, Segment, UserId};
+use crossdock_resources::spawn;
 use futures::{StreamExt, TryStreamExt};
 
 use crate::rig::{Puppet, Rig, numbers, registration, series, sorted, until};
@@ -211,4 +215,71 @@ async fn losing_half_of_many_workers_at_once_redoes_only_their_attempts() {
     let lost = attempts.iter().filter(|attempt| attempt.state == AttemptState::Lost).count();
     let redone = attempts.iter().filter(|attempt| attempt.cause == AttemptCause::WorkerLost).count();
     assert!(lost >= 20 && redone <= lost, "{lost} lost, {redone} redone");
+}
+
+/// Returns what the client gets if a task's output breaks off after many rows, and `rerun` is what it yields next time.
+async fn partly_sent_and_then(rerun: Relation) -> (Vec<i64>, Option<ErrorKind>) {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    let mut results = rig.results_of_one_task(series(1_000_000));
+    let client = spawn(async move {
+        let mut numbers = Vec::new();
+        loop {
+            match results.next().await.transpose() {
+                Ok(Some(batch)) => numbers.extend(batch.column(0).as_primitive::<Int64Type>().values()),
+                ending => return (numbers, ending.err().map(|error| error.kind)),
+            }
+        }
+    });
+    let first = worker.assignment().await;
+    let task = |fragment| Task { fragment, ..Task::decode(&first.task).unwrap() };
+    let mut manifest = worker.execute_as(first.attempt, task(series(600_000))).await.unwrap();
+    let missing = Segment { id: first.attempt.segment(1), ..manifest.segments[0].clone() };
+    // Or the first rows would be fetched together with the missing ones.
+    let (path, bytes) = (spool::segment_path(manifest.segments[0].id), missing.size().bytes);
+    manifest.segments[0].inline = Some(rig.store.storage().get_range(&path, 0..bytes.into()).await.unwrap());
+    manifest.segments.push(missing);
+    worker.report(first.attempt, Ok(manifest)).await;
+
+    let second = worker.assignment().await;
+    assert_eq!(second.seed, first.seed, "the client had no rows");
+    worker.report(second.attempt, worker.execute_as(second.attempt, task(rerun)).await).await;
+    client.await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_partly_sent_task_goes_on_only_if_it_begins_with_the_rows_that_were_sent() {
+    assert!(partly_sent_and_then(series(1_000_000)).await == (counting(1_000_000), None));
+
+    let shifted = Relation::Series { start: 1, step: 1, count: 1_000_000 };
+    let reordered_early = Relation::Union(vec![
+        Relation::Series { start: 1, step: -1, count: 2 },
+        Relation::Series { start: 2, step: 1, count: 999_998 },
+    ]);
+    for rerun in [shifted, reordered_early, series(7)] {
+        let (numbers, error) = partly_sent_and_then(rerun).await;
+        assert_eq!(error, Some(ErrorKind::Corrupt));
+        assert!(!numbers.is_empty() && numbers == counting(numbers.len() as i64));
+    }
+}
+
+/// A scout tries whether one file is enough for `SELECT DISTINCT n FROM sevens LIMIT 1`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scouts_answer_that_has_gone_from_the_spool_is_computed_again() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    let (input, tables) = rig.table(8).await;
+    let distinct = Aggregate { input, keys: vec![0], calls: Vec::new(), phase: AggregatePhase::Complete };
+    let root =
+        Relation::Limit { input: Box::new(Relation::Aggregate(Box::new(distinct))), skip: 0, fetch: Some(1) };
+    let handle = rig.coordinator.begin("analyst", UserId(1), "a test").unwrap();
+    let client = spawn(numbers(handle.run(Query::of(root), tables)));
+
+    let scout = worker.assignment().await;
+    assert!(Task::decode(&scout.task).unwrap().fragment.types().is_empty(), "a scout counts blank rows");
+    let manifest = worker.execute(&scout).await;
+    rig.store.storage().delete_prefix("spool").await.unwrap();
+    worker.report(scout.attempt, Ok(manifest)).await;
+    let _serving = worker.serve();
+    assert_eq!(client.await.unwrap().unwrap(), [7]);
 }

@@ -12,7 +12,7 @@ use super::signature::{Function, Returns, builtin, declared};
 const SIGNATURES: &[(&str, &[&[Parameter]], DataType)] = &[
     ("atan cbrt cos cosh cot degrees radians sin sinh tan tanh", &[&[Float]], Float64),
     ("atan2", &[&[Float, Float]], Float64),
-    ("pi random", &[&[]], Float64),
+    ("pi", &[&[]], Float64),
     ("isnan", &[&[Float]], Boolean),
     ("gcd lcm", &[&[Integer, Integer]], Int64),
     ("ascii", &[&[Text]], Int32),
@@ -37,8 +37,7 @@ pub(super) fn all() -> Vec<Function> {
             let overloads = overloads.iter().map(|parameters| {
                 declared(parameters, Returns::Always(result.clone())).computed_by(kernel.clone())
             });
-            let function = builtin(name, overloads.collect::<Vec<_>>());
-            functions.push(if name == "random" { function.volatile() } else { function });
+            functions.push(builtin(name, overloads.collect::<Vec<_>>()));
         }
     }
     functions

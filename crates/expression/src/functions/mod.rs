@@ -12,6 +12,7 @@ mod conversions;
 mod date_format;
 mod date_reading;
 mod dissection;
+mod draws;
 mod effort;
 mod fields;
 mod fractions;
@@ -36,6 +37,7 @@ use std::sync::{Arc, LazyLock};
 pub use calendar::with_second_digits;
 pub(crate) use call::Call;
 pub use conversions::{AS_CHAR, AS_NUMERIC, AS_VARCHAR, WITH_PADDING, WITH_SECOND_DIGITS};
+pub use draws::seed_draws;
 pub use fractions::{NEAR_FRACTION, RANK_MARGIN};
 pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET};
 pub(crate) use pattern::Pattern;
@@ -60,6 +62,7 @@ pub fn functions() -> &'static Functions {
             bytes::all,
             calendar::all,
             date_format::all,
+            draws::all,
             fields::all,
             conversions::all,
             rough::all,

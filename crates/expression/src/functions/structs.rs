@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, ListArray, MapArray, StructArray, UInt32Array,
-};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, ListArray, MapArray, StructArray, UInt32Array};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field};
@@ -28,11 +26,6 @@ pub(super) fn all() -> Vec<Function> {
         builtin("extension", [overload(&[Any], Returns::SameAs(0), extension)]),
         // The binder gives this call its type too. It is a cast that fails where another would round.
         builtin("exact.cast", [overload(&[Any], Returns::SameAs(0), exact_cast)]),
-        builtin(
-            "gen_random_uuid uuid uuidv4",
-            [overload(&[], Returns::Always(Extension::Uuid.data_type()), random_uuids)],
-        )
-        .volatile(),
         builtin("map", [overload(&[List, List], Returns::Computed(map_type), make_map)]),
         builtin(
             "map_keys",
@@ -94,11 +87,6 @@ fn extension(arguments: &Arguments) -> Result<ArrayRef> {
         Extension::Char(_) => cast(&stored, &arguments.result),
         extension => wrapped(stored, extension),
     }
-}
-
-fn random_uuids(arguments: &Arguments) -> Result<ArrayRef> {
-    let uuids = (0..arguments.rows).map(|_| uuid::Uuid::new_v4().into_bytes());
-    wrapped(Arc::new(BinaryViewArray::from_iter_values(uuids)), Extension::Uuid)
 }
 
 fn map_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {

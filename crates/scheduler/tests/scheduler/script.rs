@@ -86,6 +86,12 @@ scripts! {
     store_too_full_for_a_precaution
     upload_hangs_or_fails
     isolated_replica_uploads
+    own_runaways_make_room
+    runaways_give_up_their_places
+    large_tasks_take_ever_longer_turns
+    only_large_worker_hangs
+    damaged_result_keeps_its_input
+    partly_sent_task_gets_the_same_memory
 }
 
 fn run(path: &str) {

@@ -46,6 +46,9 @@ struct Scenario {
     stalls: bool,
     /// Whether the faults are those of `world::partial`, which last.
     has_partial_faults: bool,
+    /// Whether, besides, the endless queries belong to the users of the finite ones, and the only large machine
+    /// may be among the harmed.
+    spares_nobody: bool,
     /// Changes the scheduler's answer to an event, to show that the checker notices.
     defect: Option<fn(&Event, &mut Vec<Command>)>,
 }
@@ -73,6 +76,7 @@ impl Scenario {
             disorderly,
             stalls,
             has_partial_faults: false,
+            spares_nobody: false,
             defect: None,
         }
     }
@@ -90,6 +94,10 @@ impl Scenario {
             ..Self::from_seed(seed)
         }
     }
+
+    fn sparing_nobody(seed: u64) -> Self {
+        Self { spares_nobody: true, ..Self::with_partial_faults(seed) }
+    }
 }
 
 fn setting(name: &str) -> Option<u64> {
@@ -104,6 +112,19 @@ fn promises_hold_under_random_faults() {
 #[test]
 fn every_finite_query_ends_well_under_partial_faults_that_last() {
     run_seeds(Scenario::with_partial_faults, &checker::MUST_HAPPEN_WITH_PARTIAL_FAULTS);
+}
+
+#[test]
+fn queries_end_beside_their_users_endless_ones_and_without_the_large_worker() {
+    run_seeds(Scenario::sparing_nobody, &checker::MUST_HAPPEN_WITH_PARTIAL_FAULTS);
+}
+
+/// In these runs a lost store had many outputs of one stage, and each is missed only when it is read.
+#[test]
+fn inputs_are_not_computed_again_for_each_lost_output() {
+    for seed in [9_406_193, 9_658_234] {
+        World::new(Scenario::with_partial_faults(seed), false).run();
+    }
 }
 
 /// In this run a tick comes exactly two seconds after a query's only attempt began.

@@ -198,7 +198,7 @@ impl World {
             let ((at, _), happening) = self.agenda.pop_first().unwrap();
             self.now = at;
             assert!(
-                at < DEADLINE + self.partial.long_work,
+                at < DEADLINE || at < DEADLINE + self.partial.long_work(),
                 "no progress, long after the last fault: {}",
                 self.describe()
             );

@@ -4,6 +4,7 @@
 //! differ in size, a second store may be lost, and one user's tasks may never end.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use crossdock_protocol::{AttemptId, ErrorKind, QueryId, TaskId, UserId, WorkerId};
@@ -27,8 +28,9 @@ const RUNAWAY_USER: UserId = UserId(9);
 pub(super) struct PartialFaults {
     /// Pairs of machines, the lower first.
     cuts: BTreeSet<(usize, usize)>,
-    /// One well machine has this many times the usual memory.
+    /// One machine has this many times the usual memory.
     large_machine: Option<(usize, u64)>,
+    is_large_machine_harmed: bool,
     /// How many of the queries, in a hundred, never end.
     runaway_percent: u32,
     has_second_store: bool,
@@ -36,11 +38,25 @@ pub(super) struct PartialFaults {
     long_attempts: BTreeMap<AttemptId, Duration>,
     /// How many winners each long task has had.
     long_winners: BTreeMap<TaskId, u32>,
-    /// How long their first winners ran, and their second if a store has been lost. A few hundred of those on one
-    /// slot outlast the deadline even if nothing ever waits in vain, so this is added to it. Waiting earns no time.
-    pub(super) long_work: Duration,
+    /// When their first winners ran, and their second if a store has been lost: in order, and without overlaps.
+    long_spells: Vec<Range<Duration>>,
     pub(super) is_second_store_lost: bool,
     pub(super) on_lost_store: BTreeSet<AttemptId>,
+}
+
+impl PartialFaults {
+    /// For how long some long task was being done. A few hundred of those on one slot outlast the deadline even if
+    /// nothing ever waits in vain, so this is added to it. Waiting earns no time, and work in parallel counts once.
+    pub(super) fn long_work(&self) -> Duration {
+        self.long_spells.iter().map(|spell| spell.end - spell.start).sum()
+    }
+
+    fn add_long_spell(&mut self, mut spell: Range<Duration>) {
+        while let Some(earlier) = self.long_spells.pop_if(|earlier| earlier.end >= spell.start) {
+            spell.start = spell.start.min(earlier.start);
+        }
+        self.long_spells.push(spell);
+    }
 }
 
 impl World {
@@ -75,7 +91,9 @@ impl World {
         let pairs = (0..count).flat_map(|second| (0..second).map(move |first| (first, second)));
         self.partial.cuts = pairs.filter(|_| self.random.random_ratio(cut_percent, 100)).collect();
         if cut_percent == 0 && self.random.random() {
-            self.partial.large_machine = Some((machines[count - 1], 4));
+            self.partial.is_large_machine_harmed = self.scenario.spares_nobody && harmed > 0;
+            let large = if self.partial.is_large_machine_harmed { 0 } else { count - 1 };
+            self.partial.large_machine = Some((machines[large], 4));
         }
         self.partial.runaway_percent = *[0, 0, 20, 60].choose(&mut self.random).unwrap();
         self.partial.has_second_store = self.random.random_ratio(1, 3);
@@ -102,7 +120,7 @@ impl World {
         if id.number > 0 && self.random.random_ratio(self.partial.runaway_percent, 100) {
             query.flaw = Some(Flaw::NeverEnds);
             self.cancel_runaways_if_alone();
-            return Some(RUNAWAY_USER);
+            return (!self.scenario.spares_nobody).then_some(RUNAWAY_USER);
         }
         if self.partial.has_second_store && self.random.random_ratio(1, 4) {
             query.flaw = Some(Flaw::NeedsSecondStore);
@@ -126,7 +144,7 @@ impl World {
                 let winners = self.partial.long_winners.entry(attempt.task).or_default();
                 *winners += 1;
                 if *winners <= 1 + u32::from(self.partial.is_second_store_lost) {
-                    self.partial.long_work += self.now - started;
+                    self.partial.add_long_spell(started..self.now);
                 }
             }
             _ => {}
@@ -145,6 +163,10 @@ impl World {
 
     pub(super) fn deserves(&self, id: QueryId, kind: ErrorKind) -> bool {
         let query = &self.queries[&id];
+        // No well worker could run it, and the error may be that of the harmed one.
+        if self.partial.is_large_machine_harmed && query.deserves(ErrorKind::OutOfMemory, self.shape.1) {
+            return true;
+        }
         // Its client has rows, and what the lost store held may come out differently.
         let may_contradict = self.partial.is_second_store_lost
             && query.consumed > 0
