@@ -2,6 +2,7 @@
 import os
 
 import boto3
+import psycopg
 import pyarrow.parquet
 import pytest
 from harness import wait_until
@@ -84,6 +85,92 @@ def test_a_stores_clock_that_was_wrong_for_a_moment_deletes_no_audit_trail(start
     wait_until(lambda: not expired & files(), "a clean-up")
     cluster.query("CREATE SCHEMA after")
     assert noted() == 3
+
+
+def with_shifted_clock(start_cluster, folder, roles):
+    clock, cluster = ShiftedClock(folder), start_cluster(start=False, workers=1)
+    for node in cluster.nodes:
+        if node.role in roles.split():
+            node.environment |= clock.environment
+    return clock, cluster.restore()
+
+
+@pytest.mark.parametrize("roles, restarts", [
+    ("coordinator", False), ("coordinator", True), ("store", False), ("store", True), ("coordinator store", False)])
+def test_a_clock_that_is_ahead_expires_no_version_early(start_cluster, tmp_path, roles, restarts):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, roles)
+    cluster.query("CREATE TABLE t WITH (keep_versions = 1, keep_seconds = 86400) AS SELECT 1 AS n")
+    cluster.query("INSERT INTO t VALUES (2)")
+    clock.move_to(minutes=5 * 24 * 60)
+    if restarts:
+        cluster.coordinator.restart()
+    for _ in range(3):
+        cluster.restore().query("INSERT INTO t VALUES (3)")
+    assert cluster.query("SELECT n FROM t FOR VERSION AS OF 1") == [(1,)]
+
+
+def test_versions_that_were_made_while_the_clock_was_behind_do_not_expire_early(start_cluster, tmp_path):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, "coordinator")
+    for minutes in -5 * 24 * 60, 0:
+        cluster.coordinator.kill()
+        clock.move_to(minutes)
+        cluster.restore().query("CREATE TABLE IF NOT EXISTS t WITH (keep_versions = 1, keep_seconds = 86400) AS SELECT 1 AS n")
+        for _ in range(3):
+            cluster.query("INSERT INTO t VALUES (2)")
+    assert cluster.query("SELECT n FROM t FOR VERSION AS OF 1") == [(1,)]
+
+
+def test_a_version_that_a_table_was_rolled_back_to_is_kept_for_its_time(start_cluster, tmp_path):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, "coordinator store")
+    cluster.query("CREATE TABLE t WITH (keep_versions = 1, keep_seconds = 86400) AS SELECT 1 AS n")
+    for number in range(2, 8):
+        cluster.query(f"INSERT INTO t VALUES ({number})")
+    cluster.coordinator.kill()
+    clock.move_to(minutes=2 * 24 * 60)
+    table = catalog_of(cluster.restore()).load_table("public.t")
+    table.manage_snapshots().rollback_to_snapshot(table.history()[0].snapshot_id).commit()
+    cluster.query("INSERT INTO t VALUES (8)")
+    cluster.query("INSERT INTO t VALUES (9)")
+    assert cluster.query("SELECT version FROM system.table_versions ORDER BY 1") == [(1,), (7,), (8,), (9,)]
+
+
+def test_a_clock_that_jumps_does_not_shorten_the_hour_in_which_a_table_can_be_registered_again(start_cluster, tmp_path):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, "coordinator store")
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    catalog = catalog_of(cluster)
+    location = catalog.load_table("public.t").metadata_location
+    catalog.drop_table("public.t")
+    clock.move_to(minutes=120)
+    kept = set(cluster.table_files())
+    for _ in range(3):
+        cluster.query("CREATE TABLE swept AS SELECT 1 AS n; COMMIT; DROP TABLE swept")
+        wait_until(lambda: set(cluster.table_files()) <= kept, "a sweep")
+    catalog_of(cluster).register_table("public.t", location)
+    assert cluster.query("SELECT n FROM t") == [(1,)]
+
+
+def test_a_jump_of_the_coordinators_clock_misdates_no_version(start_cluster, tmp_path):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, "coordinator")
+    cluster.query("CREATE TABLE old AS SELECT 1 AS n")
+    clock.move_to(minutes=5 * 24 * 60)
+    cluster.query("CREATE TABLE new AS SELECT 1 AS n; INSERT INTO old VALUES (2); ALTER TABLE old ADD COLUMN note text")
+    clock.move_to(minutes=0)
+    for table, rows in ("old", 3), ("new", 2):
+        cluster.query(f"INSERT INTO {table} VALUES (3)")
+        assert cluster.value(f"SELECT count(*) FROM {table} FOR TIMESTAMP AS OF now()") == rows
+
+
+def test_a_time_is_refused_rather_than_judged_by_a_date_in_the_future(start_cluster, tmp_path):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, "coordinator store")
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    early = cluster.value("SELECT now()")
+    cluster.query("INSERT INTO t VALUES (2)")
+    clock.move_to(minutes=5 * 24 * 60)
+    cluster.query("INSERT INTO t VALUES (3)")
+    clock.move_to(minutes=0)
+    with pytest.raises(psycopg.errors.UndefinedObject, match="wrong clock"):
+        cluster.query("SELECT count(*) FROM t FOR TIMESTAMP AS OF now()")
+    assert cluster.value("SELECT count(*) FROM t FOR TIMESTAMP AS OF %s", [early]) == 1
 
 
 def test_other_iceberg_tools_read_through_a_coordinator_whose_clock_is_wrong(start_cluster, tmp_path, monkeypatch):

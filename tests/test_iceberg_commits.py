@@ -201,7 +201,8 @@ def test_a_drop_deletes_the_files_at_once_only_if_it_asks_for_a_purge(cluster, s
 
 def test_a_table_that_is_dropped_without_a_purge_leaves_no_file_after_an_hour(start_cluster, tmp_path):
     clock, cluster = ShiftedClock(tmp_path), start_cluster(start=False, workers=1)
-    cluster.coordinator.environment |= clock.environment
+    for node in cluster.nodes:
+        node.environment |= clock.environment
     cluster.restore().query("CREATE TABLE gone AS SELECT 1 AS n; CREATE TABLE back AS SELECT 2 AS n")
     catalog = catalog_of(cluster)
     gone, back = (catalog.load_table(f"public.{name}") for name in ["gone", "back"])
@@ -213,7 +214,10 @@ def test_a_table_that_is_dropped_without_a_purge_leaves_no_file_after_an_hour(st
     files_of = lambda table: {path for path in cluster.table_files() if table.location().rsplit("/", 1)[1] in str(path)}
     kept = files_of(back)
     assert files_of(gone)
+    # A running coordinator would take this for a jump of the clocks.
+    cluster.coordinator.kill()
     clock.move_to(minutes=61)
+    cluster.restore()
     wait_until(lambda: not files_of(gone), "the files to be deleted")
     assert files_of(back) == kept and cluster.query("SELECT n FROM back") == [(2,)]
 

@@ -17,7 +17,7 @@ use serde_json::Value;
 use crate::append::new_table_folder;
 use crate::files::{Files, LARGEST_METADATA_BYTES, loose_metadata_path};
 use crate::history::Update;
-use crate::layout::built;
+use crate::layout::{built, creating};
 use crate::names::check_name;
 use crate::root::Root;
 use crate::sweep::Chore;
@@ -88,14 +88,9 @@ impl Catalog {
         };
         let spec = creation.partition_spec.unwrap_or_default();
         let order = creation.write_order.unwrap_or_else(SortOrder::unsorted_order);
-        let metadata = built(TableMetadataBuilder::new(
-            creation.schema,
-            spec,
-            order,
-            files.storage.url_of(&folder),
-            format,
-            properties,
-        ))?;
+        let location = files.storage.url_of(&folder);
+        let builder = TableMetadataBuilder::new(creation.schema, spec, order, location, format, properties);
+        let metadata = built(Ok(creating(builder)?))?;
         if creation.stage_create == Some(true) {
             // Nothing is remembered. The commit that creates the table repeats all of this.
             claim(&mut Root::clone(&self.shared.ledger.root()), &name, &folder, "")?;
@@ -196,9 +191,7 @@ impl Catalog {
             HashMap::new(),
         );
         let metadata =
-            built(empty.and_then(|empty| {
-                updates.into_iter().try_fold(empty, |builder, update| update.apply(builder))
-            }))?;
+            built(updates.into_iter().try_fold(creating(empty)?, |builder, update| update.apply(builder)))?;
         let folder = self
             .own_folder(&metadata)
             .ok_or_else(|| ErrorKind::Unsupported.with("a table cannot be given a location of its own"))?;

@@ -1,11 +1,13 @@
 //! A table's earlier versions: listing them, and forgetting them. [`crate::expiry`] deletes their files.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::{TableMetadata, TableMetadataBuilder};
+use crossdock_storage::clock;
+use iceberg::spec::{Snapshot, TableMetadata, TableMetadataBuilder};
 use serde_json::Value;
 
 use crate::files::loose_metadata_path;
@@ -22,6 +24,9 @@ pub const KEEP_SECONDS: &str = "crossdock.keep-seconds";
 /// Gets a new value whenever the main branch is moved to a snapshot that does not descend from the one before.
 /// The snapshots' parents cannot tell that later, since those in between may have expired.
 pub(crate) const LAST_ROLLBACK: &str = "crossdock.last-rollback";
+/// In the summary of a snapshot that was made while the store's clock was well ahead of the coordinator's: the
+/// store's time, in milliseconds after 1970.
+pub(crate) const STORE_TIME: &str = "crossdock.store-time";
 
 /// Which versions of a table are kept, besides the current one and those that a branch or a tag names.
 pub(crate) struct Retention {
@@ -51,17 +56,51 @@ impl Retention {
         snapshots
             .sort_by_key(|snapshot| std::cmp::Reverse((snapshot.sequence_number(), snapshot.timestamp_ms())));
         let named: Vec<_> = references(metadata)?.into_values().map(|found| found.snapshot_id).collect();
-        let cutoff = now_ms() - self.milliseconds;
-        let recent = snapshots.iter().take_while(|snapshot| snapshot.timestamp_ms() > cutoff).count();
-        // The one before the recent ones was still current at the cutoff.
-        let kept = if self.milliseconds > 0 { self.versions.max(recent + 1) } else { self.versions };
-        let older = snapshots.iter().skip(kept).map(|snapshot| snapshot.snapshot_id());
-        Ok(older.filter(|&id| !named.contains(&id) && metadata.current_snapshot_id() != Some(id)).collect())
+        let recent = self.recently_current(metadata);
+        let older = snapshots.iter().skip(self.versions).map(|snapshot| snapshot.snapshot_id());
+        let is_wanted = |id: &i64| {
+            named.contains(id) || recent.contains(id) || metadata.current_snapshot_id() == Some(*id)
+        };
+        Ok(older.filter(|id| !is_wanted(id)).collect())
+    }
+
+    /// The snapshots that may have been current within the time that is kept, on the main branch or on another.
+    fn recently_current(&self, metadata: &TableMetadata) -> HashSet<i64> {
+        if self.milliseconds == 0 {
+            return HashSet::new();
+        }
+        let cutoff = milliseconds_of(clock::earliest()) - self.milliseconds;
+        let made = || metadata.snapshots().filter(|snapshot| latest_date_of(snapshot) > cutoff);
+        let mut recent: HashSet<_> = made().map(|snapshot| snapshot.snapshot_id()).collect();
+        // The log also has the older snapshots that the table was rolled back to.
+        let log = metadata.history();
+        let first =
+            log.iter().position(|entry| entry.timestamp_ms > cutoff || recent.contains(&entry.snapshot_id));
+        // Each was current until the next one came.
+        recent.extend(
+            first
+                .into_iter()
+                .flat_map(|first| &log[first.saturating_sub(1)..])
+                .map(|entry| entry.snapshot_id),
+        );
+        recent.extend(made().filter_map(|snapshot| snapshot.parent_snapshot_id()));
+        recent
     }
 }
 
+fn latest_date_of(snapshot: &Snapshot) -> i64 {
+    let of_store =
+        snapshot.summary().additional_properties.get(STORE_TIME).and_then(|time| time.parse().ok());
+    snapshot.timestamp_ms().max(of_store.unwrap_or(0))
+}
+
+/// See [`clock::now`].
 pub(crate) fn now_ms() -> i64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as i64)
+    milliseconds_of(clock::now())
+}
+
+pub(crate) fn milliseconds_of(time: SystemTime) -> i64 {
+    time.duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as i64)
 }
 
 /// One entry of a table's history.

@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::SystemTime;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{
     Assignment, Extension, Literal, PartitionKey, TableColumn, Transform, has_plain_numeric,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_storage::clock;
 use iceberg::spec::{
     FormatVersion, MappedField, NameMapping, NestedField, NestedFieldRef, Operation, PartitionSpec,
     PrimitiveType, Schema, Snapshot, SortOrder, Summary, TableMetadata, TableMetadataBuilder,
@@ -17,6 +18,7 @@ use iceberg::spec::{
 
 use crate::KEEP_VERSIONS;
 use crate::files::refused;
+use crate::history::{milliseconds_of, now_ms};
 use crate::types::{from_iceberg, from_literal, to_iceberg};
 
 /// The property that gives field ids to the columns of files that have none.
@@ -166,37 +168,57 @@ impl TableDefinition {
         let mut properties = self.properties.clone();
         properties.extend((1..).zip(&self.columns).filter_map(|(id, column)| column.type_property(id)));
         properties.entry(KEEP_VERSIONS.to_owned()).or_insert_with(|| USUAL_VERSIONS_KEPT.to_string());
-        built(TableMetadataBuilder::new(schema, spec.build(), order, location, FormatVersion::V2, properties))
+        let builder =
+            TableMetadataBuilder::new(schema, spec.build(), order, location, FormatVersion::V2, properties);
+        built(Ok(creating(builder)?))
     }
 }
 
 /// Begins a change to `metadata`, whose own URL is `previous`.
-///
-/// The `iceberg` crate dates a change by this machine's clock, and then refuses it if the table's last change
-/// is more than a minute later.
 pub(crate) fn changing(metadata: TableMetadata, previous: Option<String>) -> Result<TableMetadataBuilder> {
-    let last_change = UNIX_EPOCH + Duration::from_millis(metadata.last_updated_ms().max(0) as u64);
-    if last_change <= SystemTime::now() {
+    let date_ms = now_ms().max(metadata.last_updated_ms());
+    if is_own_clocks(date_ms) {
         return Ok(metadata.into_builder(previous));
     }
-    keeping_date(metadata, previous)
+    changing_at(date_ms, metadata, previous)
 }
 
-/// Begins a change that has the date of the last one. Adding a snapshot and removing it again is the only way
-/// to tell the `iceberg` crate so.
-pub(crate) fn keeping_date(
+pub(crate) fn changing_at(
+    date_ms: i64,
     metadata: TableMetadata,
     previous: Option<String>,
 ) -> Result<TableMetadataBuilder> {
+    let (last_sequence, next_row_id) = (metadata.last_sequence_number(), metadata.next_row_id());
+    dated(metadata.into_builder(previous), date_ms, last_sequence, next_row_id)
+}
+
+/// Dates a new table's first metadata.
+pub(crate) fn creating(builder: iceberg::Result<TableMetadataBuilder>) -> Result<TableMetadataBuilder> {
+    let (builder, date_ms) = (builder.map_err(refused)?, now_ms());
+    if is_own_clocks(date_ms) { Ok(builder) } else { dated(builder, date_ms, 0, 0) }
+}
+
+/// The `iceberg` crate dates a change by this machine's clock. That must be overruled if the clock has jumped, or is
+/// behind the table's last change: Iceberg lets no change be dated more than a minute before the one it follows.
+fn is_own_clocks(date_ms: i64) -> bool {
+    (0..clock::TOLERANCE.as_millis() as i64).contains(&(milliseconds_of(SystemTime::now()) - date_ms))
+}
+
+/// Adding a snapshot and removing it again is the only way to give the `iceberg` crate a date.
+fn dated(
+    builder: TableMetadataBuilder,
+    date_ms: i64,
+    last_sequence: i64,
+    next_row_id: u64,
+) -> Result<TableMetadataBuilder> {
     let placeholder = Snapshot::builder()
         .with_snapshot_id(i64::MAX)
-        .with_sequence_number(metadata.last_sequence_number())
-        .with_timestamp_ms(metadata.last_updated_ms())
+        .with_sequence_number(last_sequence)
+        .with_timestamp_ms(date_ms)
         .with_manifest_list("")
-        .with_row_range(metadata.next_row_id(), 0)
+        .with_row_range(next_row_id, 0)
         .with_summary(Summary { operation: Operation::Append, additional_properties: HashMap::new() });
-    let builder = metadata.into_builder(previous).add_snapshot(placeholder.build()).map_err(refused)?;
-    Ok(builder.remove_snapshots(&[i64::MAX]))
+    Ok(builder.add_snapshot(placeholder.build()).map_err(refused)?.remove_snapshots(&[i64::MAX]))
 }
 
 pub(crate) fn built(builder: iceberg::Result<TableMetadataBuilder>) -> Result<TableMetadata> {

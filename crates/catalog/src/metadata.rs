@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::files::refused;
-use crate::layout::{built, changing, keeping_date};
+use crate::layout::{built, changing, changing_at};
 
 /// The arrays whose order means nothing to the crate, and the member that identifies an item of each.
 const KEYED_ARRAYS: &[(&str, &str)] = &[
@@ -48,7 +48,9 @@ pub(crate) fn parse(json: &Value) -> Result<TableMetadata> {
     }
     built(
         lost.into_iter()
-            .try_fold(keeping_date(metadata, None)?, |builder, (name, found)| builder.set_ref(&name, found)),
+            .try_fold(changing_at(metadata.last_updated_ms(), metadata, None)?, |builder, (name, found)| {
+                builder.set_ref(&name, found)
+            }),
     )
 }
 

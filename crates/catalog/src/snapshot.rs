@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_storage::clock;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
     FormatVersion, MAIN_BRANCH, ManifestContentType, ManifestFile, ManifestStatus, Operation, Snapshot,
@@ -18,7 +19,7 @@ use uuid::Uuid;
 
 use crate::draft::Draft;
 use crate::files::{Files, METADATA_SUFFIX, beside};
-use crate::history::{LAST_ROLLBACK, now_ms};
+use crate::history::{LAST_ROLLBACK, STORE_TIME, milliseconds_of, now_ms};
 use crate::layout::{built, changing};
 use crate::manifest_writer::{Entry, Header, added_entries};
 use crate::names::quoted;
@@ -332,6 +333,9 @@ fn summary_of(draft: &Draft, manifests: &[ManifestFile], snapshot_id: i64) -> Su
         counts.into_iter().map(|(name, count)| (name.to_owned(), count.to_string())).collect();
     if draft.is_exclusive {
         additional_properties.insert(EXCLUSIVE.to_owned(), "true".to_owned());
+    }
+    if clock::latest() > clock::now() + clock::TOLERANCE {
+        additional_properties.insert(STORE_TIME.to_owned(), milliseconds_of(clock::latest()).to_string());
     }
     let operation = match (draft.removed.is_empty(), draft.changes_rows, added_files) {
         (true, ..) => Operation::Append,

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
+use crossdock_storage::clock;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -21,7 +22,7 @@ use uuid::Uuid;
 use crate::expiry::{Expired, unless_gone};
 use crate::files::Files;
 use crate::foreign_snapshots::is_in;
-use crate::history::now_ms;
+use crate::history::milliseconds_of;
 use crate::root::{Pointer, Root};
 use crate::{Shared, TABLES_FOLDER};
 
@@ -94,7 +95,7 @@ impl Root {
         if grace.is_zero() {
             return self.note_drop(&pointer.folder, self.revision);
         }
-        let not_before = now_ms() + grace.as_millis() as i64;
+        let not_before = milliseconds_of(clock::latest() + grace);
         self.chores
             .insert(pointer.folder.clone(), Chore::Unregistered { revision: self.revision, not_before });
     }
@@ -120,7 +121,7 @@ impl Root {
             table_folder: before.folder.clone(),
             successor: successor.to_owned(),
             revision: self.revision,
-            not_before: if grace.is_zero() { 0 } else { now_ms() + grace.as_millis() as i64 },
+            not_before: if grace.is_zero() { 0 } else { milliseconds_of(clock::latest() + grace) },
         };
         self.chores.insert(before.metadata.clone(), chore);
     }
@@ -346,7 +347,7 @@ impl Sweeper {
             _ if writers.is_using(path) => return Ok(false),
             Chore::Dropped { revision } if ledger.is_pinned_before(path, *revision) => return Ok(false),
             Chore::Expired { not_before, .. } | Chore::Unregistered { not_before, .. }
-                if *not_before > now_ms() =>
+                if *not_before > milliseconds_of(clock::earliest()) =>
             {
                 return Ok(false);
             }

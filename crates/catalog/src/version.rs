@@ -7,10 +7,12 @@ use arrow::buffer::BooleanBuffer;
 use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{AsOf, FileFormat, PartitionKey, Scan, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_storage::clock;
 use iceberg::spec::{ManifestContentType, ManifestFile, SchemaRef, SnapshotRef, TableMetadata};
 use uuid::Uuid;
 
 use crate::files::{Files, refused};
+use crate::history::milliseconds_of;
 use crate::layout::{columns_of, key_columns, partitioning_of};
 use crate::manifest::Manifest;
 use crate::metadata::references;
@@ -267,10 +269,7 @@ fn find_snapshot<'a>(metadata: &'a TableMetadata, as_of: &AsOf) -> Result<&'a Sn
         &AsOf::Number(number) => by_number(number),
         // A number in quotes is a version only if no branch or tag has that name.
         AsOf::Reference(name) => metadata.snapshot_for_ref(name).or_else(|| by_number(name.parse().ok()?)),
-        &AsOf::Time(moment) => {
-            let entry = metadata.history().iter().rfind(|entry| entry.timestamp_ms <= moment);
-            entry.and_then(|entry| metadata.snapshot_by_id(entry.snapshot_id))
-        }
+        &AsOf::Time(moment) => snapshot_at(metadata, moment)?,
     };
     found.ok_or_else(|| {
         let message = match as_of {
@@ -282,4 +281,18 @@ fn find_snapshot<'a>(metadata: &'a TableMetadata, as_of: &AsOf) -> Result<&'a Sn
             .with(message)
             .with_hint("system.table_versions lists the versions that are kept.")
     })
+}
+
+/// Fails if the version that followed has a date that has not come yet. It was made by a clock that was ahead, and
+/// perhaps before `moment`.
+fn snapshot_at(metadata: &TableMetadata, moment: i64) -> Result<Option<&SnapshotRef>> {
+    let log = metadata.history();
+    let next = log.iter().rposition(|entry| entry.timestamp_ms <= moment).map_or(0, |last| last + 1);
+    let present = milliseconds_of(clock::latest() + clock::TOLERANCE);
+    if log.get(next).is_some_and(|entry| entry.timestamp_ms > present) {
+        let message =
+            "its version at that time is unknown, since a wrong clock has dated the next one in the future";
+        return Err(ErrorKind::UndefinedObject.with(message).with_hint("Use FOR VERSION AS OF."));
+    }
+    Ok(log[..next].last().and_then(|entry| metadata.snapshot_by_id(entry.snapshot_id)))
 }

@@ -9,6 +9,7 @@
 //! Calls queue for their turn (see `limiter`), so a call that has begun must be polled or dropped, never set aside.
 
 mod bulk;
+pub mod clock;
 mod conditional;
 mod copies;
 mod external;

@@ -40,6 +40,7 @@ pub(crate) struct Transport {
     contact: Arc<Contact>,
     /// Only another party's service has one. Ours are late only when they are busy, and a second request would not help.
     hedger: Option<Arc<Hedger>>,
+    tells_time: bool,
 }
 
 impl Transport {
@@ -75,7 +76,12 @@ impl Transport {
         #[cfg(target_os = "linux")]
         let builder = builder.tcp_user_timeout(UNACKNOWLEDGED_LIMIT);
         let failed = |error| ErrorKind::Configuration.with(format!("cannot make an HTTP client: {error}"));
-        Ok(Self { client: builder.build().map_err(failed)?, identity, contact, hedger })
+        Ok(Self { client: builder.build().map_err(failed)?, identity, contact, hedger, tells_time: false })
+    }
+
+    /// For a store that holds the cluster's own data, whose clock is a check on this machine's.
+    pub fn telling_time(self) -> Self {
+        Self { tells_time: true, ..self }
     }
 }
 
@@ -115,6 +121,9 @@ impl Transport {
             response.headers().get(IDENTITY_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
         if let Some(identity) = identity {
             self.identity.get_or_init(|| identity);
+        }
+        if self.tells_time {
+            crate::clock::note_answer(response.headers());
         }
         let status = response.status();
         if !status.is_client_error() && !status.is_server_error() {

@@ -162,6 +162,10 @@ impl Server {
             self.was_reached.store(true, Relaxed);
         }
         response.headers_mut().insert(IDENTITY_HEADER, self.identity.clone());
+        // The one that `hyper` would add stands still after the clock is put back.
+        if let Ok(date) = chrono::Utc::now().format("%a, %d %b %Y %H:%M:%S GMT").to_string().try_into() {
+            response.headers_mut().insert(http::header::DATE, date);
+        }
         Ok(response)
     }
 }

@@ -43,7 +43,6 @@ pub(super) struct Files {
     /// Caches rely on no path ever having two contents, even in a cluster that was made anew.
     random: u64,
     retention: Duration,
-    started: (SystemTime, Instant),
     waiting: Mutex<Waiting>,
     has_waiting: Notify,
     has_full_batch: Notify,
@@ -95,7 +94,6 @@ impl Files {
             epoch: coordinator.epoch(),
             random: rand::random(),
             retention,
-            started: (SystemTime::now(), Instant::now()),
             waiting: Mutex::default(),
             has_waiting: Notify::new(),
             has_full_batch: Notify::new(),
@@ -220,12 +218,10 @@ impl Files {
         Ok(())
     }
 
-    /// The earliest of three opinions of the time, so that no one clock can make files look old: that of the store
-    /// when it took our latest file, our own, and ours at the start plus the time since.
+    /// No later than when the store took our latest file, so that no one clock can make files look old.
     fn present(&self, live: &[Listed]) -> Option<SystemTime> {
         let latest = live.last().filter(|file| file.epoch == self.epoch.0)?;
-        let (time, instant) = self.started;
-        Some(latest.object.modified.min(SystemTime::now()).min(time + instant.elapsed()))
+        Some(latest.object.modified.min(crossdock_storage::clock::earliest()))
     }
 
     /// The files to read, and those that were merged into one of them, with the time of that merge.

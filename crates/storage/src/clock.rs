@@ -1,0 +1,80 @@
+//! The time of day, for dates that are stored and for decisions that cannot be undone.
+//!
+//! This machine's clock may be wrong, or may jump. There are two other opinions: the `Date` of the stores' answers,
+//! and an earlier reading plus the time that has passed since, which no jump changes.
+
+use std::sync::LazyLock;
+use std::time::{Duration, Instant, SystemTime};
+
+use http::HeaderMap;
+use parking_lot::Mutex;
+
+/// Clocks that differ by less than this agree. Iceberg allows as much between two writers.
+pub const TOLERANCE: Duration = Duration::from_secs(60);
+
+static READINGS: LazyLock<Mutex<Readings>> = LazyLock::new(|| {
+    Mutex::new(Readings { at_start: Reading::of(SystemTime::now()), confirmed: None, of_store: None })
+});
+
+struct Readings {
+    at_start: Reading,
+    /// This machine's clock when a store last agreed with it.
+    confirmed: Option<Reading>,
+    of_store: Option<Reading>,
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    time: SystemTime,
+    taken: Instant,
+}
+
+impl Reading {
+    fn of(time: SystemTime) -> Self {
+        Self { time, taken: Instant::now() }
+    }
+
+    fn carried_forward(self) -> SystemTime {
+        self.time + self.taken.elapsed()
+    }
+}
+
+/// This machine's clock, unless the other two opinions both say that it has jumped.
+pub fn now() -> SystemTime {
+    let (own, readings) = (SystemTime::now(), READINGS.lock());
+    match [readings.confirmed, readings.of_store].map(|reading| reading.map(Reading::carried_forward)) {
+        [Some(confirmed), Some(store)] if agree(confirmed, store) && !agree(own, confirmed) => confirmed,
+        _ => own,
+    }
+}
+
+/// A time that has surely come, whichever clock is wrong. Nothing is deleted for its age by any other.
+pub fn earliest() -> SystemTime {
+    let (own, readings) = (SystemTime::now(), READINGS.lock());
+    let others = readings.of_store.into_iter().chain([readings.at_start]);
+    others.map(Reading::carried_forward).fold(own, SystemTime::min)
+}
+
+/// The time from which a thing's age is counted. Until a store has once agreed with this machine, either may be
+/// behind, and it is the later of the two.
+pub fn latest() -> SystemTime {
+    let present = now();
+    let readings = READINGS.lock();
+    let of_store = readings.of_store.filter(|_| readings.confirmed.is_none());
+    of_store.map_or(present, |store| store.carried_forward().max(present))
+}
+
+/// Takes the time from an answer of one of the cluster's stores.
+pub(crate) fn note_answer(headers: &HeaderMap) {
+    let date = headers.get(http::header::DATE).and_then(|date| date.to_str().ok());
+    let Some(Ok(date)) = date.map(chrono::DateTime::parse_from_rfc2822) else { return };
+    let (own, mut readings) = (SystemTime::now(), READINGS.lock());
+    readings.of_store = Some(Reading::of(date.into()));
+    if agree(own, date.into()) {
+        readings.confirmed = Some(Reading::of(own));
+    }
+}
+
+fn agree(left: SystemTime, right: SystemTime) -> bool {
+    left.duration_since(right).unwrap_or_else(|behind| behind.duration()) < TOLERANCE
+}
