@@ -54,9 +54,7 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
         };
         let listings = list_each(storage, TABLES_FOLDER).await?;
         check_unchanged().await?;
-        // A successor may have new files under names that can be used again.
-        RootStore::new(storage).read_ours(root).await?;
-        delete_waste(storage, &listings, &is_behind).await?;
+        delete_waste(storage, root, &listings, &is_behind).await?;
         copy_missing(storage, &listings, &is_behind).await?;
         check_unchanged().await?;
     }
@@ -124,7 +122,12 @@ async fn list_each(storage: &Storage, folder: &str) -> Result<Vec<Listing>> {
 }
 
 /// A store that is not behind has every committed file. So one that it should hold, and lacks, is waste on its neighbour.
-async fn delete_waste(storage: &Storage, listings: &[Listing], is_behind: &[bool]) -> Result<()> {
+async fn delete_waste(
+    storage: &Storage,
+    root: &Root,
+    listings: &[Listing],
+    is_behind: &[bool],
+) -> Result<()> {
     let mut deletions = Vec::new();
     for position in (0..listings.len()).filter(|&position| is_behind[position]) {
         for path in listings[position].keys() {
@@ -133,6 +136,10 @@ async fn delete_waste(storage: &Storage, listings: &[Listing], is_behind: &[bool
                 deletions.push(async move { storage.store(position).delete(path).await });
             }
         }
+    }
+    if !deletions.is_empty() {
+        // A successor may have new files under names that can be used again.
+        RootStore::new(storage).read_ours(root).await?;
     }
     stream::iter(deletions).buffer_unordered(CONCURRENT_COPIES).try_collect().await
 }
