@@ -16,6 +16,7 @@ mod functions;
 pub mod json;
 mod kernels;
 pub mod keywords;
+mod number;
 mod program;
 mod repeats;
 mod stop;

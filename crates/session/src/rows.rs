@@ -29,7 +29,8 @@ impl Column {
 }
 
 /// Rows in order. The stream ends without an error only if the whole statement succeeded, and
-/// dropping it before then cancels the statement.
+/// dropping it before then cancels the statement. A batch may have `jsonb` numbers where its column has decimals, since each
+/// of those has its own scale.
 pub struct Rows {
     pub(crate) command: &'static str,
     pub(crate) columns: Vec<Column>,

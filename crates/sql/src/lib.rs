@@ -3,11 +3,12 @@
 //! Nothing here does I/O or waits. The caller looks up the [`table_references`] of a parsed
 //! statement, puts what it found in a [`Context`], and calls [`bind`].
 //!
-//! The text passes through `syntax`, `bind`, `optimize` and `lower`, in that order. From `bind` on it is
+//! The text passes through `syntax`, `bind`, `exact`, `optimize` and `lower`, in that order. From `bind` on it is
 //! a `tree`. Binding takes types from `typing`, and from `sugar` the constructs that have no operator.
 
 mod bind;
 mod context;
+mod exact;
 mod files;
 mod limits;
 mod lower;
@@ -26,7 +27,7 @@ pub use sqlparser::ast;
 
 pub use bind::Declaration;
 pub use bind::{Resolutions, declares_scale, meaning_has_changed};
-pub use context::{ColumnStatistics, Context, ReadRights, Table, TableStatistics, View};
+pub use context::{ColumnStatistics, Context, ReadRights, ResultNumbers, Table, TableStatistics, View};
 pub use files::READ_FILES;
 pub use references::{DATABASE_NAME, any_table_name, identifier, table_name, table_references};
 pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, RightsChange};
@@ -43,6 +44,8 @@ pub struct Bound {
     pub query: Query,
     /// Names may repeat.
     pub column_names: Vec<String>,
+    /// Those that a client is told. See [`ResultNumbers::Exact`].
+    pub column_types: Vec<DataType>,
     /// One for each column.
     pub declarations: Vec<Declaration>,
     /// What a stored query must keep beside its text.
@@ -63,8 +66,11 @@ pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
     limits::with_deep_stack(|| {
         let (mut tree, column_names, declarations, resolutions) =
             in_zones_of(context, || bind::bind(statement, context))?;
+        let column_types = tree.columns.types_of(&tree.root.columns);
+        limits::check_height(&tree)?;
+        exact::add_exact_forms(&mut tree, context.result_numbers);
         optimize::optimize(&mut tree)?;
-        Ok(Bound { query: lower::lower(tree)?, column_names, declarations, resolutions })
+        Ok(Bound { query: lower::lower(tree)?, column_names, column_types, declarations, resolutions })
     })
 }
 

@@ -57,6 +57,9 @@ impl Finish {
         if [super::SUM_LOW_BITS, super::SUM_CARRY, crate::ROUGH_AVERAGE].contains(&call.function.as_str()) {
             return Ok(None);
         }
+        if call.function == super::NUMERIC_SUM {
+            return Ok(call.distinct.then_some(Self::Replay));
+        }
         let unknown =
             || ErrorKind::UndefinedFunction.with(format!("function {} does not exist", call.function));
         Ok(match functions().aggregate.get(&call.function).ok_or_else(unknown)?.name() {

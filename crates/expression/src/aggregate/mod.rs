@@ -12,6 +12,7 @@ mod few_groups;
 mod finish;
 mod fold;
 mod moments;
+mod numeric_sum;
 mod sum;
 mod words;
 
@@ -25,6 +26,7 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use self::collected::Collected;
 use self::finish::Finish;
+pub use self::numeric_sum::NUMERIC_SUM;
 pub use self::sum::{NEVER_CARRIES_DIGITS, SUM_CARRY, SUM_LOW_BITS};
 use self::words::{WordTable, Words};
 use crate::cast::cast;
@@ -196,6 +198,7 @@ fn streaming(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Functio
     let accumulator = match (function, call.arguments.first().map(|first| &first.data_type)) {
         ("count", _) => Some(Box::new(count::Count { arguments: call.arguments.len() }) as _),
         (_, None) => None,
+        (NUMERIC_SUM, _) => Some(Box::<numeric_sum::NumericSum>::default() as _),
         (SUM_LOW_BITS | SUM_CARRY, _) => sum::in_halves(function, &call.arguments),
         ("sum", _) if call.arguments.len() == 2 => sum::in_halves(function, &call.arguments),
         ("sum" | "avg" | "mean" | crate::ROUGH_AVERAGE, Some(argument)) => {

@@ -23,6 +23,7 @@ mod json;
 mod matching;
 mod math;
 mod number_format;
+mod numeric;
 mod pattern;
 mod powers;
 mod rough;
@@ -71,6 +72,7 @@ pub fn functions() -> &'static Functions {
             json::all,
             matching::all,
             math::all,
+            numeric::all,
             series::all,
             strings::all,
             structs::all,

@@ -33,7 +33,6 @@ pub(super) fn all() -> Vec<Function> {
         ),
         builtin("initcap", [overload(&[Text], TEXT, capitalize_words)]),
         builtin("split_part", [overload(&[Text, Text, Integer], TEXT, split_part)]),
-        builtin("numeric_text", [overload(&[Text], TEXT, numeric_text)]),
         builtin(
             "substring",
             [
@@ -150,20 +149,6 @@ fn change_case<Letters: ExactSizeIterator<Item = char>>(
         } else {
             result.extend(text(row).chars().map(|letter| in_case(letter, &change)));
         }
-        Ok(true)
-    })
-}
-
-/// `text::numeric::text`, which keeps as many digits after the point as were written.
-fn numeric_text(arguments: &Arguments) -> Result<ArrayRef> {
-    let text = arguments.text(0);
-    arguments.map_text(|row, result| {
-        let (mantissa, exponent) =
-            text(row).trim_ascii().split_once(['e', 'E']).unwrap_or((text(row).trim_ascii(), "0"));
-        let decimals = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len() as i64);
-        let scale = decimals.saturating_sub(exponent.parse().unwrap_or(0)).clamp(0, 38);
-        let written = arguments.values[0].array.slice(arguments.values[0].index(row), 1);
-        result.push_str(shown(&cast(&written, &DataType::Decimal128(38, scale as i8))?)?.value(0));
         Ok(true)
     })
 }

@@ -51,7 +51,7 @@ impl Service {
     }
 
     fn session<T>(&self, request: &Request<T>) -> Result<Session, Status> {
-        Ok(self.database.session(user(request)?.clone()))
+        Ok(self.database.session(user(request)?.clone()).with_fixed_scales())
     }
 
     async fn metadata(&self, command: Command, request: Request<Ticket>) -> Reply<Messages> {

@@ -35,6 +35,26 @@ pub fn numeric(value: i128, scale: usize, out: &mut Vec<u8>) {
     }
 }
 
+/// The same for a number of any length, which is written without an exponent.
+pub fn numeric_of_text(text: &str, out: &mut Vec<u8>) {
+    let unsigned = text.trim_start_matches('-');
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let of_decimals =
+        |decimals: &[u8]| decimals.iter().fold(0, |digit, decimal| digit * 10 + u16::from(decimal - b'0'));
+    let of_fraction = fraction
+        .as_bytes()
+        .chunks(4)
+        .map(|decimals| of_decimals(decimals) * 10_u16.pow(4 - decimals.len() as u32));
+    let all: Vec<_> = whole.as_bytes().rchunks(4).rev().map(of_decimals).chain(of_fraction).collect();
+    let first = all.iter().position(|&digit| digit != 0).unwrap_or(0);
+    let digits = &all[first..all.iter().rposition(|&digit| digit != 0).map_or(0, |last| last + 1)];
+    let weight = if digits.is_empty() { 0 } else { whole.len().div_ceil(4) as i16 - 1 - first as i16 };
+    let sign = if text.starts_with('-') { NUMERIC_NEGATIVE } else { NUMERIC_POSITIVE };
+    for word in [digits.len() as u16, weight as u16, sign, fraction.len() as u16].iter().chain(digits) {
+        out.extend(word.to_be_bytes());
+    }
+}
+
 /// Divides `value` by `base`, and returns the remainder.
 #[inline]
 fn take_low(value: &mut u128, base: u16) -> u16 {

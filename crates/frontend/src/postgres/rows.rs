@@ -94,6 +94,7 @@ enum Values {
         values: ScalarBuffer<i128>,
         scale: usize,
     },
+    ExactNumeric(StringViewArray),
     Bytes(BinaryViewArray),
     Jsonb(StringViewArray),
     Date(ScalarBuffer<i32>),
@@ -142,7 +143,10 @@ impl Field {
 
 /// A prepared statement keeps to the types that it was described with, whatever its parameters are.
 fn conform(array: &ArrayRef, postgres_type: PostgresType) -> Result<ArrayRef> {
-    if PostgresType::of(array.data_type()) == postgres_type {
+    let found = PostgresType::of(array.data_type());
+    let has_exact_numbers = postgres_type.scalar == ScalarType::Numeric
+        && found == PostgresType { scalar: ScalarType::Jsonb, ..postgres_type };
+    if found == postgres_type || has_exact_numbers {
         return Ok(array.clone());
     }
     cast(array, &postgres_type.data_type())
@@ -155,7 +159,7 @@ impl Values {
             ScalarType::Int2 | ScalarType::Int4 | ScalarType::Int8 | ScalarType::Oid => {
                 Self::TextInteger(cast_values::<Int64Type>(array)?)
             }
-            ScalarType::Numeric => {
+            ScalarType::Numeric if array.data_type().is_numeric() => {
                 decimals(array).map(|(values, scale)| Self::TextNumeric { values, scale })?
             }
             ScalarType::Date => Self::TextDate(cast_values::<Date32Type>(array)?),
@@ -174,7 +178,12 @@ impl Values {
             ScalarType::Int8 => Self::Int8(cast_values::<Int64Type>(array)?),
             ScalarType::Float4 => Self::Float4(cast_values::<Float32Type>(array)?),
             ScalarType::Float8 => Self::Float8(cast_values::<Float64Type>(array)?),
-            ScalarType::Numeric => decimals(array).map(|(values, scale)| Self::Numeric { values, scale })?,
+            ScalarType::Numeric if array.data_type().is_numeric() => {
+                decimals(array).map(|(values, scale)| Self::Numeric { values, scale })?
+            }
+            ScalarType::Numeric => {
+                Self::ExactNumeric(cast(array, &DataType::Utf8View)?.as_string_view().clone())
+            }
             ScalarType::Text | ScalarType::Json | ScalarType::Char => Self::as_text(array, scalar)?,
             ScalarType::Jsonb => Self::Jsonb(cast(array, &DataType::Utf8View)?.as_string_view().clone()),
             ScalarType::Bytes | ScalarType::Uuid => {
@@ -204,6 +213,7 @@ impl Values {
             Self::Float4(values) => out.extend(values[row].to_be_bytes()),
             Self::Float8(values) => out.extend(values[row].to_be_bytes()),
             Self::Numeric { values, scale } => binary::numeric(values[row], *scale, out),
+            Self::ExactNumeric(texts) => binary::numeric_of_text(texts.value(row), out),
             Self::Jsonb(values) => {
                 out.extend([binary::JSONB_VERSION].iter().chain(values.value(row).as_bytes()))
             }

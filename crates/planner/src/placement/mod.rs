@@ -11,7 +11,7 @@ mod order;
 mod reduction;
 
 use arrow::datatypes::DataType;
-use crossdock_expression::aggregate::{SUM_CARRY, SUM_LOW_BITS};
+use crossdock_expression::aggregate::{NUMERIC_SUM, SUM_CARRY, SUM_LOW_BITS};
 use crossdock_plan::{AggregatePhase, Expression, Partitioning, Relation, Rows, Scan, SharedId};
 
 use crate::StageGraph;
@@ -149,7 +149,7 @@ pub fn is_repeatable(relation: &Relation) -> bool {
         Relation::Aggregate(aggregate) => aggregate.calls.iter().all(|call| {
             let ignores_order = matches!(
                 call.function.as_str(),
-                "count" | "sum" | "avg" | "min" | "max" | SUM_LOW_BITS | SUM_CARRY
+                "count" | "sum" | "avg" | "min" | "max" | NUMERIC_SUM | SUM_LOW_BITS | SUM_CARRY
             );
             ignores_order
                 && (aggregate.phase == AggregatePhase::Final

@@ -72,7 +72,6 @@ impl Signals {
             return rows;
         }
         self.describe(&mut rows.columns);
-        let schema = schema_of(rows.columns.iter().map(|column| column.data_type.clone()));
         let (signals, backends, user) =
             (self.0.clone(), session.database.backends().clone(), session.user.clone());
         let send = move |batch: RecordBatch| {
@@ -82,6 +81,7 @@ impl Signals {
                 let sent = pids.map(|pid| pid.map(|pid| backends.signal(&user, pid, signal)).transpose());
                 columns[position] = Arc::new(sent.collect::<Result<BooleanArray>>()?);
             }
+            let schema = schema_of(columns.iter().map(|column| column.data_type().clone()));
             batch_of(&schema, columns, batch.num_rows())
         };
         Rows { batches: rows.batches.map(move |batch| send(batch?)).boxed(), ..rows }

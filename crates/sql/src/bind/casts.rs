@@ -7,6 +7,7 @@ use crossdock_protocol::Result;
 use sqlparser::ast::{self, ArrayElemTypeDef, DateTimeField, ExactNumberInfo};
 
 use super::{Binder, unsupported};
+use crate::exact::PLAIN_SCALE;
 use crate::tree::{Scalar, scalar};
 use crate::typing::calls::scalar_call;
 use crate::typing::{self, INTERVAL, arrays, literals, names, operators, strings};
@@ -44,6 +45,16 @@ impl Binder<'_> {
                 let number = typing::convert(value.clone(), exact.as_ref().unwrap_or(&data_type))?;
                 let is_whole = exact.is_some() || value.is_null_literal();
                 Ok(if is_whole { number } else { scalar::call(AS_NUMERIC, vec![value], data_type) })
+            }
+            Numeric(_) | Decimal(_) | Dec(_)
+                if let DataType::Decimal128(_, scale @ PLAIN_SCALE..) = data_type =>
+            {
+                let number = typing::convert(value, &data_type)?;
+                if number.as_literal().is_some() {
+                    return Ok(number);
+                }
+                // This changes no value. It shows that the scale is meant, unlike that of an implicit cast.
+                Ok(scalar::call("round", vec![number, scalar::bigint(scale.into())], data_type))
             }
             Interval { fields: Some(_), .. } => Err(unsupported(format!("a cast to {name}"))),
             Timestamp(None, _) if typing::zone::local_type(&value.data_type) == data_type => Ok(value),

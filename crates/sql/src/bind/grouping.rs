@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use std::ops::ControlFlow;
 
-use crossdock_expression::{check_for_stop, fold};
+use crossdock_expression::check_for_stop;
 use crossdock_plan::Expression;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use itertools::Itertools;
@@ -13,6 +13,7 @@ use sqlparser::ast;
 use super::scope::{self, Clause, Field, Level};
 use super::select::{Item, selected_item};
 use super::{Binder, refuse, strings};
+use crate::exact::fold;
 use crate::identifier;
 use crate::limits::MAX_GROUPING_SETS;
 

@@ -12,8 +12,6 @@ mod grouping;
 mod hypothetical;
 mod joins;
 mod limit;
-mod numeric_text;
-mod origins;
 mod patterns;
 mod pivot;
 mod predicates;
@@ -71,7 +69,6 @@ pub fn bind(
         binder.strings.tells_varchars = true;
         (names, declarations) = binder.statement(statement)?;
     }
-    origins::mend_uses::<numeric_text::AddedZeros>(&mut binder.tree);
     strings::hold_as_text(&mut binder.tree)?;
     Ok((binder.tree, names, declarations, binder.resolutions))
 }

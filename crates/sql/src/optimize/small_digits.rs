@@ -159,10 +159,6 @@ fn wanted_of_operand(value: &Expression, index: usize, places: Places) -> Option
             shifted(power_of_ten(other()).or_else(|| Some(whole_digits(digits(&other().data_type)?).into()))?)
         }
         ExpressionKind::Binary(Divide) if index == 0 => shifted(-power_of_ten(other())?),
-        // As in `1 / (1 + exp(-x))`, where a tiny term changes only digits that the quotient rounds away.
-        ExpressionKind::Binary(Divide) if value.operands[1].kind == ExpressionKind::Binary(Add) => {
-            value.operands[1].operands.iter().find_map(beside).map(rounded)
-        }
         ExpressionKind::Binary(operator) if scalar::negated(*operator).is_some() => {
             Some(Places { count: beside(other())?, is_compared: true })
         }

@@ -1,7 +1,7 @@
 //! The types of calls, from the signatures in the function registry.
 
 use arrow::datatypes::DataType;
-use crossdock_expression::{Function, fold, functions};
+use crossdock_expression::{Function, functions};
 use crossdock_plan::{
     AggregateCall, BinaryOperator, Expression, ExpressionKind, Extension, WindowFunction, type_name,
 };
@@ -13,6 +13,7 @@ use super::{
     INTERVAL, TIME, TIMESTAMP, arrays, convert, digits, extensions, is_row, is_untyped, literals, operators,
     strings, suggest, timestamp_with_zone, unify, untyped_text, zone,
 };
+use crate::exact::fold;
 use crate::tree::scalar;
 
 pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression> {

@@ -1,8 +1,8 @@
 //! The types of numbers as they are written.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use crossdock_expression::{AS_NUMERIC, fold};
-use crossdock_plan::{Expression, ExpressionKind};
+use crossdock_expression::fold;
+use crossdock_plan::Expression;
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -93,18 +93,6 @@ pub fn decimal_of_float(value: &Expression) -> Option<Expression> {
     };
     let (mantissa, exponent) = text.split_once('e')?;
     exact(&format!("{}e{exponent}", mantissa.trim_end_matches('0'))).map(Expression::literal)
-}
-
-/// What a cast to plain `numeric` was made of, if `value` is one whose digits must be checked.
-pub fn source_of_plain_numeric(value: &Expression) -> Option<&Expression> {
-    matches!(&value.kind, ExpressionKind::Call { function, .. } if function == AS_NUMERIC)
-        .then(|| &value.operands[0])
-}
-
-/// The text of `text::numeric`, which has as many digits after the point as were written.
-pub fn text_of_plain_numeric(value: &Expression) -> Option<Expression> {
-    let source = source_of_plain_numeric(value).filter(|source| source.data_type == TEXT)?;
-    Some(scalar::call("numeric_text", vec![source.clone()], TEXT))
 }
 
 /// A constant's value, roughly.

@@ -218,10 +218,6 @@ pub fn convert(value: Expression, data_type: &DataType) -> Result<Expression> {
             .map(Expression::literal)
     } else if zone::local_type(&value.data_type) == target {
         Ok(scalar::cast(value, data_type))
-    } else if *data_type == TEXT
-        && let Some(text) = literals::text_of_plain_numeric(&value)
-    {
-        Ok(text)
     } else if can_cast(&value.data_type, data_type) {
         Ok(scalar::cast(scalar::cast(zone::local(value), &target), data_type))
     } else {

@@ -11,7 +11,8 @@ use crossdock_plan::{Assignment, Batches, Query, Relation, Rows, Scan, SourceId,
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_sql::{
-    Context, Statement, StatementKind, Table, ast, bind, data_type, identifier, parse, table_name,
+    Bound, Context, ResultNumbers, Statement, StatementKind, Table, ast, bind, data_type, identifier, parse,
+    table_name,
 };
 
 const MEMORY_BYTES: usize = 256 << 20;
@@ -38,7 +39,7 @@ impl Engine {
     fn statement(&mut self, statement: &Statement) -> Result<Answer> {
         let StatementKind::Sql(syntax) = &statement.kind else { panic!("{} is not SQL", statement.text()) };
         let (name, table) = match &**syntax {
-            ast::Statement::Query(_) => return answer(&self.query(statement)?),
+            ast::Statement::Query(_) => return self.answer(statement),
             ast::Statement::CreateSchema { .. } => return Ok(Answer::default()),
             ast::Statement::Set(ast::Set::SetTimeZone { value, .. }) => {
                 self.context.time_zone = zone_label(value.to_string().trim_matches('\''));
@@ -85,13 +86,23 @@ impl Engine {
     }
 
     fn query(&self, statement: &Statement) -> Result<RecordBatch> {
-        let bound = bind(statement, &self.context)?;
-        let types = bound.query.root.types();
-        let fields =
-            bound.column_names.iter().zip(types).map(|(name, data_type)| Field::new(name, data_type, true));
-        let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
-        Ok(concat_batches(&schema, [&execute(bound.query)?])?)
+        rows_of(bind(statement, &self.context)?)
     }
+
+    fn answer(&self, statement: &Statement) -> Result<Answer> {
+        let bound =
+            bind(statement, &Context { result_numbers: ResultNumbers::Exact, ..self.context.clone() })?;
+        let is_number = bound.column_types.iter().map(DataType::is_numeric).collect();
+        answer(&rows_of(bound)?, is_number)
+    }
+}
+
+fn rows_of(bound: Bound) -> Result<RecordBatch> {
+    let types = bound.query.root.types();
+    let fields =
+        bound.column_names.iter().zip(types).map(|(name, data_type)| Field::new(name, data_type, true));
+    let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+    Ok(concat_batches(&schema, [&execute(bound.query)?])?)
 }
 
 fn execute(query: Query) -> Result<RecordBatch> {
@@ -114,13 +125,13 @@ fn execute(query: Query) -> Result<RecordBatch> {
     Ok(results.pop().unwrap())
 }
 
-fn answer(batch: &RecordBatch) -> Result<Answer> {
+fn answer(batch: &RecordBatch, is_number: Vec<bool>) -> Result<Answer> {
     let texts = batch.columns().iter().map(shown).collect::<Result<Vec<_>>>()?;
     let row =
         |row| texts.iter().map(|column| column.is_valid(row).then(|| column.value(row).to_owned())).collect();
     Ok(Answer {
         names: batch.schema_ref().fields().iter().map(|field| field.name().clone()).collect(),
-        is_number: batch.columns().iter().map(|column| column.data_type().is_numeric()).collect(),
+        is_number,
         rows: (0..batch.num_rows()).map(row).collect(),
     })
 }

@@ -3,6 +3,8 @@
 //! They are computed in binary fixed point with far more digits than a result keeps, and rounded once. So a
 //! result that a decimal can hold, such as `power(1.1, 2)` or `log(1000.0)`, is exact.
 
+pub(super) mod exact;
+
 use std::sync::LazyLock;
 
 use arrow::array::ArrayRef;
@@ -40,10 +42,14 @@ fn result_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
 }
 
 pub(super) fn sqrt(arguments: &Arguments) -> Result<ArrayRef> {
-    apply(arguments, |value, _| match value.sign() {
+    apply(arguments, |value, _| Ok((not_negative(value)? << BITS).sqrt()))
+}
+
+fn not_negative(value: BigInt) -> Result<BigInt> {
+    match value.sign() {
         Sign::Minus => Err(ErrorKind::InvalidPower.with("cannot take square root of a negative number")),
-        _ => Ok((value << BITS).sqrt()),
-    })
+        _ => Ok(value),
+    }
 }
 
 pub(super) fn exp(arguments: &Arguments) -> Result<ArrayRef> {
@@ -122,16 +128,19 @@ fn apply(arguments: &Arguments, kernel: impl Fn(BigInt, BigInt) -> Result<BigInt
     };
     let shape = Shape::of(&arguments.result)?;
     let result_unit = unit(&arguments.result)?;
-    // A little over a half, so that an exact half rounds away from zero despite the error in the last bits.
-    let half: BigInt = (&*ONE >> 1) + (&*ONE >> 90);
     arguments.map::<Decimal128Type>(|row| {
         stop::check()?;
         let exact = kernel(fixed(0, row), fixed(1, row))? * &result_unit;
-        let magnitude = i128::try_from((BigInt::from(exact.magnitude().clone()) + &half) >> BITS).ok();
-        let magnitude =
-            magnitude.filter(|&value| shape.holds(value)).ok_or_else(|| out_of_range(&arguments.result))?;
-        Ok(if exact.sign() == Sign::Minus { -magnitude } else { magnitude })
+        let units = i128::try_from(nearest_whole(&exact)).ok();
+        units.filter(|&units| shape.holds(units)).ok_or_else(|| out_of_range(&arguments.result))
     })
+}
+
+fn nearest_whole(value: &BigInt) -> BigInt {
+    // A little over a half, so that an exact half rounds away from zero despite the error in the last bits.
+    static HALF: LazyLock<BigInt> = LazyLock::new(|| (&*ONE >> 1) + (&*ONE >> 90));
+    let magnitude = (BigInt::from(value.magnitude().clone()) + &*HALF) >> BITS;
+    if value.sign() == Sign::Minus { -magnitude } else { magnitude }
 }
 
 fn checked_logarithm(value: BigInt) -> Result<BigInt> {

@@ -1,0 +1,427 @@
+//! Gives decimals PostgreSQL's digits wherever they can be seen.
+//!
+//! A column has one scale, and PostgreSQL has one for each value. So the *fixed form* of a quotient, an average or a
+//! cast to plain `numeric` is rounded to 16 places, and that of a plain `numeric` ends in zeros that nobody wrote.
+//! Each such value also gets an *exact form*, which is computed as PostgreSQL would. That is used where the value is
+//! shown, sorted by or made into text, and where a rounding or a comparison with a constant needs its digits.
+//!
+//! Every column that has an exact form gets a second column for it, and pruning drops whichever nothing reads. The
+//! fixed form is what tables store, and so also what is compared or grouped with a value that a table may have stored.
+
+mod values;
+
+use std::collections::HashMap;
+
+use arrow::datatypes::DataType;
+use crossdock_expression::aggregate::{NEVER_CARRIES_DIGITS, NUMERIC_SUM};
+use crossdock_plan::{
+    AggregateCall, Expression, Extension, FrameBound, FrameUnits, SortKey, WindowCall, WindowFunction,
+    has_plain_numeric,
+};
+use itertools::Itertools;
+use values::{Difference, Exact, Known, exact_type, exact_value, mend, numeric, rounded_to, sort_key};
+pub(super) use values::{PLAIN_SCALE, alone, fold};
+
+use crate::ResultNumbers;
+use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
+use crate::typing::{calls, digits};
+
+pub(super) fn add_exact_forms(tree: &mut Tree, numbers: ResultNumbers) {
+    let mut forms = Forms { columns: &mut tree.columns, shared: Vec::new(), sort_keys: HashMap::new() };
+    for shared in &mut tree.shared {
+        forms.share(&mut shared.output);
+    }
+    let mut known = Known::new();
+    forms.visit(&mut tree.root.node, &mut known);
+    let result = |column: &Column| {
+        let fixed = tree.columns.value(*column);
+        match (known.get(column), numbers) {
+            (Some(form), ResultNumbers::Exact) => exact_value(&fixed, Some(form)),
+            (Some(form @ Exact { difference, .. }), ResultNumbers::Fixed)
+                if difference.is_rounded() && difference.has_quotient && fixed.data_type.is_decimal() =>
+            {
+                rounded_to(exact_value(&fixed, Some(form)), &fixed.data_type)
+            }
+            _ => fixed,
+        }
+    };
+    let values = tree.root.columns.iter().map(result).collect_vec();
+    tree.root = tree.columns.project(tree.root.node.take(), values);
+}
+
+struct Forms<'a> {
+    columns: &'a mut Columns,
+    /// For each column of each shared definition so far: how it differs, and the position of its exact form if it has one.
+    shared: Vec<Vec<(Difference, Option<usize>)>>,
+    /// The column of each rounded number's exact form, and the column to sort by for it.
+    sort_keys: HashMap<Column, Column>,
+}
+
+impl Forms<'_> {
+    fn share(&mut self, output: &mut Output) {
+        let mut known = Known::new();
+        self.visit(&mut output.node, &mut known);
+        let mut positions = Vec::new();
+        for column in output.columns.clone() {
+            let difference = known.get(&column).map(|form| form.difference).unwrap_or_default();
+            let exact =
+                known.get(&column).and_then(|form| form.value.identity()).filter(|_| difference.is_rounded());
+            positions.push((difference, exact.map(|_| output.columns.len())));
+            output.columns.extend(exact);
+        }
+        self.shared.push(positions);
+    }
+
+    /// Adds to `known` the exact forms of the columns that are defined here or below.
+    fn visit(&mut self, node: &mut Node, known: &mut Known) {
+        node.inputs.iter_mut().for_each(|input| self.visit(input, known));
+        let earlier_columns = self.columns.count();
+        let mut replaced_keys = Vec::new();
+        let defined = match &mut node.operator {
+            Operator::Read { source, columns } => self.read(source, columns),
+            Operator::Map(columns) => self.map(columns, known),
+            Operator::Aggregate { keys, calls } => self.aggregate(keys, calls, &mut replaced_keys, known),
+            Operator::Window { partition, order, calls } => {
+                partition.iter_mut().for_each(|key| *key = self.exact_key(*key, known).unwrap_or(*key));
+                self.window(order, calls, known)
+            }
+            Operator::Union(columns) => self.union(columns, &mut node.inputs, known),
+            Operator::Sort(keys) => {
+                self.sort_exactly(keys, known);
+                Vec::new()
+            }
+            operator => self.other(operator, known),
+        };
+        self.make_results(replaced_keys, node);
+        // A rounded value gets columns, so that it is computed once and every sort by it has the same key.
+        let mut added = Vec::new();
+        let is_guarded = defined.iter().any(|(column, _)| self.columns.is_guarded(*column));
+        for (column, mut form) in defined {
+            if form.difference.is_rounded() {
+                let value = exact_value(&self.columns.value(column), Some(&form));
+                let exact = value.identity().unwrap_or_else(|| self.define(value.clone(), &mut added));
+                form.value = self.columns.value(exact);
+                if self.columns.type_of(column).is_decimal() {
+                    let key = self.define(sort_key(value), &mut added);
+                    self.sort_keys.insert(exact, key);
+                }
+            }
+            known.insert(column, form);
+        }
+        *node = node.take().map(added);
+        if is_guarded {
+            self.columns.guard_since(earlier_columns);
+        }
+    }
+
+    fn define<T: Typed>(&mut self, definition: T, definitions: &mut Vec<(Column, T)>) -> Column {
+        let column = self.columns.add(definition.result_type());
+        definitions.push((column, definition));
+        column
+    }
+
+    fn read(&mut self, source: &Source, columns: &mut Vec<(Column, usize)>) -> Vec<(Column, Exact)> {
+        let mut defined = Vec::new();
+        for (column, position) in columns.clone() {
+            let fixed = self.columns.value(column);
+            let (difference, exact) = match source {
+                Source::Shared(id) => {
+                    self.shared.get(id.0).map(|columns| columns[position]).unwrap_or_default()
+                }
+                Source::Table(table) if !table.columns[position].has_derived_scale => continue,
+                _ if has_plain_numeric(&fixed.data_type) => (Difference::PADDED, None),
+                _ => continue,
+            };
+            let form = exact.map(|position| {
+                let exact = self.columns.add(exact_type(&fixed.data_type));
+                columns.push((exact, position));
+                Exact { value: self.columns.value(exact), difference }
+            });
+            defined.extend(form.or_else(|| difference.without_digits(&fixed)).map(|form| (column, form)));
+        }
+        defined
+    }
+
+    fn map(&mut self, columns: &mut Vec<(Column, Expression)>, known: &Known) -> Vec<(Column, Exact)> {
+        let mut defined = Vec::new();
+        for index in 0..columns.len() {
+            let (column, value) = &mut columns[index];
+            let Some(form) = mend(value, known) else { continue };
+            let (column, difference) = (*column, form.difference);
+            // The two forms of a volatile value would be drawn apart.
+            let form = if value.is_volatile() {
+                difference.without_digits(&self.columns.value(column))
+            } else {
+                let exact = self.define(form.value, columns);
+                Some(Exact { value: self.columns.value(exact), difference })
+            };
+            defined.extend(form.map(|form| (column, form)));
+        }
+        defined
+    }
+
+    fn aggregate(
+        &mut self,
+        keys: &mut [Column],
+        calls: &mut Vec<(Column, AggregateCall)>,
+        replaced: &mut Vec<Column>,
+        known: &mut Known,
+    ) -> Vec<(Column, Exact)> {
+        let mut defined = Vec::new();
+        for index in 0..calls.len() {
+            let (column, mut call) = calls[index].clone();
+            let form = self.call(column, &mut call, known, &mut |forms, call| forms.reuse(call, calls));
+            calls[index].1 = call;
+            defined.extend(form.map(|form| (column, form)));
+        }
+        for key in keys {
+            let exact_key = self.exact_key(*key, known);
+            let Some(Exact { value, difference }) = known.remove(key) else { continue };
+            let form = if difference.is_rounded() {
+                Some(Exact { value: self.reuse(least(value), calls), difference })
+            } else {
+                difference.without_digits(&self.columns.value(*key))
+            };
+            defined.extend(form.map(|form| (*key, form)));
+            if let Some(exact_key) = exact_key {
+                replaced.push(*key);
+                *key = exact_key;
+            }
+        }
+        defined
+    }
+
+    /// Makes the former `keys` of an aggregate its results. What they were below it needs other identities.
+    fn make_results(&mut self, keys: Vec<Column>, aggregate: &mut Node) {
+        if keys.is_empty() {
+            return;
+        }
+        let below: HashMap<_, _> = keys.iter().map(|&key| (key, self.columns.add_like(key))).collect();
+        aggregate.for_each_operator(&mut |operator| operator.rename(&below));
+        if let Operator::Aggregate { calls, .. } = &mut aggregate.operator {
+            calls.extend(keys.into_iter().map(|key| (key, least(self.columns.value(below[&key])))));
+        }
+    }
+
+    /// The result of `call`, which is added to `calls` unless it is among them.
+    fn reuse<T: Typed + PartialEq>(&mut self, call: T, calls: &mut Vec<(Column, T)>) -> Expression {
+        let existing = calls.iter().find(|(_, other)| *other == call).map(|(column, _)| *column);
+        let column = existing.unwrap_or_else(|| self.define(call, calls));
+        self.columns.value(column)
+    }
+
+    fn window(
+        &mut self,
+        order: &mut [SortKey],
+        calls: &mut Vec<(Column, WindowCall)>,
+        known: &Known,
+    ) -> Vec<(Column, Exact)> {
+        let is_offset =
+            |bound: &FrameBound| matches!(bound, FrameBound::Preceding(_) | FrameBound::Following(_));
+        let measures_the_key = |call: &WindowCall| {
+            call.frame.units == FrameUnits::Range
+                && (is_offset(&call.frame.start) || is_offset(&call.frame.end))
+        };
+        if !calls.iter().any(|(_, call)| measures_the_key(call)) {
+            self.sort_exactly(order, known);
+        }
+        let mut defined = Vec::new();
+        for index in 0..calls.len() {
+            let (column, WindowCall { mut function, frame }) = calls[index].clone();
+            let mut add = |forms: &mut Self, function| {
+                forms.reuse(WindowCall { function, frame: frame.clone() }, calls)
+            };
+            let form = match &mut function {
+                WindowFunction::Aggregate(call) => self.call(column, call, known, &mut |forms, call| {
+                    add(forms, WindowFunction::Aggregate(call))
+                }),
+                WindowFunction::Positional { function, arguments, ignore_nulls, data_type } => {
+                    let forms = arguments.iter_mut().map(|argument| mend(argument, known)).collect_vec();
+                    let difference = Difference::of(&forms);
+                    if difference.is_rounded() && !arguments.iter().any(Expression::is_volatile) {
+                        let exact = WindowFunction::Positional {
+                            function: function.clone(),
+                            arguments: exact_values(arguments, &forms),
+                            ignore_nulls: *ignore_nulls,
+                            data_type: exact_type(data_type),
+                        };
+                        Some(Exact { value: add(self, exact), difference })
+                    } else {
+                        difference.without_digits(&self.columns.value(column))
+                    }
+                }
+            };
+            calls[index].1.function = function;
+            defined.extend(form.map(|form| (column, form)));
+        }
+        defined
+    }
+
+    /// The exact form of an aggregate's result, which is `column`. `add` gives that of another call on the same rows.
+    fn call(
+        &mut self,
+        column: Column,
+        call: &mut AggregateCall,
+        known: &Known,
+        add: &mut impl FnMut(&mut Self, AggregateCall) -> Expression,
+    ) -> Option<Exact> {
+        let forms = call.arguments.iter_mut().map(|argument| mend(argument, known)).collect_vec();
+        call.filter.iter_mut().for_each(|filter| drop(mend(filter, known)));
+        if !call.distinct && crate::tree::depends_on_order(call) {
+            self.sort_exactly(&mut call.order, known);
+        }
+        let difference = Difference::of(&forms);
+        if call.function == "count"
+            && difference.is_compared_exactly()
+            && (call.distinct || difference.may_be_tiny)
+        {
+            call.arguments = exact_values(&call.arguments, &forms);
+        }
+        let is_volatile = call.arguments.iter().chain(&call.filter).any(Expression::is_volatile);
+        let like = |function: &str, arguments, data_type| AggregateCall {
+            function: function.to_owned(),
+            arguments,
+            data_type,
+            ..call.clone()
+        };
+        let jsonb = Extension::Jsonb.data_type();
+        match call.function.as_str() {
+            "avg" if call.data_type.is_decimal() && !is_volatile => {
+                let is_narrow = digits(&call.arguments[0].data_type)?.0 <= NEVER_CARRIES_DIGITS;
+                let sum = match calls::aggregate_call("sum", call.arguments.clone()) {
+                    _ if difference.is_rounded() => {
+                        like(NUMERIC_SUM, exact_values(&call.arguments, &forms), jsonb)
+                    }
+                    Ok(sum) if is_narrow => like("sum", sum.arguments, sum.data_type),
+                    // Their total may have over 38 digits.
+                    _ => like(NUMERIC_SUM, call.arguments.clone(), jsonb),
+                };
+                let count = like("count", sum.arguments.clone(), DataType::Int64);
+                let mut total = add(self, sum);
+                if difference.is_padded && !difference.is_rounded() {
+                    total = numeric("shortest", vec![total]);
+                }
+                let value = numeric("divide", vec![total, add(self, count)]);
+                Some(Exact {
+                    value,
+                    difference: Difference { is_padded: false, ..difference.and(Difference::QUOTIENT) },
+                })
+            }
+            "sum" | "min" | "max" | "array_agg" | "any_value" | "first_value" | "last_value"
+                if difference.is_rounded() && !is_volatile =>
+            {
+                let function = if call.function == "sum" { NUMERIC_SUM } else { &call.function };
+                let exact =
+                    like(function, exact_values(&call.arguments, &forms), exact_type(&call.data_type));
+                Some(Exact { value: add(self, exact), difference })
+            }
+            "avg" => None,
+            _ => difference.without_digits(&self.columns.value(column)),
+        }
+    }
+
+    fn union(
+        &mut self,
+        columns: &mut Vec<(Column, Vec<Column>)>,
+        inputs: &mut [Node],
+        known: &Known,
+    ) -> Vec<(Column, Exact)> {
+        let mut defined = Vec::new();
+        let mut added = vec![Vec::new(); inputs.len()];
+        for (column, sources) in columns.clone() {
+            let fixed = self.columns.value(column);
+            let forms = sources.iter().map(|source| known.get(source).cloned()).collect_vec();
+            let mut difference = Difference::of(&forms);
+            difference.is_mixed |= forms.iter().any(|form| {
+                form.as_ref().is_none_or(|form| form.difference.is_padded && !form.difference.is_rounded())
+            });
+            if !difference.is_rounded() {
+                defined.extend(difference.without_digits(&fixed).map(|form| (column, form)));
+                continue;
+            }
+            let values = exact_values(&self.columns.values(&sources), &forms);
+            let sources =
+                values.into_iter().zip(&mut added).map(|(value, added)| self.define(value, added)).collect();
+            let exact = self.columns.add(exact_type(&fixed.data_type));
+            columns.push((exact, sources));
+            defined.push((column, Exact { value: self.columns.value(exact), difference }));
+        }
+        inputs.iter_mut().zip(added).for_each(|(input, added)| *input = input.take().map(added));
+        defined
+    }
+
+    /// The other operators that add columns cannot drop those that nothing reads, so they get no second ones.
+    fn other(&mut self, operator: &mut Operator, known: &Known) -> Vec<(Column, Exact)> {
+        let of_all = |values: &mut [Expression]| {
+            Difference::of(&values.iter_mut().map(|value| mend(value, known)).collect_vec())
+        };
+        let differences = match operator {
+            Operator::Expand(columns) => {
+                columns.iter_mut().map(|(column, values)| (*column, of_all(values))).collect()
+            }
+            Operator::Unnest(columns) => columns
+                .iter_mut()
+                .map(|(column, list)| (*column, of_all(std::slice::from_mut(list))))
+                .collect(),
+            Operator::Recursion { columns, .. } => {
+                let plain =
+                    columns.iter().filter(|(column, _)| has_plain_numeric(self.columns.type_of(*column)));
+                plain.map(|(column, _)| (*column, Difference::PADDED)).collect()
+            }
+            _ => {
+                operator.expressions_mut().into_iter().for_each(|value| drop(mend(value, known)));
+                Vec::new()
+            }
+        };
+        let form = |(column, difference): (Column, Difference)| {
+            Some((column, difference.without_digits(&self.columns.value(column))?))
+        };
+        differences.into_iter().filter_map(form).collect()
+    }
+
+    fn sort_exactly(&self, keys: &mut [SortKey], known: &Known) {
+        for key in keys {
+            key.column = self.sort_key_of(Column(key.column), known).map_or(key.column, |key| key.0);
+        }
+    }
+
+    fn sort_key_of(&self, column: Column, known: &Known) -> Option<Column> {
+        self.sort_keys.get(&known.get(&column)?.value.identity()?).copied()
+    }
+
+    /// The column to group by in place of `key`.
+    fn exact_key(&self, key: Column, known: &Known) -> Option<Column> {
+        self.sort_key_of(key, known).filter(|_| known[&key].difference.is_compared_exactly())
+    }
+}
+
+fn least(value: Expression) -> AggregateCall {
+    scalar::aggregate("min", vec![value.clone()], value.data_type)
+}
+
+fn exact_values(values: &[Expression], forms: &[Option<Exact>]) -> Vec<Expression> {
+    values.iter().zip(forms).map(|(value, form)| exact_value(value, form.as_ref())).collect()
+}
+
+/// What an operator computes a column from.
+trait Typed {
+    fn result_type(&self) -> DataType;
+}
+
+impl Typed for Expression {
+    fn result_type(&self) -> DataType {
+        self.data_type.clone()
+    }
+}
+
+impl Typed for AggregateCall {
+    fn result_type(&self) -> DataType {
+        self.data_type.clone()
+    }
+}
+
+impl Typed for WindowCall {
+    fn result_type(&self) -> DataType {
+        self.data_type().clone()
+    }
+}

@@ -1,0 +1,386 @@
+//! The exact form of an expression, and the expressions that use those of their operands.
+
+use std::collections::BTreeMap;
+
+use arrow::datatypes::{DataType, Field};
+use crossdock_expression::AS_NUMERIC;
+use crossdock_plan::BinaryOperator::{Add, Divide, Multiply, Remainder, Subtract};
+use crossdock_plan::{
+    BinaryOperator, Expression, ExpressionKind, Extension, UnaryOperator, has_part, has_plain_numeric,
+};
+use itertools::Itertools;
+
+use crate::tree::{Column, Scalar, scalar};
+use crate::typing::literals::magnitude;
+use crate::typing::{TEXT, digits, extensions, is_constant, list_of};
+
+/// The places of a plain `numeric`, and the fewest that a rounded value has.
+pub const PLAIN_SCALE: i8 = 16;
+/// A constant factor up to this, as for a percentage, leaves an error far below the places that reports keep.
+const MAX_HARMLESS_FACTOR: f64 = 1000.0;
+/// A rounded value below this may have too few digits to be compared.
+const TINY: f64 = 1e-9;
+
+const POWERS: [&str; 5] = ["exp", "ln", "log", "power", "sqrt"];
+/// Functions that only move their operands, or choose among them.
+const MOVING: [&str; 7] =
+    ["array_element", "coalesce", "get_field", "greatest", "least", "make_array", "struct"];
+/// Functions that write operands of any type as text.
+const WRITING: [&str; 8] = [
+    "array_to_string",
+    "concat",
+    "concat_ws",
+    "format",
+    "json.build_array",
+    "json.build_object",
+    "json.key",
+    "json.of",
+];
+
+/// Which digits of a fixed form may differ from the exact one's.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Loss {
+    #[default]
+    None,
+    LastPlaces,
+    /// A rounded value was multiplied, was a divisor or may have been a tiny term, or text may have had any number of digits.
+    Any,
+}
+
+/// How a fixed form differs from the exact one.
+#[derive(Clone, Copy, Default)]
+pub struct Difference {
+    pub loss: Loss,
+    /// Whether it comes from a plain `numeric`, and so ends in zeros that nobody wrote.
+    pub is_padded: bool,
+    /// If not, digits that are lost are ones that somebody gave.
+    pub has_quotient: bool,
+    /// Whether everyday data can make it so small that the fixed form has too few digits, and fails.
+    pub may_be_tiny: bool,
+    /// Whether some of its rows have only a fixed form, which may have been rounded before it was stored.
+    pub is_mixed: bool,
+}
+
+impl Difference {
+    const NONE: Self =
+        Self { loss: Loss::None, is_padded: false, has_quotient: false, may_be_tiny: false, is_mixed: false };
+    pub const PADDED: Self = Self { is_padded: true, ..Self::NONE };
+    pub const QUOTIENT: Self = Self { loss: Loss::LastPlaces, has_quotient: true, ..Self::NONE };
+
+    /// That of a value which is made from several.
+    pub fn of<'a>(forms: impl IntoIterator<Item = &'a Option<Exact>>) -> Self {
+        forms.into_iter().flatten().fold(Self::default(), |all, form| all.and(form.difference))
+    }
+
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            loss: self.loss.max(other.loss),
+            is_padded: self.is_padded || other.is_padded,
+            has_quotient: self.has_quotient || other.has_quotient,
+            may_be_tiny: self.may_be_tiny || other.may_be_tiny,
+            is_mixed: self.is_mixed || other.is_mixed,
+        }
+    }
+
+    pub fn is_rounded(self) -> bool {
+        self.loss != Loss::None
+    }
+
+    /// Whether rows are told apart by their exact forms. A stored quotient equals only the fixed form of a new one.
+    pub fn is_compared_exactly(self) -> bool {
+        self.is_rounded() && !self.is_mixed
+    }
+
+    /// What is left of an exact form where only the fixed one, `value`, can be had.
+    pub fn without_digits(self, value: &Expression) -> Option<Exact> {
+        let is_wide = |part: &DataType| matches!(part, DataType::Decimal128(_, PLAIN_SCALE..));
+        (self.is_padded && has_part(&value.data_type, &is_wide)).then(|| Exact {
+            value: scalar::call("numeric.trimmed", vec![value.clone()], exact_type(&value.data_type)),
+            difference: Self::PADDED,
+        })
+    }
+}
+
+/// The exact form of a value whose fixed form differs from it.
+#[derive(Clone)]
+pub struct Exact {
+    /// Of the [`exact_type`], or else a number of a narrower type than the fixed form has.
+    pub value: Expression,
+    pub difference: Difference,
+}
+
+pub type Known = BTreeMap<Column, Exact>;
+
+/// The same type with `jsonb` for each decimal, other than those in a map.
+pub fn exact_type(data_type: &DataType) -> DataType {
+    match data_type {
+        DataType::Decimal128(..) => Extension::Jsonb.data_type(),
+        DataType::List(element) => list_of(exact_type(element.data_type())),
+        DataType::Struct(members) => {
+            let exact = members
+                .iter()
+                .map(|member| Field::clone(member).with_data_type(exact_type(member.data_type())));
+            DataType::Struct(exact.collect())
+        }
+        other => other.clone(),
+    }
+}
+
+/// `value` in its exact type.
+pub fn exact_value(value: &Expression, form: Option<&Exact>) -> Expression {
+    scalar::cast(form.map_or(value, |form| &form.value).clone(), &exact_type(&value.data_type))
+}
+
+pub fn numeric(function: &str, operands: Vec<Expression>) -> Expression {
+    let as_operand = |value: Expression| match digits(&value.data_type) {
+        Some((precision, scale)) => scalar::cast(value, &DataType::Decimal128(precision, scale)),
+        None => value,
+    };
+    // The second operand of a rounding is its number of places.
+    let numbers = if ["round", "trunc", "floor", "ceil"].contains(&function) { 1 } else { operands.len() };
+    let operands = operands.into_iter().enumerate();
+    let operands = operands.map(|(index, value)| if index < numbers { as_operand(value) } else { value });
+    scalar::call(&format!("numeric.{function}"), operands.collect(), Extension::Jsonb.data_type())
+}
+
+/// Unlike the fixed form, this fails only if nothing at all is left of a tiny number.
+pub fn rounded_to(exact: Expression, data_type: &DataType) -> Expression {
+    scalar::call("numeric.fixed", vec![exact], data_type.clone())
+}
+
+/// Bytes that are equal and sort as an exact number does.
+pub fn sort_key(exact: Expression) -> Expression {
+    scalar::call("json.sort_key", vec![extensions::unwrap(exact)], DataType::BinaryView)
+}
+
+/// Makes each part of `value` use the exact forms that it needs, and returns that of the whole.
+pub fn mend(value: &mut Expression, known: &Known) -> Option<Exact> {
+    if let Some(column) = value.identity() {
+        return known.get(&column).cloned();
+    }
+    let forms = value.operands.iter_mut().map(|operand| mend(operand, known)).collect_vec();
+    let form = has_part(&value.data_type, &DataType::is_decimal).then(|| form_of(value, &forms)).flatten();
+    if forms.iter().any(Option::is_some) {
+        use_forms(value, &forms);
+    }
+    form
+}
+
+fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
+    let difference = Difference::of(forms);
+    let operand =
+        |index: usize| forms[index].as_ref().map_or(&value.operands[index], |form| &form.value).clone();
+    let derived = |value| Some(Exact { value, difference });
+    let function = match &value.kind {
+        ExpressionKind::Call { function, .. } => function.as_str(),
+        _ => "",
+    };
+    match &value.kind {
+        _ if function == AS_NUMERIC => {
+            let loss = if value.operands[0].data_type.is_floating() { Loss::LastPlaces } else { Loss::Any };
+            Some(Exact {
+                value: numeric("of", vec![operand(0)]),
+                difference: Difference { loss, ..Difference::PADDED },
+            })
+        }
+        ExpressionKind::Binary(operator) if value.data_type.is_decimal() => {
+            arithmetic(value, *operator, forms)
+        }
+        // Such a cast only lets values share a column. One that a statement writes is followed by a rounding.
+        ExpressionKind::Cast { null_on_failure: false } if widens_to_plain(value) => derived(operand(0)),
+        ExpressionKind::Cast { .. } if !has_part(&value.operands[0].data_type, &DataType::is_decimal) => {
+            Difference::PADDED.without_digits(value).filter(|_| has_plain_numeric(&value.data_type))
+        }
+        _ if POWERS.contains(&function) && value.data_type.is_decimal() => {
+            let loss = if difference.is_rounded() { Loss::Any } else { Loss::LastPlaces };
+            let difference =
+                Difference { loss, is_padded: false, has_quotient: true, may_be_tiny: true, ..difference };
+            Some(Exact { value: numeric(function, (0..forms.len()).map(operand).collect()), difference })
+        }
+        _ if forms.iter().all(Option::is_none) => None,
+        ExpressionKind::Unary(UnaryOperator::Negate) => {
+            derived(numeric("subtract", vec![scalar::bigint(0), operand(0)]))
+        }
+        _ if function == "abs" => derived(numeric("abs", vec![operand(0)])),
+        // The result's type has the right scale only if that is a constant.
+        _ if matches!(function, "round" | "trunc")
+            && value.operands[1..].iter().any(|places| places.as_literal().is_none()) =>
+        {
+            derived(numeric(function, vec![operand(0), value.operands[1].clone()]))
+        }
+        kind if *kind == ExpressionKind::Case || MOVING.contains(&function) => {
+            let operands =
+                value.operands.iter().zip(forms).map(|(operand, form)| exact_value(operand, form.as_ref()));
+            derived(Expression {
+                kind: kind.clone(),
+                operands: operands.collect(),
+                data_type: exact_type(&value.data_type),
+            })
+        }
+        _ if value.operands.iter().any(|operand| operand.data_type.is_nested()) => {
+            difference.without_digits(value)
+        }
+        _ => None,
+    }
+}
+
+fn widens_to_plain(cast: &Expression) -> bool {
+    let scales = digits(&cast.operands[0].data_type).zip(digits(&cast.data_type));
+    scales.is_some_and(|((_, from), (_, to))| to >= from.max(PLAIN_SCALE))
+}
+
+fn arithmetic(value: &Expression, operator: BinaryOperator, forms: &[Option<Exact>]) -> Option<Exact> {
+    let scale_of = |value: &Expression| scale_of(value).unwrap_or(0);
+    let [left, right] = [&value.operands[0], &value.operands[1]];
+    let [left_is_rounded, right_is_rounded] =
+        [0, 1].map(|side| Difference::of(&forms[side..=side]).is_rounded());
+    let is_harmless = |factor: &Expression| magnitude(factor).is_some_and(|size| size <= MAX_HARMLESS_FACTOR);
+    let hides_a_tiny_term = Difference::of(forms).may_be_tiny;
+    let (function, is_rounded, magnifies) = match operator {
+        Add => ("add", false, hides_a_tiny_term),
+        Subtract => ("subtract", false, hides_a_tiny_term),
+        Multiply => (
+            "multiply",
+            scale_of(value) < scale_of(left) + scale_of(right),
+            left_is_rounded && !is_harmless(right) || right_is_rounded && !is_harmless(left),
+        ),
+        Divide => {
+            let divisor = magnitude(right);
+            let only_moves_the_point = divisor.is_some_and(|divisor| {
+                (0..=scale_of(value) - scale_of(left)).any(|places| divisor == 10_f64.powi(places.into()))
+            });
+            let is_small = divisor.is_none_or(|divisor| divisor < MAX_HARMLESS_FACTOR.recip());
+            ("divide", !only_moves_the_point, right_is_rounded || left_is_rounded && is_small)
+        }
+        Remainder => ("remainder", false, left_is_rounded || right_is_rounded),
+        _ => return None,
+    };
+    if operator != Divide && !is_rounded && forms.iter().all(Option::is_none) {
+        return None;
+    }
+    let mut difference = Difference::of(forms);
+    let loss = if magnifies {
+        Loss::Any
+    } else if is_rounded {
+        Loss::LastPlaces
+    } else {
+        Loss::None
+    };
+    difference.loss = difference.loss.max(loss);
+    // A quotient keeps its zeros, as it does in PostgreSQL.
+    difference.is_padded &= operator != Divide;
+    difference.has_quotient |= operator == Divide;
+    difference.may_be_tiny |= operator == Divide && !is_constant(right);
+    let operands =
+        value.operands.iter().zip(forms).map(|(fixed, form)| form.as_ref().map_or(fixed, |form| &form.value));
+    Some(Exact { value: numeric(function, operands.cloned().collect()), difference })
+}
+
+/// Replaces the operands of `value` whose fixed forms would give it another result.
+fn use_forms(value: &mut Expression, forms: &[Option<Exact>]) {
+    let difference = Difference::of(forms);
+    let loss = difference.loss;
+    let exact = |index: usize| exact_value(&value.operands[index], forms[index].as_ref());
+    let fixed = |index: usize| rounded_to(exact(index), &value.operands[index].data_type);
+    let is_number = value.operands[0].data_type.is_decimal();
+    match &value.kind {
+        ExpressionKind::Cast { .. } if value.data_type == TEXT => value.operands[0] = exact(0),
+        ExpressionKind::Call { function, .. } if WRITING.contains(&function.as_str()) => {
+            let written = |index: usize| {
+                if forms[index].is_some() { exact(index) } else { value.operands[index].clone() }
+            };
+            value.operands = (0..forms.len()).map(written).collect();
+        }
+        _ if loss == Loss::None || !is_number => {}
+        ExpressionKind::Cast { .. } => {
+            let needs_digits = match scale_of(value).cmp(&scale_of(&value.operands[0])) {
+                _ if value.data_type.is_floating() => true,
+                std::cmp::Ordering::Less => loss == Loss::Any,
+                std::cmp::Ordering::Equal => false,
+                std::cmp::Ordering::Greater => true,
+            };
+            if needs_digits {
+                value.operands[0] = exact(0);
+            }
+        }
+        ExpressionKind::Call { function, .. } => match function.as_str() {
+            "to_char" if loss == Loss::Any => {
+                value.operands[0] = scalar::cast(exact(0), &value.operands[0].data_type)
+            }
+            "round" | "trunc" if loss == Loss::LastPlaces && scale_of(value) < Some(PLAIN_SCALE) => {}
+            function @ ("round" | "trunc" | "floor" | "ceil") => {
+                let places = value.operands.get(1).cloned().unwrap_or(scalar::bigint(0));
+                *value = scalar::cast(numeric(function, vec![exact(0), places]), &value.data_type);
+            }
+            "sign" if difference.may_be_tiny => {
+                *value = scalar::cast(numeric("sign", vec![exact(0)]), &value.data_type)
+            }
+            "width_bucket" if difference.may_be_tiny && forms[0].is_some() => value.operands[0] = fixed(0),
+            _ => {}
+        },
+        ExpressionKind::Unary(UnaryOperator::IsNull | UnaryOperator::IsNotNull) if difference.may_be_tiny => {
+            value.operands[0] = exact(0)
+        }
+        ExpressionKind::Binary(operator) if scalar::negated(*operator).is_some() => {
+            compare(&mut value.operands, forms)
+        }
+        _ => {}
+    }
+}
+
+/// Fixed forms are compared where they give the same answer, and where the other side may be a stored quotient.
+fn compare(operands: &mut [Expression], forms: &[Option<Exact>]) {
+    let exact = |side: usize| exact_value(&operands[side], forms[side].as_ref());
+    let differences = [0, 1].map(|side| Difference::of(&forms[side..=side]));
+    let (side, other) = if differences[0].is_rounded() { (0, 1) } else { (1, 0) };
+    let is_exact = if differences[other].is_rounded() {
+        differences.iter().all(|difference| difference.is_compared_exactly())
+    } else {
+        is_constant(&operands[other])
+            && (differences[side].loss == Loss::Any
+                || scale_of(&operands[other]) > Some(PLAIN_SCALE)
+                || magnitude(&operands[other]).is_some_and(|size| size < TINY))
+    };
+    let has_few_places = forms[other]
+        .as_ref()
+        .is_some_and(|form| scale_of(&form.value).is_some_and(|scale| scale < PLAIN_SCALE));
+    if is_exact {
+        let keys = [0, 1].map(|side| sort_key(exact(side)));
+        operands.clone_from_slice(&keys);
+    } else if (differences[side].may_be_tiny || differences[side].loss == Loss::Any)
+        && has_few_places
+        && !is_constant(&operands[other])
+    {
+        // The other side stays as it is, so that its bounds can still skip files.
+        operands[side] = scalar::call("numeric.beside", vec![exact(side)], operands[side].data_type.clone());
+    }
+}
+
+fn scale_of(value: &Expression) -> Option<i8> {
+    digits(&value.data_type).map(|(_, scale)| scale)
+}
+
+/// As [`crossdock_expression::fold`], but a constant that has an exact form stays a formula.
+pub fn fold(value: &Expression) -> Expression {
+    fn has_many_places(value: &Expression) -> bool {
+        scale_of(value) >= Some(PLAIN_SCALE) || value.operands.iter().any(has_many_places)
+    }
+    if !has_many_places(value) {
+        return crossdock_expression::fold(value);
+    }
+    let mut mended = value.clone();
+    if is_constant(value) && mend(&mut mended, &Known::new()).is_none() {
+        return crossdock_expression::fold(&mended);
+    }
+    Expression {
+        kind: value.kind.clone(),
+        operands: value.operands.iter().map(fold).collect(),
+        data_type: value.data_type.clone(),
+    }
+}
+
+/// A constant as it is to be evaluated, and whether that rounds it.
+pub fn alone(mut constant: Expression) -> (Expression, bool) {
+    let is_rounded = mend(&mut constant, &Known::new()).is_some_and(|form| form.difference.is_rounded());
+    (constant, is_rounded)
+}
