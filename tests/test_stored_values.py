@@ -95,13 +95,24 @@ FINE = pa.array([1_000_000_001], pa.timestamp("ns"))
 @pytest.mark.parametrize("values", [
     FINE, pa.array([1001], pa.time64("ns")), pa.array([1], pa.date64()), pa.StructArray.from_arrays([FINE], ["at"]),
     pa.array([[1001]], pa.large_list(pa.timestamp("ns", "UTC"))), pa.array(["a\0b"]), pa.array(["a\0b"]).dictionary_encode(), pa.array([["a\0b"]]),
+    pa.array([-5]).view(pa.time64("us")), pa.array([Decimal(2**40)], pa.decimal128(20, 0)).view(pa.decimal128(3, 0)),
 ], ids=lambda values: str(values.type))
 def test_arrow_data_that_no_column_can_hold_is_refused(cluster, table, values):
     with flight(cluster) as connection, connection.cursor() as cursor:
-        with pytest.raises(FlightError, match="zero byte|microsecond|time of day"):
+        with pytest.raises(FlightError, match="zero byte|microsecond|time of day|out of range"):
             cursor.adbc_ingest(table, pa.table({"v": values}))
-        with pytest.raises(FlightError, match="zero byte|microsecond|time of day"):
+        with pytest.raises(FlightError, match="zero byte|microsecond|time of day|out of range"):
             cursor.execute("SELECT $1 IS NULL", pa.record_batch({"v": values}))
+
+
+def test_a_struct_that_is_spelled_like_jsonb_is_checked_as_jsonb(cluster, table):
+    """That is how a query holds the type."""
+    valid, invalid = (pa.StructArray.from_arrays([[text]], ["$jsonb"]) for text in ('{"a":1}', "{"))
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT $1::text", pa.record_batch({"v": valid}))
+        assert cursor.fetchall() == [('{"a": 1}',)]
+        with pytest.raises(FlightError, match="invalid input syntax for type jsonb"):
+            cursor.adbc_ingest(table, pa.table({"v": invalid}))
 
 
 def test_an_ingestion_takes_nanoseconds_that_are_zero_or_that_the_column_rounds(cluster, table):

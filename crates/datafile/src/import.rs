@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field};
-use crossdock_expression::{finer_than_microseconds, refuse_finer_times, refuse_zero_bytes};
+use crossdock_expression::{finer_than_microseconds, refuse_finer_times, refuse_invalid_values};
 use crossdock_plan::TableColumn;
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
@@ -72,7 +72,7 @@ impl LocalFile {
         let is_exact = |column: &TableColumn| !drops_nanoseconds && column.second_digits.is_none();
         let convert = |field: usize, values: &ArrayRef| {
             let column = &columns[field];
-            refuse_zero_bytes(values)?;
+            refuse_invalid_values(values)?;
             if is_exact(column) {
                 refuse_finer_times(values)?;
             }

@@ -24,7 +24,7 @@ mod value;
 
 pub use cast::{
     canonical_type, cast, cast_exactly, check_escapes, finer_than_microseconds, has_digits, has_nanoseconds,
-    refuse_finer_times, refuse_zero_bytes, shown, unwrapped, write_date, write_timestamp, zone_label,
+    refuse_finer_times, refuse_invalid_values, shown, unwrapped, write_date, write_timestamp, zone_label,
 };
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::seed_draws;

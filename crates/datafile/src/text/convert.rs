@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, ListArray, MapArray, StringViewArray, StructArray};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::{DataType, Field, FieldRef, Fields};
 use crossdock_expression::json::{self, Kind};
-use crossdock_expression::{cast, cast_exactly, refuse_zero_bytes, shown};
+use crossdock_expression::{cast, cast_exactly, refuse_invalid_values, shown};
 use crossdock_plan::{Extension, TableColumn, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
@@ -43,7 +43,7 @@ impl Conversion<'_> {
             values = cast(&values, target)?;
         }
         if matches!(self, Self::Stored { .. }) {
-            refuse_zero_bytes(&values)?;
+            refuse_invalid_values(&values)?;
         }
         if self == Self::Inferred
             && *target != DataType::Utf8View

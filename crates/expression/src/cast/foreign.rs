@@ -1,25 +1,43 @@
 //! What Arrow data can hold and our types cannot. A cast to the engine's own types would drop or keep it unseen.
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Int64Type, IntervalMonthDayNanoType, IntervalUnit, TimeUnit};
+use arrow::datatypes::{
+    DataType, Decimal128Type, Int64Type, IntervalMonthDayNanoType, IntervalUnit, Time64MicrosecondType,
+    TimeUnit,
+};
+use crossdock_plan::type_name;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::exact::elements;
+use super::{canonical_type, cast};
+use crate::kernels::temporal::DAY_MICROSECONDS;
 
-const DAY_MILLISECONDS: i64 = 86_400_000;
-
-/// Text never holds a zero byte, which clients in C would take for its end.
-pub fn refuse_zero_bytes(array: &ArrayRef) -> Result<()> {
+/// Arrow checks none of these: text with a zero byte, which clients in C would take for its end, a time outside
+/// the day, and a decimal with more digits than its type.
+pub fn refuse_invalid_values(array: &ArrayRef) -> Result<()> {
     let has_zero = |text: Option<&str>| text.is_some_and(|text| text.as_bytes().contains(&0));
-    let is_found = any_leaf(array, &|leaf| {
-        Ok(match leaf.data_type() {
-            DataType::Utf8 => leaf.as_string::<i32>().iter().any(has_zero),
-            DataType::LargeUtf8 => leaf.as_string::<i64>().iter().any(has_zero),
-            DataType::Utf8View => leaf.as_string_view().iter().any(has_zero),
-            _ => false,
-        })
-    })?;
-    if is_found { Err(ErrorKind::InvalidText.with("text cannot hold a zero byte")) } else { Ok(()) }
+    for_each_leaf(array, &|leaf| {
+        let is_valid = match *leaf.data_type() {
+            DataType::Utf8 => !leaf.as_string::<i32>().iter().any(has_zero),
+            DataType::LargeUtf8 => !leaf.as_string::<i64>().iter().any(has_zero),
+            DataType::Utf8View => !leaf.as_string_view().iter().any(has_zero),
+            DataType::Time32(_) | DataType::Time64(_) => {
+                let times = cast(leaf, &canonical_type(leaf.data_type()))?;
+                let mut times = times.as_primitive::<Time64MicrosecondType>().iter().flatten();
+                times.all(|time| (0..=DAY_MICROSECONDS).contains(&time))
+            }
+            DataType::Decimal128(precision, _) => {
+                leaf.as_primitive::<Decimal128Type>().validate_decimal_precision(precision).is_ok()
+            }
+            _ => true,
+        };
+        match leaf.data_type() {
+            _ if is_valid => Ok(()),
+            text if text.is_string() => Err(ErrorKind::InvalidText.with("text cannot hold a zero byte")),
+            other => Err(ErrorKind::OutOfRange
+                .with(format!("a value is out of range for type {}", type_name(&canonical_type(other))))),
+        }
+    })
 }
 
 /// Our times have microseconds, and our dates have days.
@@ -30,26 +48,30 @@ pub fn refuse_finer_times(array: &ArrayRef) -> Result<()> {
         let counts = arrow::compute::cast(leaf, &Int64)?;
         Ok(counts.as_primitive::<Int64Type>().iter().flatten().any(|count| count % unit != 0))
     };
-    let is_found = any_leaf(array, &|leaf| match leaf.data_type() {
-        Timestamp(Nanosecond, _) | Time64(Nanosecond) | Duration(Nanosecond) => has_remainder(leaf, 1000),
-        Interval(IntervalUnit::MonthDayNano) => {
-            let intervals = leaf.as_primitive::<IntervalMonthDayNanoType>();
-            Ok(intervals.iter().flatten().any(|interval| interval.nanoseconds % 1000 != 0))
-        }
-        Date64 if has_remainder(leaf, DAY_MILLISECONDS)? => {
-            Err(ErrorKind::DatetimeOverflow.with("a date cannot hold a time of day"))
-        }
-        _ => Ok(false),
-    })?;
-    if is_found { Err(finer_than_microseconds()) } else { Ok(()) }
+    for_each_leaf(array, &|leaf| {
+        let is_finer = match leaf.data_type() {
+            Timestamp(Nanosecond, _) | Time64(Nanosecond) | Duration(Nanosecond) => {
+                has_remainder(leaf, 1000)?
+            }
+            Interval(IntervalUnit::MonthDayNano) => {
+                let intervals = leaf.as_primitive::<IntervalMonthDayNanoType>();
+                intervals.iter().flatten().any(|interval| interval.nanoseconds % 1000 != 0)
+            }
+            Date64 if has_remainder(leaf, DAY_MICROSECONDS / 1000)? => {
+                return Err(ErrorKind::DatetimeOverflow.with("a date cannot hold a time of day"));
+            }
+            _ => false,
+        };
+        if is_finer { Err(finer_than_microseconds()) } else { Ok(()) }
+    })
 }
 
 pub fn finer_than_microseconds() -> Error {
     ErrorKind::DatetimeOverflow.with("a time is finer than a microsecond")
 }
 
-/// Whether `test` holds for the plain values at some depth. What lies under a null struct is no value.
-fn any_leaf(array: &ArrayRef, test: &dyn Fn(&ArrayRef) -> Result<bool>) -> Result<bool> {
+/// Checks the plain values at every depth. What lies under a null struct is no value.
+fn for_each_leaf(array: &ArrayRef, check: &dyn Fn(&ArrayRef) -> Result<()>) -> Result<()> {
     use DataType::{Dictionary, FixedSizeList, LargeList, LargeListView, List, ListView, Map, Struct};
     let parts = match array.data_type() {
         Dictionary(_, values) => vec![arrow::compute::cast(array, values)?],
@@ -59,7 +81,7 @@ fn any_leaf(array: &ArrayRef, test: &dyn Fn(&ArrayRef) -> Result<bool>) -> Resul
         LargeList(element) | ListView(element) | LargeListView(element) | FixedSizeList(element, _) => {
             vec![arrow::compute::cast(array, &List(element.clone()))?]
         }
-        _ => return test(array),
+        _ => return check(array),
     };
-    parts.iter().try_fold(false, |is_found, part| Ok(is_found || any_leaf(part, test)?))
+    parts.iter().try_for_each(|part| for_each_leaf(part, check))
 }

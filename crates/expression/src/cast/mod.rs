@@ -26,7 +26,7 @@ pub use escapes::check_escapes;
 pub use exact::{cast_exactly, has_digits, has_nanoseconds};
 pub use extension::unwrapped;
 pub(crate) use extension::{with_padding, wrapped};
-pub use foreign::{finer_than_microseconds, refuse_finer_times, refuse_zero_bytes};
+pub use foreign::{finer_than_microseconds, refuse_finer_times, refuse_invalid_values};
 pub(crate) use growth::cast_bytes;
 pub use moment_text::{write_date, write_timestamp};
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
@@ -108,6 +108,11 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
         (Null, _) | (_, Null) => new_null_array(target, array.len()),
         _ if let Some(source) = Extension::of(source) => {
             extension::from_extension(array, source, target, on_failure)?
+        }
+        // Other programs' data may spell the member of such a type in their own way, and nothing has checked its values.
+        (Struct(_), _) if let Some(extension) = Extension::of(&canonical_type(source)) => {
+            let stored = convert(&array.as_struct().flatten().1[0], &extension.storage(), on_failure)?;
+            convert(&extension::to_extension(&stored, extension, on_failure)?, target, on_failure)?
         }
         _ if let Some(target) = Extension::of(target) => extension::to_extension(
             &convert(array, &canonical_type(source), on_failure)?,

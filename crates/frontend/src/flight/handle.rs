@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use arrow::array::RecordBatch;
 use aws_lc_rs::{digest::SHA256_OUTPUT_LEN, hmac};
 use bytes::Bytes;
-use crossdock_expression::{canonical_type, cast, refuse_finer_times, refuse_zero_bytes};
+use crossdock_expression::{canonical_type, cast, refuse_finer_times, refuse_invalid_values};
 use crossdock_plan::Literal;
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -57,7 +57,7 @@ impl Handle {
     pub fn parameters(&self) -> Result<Vec<ScalarValue>> {
         let convert = |Literal(value): &Literal| {
             let given = value.to_array()?;
-            refuse_zero_bytes(&given)?;
+            refuse_invalid_values(&given)?;
             refuse_finer_times(&given)?;
             Ok(ScalarValue::try_from_array(&cast(&given, &canonical_type(given.data_type()))?, 0)?)
         };

@@ -12,7 +12,7 @@ use crossdock_catalog::{Append, Kind, NewColumn, Object, Privilege, Table, Table
 use crossdock_coordinator::{Charge, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::{
-    Evaluator, canonical_type, cast, cast_exactly, refuse_finer_times, refuse_zero_bytes,
+    Evaluator, canonical_type, cast, cast_exactly, refuse_finer_times, refuse_invalid_values,
 };
 use crossdock_operators::detach_column;
 use crossdock_plan::{
@@ -102,7 +102,7 @@ impl LoadColumn {
 
     /// Converts Arrow data to the stored type. As in an `INSERT`, the local time of an instant is that of the session's zone.
     fn convert_exactly(&self, sent: &ArrayRef) -> Result<ArrayRef> {
-        refuse_zero_bytes(sent)?;
+        refuse_invalid_values(sent)?;
         if !self.rounds_seconds {
             refuse_finer_times(sent)?;
         }
