@@ -3,19 +3,26 @@
 Wrong answer. Partly fixed.
 
 **How it showed.** Text, floats and JSON cast to `numeric` lost what was past 16 places, down to 0. So did `exp` and `power`. A
-small quotient kept 3 digits. `1e40 + 1` was a double. Doubles underflowed to 0.
+small quotient kept 3 digits, and `round(amount / 3 * 1e12, 6)` had wrong ones. `1e40 + 1` was a double. Doubles underflowed to 0.
 
 **Cause.** A column has one scale, and what did not fit was rounded, whatever was left of it.
 
-**Fix.** Each is an error. A rounded quotient or cast must keep seven significant digits, and text with more digits than a double
-has must fit whole. A power must not vanish. The last digits of a quotient, of a power and of a double are still rounded to 16
-places: refusing that would refuse `1 / 3.0` and `random()::numeric`, and a scale for each value is beyond Arrow's and Iceberg's
-decimals.
+**Fix.** The last two are errors. At first so were the others, unless seven digits were left, or `optimize/small_digits.rs` found that only the first
+places were read. That refused ordinary reports: `amount / sum(amount) OVER ()` could not be shown or sorted if one share was tiny.
 
-At first these errors also stopped ordinary reports: `round(amount / sum(amount) OVER (), 4)` failed on one cent of a large total, and so did
-`round(size / 1024.0 / 1024 / 1024 / 1024, 2)` on a small file. `optimize/small_digits.rs` now works out how many places of each value
-can affect the answer, and lets a value be rounded if it has more.
+Now each such value has two forms. The *fixed* one is a decimal of 16 places, as before. The *exact* one is computed as PostgreSQL does, with a scale
+for each value, and is held as a `jsonb` number. `crates/sql/src/exact` adds it to the plan beside the fixed one, and uses it wherever the
+digits can be seen: in results, text, sorts, groups, sums, roundings and most comparisons. Whichever form nothing reads is pruned.
 
-**Cost.** A query that shows or sorts by a rounded quotient below 10⁻¹⁰ now fails, and must round it or cast an operand to `double precision`.
+The exact form cannot replace the other. Iceberg's and Arrow's decimals have one scale, so a stored third is 0.3333333333333333, and it must still
+equal `1 / 3.0`. Refusing to store it would refuse every `CREATE TABLE AS` with an average. So tables, exports and Flight results have 16 places, and so
+does a comparison with a column that may hold a stored quotient. Recursions, percentiles, the keys of grouping sets, volatile values and most other
+functions have only the fixed form too. That was not attempted, and there a tiny value is still an error.
 
-**Test.** `crates/sql/tests/logic/numbers.slt`, and for what is left, `tests/known_issues/test_queries.py`
+One difference is deliberate. PostgreSQL rounds an average beyond 10¹⁶ to a whole number, and so gives a variance of 0.75 for 0.25. We keep the fraction.
+
+**Cost.** Exact arithmetic takes some hundreds of nanoseconds for each row and operation. That matters where it is done for every row
+that is read, as in `sum(a / b)`, `ORDER BY a / b` or `WHERE a / b > 0`. `round(a / b, 2)` and `a / b > 0.5` use the fixed form. A number is rounded at 400 places.
+
+**Test.** `crates/sql/tests/logic/numbers.slt`, `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py`, and for what is left,
+`tests/known_issues/test_values.py::test_a_quotient_keeps_postgresqls_digits`

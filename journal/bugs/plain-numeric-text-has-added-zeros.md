@@ -2,12 +2,17 @@
 
 Wrong answer. Partly fixed.
 
-**How it showed.** 42 in such a column was `42.0000000000000000` in `||` and `::text`.
+**How it showed.** 42 in such a column was `42.0000000000000000`: in results, in `||` and `::text`, and in arrays, rows and JSON.
 
 **Cause.** The column has one scale, 16.
 
-**Fix.** Where a value that comes from such a column is made into text, its trailing zeros are dropped. So 1.50 gives `1.5`, where
-PostgreSQL gives `1.50`: Iceberg's decimal has no place for each value's scale, and an error would refuse every such cast.
-The zeros still show in results, and in the text of an array, a row or a JSON object.
+**Fix.** A value that comes from such a column has an [exact form](numbers-too-small-to-hold-become-others.md) without its trailing zeros, at any
+depth but in a map, and that is what is shown or made into text. A first fix trimmed only in casts to text, which left results and nested values.
 
-**Test.** `crates/sql/tests/logic/numbers.slt`, and for what is left, `tests/known_issues/test_queries.py`
+So 1.50 gives `1.5`, where PostgreSQL gives `1.50`. The value is the same. Iceberg's decimal has no place for each value's scale. A second
+column for it would show in every other engine, and go stale when one wrote to the table. Text in place of decimals would be unusable there.
+
+**Cost.** Results with such columns travel from the workers as text.
+
+**Test.** `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py`, and for what is left,
+`tests/known_issues/test_values.py::test_the_text_of_a_plain_numeric_keeps_written_zeros`

@@ -2,18 +2,6 @@
 import pytest
 
 
-@pytest.mark.xfail(strict=True, reason="a plain numeric does not remember how many zeros were written after its point")
-def test_the_text_of_a_plain_numeric_keeps_written_zeros(cluster):
-    cluster.query("CREATE TABLE written_zeros (price numeric)")
-    cluster.query("INSERT INTO written_zeros VALUES (1.50)")
-    assert cluster.value("SELECT price::text FROM written_zeros") == "1.50"
-
-
-@pytest.mark.xfail(strict=True, reason="a cast to plain numeric rounds the last digits of a double to 16 places")
-def test_a_cast_to_plain_numeric_keeps_every_digit(cluster):
-    assert cluster.value("SELECT x::numeric = 0.12345678901234567 FROM (VALUES ('0.12345678901234567')) t(x)")
-
-
 @pytest.mark.xfail(strict=True, reason="a LIMIT does not end an endless recursion through a window that looks ahead")
 def test_a_limit_ends_a_recursion_below_lead(cluster):
     with cluster.connect() as connection:
@@ -37,10 +25,3 @@ def test_a_limit_ends_a_long_query_above_a_subquery(cluster, sql):
 def test_a_subquery_keeps_the_order_of_a_recursion(cluster, steps):
     odd = "SELECT id FROM generate_series(1, 100000, 2) id WHERE id = n"
     assert cluster.query(f"WITH RECURSIVE t(n) AS ({steps}) SELECT n, ({odd}) FROM t") == [(3, 3), (2, None), (1, 1)]
-
-
-@pytest.mark.xfail(strict=True, reason="a plain numeric has 16 places in the text of an array, a row or a JSON object")
-def test_a_plain_numeric_has_no_added_zeros_inside_another_value(cluster):
-    cluster.query("CREATE TABLE nested_zeros (code numeric)")
-    cluster.query("INSERT INTO nested_zeros VALUES (42)")
-    assert cluster.value("SELECT ARRAY[code]::text FROM nested_zeros") == "{42}"

@@ -15,6 +15,23 @@ def test_a_numeric_column_that_an_earlier_version_made_from_a_query_does_not_rou
     assert answer(lake, f"UPDATE {table} SET v = 19.99") == REFUSED or lake.value(f"SELECT v FROM {table}") == Decimal("19.99")
 
 
+@pytest.mark.xfail(strict=True, reason="a plain numeric does not remember how many zeros were written after its point")
+def test_the_text_of_a_plain_numeric_keeps_written_zeros(lake, table):
+    lake.query(f"CREATE TABLE {table} (price numeric); INSERT INTO {table} VALUES (1.50)")
+    assert lake.value(f"SELECT price::text FROM {table}") == "1.50"
+
+
+@pytest.mark.xfail(strict=True, reason="a quotient has only 16 places in a table, a recursion, a percentile or a key of grouping sets")
+@pytest.mark.parametrize("query", [
+    "WITH RECURSIVE r(v) AS (SELECT 1.0 UNION ALL SELECT v / 3 FROM r WHERE v = 1) SELECT min(v) FROM r",
+    "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n / 3.0) FROM generate_series(1, 1) AS s(n)",
+    "SELECT n / 3.0 FROM generate_series(1, 1) AS s(n) GROUP BY ROLLUP (1) ORDER BY 1 LIMIT 1",
+    "SELECT v FROM {table}"], ids=["recursion", "percentile", "grouping sets", "table"])
+def test_a_quotient_keeps_postgresqls_digits(lake, table, query):
+    lake.query(f"CREATE TABLE {table} AS SELECT 1 / 3.0 AS v")
+    assert lake.value(query.format(table=table)) == Decimal("0.33333333333333333333")
+
+
 @pytest.mark.xfail(strict=True, reason="a filter skips a file by its folder, though it alone holds that column, with another value")
 def test_a_filter_finds_the_only_file_that_holds_its_folders_column(lake, tmp_path):
     for number in range(100, 300):

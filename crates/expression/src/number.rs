@@ -180,8 +180,14 @@ impl Number {
         let [(weight, first), (divisor_weight, divisor_first)] = [self, divisor].map(Self::first_digit);
         let estimate = weight - divisor_weight - i64::from(first <= divisor_first);
         let scale = ((QUOTIENT_DIGITS - 4 * estimate).max(0) as u32).max(self.scale).max(divisor.scale);
-        let dividend = shifted(&self.units, scale + divisor.scale - self.scale);
-        Ok(Self { units: divided(dividend, &divisor.units, Rounding::Nearest), scale })
+        let at = |scale: u32| {
+            let dividend = shifted(&self.units, scale + divisor.scale - self.scale);
+            Self { units: divided(dividend, &divisor.units, Rounding::Nearest), scale }
+        };
+        let quotient = at(scale);
+        // PostgreSQL drops the fraction of a quotient beyond 10¹⁶, which ruins `avg(x * x) - avg(x) * avg(x)`.
+        let loses_its_fraction = scale < 4 && !quotient.times(divisor).minus(self).is_zero();
+        Ok(if loses_its_fraction { at(QUOTIENT_DIGITS as u32) } else { quotient })
     }
 
     /// In base 10,000: its power, and its value.

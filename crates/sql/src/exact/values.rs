@@ -246,11 +246,12 @@ fn arithmetic(value: &Expression, operator: BinaryOperator, forms: &[Option<Exac
         ),
         Divide => {
             let divisor = magnitude(right);
-            let only_moves_the_point = divisor.is_some_and(|divisor| {
-                (0..=scale_of(value) - scale_of(left)).any(|places| divisor == 10_f64.powi(places.into()))
-            });
+            // As for 2 or 100, by which every quotient ends within the spare places.
+            let spare = 10_f64.powi((scale_of(value) - scale_of(left)).min(22).into());
+            let always_ends = divisor
+                .is_some_and(|divisor| divisor.fract() == 0.0 && spare % divisor == 0.0 && divisor < 1e15);
             let is_small = divisor.is_none_or(|divisor| divisor < MAX_HARMLESS_FACTOR.recip());
-            ("divide", !only_moves_the_point, right_is_rounded || left_is_rounded && is_small)
+            ("divide", !always_ends, right_is_rounded || left_is_rounded && is_small)
         }
         Remainder => ("remainder", false, left_is_rounded || right_is_rounded),
         _ => return None,
