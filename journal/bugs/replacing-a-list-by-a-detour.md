@@ -6,6 +6,7 @@ Security hole. Fixed.
 
 - dropped its schema and made it again;
 - replaced it, where it was a view in a schema whose tables they could write to;
+- took it over as the owner of its schema, and replaced it, where it was a view;
 - replaced its source and refreshed it, where it was a materialized view;
 - dropped it and made it again, where it was in an attached catalog;
 - replaced it and then added a column, where the view came from an earlier version.

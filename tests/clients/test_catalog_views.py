@@ -67,6 +67,11 @@ def test_sessions_are_listed_and_can_be_cancelled_and_ended_by_those_who_may(clu
         busy.close()
 
 
+def test_a_view_cannot_pretend_to_end_sessions(cluster):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        cluster.query("CREATE TEMPORARY VIEW reaper AS SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE state = 'idle'")
+
+
 def test_rewriting_for_the_catalog_changes_no_answer(cluster):
     assert cluster.query("SELECT indkey, indkey[1], pg_catalog.abs(1) FROM (SELECT ARRAY[10, 20] AS indkey) t") == [([10, 20], 10, 1)]
     assert cluster.value("""SELECT parse_ident('"a.b".C')""") == ["a.b", "c"]

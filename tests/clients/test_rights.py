@@ -300,7 +300,9 @@ def test_replacing_what_a_view_reads_shows_no_hidden_row(scene, replacement):
      "CREATE OR REPLACE VIEW {s}_lists.allowed AS SELECT 2 AS n"),
     ("CREATE TABLE {s}_lists.source AS SELECT 1 AS n; CREATE MATERIALIZED VIEW {s}_lists.allowed AS TABLE {s}_lists.source",
      "CREATE OR REPLACE TABLE {s}_lists.source AS SELECT 2 AS n; REFRESH MATERIALIZED VIEW {s}_lists.allowed"),
-], ids=["its schema", "a view among tables that they may change", "the source of a materialized view"])
+    ("CREATE VIEW {s}_lists.allowed AS SELECT 1 AS n; ALTER SCHEMA {s}_lists OWNER TO {group}",
+     "ALTER VIEW {s}_lists.allowed OWNER TO {user}; CREATE OR REPLACE VIEW {s}_lists.allowed AS SELECT 2 AS n"),
+], ids=["its schema", "a view among tables that they may change", "the source of a materialized view", "a view that they took over"])
 def test_replacing_a_list_by_a_detour_shows_no_hidden_row_even_once_its_maker_is_dropped(scene, setup, replacement):
     view = "CREATE OR REPLACE VIEW {s}.v AS SELECT note FROM {t} WHERE n IN (TABLE {s}_lists.allowed)"
     scene.admin("CREATE SCHEMA {s}_lists", setup, view, "GRANT CREATE, ALTER ON SCHEMA {s}_lists TO {group}", "GRANT SELECT ON {s}.v TO public")
@@ -475,6 +477,20 @@ def test_a_change_does_not_commit_after_its_right_was_revoked(scene, change, rev
         with pytest.raises(errors.InsufficientPrivilege):
             connection.execute("COMMIT")
     assert scene.admin("SELECT table_name, (SELECT count(*) FROM {t}) FROM information_schema.tables WHERE table_schema = '{s}'") == [("t", 2)]
+
+
+@pytest.mark.parametrize("name", ["t", "made_by_both"])
+def test_a_load_needs_its_right_on_the_table_that_gets_the_rows_whatever_that_is_called(scene, name):
+    scene.admin("GRANT INSERT ON {t} TO {user}", "GRANT CREATE ON SCHEMA {s} TO {user}")
+    path, loads = scene.folder / "rows.parquet", f"{scene.cluster.http_url}/api/loads"
+    pyarrow.parquet.write_table(pyarrow.table({"n": pyarrow.array([3], "int32"), "note": ["x"]}), path)
+    with open_http(f"{loads}?table={scene.schema}.{name}", scene.login, b"") as lease:
+        load = f"{loads}/{json.loads(lease.readline())['id']}"
+        assert open_http(f"{load}/files/0", scene.login, path.read_bytes(), method="PUT").status == 200
+        scene.cluster.load(f"{scene.schema}.{name}", path)
+        scene.admin("REVOKE INSERT ON {t} FROM {user}", f"ALTER TABLE {{s}}.{name} RENAME TO u")
+        assert http(f"{load}/commit?files=1", scene.login, "")[0] == 403
+    assert scene.admin("SELECT count(*) FROM {s}.u WHERE n = 3") == [(1,)]
 
 
 def test_a_change_commits_after_a_rename_and_the_loss_of_other_rights(scene):

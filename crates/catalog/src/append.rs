@@ -245,9 +245,11 @@ impl Append {
     /// The same, with the rights of the actor of `transaction`, which has no changes yet.
     pub fn commit_in(self, mut transaction: Transaction) -> BoxFuture<'static, Result<u64>> {
         Box::pin(async move {
-            transaction.require_loading(&self.name)?;
-            if !transaction.contains(&self.name) {
-                transaction.own_new(&Object::relation(&self.name))?;
+            // The files go to the table in whose folder they lie, whatever that is called by now.
+            let name = transaction.table_in(self.writer.table_folder()).unwrap_or_else(|| self.name.clone());
+            transaction.require_loading(&name)?;
+            if !transaction.contains(&name) {
+                transaction.own_new(&Object::relation(&name))?;
             }
             if self.layout.as_ref().ok_or_else(undefined)?.draft.is_of_new_table() {
                 let table = Entry::Table(Arc::new(Pointer::unsaved(self.writer.table_folder())));

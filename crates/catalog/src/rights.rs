@@ -349,7 +349,11 @@ impl Transaction {
             );
         }
         self.rely_on(Right::Membership(owner), object);
-        self.change_acl(object, Acl { owner: Some(owner), ..self.acl(object) })
+        let acl = self.acl(object);
+        // A schema's owner who takes over a view in it can go on to replace its query, as its owner.
+        let takes_over = acl.owner.is_none_or(|before| !self.acts_for(before));
+        let placed_by = self.placer().filter(|_| takes_over).or(acl.placed_by);
+        self.change_acl(object, Acl { owner: Some(owner), placed_by, ..acl })
     }
 
     /// For an object that stays as it is. The new list is meant for that one, and not for whichever has its name at the commit.

@@ -408,7 +408,7 @@ impl Session {
                 text: view.query.clone(),
                 zone_of_literals: view.environment.time_zone.clone(),
                 resolutions: view.environment.resolutions.clone(),
-                restate: |query| pg_catalog::restate(query).map(drop),
+                restate: |query| pg_catalog::restate(query)?.map_or(Ok(()), |found| found.signals.refuse()),
             })));
         }
         let Some(table) = self.catalog.pin_anywhere(name, self.is_administrator(), self.time_zone()).await?

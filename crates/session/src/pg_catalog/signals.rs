@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::datatypes::{DataType, Int64Type};
 use crossdock_plan::{batch_of, schema_of};
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, Expr, SelectItem};
 use futures::StreamExt;
 
@@ -61,6 +61,15 @@ impl Signals {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Only the rows that leave for a client send a signal, so anywhere else the call would silently do nothing.
+    pub fn refuse(&self) -> Result<()> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        Err(ErrorKind::Unsupported
+            .with("pg_cancel_backend and pg_terminate_backend cannot be called in a view"))
     }
 
     pub fn describe(&self, columns: &mut [Column]) {

@@ -68,6 +68,7 @@ impl Session {
     async fn check_view(&self, name: &TableRef, query: &str, replaces: bool) -> Result<QueryEnvironment> {
         let statements: Result<[Statement; 1], _> = self.parse(query.to_owned()).await?.try_into();
         let [stored] = statements.map_err(|_| unsupported("a view that is not one query"))?;
+        stored.catalog_query.iter().try_for_each(|query| query.signals.refuse())?;
         let (context, pinned, _rows_charge) = self.pin_tables(&stored, Vec::new(), Facts::default()).await?;
         if context.tables.contains_key(name) && replaces {
             return Err(
