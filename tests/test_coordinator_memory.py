@@ -1,5 +1,6 @@
 """No statement or message makes the coordinator take much more than its --client-memory, or keeps it from serving others."""
 import os
+import struct
 import time
 
 import numpy
@@ -18,6 +19,7 @@ DEEP_PATH = "(repeat('[', 500000) || {} || repeat(']', 500000))::json #> array_f
 
 def check_coordinator_stayed_small(cluster):
     assert cluster.coordinator.peak_memory() < COORDINATOR_MAY_HOLD
+    assert "abandoned a statement" not in cluster.coordinator.log(), "only the allocator stopped it"
     assert cluster.value("SELECT count(*) FROM t") == 1000
 
 
@@ -108,12 +110,45 @@ def test_a_small_message_that_decodes_to_gigabytes_is_refused(watched):
     check_coordinator_stayed_small(cluster)
 
 
+def test_long_arrays_that_a_client_sends_are_charged_before_they_are_decoded(watched):
+    cluster = watched()
+    cluster.query("CREATE TABLE lists (list bigint[])")
+    nulls = lambda count: struct.pack(">IIIII", 1, 1, 20, count, 1) + b"\xff" * 4 * count
+    with cluster.connect() as connection:
+        count = lambda value, oid, format: connection.pgconn.exec_params(b"SELECT cardinality($1)", [value], [oid], [format])
+        assert count(nulls(3_000_000), 1016, 1).get_value(0, 0) == b"3000000"
+        assert b"no room" in count(b"{" + b"1," * 7_900_000 + b"1}", 1231, 0).error_message
+        decimals = b"{" + b"1," * 5000 + b"NULL," * 5000 + b"0.125}"
+        assert connection.pgconn.exec_params(b"SELECT ($1)[1] + ($1)[10001] = 1.125", [decimals], [1231], [0]).get_value(0, 0) == b"t"
+        with pytest.raises(psycopg.Error, match="no room"), connection.cursor().copy("COPY lists FROM STDIN") as copy:
+            copy.write(b"{" + b"1," * 12_000_000 + b"1}\n")
+    check_coordinator_stayed_small(cluster)
+
+
+def test_rows_that_grow_as_they_are_loaded_are_converted_a_few_at_a_time(watched):
+    cluster = watched()
+    cluster.query("CREATE TABLE grown (id int, document jsonb, weights float8[] DEFAULT array_fill(0.5, ARRAY[4096]))")
+    with cluster.connect() as connection, connection.cursor().copy("COPY grown (id) FROM STDIN") as copy:
+        copy.write(b"1\n" * 4000)
+    assert ingest(cluster, "grown", pyarrow.record_batch({"document": ["[" + "1e300," * 100 + "1]"] * 1000})) is None
+    assert "no room" in str(ingest(cluster, "grown", pyarrow.record_batch({"document": ["[" + "1e300," * 8_000_000 + "1]"]}), "zstd"))
+    check_coordinator_stayed_small(cluster)
+    check_answered(cluster, "SELECT count(document), sum(cardinality(weights)) FROM grown", [(1000, 5000 * 4096)])
+
+
 def test_a_query_that_reads_no_table_cannot_fill_the_coordinator(watched):
     cluster = watched()
     constant = "'{" + "1," * 99_999 + "1}'::bigint[]"
     result = outcome(cluster, f"SELECT sum(cardinality(CASE WHEN x > 0 THEN {constant} ELSE ARRAY[x] END)) FROM {numbers(8000)} u(x)")
     check_coordinator_stayed_small(cluster)
     assert result == [(7999 * 100_000 + 1,)] or is_refusal(result)
+
+
+def test_grouping_sets_times_their_columns_cannot_fill_the_coordinator(watched):
+    cluster, values = watched(), lambda template, count: ", ".join(map(template.format, range(count)))
+    assert is_refusal(outcome(cluster, f"SELECT 1 FROM t GROUP BY ROLLUP ({values('a + {}', 2000)})"))
+    assert is_refusal(outcome(cluster, f"SELECT {values('sum(a + {})', 1000)} FROM t GROUP BY CUBE ({values('a + {}', 12)})"))
+    check_coordinator_stayed_small(cluster)
 
 
 def test_large_footers_cannot_fill_the_coordinator(watched, tmp_path):

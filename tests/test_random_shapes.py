@@ -1,6 +1,6 @@
 """Random wide, nested and uneven data goes through every operator and format on small workers, beside an innocent query.
 
-No worker may restart or pass its budget, and both must get exact answers. `SHAPE_SEEDS=100` runs it for longer.
+No worker may restart or pass its budget, and both must get exact answers. `SHAPE_SEEDS=100` or `SHAPE_SEEDS=1000-1100` runs it for longer.
 """
 import os
 import random
@@ -23,6 +23,15 @@ KINDS = {
     "long texts": ("ARRAY[repeat(md5(n::text), k), 'x']", "octet_length(({})[1]) / 32", 32),
     "struct": ("{'id': n, 'items': array_fill(n::float8, ARRAY[k])}", "cardinality(({}).items)", 8),
     "structs": ("ARRAY[{'id': n, 'text': repeat(md5(n::text), k)}]", "octet_length((({})[1]).text) / 32", 32),
+}
+# Seeds from 1000 on choose among these instead.
+MORE_KINDS = {
+    "shared texts": ("ARRAY[repeat('ab', 16 * k), 'x']", "octet_length(({})[1]) / 32", 32),
+    "many shared texts": ("array_fill(repeat('ab', 16), ARRAY[k])", "cardinality({})", 48),
+    "map": ("map(ARRAY['key'], ARRAY[repeat('ab', 16 * k)])", "octet_length(({})['key']) / 32", 32),
+    "flags": ("array_fill(n % 2 = 0, ARRAY[k])", "cardinality({})", 16),
+    "many structs": ("array_fill({'id': n, 'name': 'x', 'share': n / 8::float8}, ARRAY[k])", "cardinality({})", 64),
+    "lists in lists": ("ARRAY[{'items': array_fill(n::text, ARRAY[k])}]", "cardinality((({})[1]).items)", 24),
 }
 # Each gives values of `v` from the table `{t}`, and says which rows' values those are. `{big}` is a row with a large one.
 OPERATORS = {
@@ -55,9 +64,9 @@ OPERATORS = {
 class Shape:
     """A table in which some rows have a large value `v`, and the others a tiny one."""
 
-    def __init__(self, chance):
-        self.kind = chance.choice(list(KINDS))
-        self.make, self.count, unit_bytes = KINDS[self.kind]
+    def __init__(self, chance, kinds):
+        self.kind = chance.choice(list(kinds))
+        self.make, self.count, unit_bytes = kinds[self.kind]
         large_bytes = chance.choice([30_000, 200_000, 800_000])
         self.large_units, self.big = large_bytes // unit_bytes, chance.randrange(1000, ROWS // 2)
         self.large_rows = chance.choice([1, 20, 100_000_000 // large_bytes])
@@ -77,7 +86,7 @@ class Shape:
 def store(cluster, shape, chance, folder):
     """Writes the rows as a table and in other formats. Returns how to name each in a query."""
     assert outcome(cluster, f"CREATE TABLE shaped AS {shape.select()}") == ROWS
-    endings = ["parquet"] + ["json", "json.zst"] * (shape.kind != "bytea") + ["csv", "csv.gz"] * shape.kind.endswith("text")
+    endings = ["parquet"] + ["json", "json.zst"] * (shape.kind not in ("bytea", "map")) + ["csv", "csv.gz"] * shape.kind.endswith("text")
     paths = [folder / f"ours.{ending}" for ending in {"parquet", chance.choice(endings)}]
     for path in paths:
         assert outcome(cluster, f"COPY shaped TO '{path}'") == ROWS, path
@@ -103,7 +112,33 @@ def check_operators(cluster, shape, sources, chance):
     check_answered(cluster, f"SELECT sum({shape.count.format('v')}) FROM shaped", [(2 * sum(map(shape.units, range(ROWS))),)])
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ["SHAPE_SEEDS"])) if "SHAPE_SEEDS" in os.environ else [0, 5, 6, 11, 13, 30])
+def check_ways_out(cluster, sources, chance, folder):
+    """Every source's rows are made text, are exported, and reach a client."""
+    for source in sources:
+        rows = f"(SELECT n, v FROM {source} WHERE n < {ROWS}) r"
+        check_answered(cluster, f"SELECT count(nullif({chance.choice(['v', 'to_json(v)', 'row(v, n)'])}::text, '')) FROM {rows}", [(ROWS,)])
+        path = folder / f"out.{chance.choice(['csv.zst', 'json.zst', 'parquet'])}"
+        check_answered(cluster, f"COPY (SELECT * FROM {rows}) TO '{path}'", ROWS)
+        path.unlink()
+    with cluster.connect() as connection, connection.cursor().copy(f"COPY (SELECT v FROM {rows}) TO STDOUT") as copy:
+        assert sum(1 for _ in copy) == ROWS
+
+
+def check_comparisons(cluster, shape, sources, chance):
+    """These operators compare whole values. They read the files, since the table has been doubled by now."""
+    variants = 1 if "'ab'" in shape.make else 2 if shape.kind == "flags" else ROWS
+    distinct = len({(shape.units(n), n % variants) for n in range(ROWS)})
+    for template, expected in [("SELECT count(DISTINCT v) FROM {0}", distinct),
+                               ("SELECT count(*) FROM (SELECT n, v FROM {0} INTERSECT ALL SELECT n, v FROM {0}) q", ROWS),
+                               ("SELECT count(*) FROM {0} a JOIN (SELECT DISTINCT v FROM {0}) b USING (v)", ROWS),
+                               ("SELECT max(place) FROM (SELECT dense_rank() OVER (ORDER BY v) AS place FROM {0}) q", distinct)]:
+        check_answered(cluster, template.format(chance.choice(sources[1:])), [(expected,)])
+
+
+SEEDS = range(*map(int, os.environ["SHAPE_SEEDS"].split("-"))) if "SHAPE_SEEDS" in os.environ else [0, 5, 6, 11, 13, 30, 1000, 1010]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
 def test_uneven_data_harms_no_worker_and_no_other_query(watched, tmp_path, seed):
     cluster, chance, ended = watched(workers=2, memory_mib=256), random.Random(seed), Event()
     cluster.query("CREATE TABLE texts AS SELECT md5(n::text) AS s FROM generate_series(1, 300000) s(n)")
@@ -115,9 +150,13 @@ def test_uneven_data_harms_no_worker_and_no_other_query(watched, tmp_path, seed)
     with ThreadPoolExecutor(1) as pool:
         innocent = pool.submit(ask_innocently)
         try:
-            shape = Shape(chance)
+            shape = Shape(chance, KINDS if seed < 1000 else MORE_KINDS)
             print(vars(shape))
-            check_operators(cluster, shape, store(cluster, shape, chance, tmp_path), chance)
+            sources = store(cluster, shape, chance, tmp_path)
+            check_operators(cluster, shape, sources, chance)
+            if shape.kind != "map":  # maps have no order
+                check_comparisons(cluster, shape, sources, chance)
+            check_ways_out(cluster, sources, chance, tmp_path)
         finally:
             ended.set()
             for path in tmp_path.glob("*.*"):

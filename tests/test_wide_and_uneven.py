@@ -383,3 +383,35 @@ def test_a_small_input_that_grows_without_bound_is_refused_in_advance(watched, t
         result = outcome(cluster, f"SELECT {value} FROM t WHERE a = 1")
         check_no_restart(cluster, result)
         assert result.sqlstate == sqlstate and "the task needs" not in str(result), value
+
+
+def test_a_line_with_millions_of_elements_is_counted_before_it_is_converted(watched, tmp_path):
+    cluster = watched(memory_mib=256)
+    (tmp_path / "a.json").write_text('{"v":[1]}\n' * 200_000 + '{"v":[' + "1," * 6_000_000 + "1]}\n")
+    check_answered_or_refused(cluster, f"SELECT sum(cardinality(v)) FROM '{tmp_path}/a.json'", [(6_200_001,)])
+    (tmp_path / "a.csv").write_text('v\n"{' + "1," * 6_000_000 + '1}"\n')
+    sql = f"SELECT sum(cardinality(v)) FROM read_csv('{tmp_path}/a.csv', columns => 'v bigint[]', header => true)"
+    check_answered_or_refused(cluster, sql, [(6_000_001,)])
+
+
+def test_members_that_a_file_lacks_are_filled_in_a_few_rows_at_a_time(watched, tmp_path):
+    cluster, wide = watched(memory_mib=256), pyarrow.struct([(f"k{n}", pyarrow.string()) for n in range(1000)])
+    pyarrow.parquet.write_table(pyarrow.table({"v": pyarrow.nulls(1, pyarrow.list_(wide))}), tmp_path / "a.parquet")
+    pyarrow.parquet.write_table(pyarrow.table({"v": [[{"k0": "x"}] * 100] * 300}), tmp_path / "b.parquet")
+    check_answered(cluster, f"SELECT sum(cardinality(v)), max((v[100]).k0) FROM '{tmp_path}/*.parquet'", [(30_000, "x")])
+
+
+def test_long_values_of_fixed_length_can_be_read_from_a_dictionary(watched, tmp_path):
+    values = pyarrow.chunked_array([pyarrow.array([b"x" * 100_000, None] * 50, pyarrow.binary(100_000))] * 30)
+    pyarrow.parquet.write_table(pyarrow.table({"v": values}), tmp_path / "a.parquet")
+    check_answered(watched(memory_mib=256), f"SELECT sum(octet_length(v)) FROM '{tmp_path}/a.parquet'", [(150_000_000,)])
+
+
+def test_what_is_stored_once_and_written_out_many_times_is_counted_each_time(watched, tmp_path):
+    cluster = watched(memory_mib=256)
+    (tmp_path / "a.json").write_text('{"v":{"' + "k" * 50_000 + '":1}}\n' + '{"v":{}}\n' * 8000)
+    check_answered(cluster, f"SELECT max(octet_length(v::text)) FROM '{tmp_path}/a.json'", [(50_009,)])
+    check_answered_or_refused(cluster, f"COPY (SELECT * FROM '{tmp_path}/a.json') TO '{tmp_path}/out.json.zst'", 8001)
+    check_answered(cluster, f"SELECT sum(length(concat({', '.join(['a'] * 12_000)}))) FROM t", [(12_000 * 2893,)])
+    sql = f"SELECT {', '.join(['v'] * 1000)} FROM (SELECT repeat('x', 1000000 + a) AS v FROM t WHERE a = 1 LIMIT 1) q"
+    check_answered_or_refused(cluster, sql, None)

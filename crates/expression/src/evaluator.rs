@@ -10,7 +10,8 @@ use datafusion_common::ScalarValue;
 
 use crate::evaluation::Evaluation;
 use crate::kernels::Room;
-use crate::program::Program;
+use crate::kernels::text::variable_bytes;
+use crate::program::{NodeId, Program};
 use crate::value::Value;
 
 /// What an [`Evaluator`] may allocate for growing values without reserving it.
@@ -45,7 +46,16 @@ impl Projection {
         }
         let room = Room::new(room_bytes);
         let mut evaluation = Evaluation::new(program, batch.columns(), rows, &room);
-        program.outputs.iter().map(|&id| room.broadcast(evaluation.value(id)?, rows)).collect()
+        let mut is_given = vec![false; program.nodes.len()];
+        let output = |&id: &NodeId| {
+            let value = evaluation.value(id)?;
+            // A column that is given twice is not copied here, but will be by whoever stores it.
+            if std::mem::replace(&mut is_given[id.0], true) && !value.constant {
+                room.take(variable_bytes(&value, rows), "a repeated column")?;
+            }
+            room.broadcast(value, rows)
+        };
+        program.outputs.iter().map(output).collect()
     }
 
     /// For one row that needs more room than a whole batch is given. It may have whatever `memory` can.

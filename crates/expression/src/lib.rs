@@ -23,8 +23,9 @@ mod stop;
 mod value;
 
 pub use cast::{
-    canonical_type, cast, cast_exactly, check_escapes, finer_than_microseconds, has_digits, has_nanoseconds,
-    refuse_finer_times, refuse_invalid_values, shown, unwrapped, write_date, write_timestamp, zone_label,
+    canonical_type, cast, cast_bytes, cast_exactly, check_escapes, finer_than_microseconds, has_digits,
+    has_nanoseconds, parsing_bytes, refuse_finer_times, refuse_invalid_values, shown, unwrapped, write_date,
+    write_timestamp, zone_label,
 };
 pub use evaluator::{Evaluator, Projection, fold};
 pub use functions::seed_draws;

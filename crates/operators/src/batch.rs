@@ -6,7 +6,7 @@ use arrow::array::{
 use arrow::compute::{concat, concat_batches};
 use arrow::datatypes::{ByteViewType, DataType};
 use crossdock_exchange::block::own_strings;
-use crossdock_expression::take;
+use crossdock_expression::{take, trimmed};
 use crossdock_plan::{BATCH_ROWS, Batches, batch_of};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
@@ -24,6 +24,9 @@ pub(crate) fn batch_bytes(resources: &Resources) -> usize {
 /// Roughly what an array costs beyond its buffers.
 const ARRAY_OVERHEAD_BYTES: usize = 160;
 
+/// A boolean takes one bit in its list, but several bytes whenever the list is gathered or encoded.
+const MIN_ELEMENT_BYTES: usize = 4;
+
 /// What the batch would take if it had buffers of its own, as it has after [`detach`].
 pub(crate) fn bytes_of(batch: &RecordBatch) -> usize {
     batch.columns().iter().map(|column| column_bytes(column)).sum()
@@ -38,7 +41,9 @@ pub fn column_bytes(column: &dyn Array) -> usize {
         DataType::List(_) => {
             let list = column.as_list::<i32>();
             let (first, last) = (list.offsets()[0] as usize, list.offsets()[rows] as usize);
-            4 * rows + column_bytes(&list.values().slice(first, last - first))
+            4 * rows
+                + column_bytes(&list.values().slice(first, last - first))
+                    .max(MIN_ELEMENT_BYTES * (last - first))
         }
         DataType::Map(..) => {
             let map = column.as_map();
@@ -150,8 +155,12 @@ pub(crate) fn split(batch: RecordBatch, limit_bytes: usize) -> Vec<RecordBatch> 
     if rows <= 1 || (rows <= BATCH_ROWS && bytes_of(&batch) <= limit_bytes + overhead) {
         return vec![batch];
     }
-    let mut parts = split(batch.slice(0, rows / 2), limit_bytes);
-    parts.extend(split(batch.slice(rows / 2, rows - rows / 2), limit_bytes));
+    let half = |first, rows| {
+        let columns = batch.columns().iter().map(|column| trimmed(&column.slice(first, rows))).collect();
+        batch_of(batch.schema_ref(), columns, rows).expect("a slice has its batch's types")
+    };
+    let mut parts = split(half(0, rows / 2), limit_bytes);
+    parts.extend(split(half(rows / 2, rows - rows / 2), limit_bytes));
     parts
 }
 

@@ -205,6 +205,7 @@ impl Lowering {
             Operator::Expand(added) => {
                 let mut kept = layout.kept(needed);
                 let projection = |copy: usize| {
+                    crossdock_expression::check_for_stop()?;
                     let values = added.iter().map(|(_, values)| values[copy].clone());
                     self.columns
                         .values(&kept)

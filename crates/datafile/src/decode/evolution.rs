@@ -15,6 +15,9 @@ use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use super::converted;
 use crate::calendar::LegacyCalendar;
 
+/// The most that one value takes of a leaf that a file lacks.
+pub(crate) const FILLED_LEAF_BYTES: usize = 16;
+
 pub(crate) fn evolved(
     stored: ArrayRef,
     column: &TableColumn,
@@ -66,6 +69,39 @@ fn evolved_struct(
         None => defaults(member, stored.len()),
     });
     Ok(StructArray::try_new(fields.clone(), columns.collect::<Result<_>>()?, stored.nulls().cloned())?)
+}
+
+/// What [`evolved`] allocates for the members that `stored` lacks, which a slice must have been trimmed for.
+pub(crate) fn filled_bytes(stored: &ArrayRef, column: &TableColumn) -> usize {
+    match (stored.data_type(), column.children.as_slice()) {
+        (DataType::Struct(fields), members) => {
+            let of_member = |member| match place_of(member, fields) {
+                Some(place) => filled_bytes(stored.as_struct().column(place), member),
+                None => FILLED_LEAF_BYTES * leaves(&member.data_type) * stored.len(),
+            };
+            members.iter().map(of_member).sum()
+        }
+        (DataType::List(_), [element]) => filled_bytes(stored.as_list::<i32>().values(), element),
+        (DataType::Map(..), [_, value]) => filled_bytes(stored.as_map().values(), value),
+        _ => 0,
+    }
+}
+
+/// A list counts as one, since its elements are counted by themselves.
+pub(crate) fn leaves(data_type: &DataType) -> usize {
+    match data_type {
+        DataType::Struct(members) => members.iter().map(|member| leaves(member.data_type())).sum(),
+        _ => 1,
+    }
+}
+
+/// How many leaves a type has at any depth, which is how many chunks a file with all of it has in a row group.
+pub(crate) fn all_leaves(data_type: &DataType) -> usize {
+    match data_type {
+        DataType::Struct(members) => members.iter().map(|member| all_leaves(member.data_type())).sum(),
+        DataType::List(element) | DataType::Map(element, _) => all_leaves(element.data_type()),
+        _ => 1,
+    }
 }
 
 fn place_of(member: &TableColumn, stored: &Fields) -> Option<usize> {

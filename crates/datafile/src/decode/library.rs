@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, BooleanArray};
 use arrow::compute::{concat, filter};
 use bytes::Bytes;
 use crossdock_exchange::block::own_strings;
-use crossdock_expression::unshared_bytes;
+use crossdock_expression::{trimmed, unshared_bytes};
 use crossdock_plan::TableColumn;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
@@ -23,7 +23,7 @@ use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnDescPtr;
 
-use super::evolution::evolved;
+use super::evolution::{evolved, filled_bytes};
 use super::expansion::{HEADER_START_BYTES, after_levels, decoded_bytes, decompressed_bytes};
 use super::inflate::Inflater;
 use super::{Rows, damaged, too_fine, uneven};
@@ -79,15 +79,19 @@ impl Decoder {
     /// How many of the `count` rows from `first` on take about `bytes`. It decodes them to find out.
     pub fn rows_within(&mut self, first: usize, count: usize, bytes: usize) -> Result<usize> {
         self.move_to(first)?;
-        let mut piece_bytes: usize = self.pieces.iter().map(unshared_bytes).sum();
+        let mut piece_bytes: usize = self.pieces.iter().map(|piece| self.bytes_of(piece)).sum();
         while self.next_row < first + count && piece_bytes < bytes {
             let piece = self.next()?;
-            piece_bytes += unshared_bytes(&piece);
+            piece_bytes += self.bytes_of(&piece);
             self.pieces.push_back(piece);
         }
         // Joining them makes a copy.
         self.held_for_pieces.grow_to(2 * piece_bytes)?;
         Ok(count.min(self.next_row - first))
+    }
+
+    fn bytes_of(&self, piece: &ArrayRef) -> usize {
+        unshared_bytes(piece) + filled_bytes(piece, &self.column)
     }
 
     /// Leaves `row` in the first of the pieces.
@@ -133,7 +137,7 @@ impl Decoder {
         if let Some(wanted) = &rows.wanted {
             array = filter(&array, &BooleanArray::from(wanted.clone()))?;
         }
-        evolved(array, &self.column, self.calendar)
+        evolved(trimmed(&array), &self.column, self.calendar)
     }
 
     fn next(&mut self) -> Result<ArrayRef> {

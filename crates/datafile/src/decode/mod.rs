@@ -28,7 +28,7 @@ use crossdock_plan::TableColumn;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 pub use self::evolution::widens;
-pub(crate) use self::evolution::{defaults, evolved, field_id, fits};
+pub(crate) use self::evolution::{FILLED_LEAF_BYTES, all_leaves, defaults, evolved, field_id, fits, leaves};
 pub use self::page_cache::{PageCache, PageFiller};
 pub(crate) use self::validation::check_against_folder;
 use crate::calendar::LegacyCalendar;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::FilterBuilder;
-use crossdock_plan::{BATCH_ROWS, FileSplit, batch_of};
+use crossdock_plan::{BATCH_ROWS, FileSplit, TableColumn, batch_of};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use parquet::basic::{Encoding, Type as PhysicalType};
 use parquet::file::metadata::ColumnChunkMetaData;
@@ -20,7 +20,7 @@ use super::indexes::Narrowed;
 use super::summary::{Summary, SummaryBuilder};
 use super::{Job, TestKind};
 use crate::Footer;
-use crate::decode::{Column, Rows, reopening};
+use crate::decode::{Column, FILLED_LEAF_BYTES, Rows, all_leaves, leaves, reopening};
 use crate::deletes::Deletes;
 use crate::fetch::{Fetcher, ReadAhead};
 use crate::footer::range_of;
@@ -113,9 +113,21 @@ impl Selected {
     /// Wide rows come in smaller batches.
     pub fn batch_rows(&self, job: &Job) -> usize {
         let row_bytes = self.chunks(job).map(decoded_bytes).fold(0, usize::saturating_add) / self.rows();
-        // A column that the file lacks is filled in.
-        let missing_bytes = 16 * self.fields(job).values().filter(|field| field.is_none()).count();
+        let filled = self
+            .fields(job)
+            .into_iter()
+            .map(|(column, field)| self.filled_bytes(&job.columns[column], field));
+        let missing_bytes = filled.fold(0, usize::saturating_add) / self.rows();
         (BATCH_BYTES / row_bytes.saturating_add(missing_bytes).max(1)).clamp(1, BATCH_ROWS)
+    }
+
+    /// The most that it takes to fill in a column that the file lacks, or the members that the file lacks of it.
+    fn filled_bytes(&self, column: &TableColumn, field: Option<usize>) -> usize {
+        let Some(field) = field else { return FILLED_LEAF_BYTES * leaves(&column.data_type) * self.rows() };
+        let chunks = || self.footer.chunks_for(self.group, field, column);
+        let most_values = chunks().map(|chunk| chunk.num_values() as usize).max().unwrap_or(0);
+        let missing = all_leaves(&column.data_type).saturating_sub(chunks().count());
+        most_values.saturating_mul(FILLED_LEAF_BYTES * missing)
     }
 
     /// The columns whose long values might lie together. All the others would fit even in one batch.
@@ -124,7 +136,12 @@ impl Selected {
             let described =
                 Some(&job.columns[column]).filter(|described| !described.data_type.is_primitive())?;
             let chunks = self.footer.chunks_for(self.group, field?, described);
-            Some((column, chunks.map(most_decoded_bytes).fold(0, usize::saturating_add)))
+            Some((
+                column,
+                chunks
+                    .map(most_uneven_bytes)
+                    .fold(self.filled_bytes(described, field), usize::saturating_add),
+            ))
         };
         let mut sizes: Vec<_> = self.fields(job).into_iter().filter_map(size).collect();
         sizes.sort_by_key(|&(_, bytes)| bytes);
@@ -319,14 +336,29 @@ fn piece_rows(batch_rows: usize, is_bulky: bool) -> usize {
 }
 
 fn decoded_bytes(chunk: &ColumnChunkMetaData) -> usize {
-    (chunk.uncompressed_size() as usize).saturating_add((chunk.num_values() as usize).saturating_mul(8))
+    let value_bytes = match chunk.column_type() {
+        // A value of fixed length is spelled out even if it is null, or stored once in a dictionary.
+        PhysicalType::FIXED_LEN_BYTE_ARRAY => chunk.column_descr().type_length().max(8) as usize,
+        // A string in a list takes a view and its levels, however short it is.
+        PhysicalType::BYTE_ARRAY if chunk.column_descr().max_rep_level() > 0 => 24,
+        _ => 8,
+    };
+    (chunk.uncompressed_size() as usize)
+        .saturating_add((chunk.num_values() as usize).saturating_mul(value_bytes))
 }
 
-/// Strings that share prefixes may take any amount. The size that pyarrow states for them counts only their suffixes.
-fn most_decoded_bytes(chunk: &ColumnChunkMetaData) -> usize {
-    let shares_prefixes = chunk.column_type() == PhysicalType::BYTE_ARRAY
-        && chunk.encodings().any(|encoding| encoding == Encoding::DELTA_BYTE_ARRAY);
-    if shares_prefixes { usize::MAX } else { decoded_bytes(chunk) }
+/// What may crowd into a few rows, which outside a list only strings can. Those that share prefixes may take any
+/// amount: the size that pyarrow states for them counts only their suffixes.
+fn most_uneven_bytes(chunk: &ColumnChunkMetaData) -> usize {
+    let has_strings = chunk.column_type() == PhysicalType::BYTE_ARRAY;
+    match chunk.column_descr().max_rep_level() {
+        _ if has_strings && chunk.encodings().any(|encoding| encoding == Encoding::DELTA_BYTE_ARRAY) => {
+            usize::MAX
+        }
+        0 if has_strings => chunk.uncompressed_size() as usize,
+        0 => 0,
+        _ => decoded_bytes(chunk),
+    }
 }
 
 pub(super) fn naming_file(error: Error, file: &FileId) -> Error {

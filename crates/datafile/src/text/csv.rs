@@ -96,13 +96,15 @@ impl Parser for Rows {
             && (is_empty || self.reader.input().get_ref().pending_bytes < BATCH_BYTES)
             && self.advance()?
         {
-            for &mut ((place, is_text), ref mut builder) in builders.iter_mut().flatten() {
+            for (column, builder) in builders.iter_mut().enumerate() {
+                let &mut Some(((place, is_text), ref mut builder)) = builder else { continue };
                 // Quotes set text apart from null. Some programs put them around every field, null or not.
                 let text = self.record.field(place);
                 let is_null = text == self.null && !(is_text && self.record.is_quoted(place));
                 builder.append_option((!is_null).then_some(text));
+                self.leaves.add_value(column, text);
             }
-            self.leaves.add_row("");
+            self.leaves.add_row();
             is_empty = false;
         }
         let rows = self.leaves.finish_batch()?;

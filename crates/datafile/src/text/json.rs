@@ -43,8 +43,11 @@ impl Parser for Objects {
                 continue;
             };
             let values = self.keys.values_in(object);
-            builders.iter_mut().zip(values).for_each(|(builder, value)| builder.append_option(value));
-            self.leaves.add_row(object);
+            for (column, (builder, value)) in builders.iter_mut().zip(values).enumerate() {
+                builder.append_option(value);
+                self.leaves.add_value(column, value.unwrap_or_default());
+            }
+            self.leaves.add_row();
             is_empty = false;
         }
         let rows = self.leaves.finish_batch()?;

@@ -6,17 +6,20 @@ use crossdock_plan::{BATCH_ROWS, TableColumn};
 use crossdock_protocol::Result;
 
 use super::BATCH_BYTES;
+use crate::decode::leaves;
 use crate::memory::{Held, Memory};
 
 /// For one leaf of the schema in one row: as text, and again in its own type.
 const LEAF_BYTES: usize = 40;
+/// The same for an element of a list, which is first gathered in a vector that grows.
+const ELEMENT_BYTES: usize = 56;
 /// What the leaves of one batch may take.
 const BATCH_LEAF_BYTES: usize = 4 * BATCH_BYTES;
 
 pub(super) struct Leaves {
     row_bytes: usize,
-    /// The most that an object in a list takes. Zero if no column has such lists.
-    element_bytes: usize,
+    /// For each column, `None` unless it has lists or maps. Then the most that an object in one takes.
+    object_bytes: Vec<Option<usize>>,
     rows: usize,
     bytes: usize,
     held: Held,
@@ -27,7 +30,7 @@ impl Leaves {
         let types = || columns.iter().map(|column| &column.data_type);
         Ok(Self {
             row_bytes: LEAF_BYTES * types().map(leaves).sum::<usize>(),
-            element_bytes: LEAF_BYTES * types().map(widest_element).max().unwrap_or(0),
+            object_bytes: types().map(|of| Some(LEAF_BYTES * widest_element(of)?)).collect(),
             rows: 0,
             bytes: 0,
             held: memory.hold(0)?,
@@ -38,12 +41,17 @@ impl Leaves {
         self.rows < BATCH_ROWS && self.bytes < BATCH_LEAF_BYTES
     }
 
-    /// `json` is the row's text, if it may have lists of objects.
-    pub fn add_row(&mut self, json: &str) {
+    pub fn add_row(&mut self) {
         self.rows += 1;
         self.bytes += self.row_bytes;
-        if self.element_bytes > 0 {
-            self.bytes += self.element_bytes * count_elements(json);
+    }
+
+    /// Counts the elements in the text of one of the row's values.
+    #[inline]
+    pub fn add_value(&mut self, column: usize, text: &str) {
+        if let Some(object_bytes) = self.object_bytes[column] {
+            self.bytes += ELEMENT_BYTES * text.bytes().filter(|&byte| byte == b',').count();
+            self.bytes += if object_bytes > 0 { object_bytes * count_objects(text) } else { 0 };
         }
     }
 
@@ -55,29 +63,22 @@ impl Leaves {
 }
 
 /// The objects and nulls in lists. What looks like one inside a string is counted too.
-fn count_elements(json: &str) -> usize {
+fn count_objects(json: &str) -> usize {
     let bytes = || json.bytes().filter(|byte| !byte.is_ascii_whitespace());
     bytes().zip(bytes().skip(1)).filter(|pair| matches!(pair, (b'[' | b',', b'{' | b'n'))).count()
 }
 
-/// A list counts as one, since its elements are counted by themselves.
-fn leaves(data_type: &DataType) -> usize {
-    match data_type {
-        DataType::Struct(members) => members.iter().map(|member| leaves(member.data_type())).sum(),
-        _ => 1,
-    }
-}
-
-/// The most leaves of any struct that is an element of a list, at any depth.
-fn widest_element(data_type: &DataType) -> usize {
+/// The most leaves of any struct that is an element of a list or an entry of a map, at any depth. `None` if the type has neither.
+fn widest_element(data_type: &DataType) -> Option<usize> {
     match data_type {
         DataType::Struct(members) => {
-            members.iter().map(|member| widest_element(member.data_type())).max().unwrap_or(0)
+            members.iter().filter_map(|member| widest_element(member.data_type())).max()
         }
-        DataType::List(element) if let DataType::Struct(_) = element.data_type() => {
-            leaves(element.data_type()).max(widest_element(element.data_type()))
+        DataType::List(element) | DataType::Map(element, _) => {
+            let element = element.data_type();
+            let own = if matches!(element, DataType::Struct(_)) { leaves(element) } else { 0 };
+            Some(own.max(widest_element(element).unwrap_or(0)))
         }
-        DataType::List(element) => widest_element(element.data_type()),
-        _ => 0,
+        _ => None,
     }
 }

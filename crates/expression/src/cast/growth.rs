@@ -12,31 +12,35 @@ const PARSED_ELEMENT_BYTES: usize = 96;
 const UNCOUNTED_BYTES: usize = 4 << 20;
 
 /// Zero if the cast takes little, or no more than its operand does.
-pub(crate) fn cast_bytes(array: &ArrayRef, target: &DataType) -> usize {
+pub fn cast_bytes(array: &ArrayRef, target: &DataType) -> usize {
     Some(bytes(&trimmed(array), target)).filter(|&bytes| bytes > UNCOUNTED_BYTES).unwrap_or(0)
 }
 
+/// What it takes to read values of this type from `text`, beyond a few copies of it. The text may hold several.
+pub fn parsing_bytes(text: &str, target: &DataType) -> usize {
+    match target {
+        // The text grows by doubling, and is then copied into its column.
+        _ if Extension::of(target) == Some(Extension::Jsonb) => 2 * json::most_canonical_bytes(text),
+        DataType::List(element) => {
+            let elements = 1 + memchr::memchr_iter(b',', text.as_bytes()).count();
+            elements * PARSED_ELEMENT_BYTES + parsing_bytes(text, element.data_type())
+        }
+        _ => 0,
+    }
+}
+
 fn bytes(array: &ArrayRef, target: &DataType) -> usize {
-    let of_texts = |bytes: fn(&str) -> usize| array.as_string_view().iter().flatten().map(bytes).sum();
     match (array.data_type(), target) {
         (source, _) if source == target => 0,
         (source, _) if Extension::of(source).is_some() => bytes(array.as_struct().column(0), target),
-        // The text grows by doubling, and is then copied into its column.
-        (DataType::Utf8View, _) if Extension::of(target) == Some(Extension::Jsonb) => {
-            of_texts(|text| 2 * json::most_canonical_bytes(text))
-        }
-        (DataType::Utf8View, DataType::List(element)) => {
-            let elements = |text: &str| 1 + memchr::memchr_iter(b',', text.as_bytes()).count();
-            let texts = array.as_string_view().iter().flatten();
-            texts.map(|text| elements(text) * PARSED_ELEMENT_BYTES + text.len()).sum::<usize>()
-                + bytes(array, element.data_type())
-        }
         // The text is made member by member, then value by value, and then copied into its column.
         (source, DataType::Utf8View) if source.is_nested() => {
             super::escapes::escape_bytes(array).saturating_mul(4)
         }
         // Rows may share a dictionary's strings, and each gets a copy.
-        (DataType::Utf8View, _) if !target.is_primitive() => of_texts(str::len),
+        (DataType::Utf8View, _) if !target.is_primitive() => {
+            array.as_string_view().iter().flatten().map(|text| text.len() + parsing_bytes(text, target)).sum()
+        }
         (DataType::List(_), DataType::List(element)) => {
             bytes(array.as_list::<i32>().values(), element.data_type())
         }

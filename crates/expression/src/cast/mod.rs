@@ -27,7 +27,7 @@ pub use exact::{cast_exactly, has_digits, has_nanoseconds};
 pub use extension::unwrapped;
 pub(crate) use extension::{with_padding, wrapped};
 pub use foreign::{finer_than_microseconds, refuse_finer_times, refuse_invalid_values};
-pub(crate) use growth::cast_bytes;
+pub use growth::{cast_bytes, parsing_bytes};
 pub use moment_text::{write_date, write_timestamp};
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
 pub use text::shown;

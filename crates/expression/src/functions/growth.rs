@@ -15,6 +15,9 @@ use crate::value::Value;
 /// What each element of a list takes, at most, beyond its variable bytes.
 const ELEMENT_BYTES: i128 = 16;
 
+/// Each argument is converted or picked for every row. Up to this many, that is not worth counting.
+const FEW_ARGUMENTS: usize = 16;
+
 /// No batch holds this much, but its rows may share a constant or a dictionary's strings, and a function copies each.
 const SHARED_STRING_BYTES: i128 = 4 << 20;
 
@@ -149,7 +152,9 @@ pub(super) fn total(rows: usize, bytes: &dyn Fn(usize) -> i128) -> i128 {
 }
 
 fn total_of_arguments(arguments: &[Value], rows: usize) -> i128 {
-    arguments.iter().map(|argument| variable_bytes(argument, rows) as i128).sum()
+    let many = arguments.len().saturating_sub(FEW_ARGUMENTS) * rows;
+    let variable = arguments.iter().map(|argument| variable_bytes(argument, rows) as i128);
+    variable.sum::<i128>() + ELEMENT_BYTES * many as i128
 }
 
 fn string(value: &Value, row: usize) -> &str {

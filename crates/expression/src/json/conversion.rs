@@ -7,7 +7,13 @@ use crossdock_protocol::Result;
 
 use super::{write_all, write_string};
 use crate::cast::{cast, unwrapped, with_padding};
+use crate::kernels::Room;
 use crate::trimmed;
+
+/// A member's name is written out for each value, though only the type holds it. What a batch is allowed for its
+/// text covers names of this length. Those of a file's columns can have any.
+const USUAL_NAME_BYTES: usize = 64;
+const MAX_LONG_NAMES_BYTES: usize = 16 << 20;
 
 /// A null stays a null, except inside an array or a struct.
 pub fn to_json(array: &ArrayRef) -> Result<StringViewArray> {
@@ -38,6 +44,10 @@ pub fn to_json(array: &ArrayRef) -> Result<StringViewArray> {
         }
         DataType::Struct(_) if Extension::of(array.data_type()).is_none() => {
             let names = member_names(array.data_type());
+            let excess_bytes: usize =
+                names.iter().map(|name| name.len().saturating_sub(USUAL_NAME_BYTES)).sum();
+            Room::new(MAX_LONG_NAMES_BYTES)
+                .take(excess_bytes * array.len(), "the text of long member names")?;
             let members = array.as_struct().columns().iter().map(to_json).collect::<Result<Vec<_>>>()?;
             each(array, |row, out| {
                 write_all(names.iter().zip(&members), ["{", ",", "}"], out, |(name, values), out| {

@@ -4,7 +4,7 @@
 //! parsed side by side off the I/O threads and then handed to the load in order. Only a few are ever
 //! ahead, so a slow store slows the client.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -227,8 +227,13 @@ impl CopyIn {
         if run.is_empty() {
             return Ok(());
         }
+        let format = if matches!(*self.format, CopyFormat::Binary) { Format::Binary } else { Format::Text };
+        // Any of the run may belong to the column whose values grow the most.
+        let types: HashSet<_> = self.columns.iter().map(|column| &column.data_type).collect();
+        let growth = types.into_iter().map(|of| parameters::decoding_bytes(&run, of, format)).max();
+        let needed_bytes = (COPIES_OF_A_RUN * run.len()).max(run.len() + growth.unwrap_or(0));
         let charge = loop {
-            match self.allowance.charge(COPIES_OF_A_RUN * run.len()) {
+            match self.allowance.charge(needed_bytes) {
                 Ok(charge) if self.parsing.len() < RUNS_AHEAD => break charge,
                 Err(refusal) if self.parsing.is_empty() => return Err(refusal),
                 _ => {}

@@ -150,17 +150,10 @@ impl Connection {
             );
         }
         let formats = Format::from_codes(&bind.parameter_format_codes, given)?;
-        let values = (0..given).map(|index| {
-            let bytes = bind.parameters[index].as_deref();
-            parameters::decode(
-                bytes,
-                prepared.parameter_types[index],
-                formats[index],
-                self.session.time_zone().as_deref(),
-            )
-            .map_err(|error| error.context(format_args!("parameter ${}", index + 1)))
-        });
-        let values: Vec<_> = values.collect::<Result<_>>()?;
+        let sent = bind.parameters.into_iter().zip(&prepared.parameter_types).zip(formats);
+        let sent = sent.map(|((bytes, &oid), format)| parameters::Sent { bytes, oid, format }).collect();
+        let values = parameters::decode_all(sent, self.session.time_zone(), self.session.allowance()).await?;
+        let prepared = self.extended.statement(&name)?;
         let name = bind.portal_name.unwrap_or_default();
         let bytes = name.len()
             + size_of_val(&bind.result_column_format_codes[..])

@@ -4,13 +4,15 @@ use std::fmt::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray, new_empty_array};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray, new_empty_array};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::kernels::cast_utils::parse_decimal;
 use arrow::datatypes::{DataType, Decimal128Type, Field, IntervalMonthDayNano};
-use bytes::Buf;
-use crossdock_expression::cast;
+use bytes::{Buf, Bytes};
+use crossdock_coordinator::Allowance;
+use crossdock_expression::{cast, parsing_bytes};
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_resources::blocking;
 use crossdock_session::{PostgresType, ScalarType};
 use datafusion_common::ScalarValue;
 use uuid::Uuid;
@@ -23,6 +25,53 @@ const DAY_MICROSECONDS: i64 = 86_400_000_000;
 const DAYS_FROM_2000: Range<i64> = -2_451_545..90_580_000;
 /// The types of a parameter that the client leaves to us.
 const UNKNOWN_OIDS: [u32; 2] = [0, 705];
+
+/// An array's elements are large while they are values of their own, so only this many are at a time.
+const ELEMENTS_AT_ONCE: usize = 4096;
+/// An element in binary takes four bytes or more, and then this many times as much.
+const BINARY_ARRAY_GROWTH: usize = 12;
+
+/// Parameters that need less memory are decoded sooner than another thread would wake.
+const INLINE_BYTES: usize = 256 << 10;
+
+pub struct Sent {
+    pub bytes: Option<Bytes>,
+    pub oid: u32,
+    pub format: Format,
+}
+
+pub async fn decode_all(
+    sent: Vec<Sent>,
+    zone: Option<String>,
+    allowance: Allowance,
+) -> Result<Vec<ScalarValue>> {
+    let needed = |Sent { bytes, oid, format }: &Sent| {
+        let bytes = bytes.as_deref().unwrap_or_default();
+        bytes.len() + decoding_bytes(bytes, &PostgresType::from_oid(*oid).data_type(), *format)
+    };
+    let needed_bytes = sent.iter().map(needed).sum();
+    let charge = allowance.charge(needed_bytes)?;
+    let work = move || {
+        let _charge = charge;
+        let value = |(Sent { bytes, oid, format }, number): (&Sent, usize)| {
+            decode(bytes.as_deref(), *oid, *format, zone.as_deref())
+                .map_err(|error| error.context(format_args!("parameter ${number}")))
+        };
+        sent.iter().zip(1..).map(value).collect()
+    };
+    if needed_bytes < INLINE_BYTES { work() } else { blocking(work).await }
+}
+
+/// What it takes to decode values of this type from `bytes`, beyond a few copies of them.
+pub fn decoding_bytes(bytes: &[u8], data_type: &DataType, format: Format) -> usize {
+    match (data_type, format) {
+        (DataType::List(element), Format::Binary) => {
+            BINARY_ARRAY_GROWTH * bytes.len() + decoding_bytes(bytes, element.data_type(), format)
+        }
+        _ if data_type.is_nested() => parsing_bytes(&String::from_utf8_lossy(bytes), data_type),
+        _ => 0,
+    }
+}
 
 /// A timestamp's text that names no zone is read in `zone`.
 pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format, zone: Option<&str>) -> Result<ScalarValue> {
@@ -44,13 +93,7 @@ pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format, zone: Option<&str>
             if PostgresType::from_oid(element_oid) != element {
                 return Err(invalid("array"));
             }
-            list(
-                items
-                    .into_iter()
-                    .map(|item| decode(item, element_oid, format, zone))
-                    .collect::<Result<_>>()?,
-                element,
-            )
+            list(items.into_iter().map(|item| decode(item, element_oid, format, zone)), element)
         }
     }
 }
@@ -64,7 +107,7 @@ fn from_text(text: &str, postgres_type: PostgresType, zone: Option<&str>) -> Res
             let texts = parse(text, DataType::new_list(DataType::Utf8View, true))?;
             let texts = texts.as_list::<i32>().values().as_string_view().iter();
             let values = texts.map(|text| text.map_or(Ok(ScalarValue::Null), numeric));
-            list(values.collect::<Result<_>>()?, PostgresType { is_array: false, ..postgres_type })
+            list(values, PostgresType { is_array: false, ..postgres_type })
         }
         _ => {
             let value = parse(text, crossdock_session::in_zone(&postgres_type.data_type(), zone))?;
@@ -177,20 +220,31 @@ fn binary_array_elements(mut bytes: &[u8]) -> Option<(u32, Vec<Option<&[u8]>>)> 
     ((first_index == 1 || length == 0) && bytes.is_empty()).then_some((element_oid, elements))
 }
 
-fn list(values: Vec<ScalarValue>, element: PostgresType) -> Result<ScalarValue> {
-    let scales = values.iter().filter_map(|value| match value {
-        ScalarValue::Decimal128(Some(_), _, scale) => Some(*scale),
+fn list(values: impl Iterator<Item = Result<ScalarValue>>, element: PostgresType) -> Result<ScalarValue> {
+    let mut values = values.peekable();
+    let mut parts = Vec::new();
+    while values.peek().is_some() {
+        let singles = values.by_ref().take(ELEMENTS_AT_ONCE).map(|value| Ok(value?.to_array()?));
+        parts.push(joined(&singles.collect::<Result<Vec<_>>>()?, element)?);
+    }
+    let array = joined(&parts, element)?;
+    let (offsets, data_type) = (OffsetBuffer::from_lengths([array.len()]), array.data_type().clone());
+    let field = Arc::new(Field::new_list_field(data_type, true));
+    Ok(ScalarValue::List(Arc::new(ListArray::try_new(field, offsets, array, None)?)))
+}
+
+/// Decimals get the largest scale that any of them has.
+fn joined(parts: &[ArrayRef], element: PostgresType) -> Result<ArrayRef> {
+    let scales = parts.iter().filter_map(|part| match part.data_type() {
+        DataType::Decimal128(_, scale) if part.null_count() < part.len() => Some(*scale),
         _ => None,
     });
     let data_type = scales.max().map_or_else(|| element.data_type(), |scale| DataType::Decimal128(38, scale));
-    let convert =
-        |value: &ScalarValue| Ok(ScalarValue::try_from_array(&cast(&value.to_array()?, &data_type)?, 0)?);
-    let values = values.iter().map(convert).collect::<Result<Vec<_>>>()?;
-    let offsets = OffsetBuffer::from_lengths([values.len()]);
-    let array =
-        if values.is_empty() { new_empty_array(&data_type) } else { ScalarValue::iter_to_array(values)? };
-    let field = Arc::new(Field::new_list_field(data_type, true));
-    Ok(ScalarValue::List(Arc::new(ListArray::try_new(field, offsets, array, None)?)))
+    let parts = parts.iter().map(|part| cast(part, &data_type)).collect::<Result<Vec<_>>>()?;
+    match &parts[..] {
+        [] => Ok(new_empty_array(&data_type)),
+        _ => Ok(arrow::compute::concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?),
+    }
 }
 
 fn exactly<const BYTES: usize>(bytes: &[u8]) -> Result<[u8; BYTES]> {

@@ -9,10 +9,10 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Schema};
 use crossdock_catalog::{Append, Kind, NewColumn, Object, Privilege, Table, TableDefinition};
-use crossdock_coordinator::{Charge, QueryHandle};
+use crossdock_coordinator::{Allowance, Charge, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::{
-    Evaluator, canonical_type, cast, cast_exactly, refuse_finer_times, refuse_invalid_values,
+    Evaluator, canonical_type, cast, cast_bytes, cast_exactly, refuse_finer_times, refuse_invalid_values,
 };
 use crossdock_operators::detach_column;
 use crossdock_plan::{
@@ -34,6 +34,8 @@ use crate::{Entry, Session, blocking, in_zone};
 const FILE_ROWS_BYTES: usize = 96 << 20;
 /// Batches of a few rows are mostly overhead, so they are joined whenever this many have come.
 const MAX_SMALL_BATCHES: usize = 256;
+/// What converting several rows at once may take beyond their own size.
+const MAX_GROWTH_BYTES: usize = 16 << 20;
 const ENCODER_MEMORY_BYTES: usize = 128 << 20;
 /// Encoders' memory is no user's, so it is bounded by their number.
 static ENCODERS: Semaphore = Semaphore::const_new(4);
@@ -66,15 +68,43 @@ impl Drop for StopOnDrop {
 
 /// A stream of rows into a table. [`Session::finish_load`] keeps them, and dropping it does not.
 pub struct Load {
-    columns: Vec<LoadColumn>,
-    /// Makes each of the table's columns from those that are sent.
-    evaluators: Vec<Evaluator>,
+    conversion: Arc<Conversion>,
     ingestion: Ingestion,
     handle: QueryHandle,
     rows: u64,
     _deadline: Deadline,
     /// Last, so that it records how the query ended.
     pub(crate) entry: Option<Entry>,
+}
+
+struct Conversion {
+    columns: Vec<LoadColumn>,
+    /// Makes each of the table's columns from those that are sent.
+    evaluators: Vec<Evaluator>,
+    allowance: Allowance,
+}
+
+impl Conversion {
+    /// Gives an array for each of the table's columns. After `OutOfMemory`, try fewer rows.
+    fn apply(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        if batch.num_columns() != self.columns.len() {
+            return Err(ErrorKind::Protocol.with("a batch has the wrong number of columns"));
+        }
+        let sent = || batch.columns().iter().zip(&self.columns);
+        let growth_bytes = sent().map(|(array, column)| column.growth_bytes(array)).sum();
+        if growth_bytes > MAX_GROWTH_BYTES && batch.num_rows() > 1 {
+            return Err(ErrorKind::OutOfMemory.with("out of memory: too many rows are converted at once"));
+        }
+        let _charge = self.allowance.charge(growth_bytes)?;
+        let arrays = sent().map(|(array, column)| {
+            column
+                .convert_exactly(array)
+                .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))
+        });
+        let schema = schema_of(self.columns.iter().map(|column| in_zone(&column.data_type, None)));
+        let sent = batch_of(&schema, arrays.collect::<Result<_>>()?, batch.num_rows())?;
+        self.evaluators.iter().map(|evaluator| evaluator.evaluate(&sent)).collect()
+    }
 }
 
 /// A column that a client sends.
@@ -98,6 +128,14 @@ impl LoadColumn {
         } else {
             cast_exactly(values, &self.data_type, false)
         }
+    }
+
+    /// Of the conversions that are allowed here, only that of text to `jsonb` can far outgrow its input.
+    fn growth_bytes(&self, sent: &ArrayRef) -> usize {
+        if !has_part(&self.data_type, &|part| Extension::of(part) == Some(Extension::Jsonb)) {
+            return 0;
+        }
+        cast(sent, &canonical_type(sent.data_type())).map_or(0, |sent| cast_bytes(&sent, &self.data_type))
     }
 
     /// Converts Arrow data to the stored type. As in an `INSERT`, the local time of an instant is that of the session's zone.
@@ -184,7 +222,8 @@ impl Session {
             }
         };
         let columns = columns.into_iter().map(local).collect();
-        Ok(Load { columns, evaluators, ingestion, handle, rows: 0, _deadline: deadline, entry: None })
+        let conversion = Arc::new(Conversion { columns, evaluators, allowance: self.allowance() });
+        Ok(Load { conversion, ingestion, handle, rows: 0, _deadline: deadline, entry: None })
     }
 
     /// Begins a load of Arrow batches, whose columns are matched by name. It is a part of the implicit
@@ -251,36 +290,24 @@ impl Session {
 impl Load {
     /// The columns that each batch must have.
     pub fn columns(&self) -> &[LoadColumn] {
-        &self.columns
+        &self.conversion.columns
     }
 
     /// Columns of other types than [`Self::columns`] are converted, and a value that would not be whole is an error.
     pub async fn push(&mut self, batch: &RecordBatch) -> Result<()> {
-        for slice in Slices::new(batch, self.ingestion.table.columns()) {
-            self.push_slice(&slice?).await?;
-            // One batch may keep this thread busy for seconds.
-            tokio::task::yield_now().await;
-        }
-        Ok(())
-    }
-
-    async fn push_slice(&mut self, batch: &RecordBatch) -> Result<()> {
-        let Self { columns, evaluators, ingestion, handle, rows, .. } = self;
-        let push = handle.attend(async {
-            if batch.num_columns() != columns.len() {
-                return Err(ErrorKind::Protocol.with("a batch has the wrong number of columns"));
+        let Self { conversion, ingestion, handle, rows, .. } = self;
+        let push = async {
+            let mut slices = Slices::new(batch, ingestion.table.columns());
+            while let Some(slice) = slices.next().transpose()? {
+                let (count, conversion) = (slice.num_rows(), conversion.clone());
+                match blocking(move || Ok(conversion.apply(&slice))).await? {
+                    Err(error) if error.kind == ErrorKind::OutOfMemory && count > 1 => slices.halve(count),
+                    arrays => ingestion.push(arrays?).await?,
+                }
             }
-            let arrays = batch.columns().iter().zip(&*columns).map(|(array, column)| {
-                column
-                    .convert_exactly(array)
-                    .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))
-            });
-            let schema = schema_of(columns.iter().map(|column| in_zone(&column.data_type, None)));
-            let sent = batch_of(&schema, arrays.collect::<Result<_>>()?, batch.num_rows())?;
-            let arrays = evaluators.iter().map(|evaluator| evaluator.evaluate(&sent));
-            ingestion.push(arrays.collect::<Result<_>>()?).await
-        });
-        push.await?;
+            Ok(())
+        };
+        handle.attend(push).await?;
         *rows += batch.num_rows() as u64;
         Ok(())
     }

@@ -38,6 +38,12 @@ impl<'a> Slices<'a> {
         }
     }
 
+    /// Takes back the latest slice, which had this many rows, and gives them in smaller ones.
+    pub fn halve(&mut self, rows: usize) {
+        self.next_row -= rows;
+        self.slice_rows = rows / 2;
+    }
+
     fn next_slice(&mut self) -> Result<RecordBatch> {
         let left = self.batch.num_rows() - self.next_row;
         let mut rows = self.slice_rows.min(left).min(SLICE_BYTES / self.row_bytes).max(1);

@@ -15,7 +15,7 @@ use super::select::{Item, selected_item};
 use super::{Binder, refuse, strings};
 use crate::exact::fold;
 use crate::identifier;
-use crate::limits::MAX_GROUPING_SETS;
+use crate::limits::{MAX_EXPRESSION_SIZE, MAX_GROUPING_SETS};
 
 use crate::sugar::grouping_sets::GroupingSets;
 use crate::sugar::partial::Calls;
@@ -78,6 +78,9 @@ impl Binder<'_> {
         }
         if elements.first().is_some_and(|first| Modifier::Distinct.strip(first).is_some()) {
             group_by.sets = group_by.sets.into_iter().unique().collect();
+        }
+        if group_by.sets.len() * group_by.keys.len() > MAX_EXPRESSION_SIZE {
+            return Err(ErrorKind::TooComplex.with("too many grouping sets present for so many keys"));
         }
         // PostgreSQL takes them for two keys, of which a set may have one without the other.
         let is_disguised = !group_by.plain_columns.is_disjoint(&group_by.disguised_columns);
