@@ -112,8 +112,47 @@ def test_a_page_that_inflates_beyond_its_stated_size_is_refused_without_a_restar
     assert "a page cannot be decompressed" in str(result)
 
 
+def with_one_page(path, value, codec, header_start, stored):
+    """Writes a file of one value, whose page is made by hand. `header_start` follows the page's kind and its first size."""
+    schema = pyarrow.schema([pyarrow.field("v", pyarrow.struct([pyarrow.field("bytes", pyarrow.binary(), False)]), False)])
+    options = {"compression": "none", "use_dictionary": False, "write_statistics": False, "data_page_version": "1.0"}
+    sink = pyarrow.BufferOutputStream()
+    pyarrow.parquet.write_table(pyarrow.table([[{"bytes": value}]], schema), sink, **options)
+    content = sink.getvalue().to_pybytes()
+    footer_start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+    sizes = re.match(rb"PAR1(?:\x15[\x80-\xff]*.){2}(\x15[\x80-\xff]*.)", content, re.DOTALL)
+    header = content[:sizes.start(1)] + header_start + b"\x15" + zigzag(len(stored)) + content[sizes.end():footer_start - len(value) - 4]
+    chunk_bytes, footer = zigzag(footer_start - 4), content[footer_start:-8]
+    # After the column's name come its codec, its number of values, and its two sizes.
+    old = b"bytes\x15\x00\x16\x02\x16" + chunk_bytes + b"\x16" + chunk_bytes
+    assert old in footer
+    footer = footer.replace(old, b"bytes\x15" + zigzag(codec) + b"\x16\x02\x16" + chunk_bytes + b"\x16" + zigzag(len(header) - 4 + len(stored)))
+    path.write_bytes(header + stored + footer + len(footer).to_bytes(4, "little") + b"PAR1")
+
+
+def zigzag(number):
+    groups = [2 * number >> shift & 0x7f for shift in range(0, max(1, (2 * number).bit_length()), 7)]
+    return bytes([group | 0x80 for group in groups[:-1]] + groups[-1:])
+
+
+def test_no_codec_and_no_header_makes_a_page_larger_than_was_reserved(watched, tmp_path):
+    cluster, path, value, lz4, zstd = watched(memory_mib=256), tmp_path / "a.parquet", b"some text " * 1000, 5, 6
+    page, sql = len(value).to_bytes(4, "little") + value, f"SELECT (v).bytes FROM '{tmp_path}/a.parquet'"
+    compressed = lambda content, codec: pyarrow.compress(content, codec, asbytes=True)
+    hadoop = lambda part: len(part).to_bytes(4, "big") + len(block := compressed(part, "lz4_raw")).to_bytes(4, "big") + block
+    for stored in hadoop(page), hadoop(page[:6000]) + hadoop(page[6000:]), compressed(page, "lz4"), compressed(page, "lz4_raw"):
+        with_one_page(path, value, lz4, b"", stored)
+        check_answered(cluster, sql, [(value,)])
+    second_size = b"\x05\x04" + zigzag(400 << 20)
+    for codec, header_start, stored in (lz4, b"", compressed(bytes(400 << 20), "lz4")), (zstd, second_size, compressed(bytes(400 << 20), "zstd")):
+        with_one_page(path, value, codec, header_start, stored)
+        result = outcome(cluster, sql)
+        check_no_restart(cluster, result)
+        assert "a page cannot be decompressed" in str(result)
+
+
 @pytest.mark.parametrize("version", ["1.0", "2.0"])
-@pytest.mark.parametrize("codec", ["gzip", "brotli"])
+@pytest.mark.parametrize("codec", ["gzip", "brotli", "snappy", "zstd", "lz4"])
 def test_lists_in_many_pages_are_decompressed_each_to_its_own_size(cluster, tmp_path, codec, version):
     lists, name = [None if n % 7 == 0 else [str(n) * (n % 50)] * (n % 4) for n in range(5000)], f"pages_{codec}_{version[0]}"
     pyarrow.parquet.write_table(pyarrow.table({"n": range(5000), "v": lists}), tmp_path / "a.parquet", compression=codec,
@@ -415,3 +454,13 @@ def test_what_is_stored_once_and_written_out_many_times_is_counted_each_time(wat
     check_answered(cluster, f"SELECT sum(length(concat({', '.join(['a'] * 12_000)}))) FROM t", [(12_000 * 2893,)])
     sql = f"SELECT {', '.join(['v'] * 1000)} FROM (SELECT repeat('x', 1000000 + a) AS v FROM t WHERE a = 1 LIMIT 1) q"
     check_answered_or_refused(cluster, sql, None)
+
+
+def test_the_padding_of_char_is_counted_before_it_is_made(watched):
+    cluster = watched(memory_mib=256)
+    cluster.query("CREATE TABLE padded (code char(400000))")
+    cluster.query("INSERT INTO padded SELECT a FROM t")
+    check_answered(cluster, "SELECT sum(octet_length(code)) FROM padded", [(400_000_000,)])
+    check_answered(cluster, "SELECT sum(octet_length(a::char(400000))) FROM t", [(400_000_000,)])
+    for values in "array_fill('x' || a, ARRAY[1000])", "('{' || repeat('x,', 999) || a || '}')":
+        check_answered_or_refused(cluster, f"SELECT cardinality({values}::char(10000000)[]) FROM t WHERE a = 1", [(1000,)])

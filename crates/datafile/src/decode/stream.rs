@@ -20,7 +20,7 @@ use crate::memory::{Held, Memory};
 const SMALL_PAGE_BYTES: usize = 1 << 20;
 
 thread_local! {
-    static SHARED_CONTEXT: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+    pub(super) static SHARED_CONTEXT: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
 }
 
 #[derive(Clone, Copy)]

@@ -13,7 +13,25 @@ const UNCOUNTED_BYTES: usize = 4 << 20;
 
 /// Zero if the cast takes little, or no more than its operand does.
 pub fn cast_bytes(array: &ArrayRef, target: &DataType) -> usize {
-    Some(bytes(&trimmed(array), target)).filter(|&bytes| bytes > UNCOUNTED_BYTES).unwrap_or(0)
+    let array = trimmed(array);
+    // Padding counts however little it is, since a table may have hundreds of such columns.
+    Some(bytes(&array, target)).filter(|&bytes| bytes > UNCOUNTED_BYTES).unwrap_or(0)
+        + padding_bytes(&array, target)
+}
+
+fn padding_bytes(array: &ArrayRef, target: &DataType) -> usize {
+    match (array.data_type(), target) {
+        (source, _) if source == target => 0,
+        _ if let Some(Extension::Char(Some(length))) = Extension::of(target) => array.len() * length as usize,
+        (DataType::List(_), DataType::List(element)) => {
+            padding_bytes(array.as_list::<i32>().values(), element.data_type())
+        }
+        (DataType::Struct(_), DataType::Struct(members)) => {
+            let pairs = array.as_struct().columns().iter().zip(members);
+            pairs.map(|(values, member)| padding_bytes(values, member.data_type())).sum()
+        }
+        _ => 0,
+    }
 }
 
 /// What it takes to read values of this type from `text`, beyond a few copies of it. The text may hold several.
@@ -23,7 +41,11 @@ pub fn parsing_bytes(text: &str, target: &DataType) -> usize {
         _ if Extension::of(target) == Some(Extension::Jsonb) => 2 * json::most_canonical_bytes(text),
         DataType::List(element) => {
             let elements = 1 + memchr::memchr_iter(b',', text.as_bytes()).count();
-            elements * PARSED_ELEMENT_BYTES + parsing_bytes(text, element.data_type())
+            let padding = match Extension::of(element.data_type()) {
+                Some(Extension::Char(Some(length))) => length as usize,
+                _ => 0,
+            };
+            elements * (PARSED_ELEMENT_BYTES + padding) + parsing_bytes(text, element.data_type())
         }
         _ => 0,
     }

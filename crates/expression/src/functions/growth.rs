@@ -3,10 +3,11 @@
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type, IntervalMonthDayNanoType};
+use crossdock_plan::Extension;
 use crossdock_protocol::Result;
 
 use super::SERIES_PART_VALUES;
-use crate::cast::try_cast;
+use crate::cast::{cast_bytes, try_cast};
 use crate::json;
 use crate::kernels::temporal::{TIMESTAMP, interval_nanoseconds};
 use crate::kernels::text::variable_bytes;
@@ -85,7 +86,9 @@ pub(super) fn result_bytes(
             "concat" | "to_char" | "overlay" | "make_array" | "struct" | "map" | "json.concat" | "json.set",
             _,
         ) => all_arguments(),
-        ("get_field" | "extension", _) => 0,
+        ("extension", _) if !matches!(Extension::of(result), Some(Extension::Char(_))) => 0,
+        ("extension" | "exact.cast", [value]) => cast_bytes(&value.array, result) as i128,
+        ("get_field", _) => 0,
         _ if let Some(bytes) = array_bytes(function, arguments, rows)? => bytes,
         _ if rows > 1 => {
             let is_fixed = result.is_primitive() || *result == DataType::Boolean;
