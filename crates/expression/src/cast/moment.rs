@@ -219,6 +219,8 @@ impl<'a> Scanner<'a> {
 #[derive(Clone, Copy)]
 pub(super) enum Reading {
     Date,
+    /// Counted from midnight, so it may be 24:00.
+    Time,
     Local,
     /// With the zone of a text that names none.
     Instant(Zone),
@@ -280,6 +282,7 @@ fn usual_timestamp(text: &str, reading: Reading, is_bc: bool) -> Result<i64, Fai
     let microseconds = |moment: NaiveDateTime| moment.and_utc().timestamp_micros();
     match reading {
         Reading::Date => scanner.zone(local, Zone::UTC).map(|_| microseconds(midnight)),
+        Reading::Time => scanner.zone(local, Zone::UTC).map(|_| time.unwrap_or(0)),
         Reading::Local => scanner.zone(local, Zone::UTC).map(|_| microseconds(local)),
         Reading::Instant(zone) => {
             scanner.zone(local, zone).map(|offset| microseconds(local) - offset * SECOND)
@@ -290,9 +293,7 @@ fn usual_timestamp(text: &str, reading: Reading, is_bc: bool) -> Result<i64, Fai
 pub(super) fn parse_time(text: &str) -> Result<i64, Failure> {
     let mut scanner = Scanner(text.strip_prefix('T').unwrap_or(text));
     match scanner.time() {
-        Err(Malformed) if text.contains(':') => {
-            parse_timestamp(text, Reading::Local).map(|moment| moment.rem_euclid(DAY_MICROSECONDS))
-        }
+        Err(Malformed) if text.contains(':') => parse_timestamp(text, Reading::Time),
         time => time.and_then(|time| scanner.zone(NaiveDateTime::default(), Zone::UTC).map(|_| time)),
     }
 }
@@ -351,8 +352,9 @@ impl Span {
     }
 
     fn finish(self, sign: i128) -> Result<IntervalMonthDayNano, Failure> {
+        // Exactly half a microsecond is dropped.
         let [months, days, microseconds] =
-            self.parts.map(|part| sign * (part + part.signum() * ONE / 2) / ONE);
+            self.parts.map(|part| sign * (part + part.signum() * (ONE / 2 - 1)) / ONE);
         match (months.try_into(), days.try_into(), (microseconds * 1000).try_into()) {
             (Ok(months), Ok(days), Ok(nanoseconds)) => {
                 Ok(IntervalMonthDayNano::new(months, days, nanoseconds))

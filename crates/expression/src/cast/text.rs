@@ -1,6 +1,7 @@
 //! Writes values as text, as PostgreSQL does.
 
 use std::fmt::{LowerExp, Write};
+use std::str::FromStr;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, StringViewBuilder};
@@ -27,12 +28,22 @@ pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
     stop::check()?;
     check_escapes(std::slice::from_ref(array))?;
     match array.data_type() {
-        DataType::Float32 => {
-            each(array, |row, text| write_float(array.as_primitive::<Float32Type>().value(row), 6, text))
-        }
-        DataType::Float64 => {
-            each(array, |row, text| write_float(array.as_primitive::<Float64Type>().value(row), 15, text))
-        }
+        DataType::Float32 => each(array, |row, text| {
+            write_float(
+                array.as_primitive::<Float32Type>().value(row),
+                f32::DIGITS,
+                f32::MANTISSA_DIGITS,
+                text,
+            )
+        }),
+        DataType::Float64 => each(array, |row, text| {
+            write_float(
+                array.as_primitive::<Float64Type>().value(row),
+                f64::DIGITS,
+                f64::MANTISSA_DIGITS,
+                text,
+            )
+        }),
         DataType::Time64(_) => each(array, |row, text| {
             write_time(array.as_primitive::<Time64MicrosecondType>().value(row).unsigned_abs(), text)
         }),
@@ -118,24 +129,59 @@ fn each_in_ascii(array: &ArrayRef, write: impl Fn(usize, &mut Vec<u8>)) -> Resul
 }
 
 /// The shortest text that reads back exactly, with an exponent if the number is far from one.
-fn write_float<T>(value: T, plain_digits: i32, text: &mut String) -> std::fmt::Result
+fn write_float<T>(value: T, plain_digits: u32, bits: u32, text: &mut String) -> std::fmt::Result
 where
-    T: Into<f64> + LowerExp + std::fmt::Display + Copy,
+    T: Into<f64> + LowerExp + FromStr + Copy,
 {
     let wide: f64 = value.into();
     if wide.is_infinite() {
         return text.write_str(if wide < 0.0 { "-Infinity" } else { "Infinity" });
     }
-    let scientific = format!("{value:e}");
-    match scientific
-        .split_once('e')
-        .and_then(|(digits, exponent)| Some((digits, exponent.parse::<i32>().ok()?)))
-    {
-        Some((digits, exponent)) if !(-4..plain_digits).contains(&exponent) => {
-            write!(text, "{digits}e{exponent:+03}")
-        }
-        _ => write!(text, "{value}"),
+    let scientific = shortest(value, bits);
+    let Some((digits, exponent)) = scientific.split_once('e') else { return text.write_str(&scientific) };
+    let exponent: i32 = exponent.parse().map_err(|_| std::fmt::Error)?;
+    if !(-4..plain_digits as i32).contains(&exponent) {
+        return write!(text, "{digits}e{exponent:+03}");
     }
+    let magnitude = digits.trim_start_matches('-');
+    text.push_str(&digits[..digits.len() - magnitude.len()]);
+    let (first, later) = magnitude.split_once('.').unwrap_or((magnitude, ""));
+    match usize::try_from(exponent) {
+        Err(_) => write!(text, "0.{first:0>width$}{later}", width = exponent.unsigned_abs() as usize),
+        Ok(whole) if whole < later.len() => write!(text, "{first}{}.{}", &later[..whole], &later[whole..]),
+        Ok(whole) => write!(text, "{first}{later:0<whole$}"),
+    }
+}
+
+/// Its digits and its exponent. PostgreSQL settles two kinds of tie in another way than the standard library.
+fn shortest<T: Into<f64> + LowerExp + FromStr + Copy>(value: T, bits: u32) -> String {
+    let (wide, shortest): (f64, _) = (value.into(), format!("{value:e}"));
+    let rounded = |decimals: usize| format!("{value:.decimals$e}");
+    let reads_back = |text: &String| text.parse::<T>().is_ok_and(|read| read.into() == wide);
+    let better = if wide.abs() >= (1_u64 << bits) as f64 {
+        // A text that lies just between two floats is not good enough.
+        let mut longer = (1..=16).map(rounded).filter(|text| reads_back(text) && !is_halfway(text, bits));
+        is_halfway(&shortest, bits).then(|| longer.next()).flatten()
+    } else if wide.fract() != 0.0 && (wide * f64::from(1 << 30)).fract() == 0.0 {
+        // Only a float with so few bits can lie just between two texts. It gets the even one.
+        let digits = shortest.bytes().take_while(|&byte| byte != b'e').filter(u8::is_ascii_digit).count();
+        Some(rounded(digits - 1)).filter(reads_back)
+    } else {
+        None
+    };
+    better.unwrap_or(shortest)
+}
+
+/// Whether a whole number such as `1.5e20` lies just between two floats that have so many `bits`.
+fn is_halfway(scientific: &str, bits: u32) -> bool {
+    let odd_part = || {
+        let (mantissa, exponent) = scientific.trim_start_matches('-').split_once('e')?;
+        let digits = mantissa.replace('.', "");
+        let zeros = exponent.parse::<u32>().ok()?.checked_sub(digits.len() as u32 - 1)?;
+        let number = digits.parse::<u128>().ok()?.checked_mul(5_u128.checked_pow(zeros)?)?;
+        Some(number >> number.trailing_zeros())
+    };
+    odd_part().is_some_and(|odd| odd.ilog2() == bits)
 }
 
 fn write_time(microseconds: u64, text: &mut String) -> std::fmt::Result {

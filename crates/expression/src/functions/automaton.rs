@@ -16,6 +16,7 @@ use regex_automata::util::{captures::Captures, syntax};
 use regex_automata::{Anchored, Input, MatchKind, meta};
 use regex_syntax::hir::{Hir, HirKind};
 
+use super::words;
 use crate::stop::{self, MAX_UNCHECKED_STEPS};
 
 /// Compiling cannot be stopped either, so its cost is bounded: in bytes of pattern, or their like.
@@ -31,6 +32,9 @@ pub(super) struct Automaton {
     library: meta::Regex,
     /// The longest text that the library searches.
     short_bytes: usize,
+    has_word_boundaries: bool,
+    /// Whether the library is kept from the present text, since it would [misplace](words) the boundaries of its words.
+    must_step: bool,
     /// Searched since the last check for a stop, which would add a sixth to a search of 50 bytes.
     unchecked_bytes: usize,
     source: (String, syntax::Config),
@@ -68,6 +72,8 @@ impl Automaton {
         Ok(Self {
             library,
             short_bytes,
+            has_word_boundaries: tree.properties().look_set().contains_word(),
+            must_step: false,
             unchecked_bytes: 0,
             source: (source.to_owned(), syntax),
             kind,
@@ -83,7 +89,18 @@ impl Automaton {
     #[inline]
     fn has_time_for(&mut self, bytes: usize) -> bool {
         self.unchecked_bytes += bytes + 1;
-        self.unchecked_bytes <= self.short_bytes
+        self.suits_library(self.unchecked_bytes)
+    }
+
+    #[inline]
+    fn suits_library(&self, bytes: usize) -> bool {
+        bytes <= self.short_bytes && !self.must_step
+    }
+
+    /// Must be called before each text is searched, if the pattern may have word boundaries.
+    #[inline]
+    pub fn prepare_for(&mut self, text: &str) {
+        self.must_step = self.has_word_boundaries && words::mislead_the_library(text);
     }
 
     fn check_for_stop(&mut self) -> Result<()> {
@@ -102,7 +119,7 @@ impl Automaton {
 
     fn is_match_with_checks(&mut self, text: &str) -> Result<bool> {
         self.check_for_stop()?;
-        if text.len() <= self.short_bytes {
+        if self.suits_library(text.len()) {
             return Ok(self.library.is_match(text));
         }
         let (input, stepped) = (Input::new(text).earliest(true), self.stepped()?);
@@ -117,7 +134,7 @@ impl Automaton {
         if !self.has_time_for(input.get_span().len()) {
             self.check_for_stop()?;
         }
-        if input.get_span().len() <= self.short_bytes {
+        if self.suits_library(input.get_span().len()) {
             return Ok(self.library.search(input).map(|found| found.start()));
         }
         let mut groups = self.create_captures();
@@ -155,7 +172,7 @@ impl Automaton {
                 Err(CannotTell) => {}
             }
         }
-        if input.get_span().len() <= self.short_bytes {
+        if self.suits_library(input.get_span().len()) {
             self.library.search_captures(&input, groups);
             return Ok(());
         }
@@ -310,7 +327,7 @@ fn follow_paths(nfa: &NFA, input: &Input, kind: MatchKind) -> Result<Option<Slot
                 continue;
             }
             match nfa.state(id) {
-                State::Look { look, next } if nfa.look_matcher().matches(*look, input.haystack(), at) => {
+                State::Look { look, next } if words::holds(*look, input.haystack(), at) => {
                     pending.push((*next, slots))
                 }
                 State::Union { alternates } => {

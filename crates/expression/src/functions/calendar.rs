@@ -25,6 +25,9 @@ const AN_INTERVAL: Returns = Returns::Always(INTERVAL);
 /// 1970-01-01, counted from the first day of the year 1.
 const EPOCH_DAY: i32 = 719_163;
 
+/// Its first moment, in microseconds since 1970.
+pub(super) const YEAR_2000: i64 = 10_957 * DAY_MICROSECONDS;
+
 pub(super) fn all() -> Vec<Function> {
     let time = Returns::Always(DataType::Time64(TimeUnit::Microsecond));
     const INTERVAL_PARTS: &[super::signature::Parameter] =
@@ -130,8 +133,9 @@ fn time_from_parts(arguments: &Arguments, first: usize) -> impl Fn(usize) -> Res
     let second = arguments.read::<Float64Type>(first + 2);
     move |row| match (hour(row), minute(row), second(row)) {
         (hour @ 0..24, minute @ 0..60, second @ 0.0..=60.0) => {
-            Ok((hour * 60 + minute) * 60_000_000 + (second * 1e6).round() as i64)
+            Ok((hour * 60 + minute) * 60_000_000 + (second * 1e6).round_ties_even() as i64)
         }
+        (24, 0, 0.0) => Ok(DAY_MICROSECONDS),
         _ => Err(overflow()),
     }
 }
@@ -160,7 +164,7 @@ fn make_interval(arguments: &Arguments) -> Result<ArrayRef> {
             return Err(overflow());
         }
         let microseconds =
-            (hours * 60 + minutes) * 60_000_000 + i128::from((seconds(row) * 1e6).round() as i64);
+            (hours * 60 + minutes) * 60_000_000 + i128::from((seconds(row) * 1e6).round_ties_even() as i64);
         interval(years * 12 + months, weeks * 7 + days, microseconds * 1000)
     })
 }
@@ -269,9 +273,9 @@ fn round_seconds<T: ArrowPrimitiveType<Native = i64>>(arguments: &Arguments) -> 
     arguments.map::<T>(|row| Ok(rounded_moment(value(row), digits(row), &arguments.result)))
 }
 
-fn rounded_moment(microseconds: i64, digits: i64, data_type: &DataType) -> i64 {
+pub(super) fn rounded_moment(microseconds: i64, digits: i64, data_type: &DataType) -> i64 {
     // PostgreSQL counts timestamps from the year 2000, and rounds a half away from there.
-    let origin = if matches!(data_type, DataType::Timestamp(..)) { 10_957 * DAY_MICROSECONDS } else { 0 };
+    let origin = if matches!(data_type, DataType::Timestamp(..)) { YEAR_2000 } else { 0 };
     rounded(microseconds.saturating_sub(origin), digits).saturating_add(origin)
 }
 

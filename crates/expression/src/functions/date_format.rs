@@ -10,7 +10,7 @@ use chrono::{Datelike, NaiveDate};
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::{Arguments, Compiled};
-use super::calendar::{date_of, midnight, overflow, zoned_timestamp};
+use super::calendar::{YEAR_2000, date_of, midnight, overflow, zoned_timestamp};
 use super::date_reading::{Reading, parser};
 use super::number_format;
 use super::signature::Parameter::{Float, Interval, Numeric, Real, Text, Time, Timestamp};
@@ -82,7 +82,11 @@ pub(super) fn all() -> Vec<Function> {
                 overload(&[Float], Returns::Always(zoned_timestamp()), |arguments| {
                     let seconds = arguments.read::<Float64Type>(0);
                     arguments.map::<TimestampMicrosecondType>(|row| match seconds(row) {
-                        seconds if seconds.abs() < 8e12 => Ok((seconds * 1e6).round_ties_even() as i64),
+                        // PostgreSQL rounds the distance from the year 2000.
+                        seconds if seconds.abs() < 8e12 => {
+                            let distance = seconds - (YEAR_2000 / 1_000_000) as f64;
+                            Ok((distance * 1e6).round_ties_even() as i64 + YEAR_2000)
+                        }
                         seconds if seconds.is_infinite() => {
                             Err(ErrorKind::Unsupported.with("an infinite timestamp is not supported"))
                         }
@@ -121,17 +125,20 @@ fn starts_with_code(text: &str, code: &str) -> bool {
 pub(super) fn tokens(mut template: &str) -> Result<Vec<Token<'_>>> {
     let (mut tokens, mut quoted) = (Vec::new(), false);
     while let Some(letter) = template.chars().next() {
-        let padded = !["FM", "TM"].iter().any(|prefix| starts_with_code(template, prefix));
-        let rest = if padded { template } else { &template[2..] };
+        let prefix = ["FM", "TM"].into_iter().find(|prefix| starts_with_code(template, prefix));
+        let rest = &template[prefix.map_or(0, str::len)..];
         let codes = CODES.iter().flat_map(|(digits, codes)| codes.split(' ').map(|code| (code, *digits)));
         let longest = codes
             .filter(|(code, _)| !quoted && starts_with_code(rest, code))
             .max_by_key(|(code, _)| code.len());
         if let Some((code, digits)) = longest {
             let (spelling, rest) = rest.split_at(code.len());
-            let ordinal = (digits > 0 && starts_with_code(rest, "TH")).then(|| &rest[..2]);
+            // `TM` asks for a name in the session's language, which is never padded. `SP` does nothing.
+            let padded = prefix.is_none() || prefix == Some("TM") && !["MONTH", "DAY"].contains(&code);
+            let suffix = rest.get(..2).filter(|suffix| ["TH", "th", "SP"].contains(suffix));
+            let ordinal = suffix.filter(|&suffix| suffix != "SP" && digits > 0 && code != "TZM");
             tokens.push(Token::Code { code, digits, spelling, padded, ordinal });
-            template = &rest[ordinal.map_or(0, str::len)..];
+            template = &rest[suffix.map_or(0, str::len)..];
             continue;
         }
         template = &template[letter.len_utf8()..];
@@ -178,7 +185,7 @@ impl Parts {
             },
             "J" => (self.date?.num_days_from_ce() + JULIAN_OFFSET).into(),
             "IDDD" => (self.number("IW")? - 1) * 7 + self.number("ID")?,
-            "TZM" => self.offset_seconds().abs() / 60 % 60,
+            "TZM" => self.date.map(|_| self.offset_seconds().abs() / 60 % 60)?,
             _ if let Some(digits) = code.strip_prefix("FF") => {
                 self.microseconds % 1_000_000 / 10_i64.pow(6 - digits.parse::<u32>().ok()?)
             }
@@ -219,6 +226,7 @@ impl Parts {
             "AD" | "BC" => ["BC", "AD"][usize::from(self.date?.year_ce().0)],
             "A.D." | "B.C." => ["B.C.", "A.D."][usize::from(self.date?.year_ce().0)],
             "RM" => ROMAN_MONTHS[self.date?.month0() as usize],
+            _ if self.date.is_none() => return None,
             "OF" => return Some(offset_text(self.offset_seconds() / 60 * 60)),
             "TZH" => return Some(offset_text(self.offset_seconds())[..3].to_owned()),
             _ => {
@@ -233,6 +241,10 @@ impl Parts {
         for token in tokens {
             match *token {
                 Token::Letter(letter) => text.push(letter),
+                Token::Code { code: "OF", padded: false, .. } => {
+                    let offset = self.word("OF")?;
+                    text.extend([&offset[..1], offset[1..].strip_prefix('0').unwrap_or(&offset[1..])]);
+                }
                 Token::Code { code, digits: 0, spelling, padded, .. } => {
                     let width = match code {
                         "MONTH" | "DAY" if padded => 9,
@@ -245,8 +257,13 @@ impl Parts {
                     let number = self.number(code)?;
                     let is_negative = self.number(if code.starts_with("HH") { "HH24" } else { code })? < 0;
                     // The zeros that begin a fraction are not padding.
-                    let padded = padded || ["MS", "US"].contains(&code) || code.starts_with("FF");
-                    let width = if padded { digits + usize::from(is_negative && code != "DD") } else { 0 };
+                    let is_fraction = ["MS", "US"].contains(&code) || code.starts_with("FF");
+                    let padded = padded || is_fraction || code == "TZM";
+                    let width = if padded {
+                        digits + usize::from(is_negative && code != "DD" && !is_fraction)
+                    } else {
+                        0
+                    };
                     match code {
                         "Y,YYY" => write!(text, "{},{:03}", number / 1000, number % 1000).ok()?,
                         _ => write!(text, "{number:0width$}").ok()?,
@@ -268,7 +285,7 @@ pub(super) fn in_case_of(spelling: &str, word: &str) -> String {
 }
 
 pub(super) fn ordinal_suffix(number: i64) -> &'static str {
-    match (number % 100, number % 10) {
+    match (number.abs() % 100, number.abs() % 10) {
         (11..=13, _) => "th",
         (_, 1) => "st",
         (_, 2) => "nd",

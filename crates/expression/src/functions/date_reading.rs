@@ -1,12 +1,13 @@
 //! Reads a date or a timestamp by a template, for `to_date` and `to_timestamp`.
 
-use chrono::NaiveDate;
+use chrono::{Datelike, NaiveDate};
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::{Arguments, Compiled};
-use super::calendar::overflow;
+use super::calendar::{overflow, rounded_moment};
 use super::date_format::{MONTHS, Token, WEEKDAYS, tokens};
 use crate::cast::Zone;
+use crate::kernels::temporal::TIMESTAMP;
 
 pub(super) fn parser(
     arguments: &Arguments,
@@ -38,6 +39,10 @@ fn readable_tokens(template: &str) -> Result<Vec<Token<'_>>> {
             return Err(ErrorKind::Unsupported.with(format!("reading the field \"{code}\" is not supported")));
         }
     }
+    if template.match_indices(['F', 'f']).any(|(at, _)| at > 0 && template[at + 1..].starts_with(['X', 'x']))
+    {
+        return Err(ErrorKind::Unsupported.with("FX is supported only at the start of a template"));
+    }
     if has(&tokens, &["IYYY", "IYY", "IY", "I", "IW", "ID"])
         && has(&tokens, &["YYYY", "YYY", "YY", "Y", "MONTH", "MON", "MM", "DD", "DDD", "WW", "D"])
     {
@@ -63,7 +68,10 @@ pub(super) struct Reading {
     /// The sign of the offset from UTC, and its minutes.
     zone: Option<(i64, i64)>,
     clock: [u32; 3],
+    milliseconds: u32,
     microseconds: u32,
+    /// The digits after the point to which the result is rounded.
+    second_digits: Option<i64>,
     afternoon: Option<bool>,
 }
 
@@ -80,13 +88,18 @@ impl Reading {
                 Token::Letter(letter) if is_separator(letter) && is_separator(next) => text = &text[1..],
                 Token::Letter(letter) if is_separator(letter) || spare > 0 => spare -= 1,
                 Token::Letter(_) => text = &text[next.len_utf8()..],
-                Token::Code { code, digits, ordinal, .. } => {
+                Token::Code { code, digits, ordinal, padded, .. } => {
                     let field = text.trim_start();
                     let had_minus = spare > 0 && whole[..whole.len() - field.len()].ends_with('-');
                     // Only a number that runs into the next has a fixed width.
-                    let crowded = matches!(tokens.get(position + 1), Some(Token::Code { digits: 1.., .. }));
+                    let crowded = padded
+                        && matches!(
+                            tokens.get(position + 1),
+                            Some(Token::Code { digits: 1.., .. } | Token::Letter('0'..='9'))
+                        );
+                    let digits = if code.starts_with("SSSS") { code.len() } else { digits };
                     let rest = match (code, digits) {
-                        ("TZH", _) => self.read_zone_hours(field, had_minus)?,
+                        ("TZH", _) => self.read_zone_hours(field, had_minus, if crowded { 2 } else { 9 })?,
                         (_, 0) => self.read_word(code, field)?,
                         _ => {
                             self.read_number(code, field, (crowded && ordinal.is_none()).then_some(digits))?
@@ -102,11 +115,13 @@ impl Reading {
     }
 
     /// A minus that was passed as a separator is the sign, unless the template had a place for it.
-    fn read_zone_hours<'a>(&mut self, text: &'a str, had_minus: bool) -> Option<&'a str> {
+    fn read_zone_hours<'a>(&mut self, text: &'a str, had_minus: bool, most: usize) -> Option<&'a str> {
         let hours = text.strip_prefix(['+', '-']).unwrap_or(text);
         let is_west = if hours.len() < text.len() { text.starts_with('-') } else { had_minus };
-        let length = hours.bytes().take(2).take_while(u8::is_ascii_digit).count();
-        self.zone = Some((if is_west { -1 } else { 1 }, hours[..length].parse::<i64>().ok()? * 60));
+        let length = hours.bytes().take(most).take_while(u8::is_ascii_digit).count();
+        let minutes = hours[..length].parse::<i64>().ok().filter(|&hours| hours < 16)? * 60
+            + self.zone.map_or(0, |(_, minutes)| minutes % 60);
+        self.zone = Some((if is_west { -1 } else { 1 }, minutes));
         Some(&hours[length..])
     }
 
@@ -145,17 +160,12 @@ impl Reading {
     fn set(&mut self, code: &str, number: u32, digits: u32) -> Option<()> {
         match code {
             // A short year is the nearest such to 2020.
-            "YY" | "IY" | "Y" | "I" if digits <= 2 => {
-                self.year = number + if number < 70 { 2000 } else { 1900 }
-            }
-            "YYY" | "IYY" if digits <= 3 => {
+            "YYY" | "IYY" | "YY" | "IY" | "Y" | "I" if digits <= 3 => {
                 self.year = number
-                    + if (70..100).contains(&number) {
-                        1900
-                    } else if number < 520 {
-                        2000
-                    } else {
-                        1000
+                    + match number {
+                        70..100 => 1900,
+                        520.. => 1000,
+                        _ => 2000,
                     }
             }
             _ if code.ends_with('Y') || code == "I" => self.year = number,
@@ -163,11 +173,13 @@ impl Reading {
             "ID" => self.weekday = number.checked_sub(1)?,
             "WW" => self.day_of_year = Some(number.checked_sub(1)?.checked_mul(7)? + 1),
             "SSSS" | "SSSSS" => self.clock = [number / 3600, number / 60 % 60, number % 60],
-            "TZM" => self.zone.get_or_insert((1, 0)).1 += i64::from(number),
+            "TZM" if number < 60 => {
+                let (_, minutes) = self.zone.get_or_insert((1, 0));
+                *minutes = *minutes / 60 * 60 + i64::from(number);
+            }
             _ if let Some(kept) = code.strip_prefix("FF") => {
-                let unit = 10_u32.pow(6 - kept.parse::<u32>().ok()?);
-                self.microseconds =
-                    (number * 10_u32.pow(6_u32.checked_sub(digits)?) + unit / 2) / unit * unit;
+                self.second_digits = Some(kept.parse().ok()?);
+                self.set("US", number, digits)?;
             }
             "MM" => self.month = number,
             "DD" => self.day = number,
@@ -179,10 +191,8 @@ impl Reading {
             }
             "MI" => self.clock[1] = number,
             "SS" => self.clock[2] = number,
-            "MS" | "US" => {
-                let fraction = number * 10u32.pow(6u32.checked_sub(digits)?);
-                self.microseconds = Some(self.microseconds + fraction).filter(|&sum| sum < 1_000_000)?;
-            }
+            "MS" => self.milliseconds = number * 10_u32.pow(3_u32.saturating_sub(digits)),
+            "US" => self.microseconds = number * 10_u32.pow(6_u32.saturating_sub(digits)),
             "Q" | "D" => {}
             _ => return None,
         }
@@ -190,18 +200,19 @@ impl Reading {
     }
 
     pub fn instant(&self, zone: Zone) -> Option<i64> {
-        Some(
-            self.zone
-                .map_or(zone, |(sign, minutes)| Zone::Fixed(sign * minutes * 60))
-                .instant(self.local(zone)?),
-        )
+        let zone = self.zone.map_or(zone, |(sign, minutes)| Zone::Fixed(sign * minutes * 60));
+        Some(rounded_moment(zone.instant(self.local(zone)?), self.second_digits.unwrap_or(6), &TIMESTAMP))
     }
 
     /// The time as it was written, in whatever zone.
     pub fn local(&self, _: Zone) -> Option<i64> {
         let year = if self.is_before_christ { 1 - self.year as i32 } else { self.year as i32 };
         let date = match (self.day_of_year, self.iso_week) {
-            (Some(day), _) => NaiveDate::from_yo_opt(year, day)?,
+            (Some(_), _) | (_, Some(_)) if self.year == 0 => return None,
+            // A month or a day that is given too must agree.
+            (Some(day), _) => NaiveDate::from_yo_opt(year, day).filter(|date| {
+                [1, date.month()].contains(&self.month) && [1, date.day()].contains(&self.day)
+            })?,
             (_, Some(week)) => {
                 NaiveDate::from_isoywd_opt(year, week, u8::try_from(self.weekday).ok()?.try_into().ok()?)?
             }
@@ -211,9 +222,8 @@ impl Reading {
         let hour = self.afternoon.map_or(Some(hour), |afternoon| {
             (1..=12).contains(&hour).then_some(hour % 12 + 12 * u32::from(afternoon))
         })?;
-        Some(
-            date.and_hms_opt(hour, minute, second)?.and_utc().timestamp_micros()
-                + i64::from(self.microseconds),
-        )
+        let fraction = i64::from(self.milliseconds) * 1000 + i64::from(self.microseconds);
+        let whole = date.and_hms_opt(hour, minute, second)?.and_utc().timestamp_micros();
+        (fraction < 1_000_000).then_some(whole + fraction)
     }
 }

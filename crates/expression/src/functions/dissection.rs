@@ -12,17 +12,24 @@ use std::ops::Range;
 
 use crossdock_protocol::Result;
 use itertools::Itertools;
+use regex_automata::hybrid::dfa::{Cache, DFA};
 use regex_automata::nfa::thompson::{self, NFA, State, WhichCaptures};
 use regex_automata::util::primitives::{NonMaxUsize, StateID};
 use regex_automata::util::syntax;
+use regex_automata::{Anchored, Input, MatchKind};
 use regex_syntax::ast::{Ast, Repetition};
 
 use super::automaton::{BYTES_BETWEEN_CHECKS, after, too_complex};
 use super::greed::{self, Greed};
+use super::words;
 use crate::stop;
 
 /// For all the automata of one pattern.
 const MAX_BYTES: usize = 64 << 20;
+/// For the states of one DFA. A larger automaton goes without.
+const CACHE_BYTES: usize = 256 << 10;
+/// A DFA is not stopped, so it gets no longer span.
+const MAX_UNCHECKED_BYTES: usize = 1 << 10;
 
 /// A pattern, or a part of one.
 pub(super) enum Dissection {
@@ -235,37 +242,50 @@ impl Compiler {
             .nfa_size_limit(Some(MAX_BYTES.saturating_sub(self.bytes)));
         let nfa = thompson::Compiler::new().syntax(self.syntax).configure(config).build(source);
         let nfa = nfa.map_err(too_complex)?;
-        self.bytes += nfa.memory_usage();
-        Ok(Scanner { last_visit: vec![0; nfa.states().len()], nfa, steps: 0 })
+        let config =
+            DFA::config().match_kind(MatchKind::All).unicode_word_boundary(true).cache_capacity(CACHE_BYTES);
+        let has_room = self.bytes < MAX_BYTES / 4;
+        let dfa =
+            has_room.then(|| DFA::builder().configure(config).build_from_nfa(nfa.clone()).ok()).flatten();
+        self.bytes += nfa.memory_usage() + if dfa.is_some() { CACHE_BYTES } else { 0 };
+        let dfa = dfa.map(|dfa| Box::new((dfa.clone(), dfa.create_cache())));
+        Ok(Scanner { last_visit: vec![0; nfa.states().len()], nfa, dfa, steps: 0 })
     }
 }
 
-/// Follows every path of an automaton at once.
+/// Finds the places at which a part of a pattern has a match, going from one edge of a span towards the other.
 struct Scanner {
     nfa: NFA,
-    /// For each state, the number of the step that last reached it.
+    /// Much quicker, but it knows the boundaries of words only in ASCII.
+    dfa: Option<Box<(DFA, Cache)>>,
+    /// For each state of the NFA, the number of the step that last reached it.
     last_visit: Vec<usize>,
     steps: usize,
 }
 
 impl Scanner {
-    /// Sets out from one edge of `span`, and gives each place at which it has a match, until one `is_enough`.
+    /// The places in the order in which they are reached, up to one that `is_enough`.
     fn stops(
         &mut self,
         text: &str,
         span: &Range<usize>,
         is_enough: impl Fn(usize) -> bool,
     ) -> Result<Vec<usize>> {
-        let (text, is_backwards) = (text.as_bytes(), self.nfa.is_reverse());
+        let is_backwards = self.nfa.is_reverse();
+        if let Some((dfa, cache)) = self.dfa.as_deref_mut().filter(|_| span.len() < MAX_UNCHECKED_BYTES) {
+            stop::check()?;
+            let input = Input::new(text).range(span.clone()).anchored(Anchored::Yes);
+            if let Some(stops) = stops_by_dfa(dfa, cache, &input, &is_enough) {
+                return Ok(stops);
+            }
+        }
         let (mut stops, mut pending, mut next) = (Vec::new(), vec![self.nfa.start_anchored()], Vec::new());
-        for walked in 0..=span.len() {
+        for (at, byte) in places(text.as_bytes(), span.clone(), is_backwards) {
             self.steps += 1;
             if self.steps.is_multiple_of(BYTES_BETWEEN_CHECKS) {
                 stop::check()?;
             }
-            let at = if is_backwards { span.end - walked } else { span.start + walked };
-            let byte = text.get(at.wrapping_sub(is_backwards.into())).copied();
-            let is_match = self.step(&mut pending, &mut next, byte, text, at);
+            let is_match = self.step(&mut pending, &mut next, byte, text.as_bytes(), at);
             stops.extend(is_match.then_some(at));
             if next.is_empty() || is_match && is_enough(at) {
                 break;
@@ -292,7 +312,7 @@ impl Scanner {
             match self.nfa.state(id) {
                 State::Look { look, next } => {
                     let look = if self.nfa.is_reverse() { look.reversed() } else { *look };
-                    pending.extend(self.nfa.look_matcher().matches(look, text, at).then_some(next));
+                    pending.extend(words::holds(look, text, at).then_some(next));
                 }
                 State::Union { alternates } => pending.extend(alternates),
                 State::BinaryUnion { alt1, alt2 } => pending.extend([alt1, alt2]),
@@ -302,4 +322,42 @@ impl Scanner {
         }
         is_match
     }
+}
+
+/// `None` if the DFA cannot tell. It reports a match once it has seen the byte that follows.
+fn stops_by_dfa(
+    dfa: &DFA,
+    cache: &mut Cache,
+    input: &Input,
+    is_enough: &impl Fn(usize) -> bool,
+) -> Option<Vec<usize>> {
+    let is_backwards = dfa.get_nfa().is_reverse();
+    let start = if is_backwards {
+        dfa.start_state_reverse(cache, input)
+    } else {
+        dfa.start_state_forward(cache, input)
+    };
+    let (mut state, mut stops) = (start.ok()?, Vec::new());
+    for (at, byte) in places(input.haystack(), input.get_range(), is_backwards) {
+        let next = match byte {
+            Some(byte) => dfa.next_state(cache, state, byte),
+            None => dfa.next_eoi_state(cache, state),
+        };
+        state = next.ok().filter(|next| !next.is_quit())?;
+        if state.is_match() {
+            stops.push(at);
+        }
+        if state.is_dead() || state.is_match() && is_enough(at) {
+            break;
+        }
+    }
+    Some(stops)
+}
+
+/// Each place in `span`, with the byte that comes next in that direction.
+fn places(text: &[u8], span: Range<usize>, is_backwards: bool) -> impl Iterator<Item = (usize, Option<u8>)> {
+    (0..span.len() + 1).map(move |walked| {
+        let at = if is_backwards { span.end - walked } else { span.start + walked };
+        (at, text.get(at.wrapping_sub(is_backwards.into())).copied())
+    })
 }

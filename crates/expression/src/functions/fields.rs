@@ -229,8 +229,10 @@ fn extract_from_each(arguments: &Arguments) -> Result<ArrayRef> {
         _ => {
             let timestamp = arguments.read::<TimestampMicrosecondType>(1);
             let zone = Zone::of(arguments.values[1].data_type());
-            extract_with(arguments, |field, row| {
-                Ok(field.of_timestamp(timestamp(row), zone)?.map(i128::from))
+            let has_zone = matches!(arguments.values[1].data_type(), DataType::Timestamp(_, Some(_)));
+            extract_with(arguments, |field, row| match field {
+                Field::Zone(_) if !has_zone => Ok(None),
+                _ => Ok(field.of_timestamp(timestamp(row), zone)?.map(i128::from)),
             })
         }
     }

@@ -65,7 +65,7 @@ impl<'a> Search<'a> {
 
     fn row(&mut self, row: usize) -> Result<(&'a str, &mut Pattern)> {
         let [text, source, flags] = self.texts.each_ref().map(|text| text(row));
-        Ok((text, self.compiled.get((source, flags), Pattern::new)?))
+        Ok((text, self.compiled.get((source, flags), Pattern::new)?.prepared_for(text)))
     }
 }
 
@@ -140,7 +140,7 @@ pub(super) fn substring(arguments: &Arguments) -> Result<ArrayRef> {
         _ => Pattern::new((&pattern::similar_to(source, escape)?, "")),
     };
     arguments.collect::<_, StringViewArray>(|row| {
-        let pattern = compiled.get((source(row), escape(row)), compile)?;
+        let pattern = compiled.get((source(row), escape(row)), compile)?.prepared_for(text(row));
         pattern.find(text(row), 0)?;
         Ok(pattern.group(text(row), pattern.reported_groups().start)?.map(|found| &text(row)[found]))
     })

@@ -31,6 +31,7 @@ mod series;
 mod signature;
 mod strings;
 mod structs;
+mod words;
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};

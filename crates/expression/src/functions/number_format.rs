@@ -2,7 +2,7 @@
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use super::arguments::{Arguments, Compiled};
@@ -25,8 +25,12 @@ struct Template {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Piece {
-    Digit { keeps_zero: bool },
+    Digit {
+        keeps_zero: bool,
+    },
     Separator,
+    /// The C locale has no sign for its currency.
+    Currency,
     Letter(char),
 }
 
@@ -40,14 +44,17 @@ enum Sign {
     Brackets,
 }
 
+fn unsupported(source: &str) -> Error {
+    ErrorKind::Unsupported.with(format!("the number format \"{source}\" is not supported"))
+}
+
 fn count_digits(pieces: &[Piece]) -> usize {
     pieces.iter().filter(|piece| matches!(piece, Piece::Digit { .. })).count()
 }
 
 impl Template {
     fn parse(source: &str) -> Result<Self> {
-        let unsupported =
-            || ErrorKind::Unsupported.with(format!("the number format \"{source}\" is not supported"));
+        let unsupported = || unsupported(source);
         let (mut template, mut rest, mut quoted) = (Self::default(), source, false);
         while let Some(letter) = rest.chars().next() {
             let codes = ["EEEE", "FM", "MI", "PL", "PR", "RN", "SG", "TH"].into_iter();
@@ -66,6 +73,20 @@ impl Template {
         if (1..=MAX_DIGITS).contains(&digits) { Ok(template) } else { Err(unsupported()) }
     }
 
+    /// A template for `to_char`. PostgreSQL drops or moves parts of the forms that this refuses.
+    fn parse_for_writing(source: &str) -> Result<Self> {
+        let template = Self::parse(source)?;
+        let is_odd = match template.fraction.as_deref() {
+            None => false,
+            Some([]) => !matches!(template.sign, Sign::MinusBefore | Sign::AlwaysBefore),
+            Some(pieces) => {
+                !matches!(pieces[0], Piece::Digit { .. })
+                    || template.sign == Sign::AlwaysBefore && count_digits(&template.whole) == 0
+            }
+        };
+        if is_odd { Err(unsupported(source)) } else { Ok(template) }
+    }
+
     fn push(&mut self, piece: Piece) {
         self.fraction.as_mut().unwrap_or(&mut self.whole).push(piece);
     }
@@ -75,8 +96,8 @@ impl Template {
             "9" | "0" => self.push(Piece::Digit { keeps_zero: code == "0" }),
             "," | "G" => self.push(Piece::Separator),
             "." | "D" if self.fraction.is_none() => self.fraction = Some(Vec::new()),
-            // The C locale has no sign for its currency.
-            "L" => self.push(Piece::Letter(' ')),
+            "L" => self.push(Piece::Currency),
+            "S" | "MI" | "PR" if self.sign != Sign::MinusBefore => return None,
             "FM" => self.is_tight = true,
             "S" if count_digits(&self.whole) == 0 && self.fraction.is_none() => {
                 self.sign = Sign::AlwaysBefore
@@ -150,13 +171,21 @@ impl Template {
                     started = true;
                 }
                 (Piece::Letter(letter), _) => text.push(letter),
+                (Piece::Currency, _) => text.push(' '),
                 (Piece::Separator, _) if started => text.push(','),
                 _ => text.extend((!self.is_tight).then_some(' ')),
             }
         }
         text.push_str(if started { "" } else { before });
         text.extend(fraction);
-        text.push_str(after);
+        text.extend((!fits && self.fraction.as_ref().is_some_and(Vec::is_empty)).then_some('.'));
+        // Only `MI` stays where it is written. Other signs cling to the last digit.
+        let pieces = self.fraction.as_ref().unwrap_or(&self.whole).iter().rev();
+        let later =
+            pieces.take_while(|piece| self.sign != Sign::MinusAfter && !matches!(piece, Piece::Digit { .. }));
+        let later: usize =
+            later.map(|piece| if let Piece::Letter(letter) = piece { letter.len_utf8() } else { 1 }).sum();
+        text.insert_str(text.len() - later, after);
         if let Some(spelling) =
             self.ordinal.as_ref().filter(|_| fits && !is_negative && self.fraction.is_none())
         {
@@ -177,37 +206,88 @@ impl Template {
         let letters = pieces.iter().filter_map(|piece| match piece {
             Piece::Digit { .. } => digits.next(),
             Piece::Separator => Some(','),
+            Piece::Currency => Some(' '),
             Piece::Letter(letter) => Some(*letter),
         });
         point.into_iter().chain(letters).collect()
     }
 
-    /// The number in `text`, plainly written. Text that has more digits than the template is
-    /// refused, since PostgreSQL's answer then depends on how the two happen to line up.
+    /// The number in `text`, plainly written. As in PostgreSQL, each piece takes one character, whatever that is.
     fn read(&self, text: &str) -> Result<String> {
-        let number: String = text.matches(|letter: char| letter.is_ascii_digit() || letter == '.').collect();
-        let (whole, fraction) = number.split_once('.').unwrap_or((&number, ""));
-        let body = text.trim_matches(|letter: char| !letter.is_ascii_digit() && letter != '.');
-        let others =
-            |text: &str| text.matches(|letter: char| !letter.is_ascii_digit() && letter != '.').count();
-        let separators = self.whole.len() - count_digits(&self.whole);
-        if whole.len() + others(body).saturating_sub(separators) > count_digits(&self.whole)
-            || (self.fraction.is_none() && !fraction.is_empty())
-            || body.contains(['-', '+'])
-        {
-            return Err(ErrorKind::Unsupported
-                .with(format!("to_number is not supported for \"{text}\" in this format")));
+        let mut reader = Reader { template: self, rest: text, sign: None, number: String::new() };
+        self.whole.iter().for_each(|&piece| reader.take(piece));
+        if let Some(pieces) = &self.fraction {
+            reader.take_digit(false);
+            pieces.iter().for_each(|&piece| reader.take(piece));
         }
-        let sign =
-            if text.contains('-') || (self.sign == Sign::Brackets && text.contains('<')) { "-" } else { "" };
-        Ok(format!("{sign}{whole}.{}", &fraction[..fraction.len().min(self.scale())]))
+        if self.sign == Sign::MinusAfter && reader.rest.starts_with('-') {
+            reader.sign = Some('-');
+        }
+        let whole = reader.number.split('.').next().unwrap_or_default();
+        if whole.trim_start_matches('0').len() > count_digits(&self.whole) {
+            return Err(ErrorKind::OutOfRange.with(format!("\"{text}\" has more digits than its format")));
+        }
+        Ok(reader.sign.into_iter().chain(reader.number.chars()).collect())
+    }
+}
+
+struct Reader<'a> {
+    template: &'a Template,
+    rest: &'a str,
+    sign: Option<char>,
+    /// The digits so far, and the point.
+    number: String,
+}
+
+impl Reader<'_> {
+    fn next_if(&mut self, is_wanted: impl Fn(char) -> bool) -> Option<char> {
+        let letter = self.rest.chars().next().filter(|&letter| is_wanted(letter))?;
+        self.rest = &self.rest[letter.len_utf8()..];
+        Some(letter)
+    }
+
+    fn take(&mut self, piece: Piece) {
+        match piece {
+            Piece::Digit { .. } => self.take_digit(true),
+            Piece::Separator if self.template.is_tight => {}
+            Piece::Separator => _ = self.next_if(|letter| letter == ','),
+            Piece::Currency => _ = self.next_if(|letter| !"0123456789.,+-".contains(letter)),
+            Piece::Letter(_) => _ = self.next_if(|_| true),
+        }
+    }
+
+    /// A space or a sign may come before the first digit, and the point in the place of any.
+    fn take_digit(&mut self, may_have_sign: bool) {
+        let is_sign = |letter| letter == '-' || letter == '+';
+        let has_digits = |number: &str| !matches!(number, "" | ".");
+        let style = self.template.sign;
+        self.next_if(|letter| letter == ' ');
+        if may_have_sign && self.sign.is_none() && !has_digits(&self.number) {
+            let sign = self.next_if(|letter| is_sign(letter) || letter == '<' && style == Sign::Brackets);
+            self.sign = sign.map(|sign| if sign == '+' { sign } else { '-' });
+        }
+        let decimals = self.number.split_once('.').map(|(_, fraction)| fraction.len());
+        let Some(letter) = self.next_if(|_| true) else { return };
+        if letter.is_ascii_digit() && decimals == Some(self.template.scale()) {
+            return;
+        }
+        let counts = letter.is_ascii_digit()
+            || letter == '.' && decimals.is_none() && self.template.fraction.is_some();
+        self.number.extend(counts.then_some(letter));
+        if self.sign.is_none() && has_digits(&self.number) {
+            self.sign = match style {
+                Sign::AlwaysBefore | Sign::AlwaysAfter if counts => self.next_if(is_sign),
+                Sign::MinusAfter => Some(letter).filter(|&letter| is_sign(letter)),
+                _ => None,
+            };
+        }
     }
 }
 
 pub(super) fn format(arguments: &Arguments) -> Result<ArrayRef> {
     let (numbers, source, mut templates) = (&arguments.values[0], arguments.text(1), Compiled::new());
     arguments.map_text(|row, text| {
-        let template = templates.get(source(row), Template::parse)?;
+        let template = templates.get(source(row), Template::parse_for_writing)?;
         let number = numbers.array.slice(numbers.index(row), 1);
         match number.data_type() {
             DataType::Float32 => template.write_float(

@@ -3,6 +3,7 @@
 use std::iter::Peekable;
 use std::ops::Range;
 use std::str::Chars;
+use std::sync::LazyLock;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
 use itertools::Itertools;
@@ -14,6 +15,8 @@ use regex_syntax::ast::{AssertionKind, Ast, RepetitionKind};
 use super::automaton::{self, Automaton, invalid};
 use super::dissection::{self, Dissection};
 use super::greed::{self, Greed};
+use super::in_case;
+use crate::stop;
 
 /// A regular expression, and the groups of its last match.
 pub(crate) struct Pattern {
@@ -76,6 +79,16 @@ impl Options {
         Ok(())
     }
 
+    /// What a character of the pattern matches.
+    fn spelling(&self, letter: char) -> String {
+        match cases(letter) {
+            [small, capital] if self.ignore_case && small != capital => {
+                format!("[{}{}]", literal(small), literal(capital))
+            }
+            _ => literal(letter),
+        }
+    }
+
     /// Obeys the options at the start of a pattern, such as `(?i)`, and returns what follows them.
     fn read_from<'a>(&mut self, source: &'a str) -> Result<&'a str> {
         if self.is_literal {
@@ -102,13 +115,12 @@ impl Pattern {
         options.set(flags)?;
         let source = options.read_from(source)?;
         let text = if options.is_literal {
-            source.chars().map(literal).collect()
+            source.chars().map(|letter| options.spelling(letter)).collect()
         } else {
-            translate(source, options.stops_at_newline)?
+            translate(source, &options)?
         };
         automaton::check_length(&text)?;
         let syntax = syntax::Config::new()
-            .case_insensitive(options.ignore_case)
             .ignore_whitespace(options.ignore_whitespace)
             .multi_line(options.anchors_lines)
             .dot_matches_new_line(!options.stops_at_newline);
@@ -154,6 +166,16 @@ impl Pattern {
         let syntax = syntax::Config::new().case_insensitive(ignore_case).dot_matches_new_line(true);
         let first = Automaton::new(&(text + "$"), syntax, MatchKind::LeftmostFirst)?;
         Ok(Self { groups: first.create_captures(), first, ending: Ending::First, division: None })
+    }
+
+    /// Must be called before each text is searched for a regular expression.
+    #[inline]
+    pub fn prepared_for(&mut self, text: &str) -> &mut Self {
+        self.first.prepare_for(text);
+        if let Ending::Longest(other) | Ending::WithTheRest(other) = &mut self.ending {
+            other.prepare_for(text);
+        }
+        self
     }
 
     #[inline]
@@ -272,71 +294,116 @@ fn eat(letters: &mut Peekable<Chars>, wanted: &str) -> bool {
     found
 }
 
+/// Its small letter and its capital. The library would add all that fold to the same, such as `ς` for `σ`.
+fn cases(letter: char) -> [char; 2] {
+    [in_case(letter, char::to_lowercase), in_case(letter, char::to_uppercase)]
+}
+
+static CASED_LETTERS: LazyLock<Vec<char>> =
+    LazyLock::new(|| ('A'..'\u{20000}').filter(|&letter| cases(letter) != [letter; 2]).collect());
+
+/// What an escape, or a member of a class, stands for.
+enum Atom {
+    Letter(char),
+    /// In the library's syntax.
+    Other(String),
+}
+
 /// From PostgreSQL's syntax to the library's.
-fn translate(source: &str, stops_at_newline: bool) -> Result<String> {
+fn translate(source: &str, options: &Options) -> Result<String> {
     let (mut text, mut letters) = (String::new(), source.chars().peekable());
     while let Some(letter) = letters.next() {
+        let is_bound = |mut rest: Peekable<Chars>| {
+            rest.find(|next| !options.ignore_whitespace || !next.is_whitespace())
+                .is_some_and(|next| next.is_ascii_digit())
+        };
         match letter {
-            '\\' => text += &escape(&mut letters)?,
+            '\\' => match escape(&mut letters)? {
+                Atom::Letter(letter) => text += &options.spelling(letter),
+                Atom::Other(other) => text += &other,
+            },
             '[' if eat(&mut letters, "[:<:]]") => text += "\\b{start}",
             '[' if eat(&mut letters, "[:>:]]") => text += "\\b{end}",
-            '[' => text += &class(&mut letters, stops_at_newline)?,
-            '{' if !letters.peek().is_some_and(char::is_ascii_digit) => text += "\\{",
+            '[' => text += &class(&mut letters, options)?,
+            '{' if !is_bound(letters.clone()) => text += "\\{",
             '(' if ["?=", "?!", "?<=", "?<!"].iter().any(|kind| eat(&mut letters, kind)) => {
                 return Err(unsupported("lookahead or lookbehind"));
             }
+            '(' if eat(&mut letters, "?#") => _ = letters.find(|&letter| letter == ')'),
+            // PostgreSQL has no flags here, and no names for groups. The library does.
+            '(' if letters.peek() == Some(&'?') => {
+                text.push(letter);
+                text.extend(letters.by_ref().take_while_inclusive(|letter| !":)>".contains(*letter)));
+            }
+            '#' if options.ignore_whitespace => _ = letters.find(|&letter| letter == '\n'),
+            _ if letter.is_alphabetic() => text += &options.spelling(letter),
             _ => text.push(letter),
         }
     }
     Ok(text)
 }
 
-fn escape(letters: &mut Peekable<Chars>) -> Result<String> {
-    let spelling = match letters.next().ok_or_else(|| invalid("invalid escape \\ sequence"))? {
-        'y' => "\\b",
-        'Y' => "\\B",
-        'm' => "\\b{start}",
-        'M' => "\\b{end}",
-        'Z' => "\\z",
-        'd' => "[0-9]",
-        'D' => "[^0-9]",
-        's' => SPACE,
-        'w' => WORD,
-        'S' => return Ok(format!("[^{SPACE}]")),
-        'W' => return Ok(format!("[^{WORD}]")),
-        'x' => return code_point(letters, 16, usize::MAX),
-        '0' if letters.peek().is_some_and(|digit| digit.is_digit(8)) => return code_point(letters, 8, 2),
-        '0' => "\\x00",
-        'c' if let Some(letter) = letters.next() => {
-            return Ok(format!("\\x{:02x}", u32::from(letter) & 0x1f));
-        }
-        'b' => "\\x08",
-        'B' => "\\\\",
-        'e' => "\\x1b",
+fn escape(letters: &mut Peekable<Chars>) -> Result<Atom> {
+    let other = |spelling: &str| Atom::Other(spelling.to_owned());
+    Ok(match letters.next().ok_or_else(|| invalid("invalid escape \\ sequence"))? {
+        'y' => other("\\b"),
+        'Y' => other("\\B"),
+        'm' => other("\\b{start}"),
+        'M' => other("\\b{end}"),
+        'Z' => other("\\z"),
+        'd' => other("[0-9]"),
+        'D' => other("[^0-9]"),
+        's' => other(SPACE),
+        'w' => other(WORD),
+        'S' => Atom::Other(format!("[^{SPACE}]")),
+        'W' => Atom::Other(format!("[^{WORD}]")),
+        'x' => code_point(letters, 16, usize::MAX)?,
+        'u' => code_point(letters, 16, 4)?,
+        'U' => code_point(letters, 16, 8)?,
+        '0' if letters.peek().is_some_and(|digit| digit.is_digit(8)) => code_point(letters, 8, 2)?,
+        '0' => Atom::Letter('\0'),
+        'c' if let Some(letter) = letters.next() => Atom::Letter(char::from(letter as u8 & 0x1f)),
+        'b' => Atom::Letter('\x08'),
+        'B' => Atom::Letter('\\'),
+        'e' => Atom::Letter('\x1b'),
+        't' => Atom::Letter('\t'),
+        'n' => Atom::Letter('\n'),
+        'v' => Atom::Letter('\x0b'),
+        'f' => Atom::Letter('\x0c'),
+        'r' => Atom::Letter('\r'),
+        'a' => Atom::Letter('\x07'),
         '1'..='9' => return Err(unsupported("a back reference")),
-        letter if letter.is_ascii_alphanumeric() => return Ok(format!("\\{letter}")),
-        letter => return Ok(literal(letter)),
-    };
-    Ok(spelling.to_owned())
+        // A property of Unicode, which PostgreSQL lacks.
+        kind @ ('p' | 'P') if let Some(name) = letters.next_if(char::is_ascii_alphabetic) => {
+            Atom::Other(format!("\\{kind}{name}"))
+        }
+        letter if letter.is_ascii_alphanumeric() => Atom::Other(format!("\\{letter}")),
+        letter => Atom::Letter(letter),
+    })
 }
 
 /// The character whose number comes next, in up to `most` digits.
-fn code_point(letters: &mut Peekable<Chars>, radix: u32, most: usize) -> Result<String> {
+fn code_point(letters: &mut Peekable<Chars>, radix: u32, most: usize) -> Result<Atom> {
     let digits: String = letters.peeking_take_while(|digit| digit.is_digit(radix)).take(most).collect();
     let letter = u32::from_str_radix(&digits, radix).ok().and_then(char::from_u32);
-    letter.map(literal).ok_or_else(|| invalid("invalid escape \\ sequence"))
+    letter.map(Atom::Letter).ok_or_else(|| invalid("invalid escape \\ sequence"))
 }
 
 /// Spaces that do not break a line are not among these.
 const SPACE: &str = r"[\s--[\x85\xa0\x{2007}\x{202f}]]";
+const LETTER: &str = r"[\p{Alphabetic}\d--0-9]";
 const WORD: &str = r"[\p{Alphabetic}\d_]";
 
-/// The named classes that reach beyond ASCII, as PostgreSQL has them in a UTF-8 locale.
-const CLASSES: [(&str, &str); 10] = [
-    (":alpha:]", r"[\p{Alphabetic}\d--0-9]"),
+/// The named classes, as PostgreSQL has them in a UTF-8 locale.
+const CLASSES: [(&str, &str); 14] = [
+    (":alpha:]", LETTER),
     (":alnum:]", r"[\p{Alphabetic}\d]"),
     (":upper:]", r"\p{Uppercase}\p{Lt}"),
-    (":lower:]", r"\p{Lowercase}"),
+    (":lower:]", r"\p{Lowercase}ǅǈǋǲ"),
+    (":digit:]", "[0-9]"),
+    (":xdigit:]", "[0-9a-fA-F]"),
+    (":blank:]", r"[\x20\t]"),
+    (":ascii:]", r"[\x00-\x7f]"),
     (":word:]", WORD),
     (":space:]", SPACE),
     (":cntrl:]", r"\p{Cc}"),
@@ -346,31 +413,53 @@ const CLASSES: [(&str, &str); 10] = [
 ];
 
 /// What follows an opening square bracket.
-fn class(letters: &mut Peekable<Chars>, stops_at_newline: bool) -> Result<String> {
+fn class(letters: &mut Peekable<Chars>, options: &Options) -> Result<String> {
     let mut text = String::from(match eat(letters, "^") {
-        true if stops_at_newline => r"[^[\n]",
+        true if options.stops_at_newline => r"[^[\n]",
         true => "[^",
         false => "[",
     });
-    let empty = text.len();
     loop {
-        match letters.next().ok_or_else(|| invalid("brackets [] not balanced"))? {
-            ']' if text.len() > empty => return Ok(text + "]"),
-            '\\' => text += &escape(letters)?,
-            '[' if let Some((_, set)) = CLASSES.iter().find(|(name, _)| eat(letters, name)) => text += set,
-            '[' if letters.peek() == Some(&':') => {
-                text.extend(['['].into_iter().chain(letters.take_while(|letter| *letter != ']')).chain([']']))
+        match member(letters, options)? {
+            Atom::Other(set) => text += &set,
+            Atom::Letter(first) => {
+                let is_range = !letters.clone().take(2).eq(['-', ']']) && eat(letters, "-");
+                let Atom::Letter(last) =
+                    (if is_range { member(letters, options)? } else { Atom::Letter(first) })
+                else {
+                    return Err(invalid("invalid character range"));
+                };
+                text +=
+                    &if is_range { format!("{}-{}", literal(first), literal(last)) } else { literal(first) };
+                if options.ignore_case {
+                    stop::check()?;
+                    automaton::check_length(&text)?;
+                    let cased = &CASED_LETTERS[CASED_LETTERS.partition_point(|&letter| letter < first)..];
+                    let others =
+                        cased.iter().take_while(|&&letter| letter <= last).flat_map(|&letter| cases(letter));
+                    text.extend(others.filter(|other| !(first..=last).contains(other)).map(literal));
+                }
             }
-            '[' if matches!(letters.peek(), Some('.' | '=')) => {
-                return Err(unsupported("a collating element"));
-            }
-            '-' if text.len() > empty && !text.ends_with('-') && letters.peek() != Some(&']') => {
-                text.push('-')
-            }
-            letter if letter.is_alphanumeric() => text.push(letter),
-            letter => text += &literal(letter),
+        }
+        if eat(letters, "]") {
+            return Ok(text + "]");
         }
     }
+}
+
+fn member(letters: &mut Peekable<Chars>, options: &Options) -> Result<Atom> {
+    Ok(match letters.next().ok_or_else(|| invalid("brackets [] not balanced"))? {
+        '\\' => escape(letters)?,
+        '[' if options.ignore_case && [":upper:]", ":lower:]"].iter().any(|name| eat(letters, name)) => {
+            Atom::Other(LETTER.to_owned())
+        }
+        '[' if let Some((_, set)) = CLASSES.iter().find(|(name, _)| eat(letters, name)) => {
+            Atom::Other((*set).to_owned())
+        }
+        '[' if letters.peek() == Some(&':') => return Err(invalid("invalid character class")),
+        '[' if matches!(letters.peek(), Some('.' | '=')) => return Err(unsupported("a collating element")),
+        letter => Atom::Letter(letter),
+    })
 }
 
 /// Each character of a `LIKE` or `SIMILAR TO` pattern, and whether it was escaped.
@@ -414,10 +503,18 @@ pub(super) fn similar_to(pattern: &str, escape: &str) -> Result<String> {
 
 fn similar_part(characters: &[(char, bool)]) -> String {
     let (mut expression, mut open_brackets) = (String::new(), 0_usize);
+    let mut class_start = None;
     for &(character, is_escaped) in characters {
         match character {
             _ if is_escaped || character == '\\' => expression.extend(['\\', character]),
+            // A bracket that comes first in a class is one of its members.
+            ']' if open_brackets == 1
+                && class_start.is_some_and(|start| matches!(&expression[start..], "[" | "[^")) =>
+            {
+                expression.push(character)
+            }
             '[' | ']' => {
+                class_start = if open_brackets == 0 { Some(expression.len()) } else { class_start };
                 open_brackets =
                     if character == '[' { open_brackets + 1 } else { open_brackets.saturating_sub(1) };
                 expression.push(character);

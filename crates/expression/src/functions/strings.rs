@@ -9,6 +9,7 @@ use super::arguments::{Arguments, Compiled};
 use super::matching;
 use super::signature::Parameter::{Bytes, Integer, Rest, SizedInteger, Text};
 use super::signature::{Function, Returns, builtin, overload};
+use super::words::is_alphanumeric;
 use crate::cast::{cast, shown};
 use crate::kernels::out_of_range;
 use crate::value::Value;
@@ -99,6 +100,12 @@ pub(crate) fn in_case<Letters: ExactSizeIterator<Item = char>>(
 ) -> char {
     match change(letter) {
         mut changed if changed.len() == 1 || letter == 'İ' => changed.next().unwrap_or(letter),
+        // A Greek vowel over a small iota has a capital of its own, besides the two letters of the full mapping.
+        changed if changed.len() > 1 && letter.is_lowercase() => match u32::from(letter) {
+            code @ 0x1f80..0x1fb0 => char::from_u32(code + 8).unwrap_or(letter),
+            code @ (0x1fb3 | 0x1fc3 | 0x1ff3) => char::from_u32(code + 9).unwrap_or(letter),
+            _ => letter,
+        },
         _ => letter,
     }
 }
@@ -113,7 +120,7 @@ fn capitalize_words(arguments: &Arguments) -> Result<ArrayRef> {
             } else {
                 in_case(letter, char::to_uppercase)
             });
-            is_in_word = letter.is_alphabetic() || letter.is_ascii_digit();
+            is_in_word = is_alphanumeric(letter);
         }
         Ok(true)
     })

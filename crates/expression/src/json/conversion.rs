@@ -78,8 +78,9 @@ fn write_scalar(text: &str, data_type: &DataType, out: &mut String) {
         }
         DataType::Timestamp(_, zone) => {
             let mut iso = text.replacen(' ', "T", 1);
-            if zone.is_some() && iso.rfind(['+', '-']) == iso.len().checked_sub(3) {
-                iso.push_str(":00");
+            let end = iso.trim_end_matches(" BC").len();
+            if zone.is_some() && iso.rfind(['+', '-']) == end.checked_sub(3) {
+                iso.insert_str(end, ":00");
             }
             write_string(&iso, out);
         }

@@ -111,7 +111,11 @@ pub(crate) fn element(array: &str, index: i64) -> Option<&str> {
 
 /// One step of a path, which is a key or an index as the value needs.
 pub(crate) fn step<'a>(value: &'a str, step: &str) -> Option<&'a str> {
-    if Kind::of(value) == Kind::Array { element(value, step.parse().ok()?) } else { member(value, step) }
+    if Kind::of(value) == Kind::Array {
+        element(value, step.trim_ascii_start().parse().ok()?)
+    } else {
+        member(value, step)
+    }
 }
 
 /// What `->>` gives: a string without its quotes, nothing for a null, and any other value as it is.
@@ -303,6 +307,7 @@ pub(crate) fn write_without_nulls(value: &str, depth: usize, out: &mut String) -
                 write_without_nulls(member, below, out)
             })
         }
+        Kind::String => checked_text(value).map(|text| write_string(&text, out)),
         _ => {
             out.push_str(value.trim_ascii());
             Ok(())
@@ -385,7 +390,7 @@ pub(crate) fn edited(value: &str, path: &[&str], new: Option<&str>, may_add: boo
             let invalid =
                 |_| ErrorKind::InvalidText.with(format!("path element is not an integer: \"{first}\""));
             let mut all: Vec<_> = elements(value).collect();
-            let index = first.parse::<i32>().map(i64::from).map_err(invalid)?;
+            let index = first.trim_ascii_start().parse::<i32>().map(i64::from).map_err(invalid)?;
             let index = if index < 0 { index + all.len() as i64 } else { index };
             let place = index.clamp(0, all.len() as i64) as usize;
             let new = replacement((0..all.len() as i64).contains(&index).then(|| all.remove(place)))?;

@@ -112,7 +112,8 @@ fn what_could_not_be_stopped_is_refused() {
     {
         assert_eq!(on_column(function, &[&long], data_type, &texts).unwrap_err().kind, ErrorKind::TooComplex);
     }
-    for pattern in [r"\w".repeat(100_000), format!("(?i){}", r"\p{Any}".repeat(1000)), "(a)".repeat(20_000)] {
+    for pattern in [r"\w".repeat(100_000), format!("a(?i){}", r"\p{Any}".repeat(1000)), "(a)".repeat(20_000)]
+    {
         let error = on_column("regexp_like", &[&pattern], Boolean, &texts).unwrap_err();
         assert!(error.message.contains("too complex"), "{error}");
     }

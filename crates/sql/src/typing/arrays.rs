@@ -45,8 +45,8 @@ pub fn constant_elements(list: &Expression) -> Result<Option<Vec<Expression>>> {
 /// `left || right`, of which one is an array. The other may be one of its elements.
 pub fn concatenate(left: Expression, right: Expression) -> Result<Expression> {
     let as_array = |side: Expression| {
-        let is_spelled =
-            side.data_type == DataType::Null || untyped_text(&side).is_some_and(|text| text.starts_with('{'));
+        let is_spelled = side.data_type == DataType::Null
+            || untyped_text(&side).is_some_and(|text| text.trim_ascii_start().starts_with('{'));
         if is_spelled || dimensions(&side.data_type) > 0 {
             Ok(side)
         } else {

@@ -197,16 +197,21 @@ pub fn aggregate(name: &str, arguments: &[Expression]) -> Result<Option<Aggregat
     let json = |value: &Expression| -> Result<Expression> {
         Ok(scalar::coalesce(scalar_call("json.of", vec![value.clone()])?, scalar::text("null")))
     };
+    let comma = scalar::text(", ");
     let (item, separator) = match (split_name(name), arguments) {
+        // An array or a row begins a new line.
+        (Some((_, "agg")), [value]) if is_compound(&value.data_type) && !value.is_volatile() => {
+            (json(value)?, scalar::when(scalar::is_null(value.clone()), comma, scalar::text(", \n ")))
+        }
         (Some((_, "agg")), [value]) => {
-            (json(value)?, if is_compound(&value.data_type) { ", \n " } else { ", " })
+            (json(value)?, if is_compound(&value.data_type) { scalar::text(", \n ") } else { comma })
         }
         (Some((_, "object_agg")), [key, value]) => {
-            (joined([scalar_call("json.key", vec![key.clone()])?, scalar::text(" : "), json(value)?])?, ", ")
+            (joined([scalar_call("json.key", vec![key.clone()])?, scalar::text(" : "), json(value)?])?, comma)
         }
         _ => return Ok(None),
     };
-    Ok(Some(scalar::aggregate("string_agg", vec![item, scalar::text(separator)], TEXT)))
+    Ok(Some(scalar::aggregate("string_agg", vec![item, separator], TEXT)))
 }
 
 /// The result of the aggregate `name`, given that of the call which it was restated as.
