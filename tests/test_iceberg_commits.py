@@ -134,6 +134,46 @@ def test_an_open_change_conflicts_with_a_rollback_even_after_the_versions_betwee
     assert rows(session, "SELECT id FROM t WHERE v = 0") == [(1,), (2,)] * rolls_back + [(8,), (9,)]
 
 
+def test_jsonb_that_another_tool_writes_is_compared_by_its_value(cluster, session, s):
+    session.execute("""CREATE TABLE t (id bigint, body jsonb, plain json); INSERT INTO t VALUES (1, '{"a": 2, "b": 1}', '{}')""")
+    table = catalog_of(cluster).load_table(f"{s}.t")
+    table.append(pa.table({"id": [2], "body": ['{"b":1,   "a":2}'], "plain": ["not JSON"]}))
+    assert rows(session, """SELECT id FROM t WHERE body = '{"a":2,"b":1}'""") == [(1,), (2,)]
+    assert rows(session, "SELECT body::text, count(*) FROM t GROUP BY body") == [('{"a": 2, "b": 1}', 2)]
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation, match="plain"):
+        session.execute("SELECT json_agg(plain) FROM t")
+
+
+@pytest.mark.parametrize("partitioning", ["", "PARTITION BY (code)"])
+def test_padding_that_another_tool_writes_does_not_count_in_a_char_column(cluster, session, s, partitioning):
+    session.execute(f"CREATE TABLE t (id bigint, code char(4)) {partitioning}; INSERT INTO t VALUES (1, 'ab')")
+    table = catalog_of(cluster).load_table(f"{s}.t")
+    table.append(pa.table({"id": [2], "code": ["ab  "]}))
+    table.append(pa.table({"id": [3, 4], "code": ["ab ", "ab\t"]}))
+    assert rows(session, "SELECT id FROM t WHERE code = 'ab'") == [(1,), (2,), (3,)]
+    assert rows(session, "SELECT length(code), count(*) FROM t GROUP BY code") == [(2, 3), (3, 1)]
+    assert session.execute("DELETE FROM t WHERE code > 'ab'").rowcount == 1
+
+
+def test_a_view_reads_no_member_to_which_another_tool_has_given_the_name_of_another(cluster, session, s):
+    session.execute("CREATE TABLE t (price struct(net int, gross int)); INSERT INTO t VALUES (ROW(1, 2))")
+    session.execute("CREATE VIEW v AS SELECT (price).net FROM t")
+    for old, new in ("price.net", "old_net"), ("price.gross", "net"):
+        catalog_of(cluster).load_table(f"{s}.t").update_schema().rename_column(old, new).commit()
+    with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+        session.execute("SELECT * FROM v")
+
+
+def test_another_tool_cannot_change_the_rows_of_a_materialized_view(cluster, session, s):
+    session.execute("CREATE MATERIALIZED VIEW m AS SELECT 1::bigint AS n")
+    table = catalog_of(cluster).load_table(f"{s}.m")
+    for change in table.append, table.overwrite:
+        with pytest.raises(RESTError, match="materialized view"):
+            change(pa.table({"n": [2]}))
+    table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "kept").commit()
+    assert rows(session, "SELECT n FROM m") == [(1,)]
+
+
 def test_a_writer_deletes_no_metadata_that_an_open_transaction_needs(cluster, session, s):
     """With this property PyIceberg and Spark delete the metadata files that leave the table's log."""
     properties = {"write.metadata.delete-after-commit.enabled": "true", "write.metadata.previous-versions-max": "1"}

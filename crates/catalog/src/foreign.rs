@@ -8,7 +8,8 @@ use std::time::Duration;
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use iceberg::spec::{
-    FormatVersion, Schema, SortOrder, TableMetadata, TableMetadataBuilder, UnboundPartitionSpec,
+    FormatVersion, Operation, Schema, SnapshotRef, SortOrder, TableMetadata, TableMetadataBuilder,
+    UnboundPartitionSpec,
 };
 use iceberg::{TableRequirement, TableUpdate};
 use serde::{Deserialize, Serialize};
@@ -22,7 +23,7 @@ use crate::names::check_name;
 use crate::root::Root;
 use crate::sweep::Chore;
 use crate::version::Version;
-use crate::{Acl, Catalog, KEEP_SECONDS, KEEP_VERSIONS, Object, checksum, metadata};
+use crate::{Acl, Catalog, KEEP_SECONDS, KEEP_VERSIONS, Object, QUERY, checksum, metadata};
 
 /// Spark reads the versions that it has expired or dropped after its commit, to find their files. So we leave them
 /// for a while.
@@ -263,6 +264,7 @@ impl Catalog {
             return Err(ErrorKind::Unsupported.with("a table cannot be moved"));
         }
         check_own_properties(&update.before, &after)?;
+        check_materialized_view_keeps_its_rows(&update.before, &after)?;
         Ok(after)
     }
 
@@ -343,4 +345,17 @@ fn check_own_properties(before: &TableMetadata, after: &TableMetadata) -> Result
         Some(key) => Err(ErrorKind::Forbidden.with(format!("the property {key} can be changed only by SQL"))),
         None => Ok(()),
     }
+}
+
+/// Other tools may compact one, and expire its versions.
+fn check_materialized_view_keeps_its_rows(before: &TableMetadata, after: &TableMetadata) -> Result<()> {
+    let current = before.current_snapshot_id();
+    let compacts = |snapshot: &SnapshotRef| {
+        snapshot.summary().operation == Operation::Replace && snapshot.parent_snapshot_id() == current
+    };
+    let keeps_rows = after.current_snapshot_id() == current || after.current_snapshot().is_some_and(compacts);
+    if keeps_rows || !before.properties().contains_key(QUERY) {
+        return Ok(());
+    }
+    Err(ErrorKind::Forbidden.with("the rows of a materialized view can be changed only by REFRESH"))
 }

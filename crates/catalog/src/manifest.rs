@@ -149,8 +149,8 @@ impl Manifest {
 
     /// For each file.
     pub fn bounds(&self, column: &TableColumn) -> Bounds {
-        match self.columns.get(&column.field_id).filter(|_| column.obeys_stored_bounds()) {
-            Some(found) => found.bounds.widened_to(&column.data_type),
+        match self.columns.get(&column.field_id) {
+            Some(found) => found.bounds.as_read(column),
             None => Bounds::unknown(&column.data_type, self.files.len()),
         }
     }

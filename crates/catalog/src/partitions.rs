@@ -84,6 +84,7 @@ impl PartitionBounds {
     pub fn may_match(&self, scan: &Scan, column_bounds: impl Fn(usize) -> Bounds) -> BooleanBuffer {
         let count = self.bounds.min.len();
         let column = scan.columns.iter().position(|column| column.field_id == self.source_id);
+        let column = column.filter(|&column| !scan.columns[column].is_normalized_when_read());
         let Some((filter, column)) = scan.filter.as_ref().zip(column) else {
             return BooleanBuffer::new_set(count);
         };

@@ -178,7 +178,7 @@ impl ManifestList {
 
     /// For each manifest.
     pub fn bounds(&self, column: &TableColumn) -> Bounds {
-        let known = self.bounds.get(&column.field_id).filter(|_| column.obeys_stored_bounds()).cloned();
+        let known = self.bounds.get(&column.field_id).map(|stored| stored.as_read(column));
         known.unwrap_or_else(|| Bounds::unknown(&column.data_type, self.manifests.len()))
     }
 

@@ -31,7 +31,7 @@ pub struct QueryEnvironment {
     /// The zone in which its literals are read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub time_zone: Option<String>,
-    /// By table and name, the field ids of the columns that it read when it was written.
+    /// By table and name, the field ids of the columns that it read when it was written, and of their members.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub columns_read: BTreeMap<Uuid, BTreeMap<String, i32>>,
     /// The binder's choices that depended on which columns its tables had.

@@ -134,10 +134,15 @@ impl TableColumn {
         Assignment { data_type: self.sql_type(), may_round: !self.has_derived_scale }
     }
 
-    /// Whether the bounds in manifests hold for its values as they are read. Those of `jsonb` may be of text that
-    /// was loaded as it came, and is made canonical only by the scan.
-    pub fn obeys_stored_bounds(&self) -> bool {
-        self.extension != Some(Extension::Jsonb)
+    /// Whether it is a `char(n)`, whose values are held without their trailing spaces.
+    pub fn drops_padding(&self) -> bool {
+        self.char_length.is_some() && self.children.is_empty()
+    }
+
+    /// Whether a scan may give other values than a file stores. Other tools, and earlier loads, have written `jsonb`
+    /// and `char(n)` as it came.
+    pub fn is_normalized_when_read(&self) -> bool {
+        self.extension == Some(Extension::Jsonb) || self.drops_padding()
     }
 
     /// The value that every row of a file must have, for a column that [`FileSplit::in_file`] gave.

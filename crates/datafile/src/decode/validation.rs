@@ -2,6 +2,7 @@
 //!
 //! - `crossdock load` once stored the text of a UUID in place of its 16 bytes, and any text as JSON. Tables still hold
 //!   such files.
+//! - Other Iceberg tools take `json`, `jsonb` and `char(n)` for plain strings, and write whatever they are given.
 //! - A file in a folder such as `day=1` may hold a column `day` of its own, with other values.
 //!
 //! The file's bounds and indexes describe what is stored, so they are not used for such a column.
@@ -16,24 +17,27 @@ use crossdock_plan::{Extension, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 
 use crate::Footer;
+use crate::write::without_padding;
 
 const UUID_BYTES: usize = 16;
 
 impl Footer {
     /// Whether the values of `field` must go through [`validated`] to become those of `column`.
     pub(crate) fn needs_validation(&self, field: usize, column: &TableColumn) -> bool {
+        // Statements write checksums and field ids. Other tools leave out the first, and earlier loads the second.
+        let is_unchecked = || self.checksums.is_none() || self.field_id(field).is_none();
         match column.extension {
             Some(Extension::Uuid) => *self.fields()[field].data_type() == DataType::BinaryView,
-            // Statements write field ids, and loads do not.
-            Some(Extension::Json | Extension::Jsonb) => self.field_id(field).is_none(),
+            Some(Extension::Json | Extension::Jsonb) => is_unchecked(),
             Some(Extension::Char(_) | Extension::Varchar) => false,
-            None => column.folder_value().is_some(),
+            None => column.folder_value().is_some() || column.drops_padding() && is_unchecked(),
         }
     }
 }
 
 pub(super) fn validated(values: ArrayRef, column: &TableColumn) -> Result<ArrayRef> {
     let Some(extension) = column.extension else {
+        let values = if column.drops_padding() { without_padding(&values) } else { values };
         return check_against_folder(&values, column).map(|()| values);
     };
     let (stored, hint) = match extension {

@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, make_comparator, new_null_array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, StringViewArray, make_comparator, new_null_array,
+};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{SortOptions, nullif};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use crossdock_expression::cast;
 use crossdock_keys::normalize;
+use crossdock_plan::TableColumn;
 use datafusion_common::ScalarValue;
 
 use super::Outcomes;
@@ -84,6 +87,21 @@ impl Bounds {
             cast(values, data_type).unwrap_or_else(|_| new_null_array(data_type, values.len()))
         };
         Self { min: convert(&self.min), max: convert(&self.max), ..self.clone() }
+    }
+
+    /// Of the values that a scan gives for `column`, if these are the bounds of the stored ones.
+    pub fn as_read(&self, column: &TableColumn) -> Self {
+        let bounds = self.widened_to(&column.data_type);
+        if !column.is_normalized_when_read() {
+            return bounds;
+        }
+        let Some(least) = bounds.min.as_string_view_opt().filter(|_| column.drops_padding()) else {
+            return Self::unknown(&column.data_type, self.min.len());
+        };
+        // Control characters sort before the space, so `a` and a space may be stored in a file whose least value is `a\t`.
+        let least =
+            least.iter().map(|text| Some(text?.split(|letter| letter < ' ').next()?.trim_end_matches(' ')));
+        Self { min: Arc::new(least.collect::<StringViewArray>()), ..bounds }
     }
 
     /// The bounds of one of the containers.

@@ -23,6 +23,7 @@ use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 pub use partition::transform;
 use serde::{Deserialize, Serialize};
+pub(crate) use stored::without_padding;
 pub use stored::{as_stored, file_batch, file_schema};
 
 const FILE_BYTES: usize = 256 << 20;

@@ -21,15 +21,17 @@ pub fn as_stored(values: &ArrayRef, column: &TableColumn) -> Result<ArrayRef> {
         (Some(Extension::Char(_)), _) => unwrapped(values)?,
         (Some(_), _) => cast(values, &column.data_type)?,
         (_, Some(digits)) => with_second_digits(values, digits)?,
-        _ if column.char_length.is_some() && column.children.is_empty() => {
-            let texts = values.as_string_view().iter().map(|text| Some(text?.trim_end_matches(' ')));
-            Arc::new(texts.collect::<StringViewArray>())
-        }
+        _ if column.drops_padding() => without_padding(values),
         _ => values.clone(),
     };
     check_required_parts(&stored, column, &BooleanBuffer::new_set(stored.len()))
         .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))?;
     Ok(stored)
+}
+
+pub(crate) fn without_padding(texts: &ArrayRef) -> ArrayRef {
+    let trimmed = texts.as_string_view().iter().map(|text| Some(text?.trim_end_matches(' ')));
+    Arc::new(trimmed.collect::<StringViewArray>())
 }
 
 /// Only the values that are `present` count: the others lie under a null, or in no list.

@@ -90,7 +90,7 @@ impl Session {
                 && named.contains(&scan.table)
                 && let Some(table) = pinned.get(&scan.table).filter(|_| has_field_ids(&scan.table))
             {
-                let columns = scan.columns.iter().map(|column| (column.name.clone(), column.field_id));
+                let columns = scan.columns.iter().flat_map(field_ids_of);
                 environment.columns_read.entry(table.uuid()).or_default().extend(columns);
             }
         }
@@ -209,6 +209,13 @@ fn has_field_ids(table: &TableRef) -> bool {
     table.version.is_none() && !matches!(table.origin, Origin::Files(_))
 }
 
+/// Of a column and of each member at any depth, by its name. The parts of a member's name have zero bytes between them.
+fn field_ids_of(column: &TableColumn) -> Vec<(String, i32)> {
+    let members = column.children.iter().flat_map(field_ids_of);
+    let members = members.map(|(name, id)| (format!("{}\0{name}", column.name), id));
+    members.chain([(column.name.clone(), column.field_id)]).collect()
+}
+
 /// Fails if a name that the view's query reads has passed to another column of the same table.
 pub(crate) fn check_columns_read(
     view: &TableRef,
@@ -217,8 +224,8 @@ pub(crate) fn check_columns_read(
 ) -> Result<()> {
     for (_, table) in pinned.iter().filter(|(name, _)| has_field_ids(name)) {
         let Some(read) = environment.columns_read.get(&table.uuid()) else { continue };
-        let is_other = |column: &TableColumn| read.get(&column.name).is_some_and(|&id| id != column.field_id);
-        if table.columns().iter().any(is_other) {
+        let mut present = table.columns().iter().flat_map(field_ids_of);
+        if present.any(|(name, id)| read.get(&name).is_some_and(|&then| then != id)) {
             return Err(meaning_has_changed(view));
         }
     }
