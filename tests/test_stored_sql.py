@@ -4,6 +4,7 @@ import secrets
 
 import psycopg
 import pytest
+from lake.files import catalog_of
 from harness.clients import new_user
 
 
@@ -160,6 +161,17 @@ def test_a_view_that_an_earlier_version_stored_reads_no_column_that_takes_the_na
     cluster.query("ALTER TABLE t ADD COLUMN note text")
     assert cluster.query("SELECT * FROM old") == [(1,)]
     cluster.query("ALTER TABLE t RENAME net TO old_net; ALTER TABLE t RENAME gross TO net")
+    with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+        cluster.query("SELECT * FROM old")
+
+
+def test_a_view_of_an_earlier_version_reads_no_column_that_another_tool_has_renamed_into_place(start_cluster, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross")
+    store_as_an_earlier_version_did(cluster, "old", "SELECT net FROM t")
+    for old, new in ("net", "old_net"), ("gross", "net"):
+        catalog_of(cluster).load_table("public.t").update_schema().rename_column(old, new).commit()
     with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
         cluster.query("SELECT * FROM old")
 

@@ -16,7 +16,7 @@ captured an outer name, joined a `NATURAL JOIN`, or shifted what `ORDER BY 3` me
 keeps them, and it fails if they come out otherwise. A first attempt kept the order of all columns for any view with a `*` and a position.
 It missed added columns, and failed views that a dropped column did not affect.
 
-A view that an earlier version stored, materialized or not, gets all this when `ALTER TABLE` first changes the columns of a table that it names.
+A view that an earlier version stored, materialized or not, gets all this when `ALTER TABLE` or another tool first changes the columns of a table that it names.
 
 **Cost.** A view whose `*` is matched by position also fails if one of those columns is merely renamed. A coordinator's first change of
 any table's columns reads the metadata of every table, to find the old materialized views.

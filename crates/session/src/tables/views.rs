@@ -7,8 +7,8 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{
-    NewColumn, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA, Table, TableDefinition,
-    View,
+    ForeignCommit, NewColumn, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA, Table,
+    TableDefinition, View,
 };
 use crossdock_coordinator::{Pinned, planning};
 use crossdock_plan::{Origin, Relation, TableColumn, TableRef, has_part, is_row, with_strings_as};
@@ -120,6 +120,15 @@ impl Session {
                 // A view that fails already is left as it is.
                 Err(_) => {}
             }
+        }
+        Ok(())
+    }
+
+    /// The same for a change that another Iceberg tool is about to commit.
+    pub async fn prepare_for_commit(mut self, table: &TableRef, commit: &ForeignCommit) -> Result<()> {
+        if commit.changes_columns() && self.catalog.contains(table) {
+            self.settle_old_views_of(table).await?;
+            self.catalog.commit().await?;
         }
         Ok(())
     }

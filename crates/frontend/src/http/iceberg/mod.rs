@@ -228,7 +228,10 @@ async fn commit_table(
     Json(commit): Json<ForeignCommit>,
 ) -> Answer<Json<ForeignTable>> {
     let name = TableRef::current(schema, name);
-    let commit = async |catalog: &Catalog| catalog.commit_foreign(&name, commit).await;
+    let commit = async |catalog: &Catalog| {
+        database.session(user.clone()).prepare_for_commit(&name, &commit).await?;
+        catalog.commit_foreign(&name, commit).await
+    };
     Ok(Json(write(&database, &user, "commit", &name, commit).await?))
 }
 
@@ -246,10 +249,14 @@ async fn commit_transaction(
         |(name, _): &(TableRef, _)| database.audit().begin("commit", &user).of_object(Object::relation(name));
     let entries: Vec<_> = commits.iter().map(begin).collect();
     let rights = database.transaction(&user);
-    let outcome = match rights.require_trust_with_files() {
-        Ok(()) => rights.outside().commit_foreign_together(commits).await.map(drop),
-        refusal => refusal,
+    let commit = async {
+        rights.require_trust_with_files()?;
+        for (name, commit) in &commits {
+            database.session(user.clone()).prepare_for_commit(name, commit).await?;
+        }
+        rights.outside().commit_foreign_together(commits).await.map(drop)
     };
+    let outcome = commit.await;
     entries.into_iter().fold(outcome, |outcome, mut entry| entry.note(outcome))?;
     Ok(StatusCode::NO_CONTENT)
 }
