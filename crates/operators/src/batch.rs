@@ -183,11 +183,21 @@ pub(crate) fn value_bytes(batch: &RecordBatch, bytes: usize) -> usize {
 
 /// The same rows in detached batches of at most [`BATCH_ROWS`] rows and about `limit_bytes`, with
 /// small neighbours joined up.
-pub(crate) fn evened(mut input: Batches, limit_bytes: usize) -> Batches {
+pub(crate) fn evened(input: Batches, limit_bytes: usize) -> Batches {
+    joined_up(input, limit_bytes, |_| BATCH_ROWS / 2)
+}
+
+/// As [`evened`], but it reads ahead by only a small share of the rows so far, since later ones may fail or never come.
+pub(crate) fn evened_gradually(input: Batches, limit_bytes: usize) -> Batches {
+    joined_up(input, limit_bytes, |rows_so_far| (rows_so_far / 128).clamp(1, BATCH_ROWS / 2))
+}
+
+fn joined_up(mut input: Batches, limit_bytes: usize, wanted_rows: fn(usize) -> usize) -> Batches {
     let mut parts = Vec::new().into_iter().peekable();
+    let mut rows_so_far = 0;
     stream(move || {
         let (mut taken, mut rows, mut bytes) = (Vec::<RecordBatch>::new(), 0, 0);
-        while rows < BATCH_ROWS / 2 && bytes < limit_bytes / 2 {
+        while rows < wanted_rows(rows_so_far) && bytes < limit_bytes / 2 {
             let Some(part) = parts.next_if(|part: &RecordBatch| rows + part.num_rows() <= BATCH_ROWS) else {
                 if parts.peek().is_some() {
                     break;
@@ -200,6 +210,7 @@ pub(crate) fn evened(mut input: Batches, limit_bytes: usize) -> Batches {
             bytes += bytes_of(&part);
             taken.push(detach(&part)?);
         }
+        rows_so_far += rows;
         let Some(first) = taken.first() else { return Ok(None) };
         Ok(Some(concat_batches(first.schema_ref(), &taken)?))
     })

@@ -8,6 +8,7 @@
 
 mod aggregate;
 mod batch;
+mod blocks;
 mod expand;
 mod filter;
 mod gather;

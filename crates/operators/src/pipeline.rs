@@ -13,7 +13,7 @@ use crossdock_resources::Resources;
 
 use crate::spill::RowStore;
 use crate::{
-    Leaves, aggregate, batch, expand, filter, join, limit, project, recursion, series, shortlist, sort,
+    Leaves, aggregate, batch, blocks, expand, filter, join, limit, project, recursion, series, shortlist, sort,
     union, unnest, values, window,
 };
 
@@ -120,6 +120,7 @@ impl Pipeline {
                 union::open(branches)
             }
             Relation::Recursion(plan) => recursion::open(plan, schema, self),
+            Relation::InBlocks { input, body } => blocks::open(input, body, self),
             Relation::Write { input, target } => {
                 self.leaves.write(batch::bounded(below.open(input)?), target)
             }
@@ -170,6 +171,7 @@ fn name_of(relation: &Relation) -> &'static str {
         Relation::Limit { .. } => "a limit",
         Relation::Union(_) => "a union",
         Relation::Recursion(_) | Relation::PreviousRound { .. } => "a recursion",
+        Relation::InBlocks { .. } => "a subquery",
         Relation::Write { .. } => "writing a table",
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use crossdock_keys::KeyEncoder;
 use crossdock_plan::{
@@ -24,7 +24,8 @@ use crate::{KeyFilters, Leaves, batch};
 /// A boxed key and its slot, with the set half full and being doubled.
 const SET_BYTES_PER_ROW: usize = 72;
 
-pub(crate) fn open(plan: &Recursion, schema: SchemaRef, pipeline: &Pipeline) -> Result<Batches> {
+pub(crate) fn open(plan: &Recursion, output: SchemaRef, pipeline: &Pipeline) -> Result<Batches> {
+    let schema = plan.seed.schema();
     let resources = &pipeline.resources;
     let mut rounds = Rounds {
         rows: pipeline.first_input().open(&plan.seed)?,
@@ -34,8 +35,21 @@ pub(crate) fn open(plan: &Recursion, schema: SchemaRef, pipeline: &Pipeline) -> 
         rows_are_new: false,
         pipeline: pipeline.first_input().after(&plan.seed),
         schema,
+        number: 0,
     };
-    Ok(stream(move || rounds.next()))
+    if !plan.is_numbered {
+        return Ok(stream(move || rounds.next()));
+    }
+    let mut emitted = 0;
+    Ok(stream(move || {
+        let Some(batch) = rounds.next()? else { return Ok(None) };
+        let (first, count) = (emitted, batch.num_rows());
+        emitted += count as i64;
+        let mut columns = batch.columns().to_vec();
+        columns.push(Arc::new(Int64Array::from_value(rounds.number, count)));
+        columns.push(Arc::new(Int64Array::from_iter_values(first..emitted)));
+        batch_of(&output, columns, count).map(Some)
+    }))
 }
 
 struct Rounds {
@@ -43,6 +57,8 @@ struct Rounds {
     pipeline: Pipeline,
     schema: SchemaRef,
     step: Relation,
+    /// That of this round. The seed's is 0.
+    number: i64,
     /// The rest of this round, and what it has emitted so far.
     rows: Batches,
     round: RowStore,
@@ -87,6 +103,7 @@ impl Rounds {
             let previous = Arc::new(std::mem::replace(&mut self.round, next_round));
             self.rows = self.pipeline.with_previous_round(previous).open(&self.step)?;
             self.rows_are_new = false;
+            self.number += 1;
         }
     }
 }

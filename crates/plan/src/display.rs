@@ -110,6 +110,7 @@ fn describe(
         Relation::Recursion(recursion) => {
             (format!("Recursion{}", if recursion.distinct { " (distinct)" } else { "" }), names)
         }
+        Relation::InBlocks { .. } => ("In blocks".to_owned(), inputs[1].clone()),
         Relation::Write { .. } => ("Write".to_owned(), Names::default()),
     };
     nodes[position].text = line;

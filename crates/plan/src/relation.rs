@@ -30,7 +30,8 @@ pub struct SharedId(pub usize);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SourceId(pub u32);
 
-/// Only `Sort` creates an order, and only `Filter`, `Project`, `Limit`, `Window` and `Unnest` keep one.
+/// Only `Sort` creates an order, and `Filter`, `Project`, `Limit`, `Window` and `Unnest` keep one. `Union`,
+/// `Recursion` and `InBlocks` give their parts one after another, each in its own order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Relation {
     Scan(Scan),
@@ -51,7 +52,7 @@ pub enum Relation {
         source: SourceId,
         types: Vec<DataType>,
     },
-    /// Only in the step of a `Recursion`: the rows that the last round produced.
+    /// In the step of a `Recursion`, the rows that the last round produced. In the body of `InBlocks`, the block.
     PreviousRound {
         types: Vec<DataType>,
     },
@@ -91,6 +92,11 @@ pub enum Relation {
     /// `UNION ALL` of one or more inputs of the same types.
     Union(Vec<Relation>),
     Recursion(Box<Recursion>),
+    /// Runs `body` for one block of the input's rows after another, so the input is read only as far as needed.
+    InBlocks {
+        input: Box<Relation>,
+        body: Box<Relation>,
+    },
     /// Writes data files, and emits one `BinaryView` description of each, to be committed.
     Write {
         input: Box<Relation>,
@@ -142,6 +148,8 @@ pub struct Recursion {
     pub seed: Relation,
     pub step: Relation,
     pub distinct: bool,
+    /// Whether it adds two `Int64` columns: the number of each row's round, and that of the row among all.
+    pub is_numbered: bool,
 }
 
 /// Serves both `inputs` and `inputs_mut`.
@@ -159,6 +167,7 @@ macro_rules! inputs {
             Self::Shortlist(shortlist) => vec![& $($mutable)? shortlist.input],
             Self::Union(inputs) => inputs.$iterate().collect(),
             Self::Recursion(recursion) => vec![& $($mutable)? recursion.seed, & $($mutable)? recursion.step],
+            Self::InBlocks { input, body } => vec![& $($mutable)? **input, & $($mutable)? **body],
         }
     };
 }
@@ -219,7 +228,11 @@ impl Relation {
             }
             Self::Shortlist(shortlist) => shortlist.input.types(),
             Self::Union(inputs) => inputs[0].types(),
-            Self::Recursion(recursion) => recursion.seed.types(),
+            Self::Recursion(recursion) => {
+                let numbers = vec![DataType::Int64; if recursion.is_numbered { 2 } else { 0 }];
+                [recursion.seed.types(), numbers].concat()
+            }
+            Self::InBlocks { body, .. } => body.types(),
             Self::Write { .. } => vec![DataType::BinaryView],
         }
     }

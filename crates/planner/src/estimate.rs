@@ -117,6 +117,7 @@ impl StageGraph {
             Relation::Sort { limit: Some(rows), .. } | Relation::Limit { fetch: Some(rows), .. } => {
                 input().at_most(*rows as f64)
             }
+            Relation::InBlocks { .. } => Estimate::union(&inputs[..1], relation.types().len()),
             Relation::Union(_) | Relation::Recursion(_) => Estimate::union(inputs, relation.types().len()),
             _ => inputs.first().cloned().unwrap_or(Estimate::of(1)),
         }

@@ -133,6 +133,7 @@ impl Lowering {
             Operator::Join { .. } => self.join(node, needed),
             Operator::Union(_) | Operator::Recursion { .. } => self.union(node),
             Operator::Window { .. } => self.window(node, &below),
+            Operator::InBlocks(_) => self.in_blocks(node, needed),
             _ => {
                 let (operator, [input]) = node.into_parts();
                 let input = self.node(input, &below)?;
@@ -254,20 +255,30 @@ impl Lowering {
         let (Operator::Union(columns) | Operator::Recursion { columns, .. }) = &node.operator else {
             unreachable!("only unions and recursions come here");
         };
-        let layout = Layout(columns.iter().map(|(column, _)| *column).collect());
+        let layout = Layout(node.operator.defines());
         let inputs = node.inputs.into_iter().enumerate().map(|(index, node)| {
             self.output(Output { node, columns: columns.iter().map(|(_, sources)| sources[index]).collect() })
         });
         let mut inputs: Vec<_> = inputs.try_collect()?;
         let relation = match node.operator {
-            Operator::Recursion { distinct, .. } => Relation::Recursion(Box::new(Recursion {
+            Operator::Recursion { distinct, numbers, .. } => Relation::Recursion(Box::new(Recursion {
                 step: inputs.remove(1),
                 seed: inputs.remove(0),
                 distinct,
+                is_numbered: numbers.is_some(),
             })),
             _ => Relation::Union(inputs),
         };
         Ok(Lowered { relation, layout })
+    }
+
+    fn in_blocks(&mut self, node: Node, needed: &ColumnSet) -> Result<Lowered> {
+        let (Operator::InBlocks(columns), [input, body]) = node.into_parts() else {
+            unreachable!("only blocks come here");
+        };
+        let input = Box::new(self.output(Output { node: input, columns })?);
+        let Lowered { relation, layout } = self.node(body, needed)?;
+        Ok(Lowered { relation: Relation::InBlocks { input, body: Box::new(relation) }, layout })
     }
 
     fn window(&mut self, node: Node, below: &ColumnSet) -> Result<Lowered> {

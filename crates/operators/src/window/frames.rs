@@ -72,7 +72,7 @@ enum Bound {
     PartitionEnd,
     Rows { distance: i128 },
     Groups { distance: i128, search: Search },
-    Range { key: SortKey, offset: ScalarValue, after: bool, is_end: bool, search: Search },
+    Range { key: SortKey, offset: ScalarValue, after: bool, is_end: bool, search: Search, latest: usize },
 }
 
 impl Bound {
@@ -89,7 +89,7 @@ impl Bound {
             (None, ..) => 0,
             (Some(offset), FrameUnits::Range, &[key]) if !offset.is_null() => {
                 let search = Search::new(derived.add(Column::Coordinate(key)));
-                return Ok(Self::Range { key, offset: offset.clone(), after, is_end, search });
+                return Ok(Self::Range { key, offset: offset.clone(), after, is_end, search, latest: 0 });
             }
             (Some(ScalarValue::UInt64(Some(count))), FrameUnits::Rows | FrameUnits::Groups, _) => {
                 i128::from(*count)
@@ -123,7 +123,7 @@ impl Bound {
                 let targets = search.values_in(current).iter().map(|group| group + *distance);
                 search.find_each(targets, current, tape)
             }
-            Self::Range { key, offset, after, is_end, search } => {
+            Self::Range { key, offset, after, is_end, search, latest } => {
                 let targets = shifted(current.batch.column(key.column), *key, offset, *after, *is_end)?;
                 // No coordinate is past the greatest, which only nulls have.
                 let past_nulls: Vec<_> =
@@ -131,9 +131,13 @@ impl Bound {
                 let targets = targets.into_iter().map(|target| target.saturating_add(i128::from(*is_end)));
                 let rows =
                     search.find_each(targets, current, tape)?.into_iter().zip(partitions).zip(past_nulls);
-                Ok(rows
-                    .map(|((row, partition), past_nulls)| if past_nulls { partition.end } else { row })
-                    .collect())
+                // A month before 31 March 01:00 is earlier than one before 30 March 23:00. As in PostgreSQL,
+                // a bound never moves back.
+                let advance = |((row, partition), past_nulls): ((usize, &Range<usize>), bool)| {
+                    *latest = if past_nulls { partition.end } else { row.max(*latest) };
+                    *latest
+                };
+                Ok(rows.map(advance).collect())
             }
         }
     }

@@ -17,7 +17,7 @@ use std::ops::Range;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
-use crossdock_plan::{Batches, Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction, batch_of};
+use crossdock_plan::{BATCH_ROWS, Batches, Exclusion, Frame, FrameBound, FrameUnits, Literal, Window, WindowCall, WindowFunction, batch_of};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use datafusion_common::ScalarValue;
@@ -39,8 +39,11 @@ pub(crate) fn open(
     let mut derived = Derived::new(plan);
     let calls =
         plan.calls.iter().map(|call| Call::new(call, &mut derived, resources)).collect::<Result<_>>()?;
+    let rows_ahead = plan.calls.iter().try_fold(0, |most, call| Some(rows_ahead(call)?.max(most)));
+    let limit_bytes = batch::batch_bytes(resources) / 2;
+    let is_eager = rows_ahead.is_some() && plan.partition.is_empty() && plan.order.is_empty();
     let mut window = Windowing {
-        input: batch::evened(input, batch::batch_bytes(resources) / 2),
+        input: if is_eager { batch::evened_gradually(input, limit_bytes) } else { batch::evened(input, limit_bytes) },
         arguments: Computation::new(&derived.arguments(), resources)?,
         tape: Tape::new(derived.schema(), resources),
         derived,
@@ -50,28 +53,36 @@ pub(crate) fn open(
         partition_starts: VecDeque::new(),
         next_row: 0,
         early_rows: 0,
-        looks_only_back: plan.calls.iter().all(looks_only_back),
+        rows_ahead,
         variable_answers: plan.calls.iter().filter(|call| !call.data_type().is_primitive()).count(),
     };
     Ok(stream(move || window.next()))
 }
 
-fn looks_only_back(call: &WindowCall) -> bool {
+/// How many rows past its own a row's answer may depend on. `None` if it may be all that follow.
+fn rows_ahead(call: &WindowCall) -> Option<usize> {
     let Frame { units, end, exclusion, .. } = &call.frame;
-    let ends_here = *units == FrameUnits::Rows
-        && matches!(end, FrameBound::CurrentRow | FrameBound::Preceding(_))
-        && exclusion.is_none();
-    match &call.function {
-        // The batches of a result that grows are sized by the length of the whole partition.
-        WindowFunction::Aggregate(aggregate) => ends_here && aggregate.data_type.is_primitive(),
-        WindowFunction::Positional { function, arguments, .. } => match function.as_str() {
-            "row_number" => true,
-            "lag" => arguments
-                .get(1)
-                .is_none_or(|distance| matches!(distance.as_literal(), Some(ScalarValue::Int64(Some(0..))))),
-            "first_value" | "last_value" | "nth_value" => ends_here,
-            _ => false,
-        },
+    let in_frame = match end {
+        _ if *units != FrameUnits::Rows || exclusion.is_some_and(|rows| rows != Exclusion::CurrentRow) => None,
+        FrameBound::CurrentRow | FrameBound::Preceding(_) => Some(0),
+        FrameBound::Following(Literal(ScalarValue::UInt64(Some(rows)))) => usize::try_from(*rows).ok(),
+        _ => None,
+    };
+    let WindowFunction::Positional { function, arguments, ignore_nulls, .. } = &call.function else {
+        return in_frame;
+    };
+    match function.as_str() {
+        "row_number" => Some(0),
+        "lag" | "lead" => {
+            let distance = match arguments.get(1) {
+                Some(distance) => i64::try_from(distance.as_literal()?.clone()).ok()?,
+                None => 1,
+            };
+            let ahead = if function == "lag" { distance.checked_neg()? } else { distance };
+            usize::try_from(ahead.max(0)).ok().filter(|&ahead| ahead == 0 || !ignore_nulls)
+        }
+        "first_value" | "last_value" | "nth_value" => in_frame,
+        _ => None,
     }
 }
 
@@ -129,9 +140,10 @@ struct Windowing {
     /// From the partition of `next_row` on. Once the input has ended, its length is the last of them.
     partition_starts: VecDeque<usize>,
     next_row: usize,
-    /// Whether rows can be answered before their partition ends, which that of a recursion may never do.
-    looks_only_back: bool,
-    /// The rows that are answered so. It doubles each time, since an aggregate starts afresh when its partition grows.
+    /// If it is known, rows can be answered before their partition ends, which that of a recursion may never do.
+    rows_ahead: Option<usize>,
+    /// The rows that are answered so. Past the first batch it doubles each time, since an aggregate starts afresh
+    /// when its partition grows.
     early_rows: usize,
     /// How many of the calls give strings or nested values.
     variable_answers: usize,
@@ -150,8 +162,9 @@ impl Windowing {
             let (extended, starts) = self.derived.extend(&batch, arguments)?;
             self.partition_starts.extend(starts.set_indices().map(|row| self.tape.end() + row));
             self.tape.push(extended)?;
-            if self.looks_only_back && self.tape.end() >= 2 * self.early_rows {
-                self.early_rows = self.tape.end();
+            let known_rows = self.rows_ahead.map_or(0, |ahead| self.tape.end().saturating_sub(ahead));
+            if known_rows <= BATCH_ROWS || known_rows >= 2 * self.early_rows {
+                self.early_rows = known_rows;
             }
         }
         let current = self.take_current()?;
@@ -164,15 +177,19 @@ impl Windowing {
     }
 
     fn is_ready(&self) -> bool {
-        let last_start = self.partition_starts.back().copied().unwrap_or(0);
         self.next_row < self.tape.end()
-            && (self.next_row < self.early_rows || self.tape.rows_of_block(self.next_row).end <= last_start)
+            && (self.next_row < self.early_rows || self.tape.rows_of_block(self.next_row).end <= self.last_start())
+    }
+
+    /// The rows before this one are in partitions that have ended.
+    fn last_start(&self) -> usize {
+        self.partition_starts.back().copied().unwrap_or(0)
     }
 
     fn take_current(&mut self) -> Result<Current> {
         let (block_start, block) = self.tape.block(self.next_row)?;
         let first_row = self.next_row;
-        let mut end = block_start + block.num_rows();
+        let mut end = (block_start + block.num_rows()).min(self.early_rows.max(self.last_start()));
         if self.calls.iter().any(|call| matches!(call, Call::Aggregate(call) if call.result_grows())) {
             end = first_row + self.rows_with_growing_results(end);
         }
@@ -195,7 +212,8 @@ impl Windowing {
 
     /// How many rows to answer at once, when each answer may be as large as its partition.
     fn rows_with_growing_results(&self, end: usize) -> usize {
-        let bounds = self.partition_starts.iter().zip(self.partition_starts.iter().skip(1));
+        let ends = self.partition_starts.iter().copied().skip(1).chain([self.tape.end()]);
+        let bounds = self.partition_starts.iter().zip(ends);
         let longest = bounds.take_while(|&(&start, _)| start < end).map(|(start, next)| next - start).max();
         let row_bytes = self.variable_answers * longest.unwrap_or(1) * aggregate::kept_row_bytes(&self.tape);
         batch::rows_within(batch::batch_bytes(&self.resources), row_bytes, 1).min(end - self.next_row)

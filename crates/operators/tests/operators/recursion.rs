@@ -24,6 +24,7 @@ fn reachable(distinct: bool) -> Relation {
         seed: scan(0, &[Int64]),
         step: Relation::Join(Box::new(step)),
         distinct,
+        is_numbered: false,
     }))
 }
 

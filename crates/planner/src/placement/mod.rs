@@ -57,7 +57,7 @@ impl StageGraph {
             Relation::Sort { .. } => self.place_sort(relation),
             Relation::Limit { input, skip, fetch } => self.place_limit(input, *skip, *fetch),
             Relation::Union(inputs) => self.place_union(inputs),
-            Relation::Recursion(_) => self.place_in_one_task(relation),
+            Relation::Recursion(_) | Relation::InBlocks { .. } => self.place_in_one_task(relation),
         }
     }
 
@@ -112,6 +112,11 @@ impl StageGraph {
 
     /// Of a recursion, only the parts that do not depend on the previous round are distributed.
     fn place_in_one_task(&mut self, relation: &mut Relation) -> Option<Flow> {
+        if let Relation::InBlocks { input, body } = relation {
+            let input = if reads_series(input) { Some(Flow::single(0)) } else { self.place_in_one_task(input) };
+            let body = self.place_in_one_task(body);
+            return Some(side_by_side(&[input?, body?]));
+        }
         let loops = |node: &Relation| matches!(node, Relation::PreviousRound { .. } | Relation::Recursion(_));
         if !relation.nodes().any(loops) {
             let flow = self.place(relation)?;
@@ -120,6 +125,20 @@ impl StageGraph {
         let flows: Vec<_> =
             relation.inputs_mut().into_iter().map(|input| self.place_in_one_task(input)).collect();
         Some(side_by_side(&flows.into_iter().collect::<Option<Vec<_>>>()?))
+    }
+}
+
+/// Whether `relation` is made from series and constants alone, so that one task can produce just its first rows.
+fn reads_series(relation: &Relation) -> bool {
+    match relation {
+        Relation::Series { .. } | Relation::Values(_) => true,
+        Relation::Filter { .. }
+        | Relation::Project { .. }
+        | Relation::Unnest { .. }
+        | Relation::Window(_)
+        | Relation::Limit { .. }
+        | Relation::Union(_) => relation.inputs().into_iter().all(reads_series),
+        _ => false,
     }
 }
 

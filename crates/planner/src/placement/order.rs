@@ -5,7 +5,7 @@
 
 use crossdock_plan::{Partitioning, Relation};
 
-use super::take;
+use super::{reads_series, take};
 use crate::StageGraph;
 use crate::flow::{Flow, Spread};
 
@@ -43,6 +43,10 @@ impl StageGraph {
         skip: u64,
         fetch: Option<u64>,
     ) -> Option<Flow> {
+        // A window would have the whole series gathered for it first.
+        if fetch.is_some() && reads_series(input) && input.nodes().any(|node| matches!(node, Relation::Window(_))) {
+            return Some(Flow::single(0));
+        }
         let flow = self.place(input)?;
         let Some(fetch) = fetch else { return self.gather(input, flow) };
         let needed = skip.saturating_add(fetch);

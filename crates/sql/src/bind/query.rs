@@ -118,8 +118,11 @@ impl Binder<'_> {
 
     pub(super) fn unite(&mut self, inputs: Vec<Output>, all: bool) -> Result<Output> {
         let inputs = sets::align(&mut self.tree.columns, inputs, "UNION")?;
+        if all {
+            return Ok(sets::union_all(&mut self.tree, inputs));
+        }
         let Output { node, columns } = self.tree.columns.union(inputs);
-        Ok(Output { node: if all { node } else { node.distinct(&columns) }, columns })
+        Ok(Output { node: node.distinct(&columns), columns })
     }
 
     /// `VALUES`. Each column has the type that is `wanted`, or else the one that fits all its values.

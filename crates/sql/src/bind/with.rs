@@ -76,10 +76,12 @@ impl Binder<'_> {
             // With a single reader, materialising changes nothing that can be seen.
             let rows = if output.node.can_be_shared() {
                 let mut order = output.node.order().to_vec();
-                if !order.is_empty() && may_be_read_again(&identifier(&table.alias.name), scope) {
+                let may_tie = order.last().is_some_and(|key| !self.tree.columns.is_ordinal(Column(key.column)));
+                if may_tie && may_be_read_again(&identifier(&table.alias.name), scope) {
                     // Each reader would settle ties in its own way. Those that ignore the order prune this.
-                    order =
-                        vec![ascending(self.tree.columns.number_rows(&mut output.node, Vec::new(), order))];
+                    let number = self.tree.columns.number_rows(&mut output.node, Vec::new(), order);
+                    self.tree.columns.mark_as_ordinal(number);
+                    order = vec![ascending(number)];
                 }
                 output.columns.extend(order.iter().map(|key| Column(key.column)));
                 let materialized = table.materialized == Some(ast::CteAsMaterialized::Materialized);
@@ -123,11 +125,14 @@ impl Binder<'_> {
         let mut output = match &mut table.rows {
             Rows::Shared { id, order } => {
                 let Output { node, mut columns } = self.tree.read_shared(*id);
-                let keys = order.iter().zip(columns.split_off(table.column_names.len()));
-                Output {
-                    node: node.sort(keys.map(|(key, column)| SortKey { column: column.0, ..*key }).collect()),
-                    columns,
+                let mut keys = Vec::new();
+                for (key, column) in order.iter().zip(columns.split_off(table.column_names.len())) {
+                    if self.tree.columns.is_ordinal(Column(key.column)) {
+                        self.tree.columns.mark_as_ordinal(column);
+                    }
+                    keys.push(SortKey { column: column.0, ..*key });
                 }
+                Output { node: node.sort(keys), columns }
             }
             Rows::Correlated { is_repeatable: false, is_read: true, .. } => {
                 return Err(unsupported(
@@ -190,11 +195,12 @@ impl Binder<'_> {
         let inputs = [convert(seed)?, convert(rows)?];
         let sources = self.tree.columns.union_columns(&inputs);
         let columns = sources.iter().map(|(column, _)| *column).collect();
+        let numbers = [self.tree.columns.add(DataType::Int64), self.tree.columns.add_ordinal()];
         let node = Node {
-            operator: Operator::Recursion { columns: sources, distinct: !all },
+            operator: Operator::Recursion { columns: sources, distinct: !all, numbers: Some(numbers) },
             inputs: inputs.map(|input| input.node).into(),
         };
-        let mut output = Output { node, columns };
+        let mut output = Output { node: node.sort(numbers.map(ascending).into()), columns };
         self.note_scales(&mut output, scales);
         Ok(Named { output, names })
     }

@@ -10,13 +10,18 @@ use crate::tree::{Column, Node, Operator};
 const MAX_ROWS: u64 = 100_000;
 
 pub fn limit_inputs(mut node: Node) -> Node {
+    limit_input(&mut node);
+    node.map_inputs(limit_inputs)
+}
+
+/// Takes one step, if `node` is a limit.
+pub fn limit_input(node: &mut Node) {
     if let Operator::Limit { skip, fetch: Some(fetch) } = node.operator
         && let rows @ ..=MAX_ROWS = skip.saturating_add(fetch)
         && let Node { operator: Operator::Sort(keys), inputs } = below_maps(&mut node.inputs[0])
     {
         limit_below(&mut inputs[0], keys, rows);
     }
-    node.map_inputs(limit_inputs)
 }
 
 fn below_maps(node: &mut Node) -> &mut Node {

@@ -10,6 +10,7 @@ mod existence;
 mod filters;
 mod first_rows;
 mod join_order;
+mod long_inputs;
 mod large_partitions;
 mod ordered_sets;
 mod outer_rows;
@@ -34,14 +35,15 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     prune::prune(tree);
     if tree.outputs().any(|output| recursion_limits::has_correlated_recursion(&output.node)) {
         // It may never end for an outer row that is not wanted, so filters and limits must reach those rows first.
-        sharing::inline(tree, |node| {
+        sharing::inline(tree, |_, node| {
             recursion_limits::has_correlated_recursion(node) && !node.is_unrepeatable()
         })?;
         each_output(tree, |node, _| first_rows::limit_inputs(node));
         each_output(tree, recursion_limits::stop_at_limits);
     }
+    long_inputs::read_only_as_needed(tree)?;
     decorrelate::decorrelate(tree)?;
-    sharing::inline(tree, |_| true)?;
+    sharing::inline(tree, |_, _| true)?;
     // What a needless sort reads would keep filters from moving down.
     prune::prune(tree);
     each_output(tree, sorts::drop_needless_sorts);

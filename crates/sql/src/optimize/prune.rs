@@ -47,8 +47,9 @@ impl Pruning<'_> {
         }
         self.needed.extend(node.operator.reads());
         let ordered = match node.operator {
-            Operator::Limit { .. } => true,
-            Operator::Filter(_) | Operator::Map(_) | Operator::Unnest(_) | Operator::Barrier => ordered,
+            Operator::Limit { .. } | Operator::InBlocks(_) => true,
+            Operator::Filter(_) | Operator::Map(_) | Operator::Unnest(_) | Operator::Barrier | Operator::Union(_) => ordered,
+            Operator::Recursion { numbers, .. } => ordered || numbers.is_some(),
             Operator::Window { ref partition, ref order, ref calls }
                 if partition.is_empty() && order.is_empty() =>
             {
@@ -80,6 +81,7 @@ impl Pruning<'_> {
             Operator::Aggregate { calls, .. } => calls.retain(|(column, _)| needed(column)),
             Operator::Window { calls, .. } => calls.retain(|(column, _)| needed(column)),
             Operator::Union(columns) => columns.retain(|(column, _)| needed(column)),
+            Operator::Recursion { numbers, .. } => *numbers = numbers.filter(|numbers| numbers.iter().any(needed)),
             _ => {}
         }
     }

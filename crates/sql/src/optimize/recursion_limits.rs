@@ -38,6 +38,7 @@ fn stop_after(node: &mut Node, rows: u64, mut conditions: Vec<Expression>, colum
                 |column| added.iter().find(|(added, _)| *added == column).map(|(_, value)| value.clone());
             conditions = conditions.iter().map(|condition| condition.substituted(&value_of)).collect();
         }
+        Operator::Sort(keys) if is_by_round(&node.inputs[0], Column(keys[0].column)) => {}
         Operator::Recursion { .. }
             if !node.free().is_empty() && !conditions.iter().any(Expression::is_volatile) =>
         {
@@ -49,6 +50,10 @@ fn stop_after(node: &mut Node, rows: u64, mut conditions: Vec<Expression>, colum
     if conditions.iter().all(|condition| condition.size() <= crate::limits::MAX_EXPRESSION_SIZE) {
         stop_after(&mut node.inputs[0], rows, conditions, columns);
     }
+}
+
+fn is_by_round(node: &Node, key: Column) -> bool {
+    node.nodes().any(|node| matches!(node.operator, Operator::Recursion { numbers: Some([round, _]), .. } if round == key))
 }
 
 /// Besides its rows, each round hands the next a *tally*: how many rows have been found, and in how many rounds.

@@ -35,13 +35,13 @@ pub fn readers_first(tree: &Tree) -> Vec<SharedId> {
 }
 
 /// Only a definition that `may_copy` allows is considered.
-pub fn inline(tree: &mut Tree, may_copy: impl Fn(&Node) -> bool) -> Result<()> {
+pub fn inline(tree: &mut Tree, may_copy: impl Fn(SharedId, &Node) -> bool) -> Result<()> {
     let live = readers_first(tree);
     let nodes = live.iter().map(|id| &tree.shared[id.0].output.node).chain([&tree.root.node]);
     let mut readers: HashMap<SharedId, usize> = HashMap::new();
     for node in nodes {
-        // The step of a recursion runs many times.
-        let steps = node.nodes().filter(|node| matches!(node.operator, Operator::Recursion { .. }));
+        // The step of a recursion runs many times, and so does what is run in blocks.
+        let steps = node.nodes().filter(|node| matches!(node.operator, Operator::Recursion { .. } | Operator::InBlocks(_)));
         let repeated = steps.flat_map(|recursion| shared_reads(&recursion.inputs[1]));
         shared_reads(node).chain(repeated).for_each(|id| *readers.entry(id).or_default() += 1);
     }
@@ -50,7 +50,7 @@ pub fn inline(tree: &mut Tree, may_copy: impl Fn(&Node) -> bool) -> Result<()> {
         let mut output = std::mem::take(&mut tree.shared[id.0].output);
         copy_in(&mut output, &copied, tree)?;
         let pays = readers[&id] == 1 || is_cheap(&output.node);
-        if pays && !tree.shared[id.0].materialized && may_copy(&output.node) {
+        if pays && !tree.shared[id.0].materialized && may_copy(id, &output.node) {
             copied.insert(id, output);
         } else {
             tree.shared[id.0].output = output;

@@ -1,7 +1,8 @@
 //! Removes the sorts of rows that arrive in order already.
 //!
 //! Every order that a query can observe is stated by a `Sort`: that of an array's elements, of a series, of
-//! `VALUES`, and of a sorted subquery after a window. So rewrites need to respect nothing else. Most of those
+//! `VALUES`, of a recursion, of `UNION ALL`, and of a sorted subquery after a window.
+//! So rewrites need to respect nothing else. Most of those
 //! sorts turn out to have nothing to do, because the operators below them keep their rows in order.
 
 use arrow::array::AsArray;
@@ -9,13 +10,23 @@ use arrow::datatypes::Int64Type;
 use crossdock_plan::{SortKey, WindowCall};
 
 use crate::tree::{
-    Column, Columns, Node, Operator, Scalar, Source, ascending, depends_on_order, follows_arrival, ranking,
+    Column, Columns, Node, Operator, Source, ascending, depends_on_order, follows_arrival, ranking, scalar,
 };
 
 pub fn drop_needless_sorts(node: Node, columns: &mut Columns) -> Node {
-    node.rewrite(&mut |mut node| match &node.operator {
-        Operator::Sort(keys) if arrives_sorted(&node.inputs[0], keys, columns) => node.inputs.remove(0),
-        _ => node,
+    node.rewrite(&mut |mut node| {
+        match &mut node.operator {
+            Operator::Sort(keys) if arrives_sorted(&node.inputs[0], keys, columns) => return node.inputs.remove(0),
+            Operator::Window { partition, order, calls }
+                if partition.is_empty()
+                    && calls.iter().all(|(number, _)| columns.is_ordinal(*number))
+                    && arrives_sorted(&node.inputs[0], order, columns) =>
+            {
+                order.clear()
+            }
+            _ => {}
+        }
+        node
     })
 }
 
@@ -39,7 +50,7 @@ pub fn collect_in_arrival_order(node: Node, columns: &mut Columns) -> Node {
 }
 
 /// Whether the operators give the rows of `node` in the order of `keys`, whatever rewrites are still to come.
-fn arrives_sorted(node: &Node, keys: &[SortKey], columns: &Columns) -> bool {
+pub fn arrives_sorted(node: &Node, keys: &[SortKey], columns: &Columns) -> bool {
     if keys.is_empty() || node.has_exactly_one_row() {
         return true;
     }
@@ -54,14 +65,17 @@ fn arrives_sorted(node: &Node, keys: &[SortKey], columns: &Columns) -> bool {
         Operator::Sort(own) => own.starts_with(keys),
         Operator::Filter(_) | Operator::Barrier | Operator::Limit { .. } => input_is_sorted(keys),
         Operator::Map(added) => {
-            let original = |key: &SortKey| {
-                let copied = added.iter().find(|(column, _)| column.0 == key.column);
-                let column =
-                    copied.and_then(|(_, value)| value.identity()).map_or(key.column, |column| column.0);
-                SortKey { column, ..*key }
+            let original = |key: &SortKey| match added.iter().find(|(column, _)| column.0 == key.column) {
+                Some((_, value)) if value.as_literal().is_some() => None,
+                Some((_, value)) => Some(SortKey { column: value.as_column().unwrap_or(key.column), ..*key }),
+                None => Some(*key),
             };
-            input_is_sorted(&keys.iter().map(original).collect::<Vec<_>>())
+            input_is_sorted(&keys.iter().filter_map(original).collect::<Vec<_>>())
         }
+        Operator::Recursion { numbers: Some(numbers), .. } => {
+            keys.iter().all(|key| numbers.iter().any(|&number| *key == ascending(number)))
+        }
+        Operator::Union(sources) => branches_arrive_sorted(sources, &node.inputs, keys, columns),
         Operator::Unnest(lists) => {
             let is_place = |key: &SortKey| {
                 lists.iter().any(|&(list, _)| columns.is_ordinal(list) && *key == ascending(list))
@@ -88,6 +102,26 @@ fn arrives_sorted(node: &Node, keys: &[SortKey], columns: &Columns) -> bool {
         }
         _ => false,
     }
+}
+
+/// Whether the first key is the number of the branch, and each branch is sorted by the others.
+fn branches_arrive_sorted(
+    sources: &[(Column, Vec<Column>)],
+    branches: &[Node],
+    keys: &[SortKey],
+    columns: &Columns,
+) -> bool {
+    let is_sorted = |(index, branch): (usize, &Node)| -> Option<bool> {
+        let own = |key: &SortKey| {
+            let (_, sources) = sources.iter().find(|(column, _)| column.0 == key.column)?;
+            Some(SortKey { column: sources[index].0, ..*key })
+        };
+        let keys: Vec<_> = keys.iter().map(own).collect::<Option<_>>()?;
+        let Operator::Map(added) = &branch.operator else { return None };
+        let is_numbered = added.contains(&(Column(keys[0].column), scalar::bigint(index as i64)));
+        Some(is_numbered && !keys[0].descending && arrives_sorted(branch, &keys[1..], columns))
+    };
+    branches.iter().enumerate().all(|branch| is_sorted(branch) == Some(true))
 }
 
 /// The direction in which a column of `source` is sorted, if it is.

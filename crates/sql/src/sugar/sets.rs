@@ -1,10 +1,17 @@
 //! `UNION`, `INTERSECT` and `EXCEPT`, `DISTINCT ON` and `WITH TIES`.
 
+use std::collections::HashSet;
+
+use arrow::datatypes::DataType;
 use crossdock_plan::{Expression, JoinKind, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
+use itertools::Itertools;
 
-use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, scalar};
+use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, Tree, ascending, scalar};
 use crate::typing;
+
+/// From about this size on, PostgreSQL too reads the branches of a `UNION ALL` side by side.
+const MAX_ROWS_IN_TURN: u64 = 200_000;
 
 /// Gives the inputs' columns the same types.
 pub fn align(columns: &mut Columns, inputs: Vec<Output>, construct: &str) -> Result<Vec<Output>> {
@@ -31,6 +38,65 @@ pub fn literal_behind(output: &Output, position: usize) -> Option<Expression> {
     let Operator::Map(added) = &output.node.operator else { return None };
     let (_, value) = added.iter().find(|(column, _)| *column == output.columns[position])?;
     (typing::is_untyped(value) && value.reads_nothing()).then(|| value.clone())
+}
+
+/// Gives the branches in turn, each in its own order. That is not stated if one is large and has no order,
+/// since restoring it would take a sort in which nearly all rows tie.
+pub fn union_all(tree: &mut Tree, mut inputs: Vec<Output>) -> Output {
+    let is_worth_stating = |input: &Output| {
+        !input.node.order().is_empty() || input.node.has_exactly_one_row() || reads_little(tree, &input.node)
+    };
+    if !inputs.iter().all(is_worth_stating) && inputs.iter().all(|input| input.node.free().is_empty()) {
+        return tree.columns.union(inputs);
+    }
+    let columns = &mut tree.columns;
+    // Branches whose keys agree in place, type and direction share a column. It is null in the other branches.
+    let slot_of = |columns: &Columns, place: usize, key: &SortKey| {
+        (place, columns.type_of(Column(key.column)).clone(), key.descending, key.nulls_first)
+    };
+    let slots = inputs.iter().flat_map(|input| input.node.order().iter().enumerate());
+    let slots = slots.map(|(place, key)| slot_of(columns, place, key)).unique();
+    let slots = slots.sorted_by_key(|slot| slot.0).collect_vec();
+    let mut keys = vec![(columns.add(DataType::Int64), Vec::new())];
+    keys.extend(slots.iter().map(|slot| (columns.add(slot.1.clone()), Vec::new())));
+    for (branch, input) in (0..).zip(&mut inputs) {
+        let values = slots.iter().map(|slot| {
+            let own = input.node.order().get(slot.0).filter(|key| slot_of(columns, slot.0, key) == *slot);
+            own.map_or_else(|| scalar::null(&slot.1), |key| columns.value(Column(key.column)))
+        });
+        let values = [scalar::bigint(branch)].into_iter().chain(values).collect_vec();
+        for ((_, sources), source) in keys.iter_mut().zip(columns.compute(&mut input.node, values)) {
+            sources.push(source);
+        }
+    }
+    let within = slots.iter().zip(&keys[1..]).map(|(&(_, _, descending, nulls_first), (column, _))| SortKey {
+        column: column.0,
+        descending,
+        nulls_first,
+    });
+    let order = [ascending(keys[0].0)].into_iter().chain(within).collect();
+    let mut union = columns.union(inputs);
+    if let Operator::Union(sources) = &mut union.node.operator {
+        sources.extend(keys);
+    }
+    Output { node: union.node.sort(order), ..union }
+}
+
+fn reads_little(tree: &Tree, node: &Node) -> bool {
+    let mut pending = vec![node];
+    let mut seen = HashSet::new();
+    let mut rows = 0_u64;
+    while let Some(node) = pending.pop() {
+        pending.extend(&node.inputs);
+        let Operator::Read { source, .. } = &node.operator else { continue };
+        match source {
+            Source::Table(table) => rows = rows.saturating_add(table.statistics.rows),
+            Source::Series { count, .. } => rows = rows.saturating_add(*count),
+            Source::Shared(id) if seen.insert(*id) => pending.push(&tree.shared[id.0].output.node),
+            _ => {}
+        }
+    }
+    rows <= MAX_ROWS_IN_TURN
 }
 
 /// `kind` is `Semi` for `INTERSECT` and `Anti` for `EXCEPT`. With `ALL`, the nth copy of a row

@@ -44,6 +44,10 @@ impl Columns {
         column
     }
 
+    pub fn mark_as_ordinal(&mut self, column: Column) {
+        self.ordinals.insert(column);
+    }
+
     pub fn is_ordinal(&self, column: Column) -> bool {
         self.ordinals.contains(&column)
     }

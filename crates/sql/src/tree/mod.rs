@@ -109,7 +109,12 @@ pub enum Operator {
     Recursion {
         columns: Vec<(Column, Vec<Column>)>,
         distinct: bool,
+        /// The number of each row's round, and its place among all the rows. Together they state its order.
+        numbers: Option<[Column; 2]>,
     },
+    /// Gives the rows of its second input, which reads these columns of one block of the first at a time, as
+    /// [`Source::PreviousRound`]. Neither input reads an enclosing query.
+    InBlocks(Vec<Column>),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -141,8 +146,11 @@ impl Operator {
             Self::Join { mark, .. } => mark.iter().copied().collect(),
             Self::Aggregate { calls, .. } => firsts(calls),
             Self::Window { calls, .. } => firsts(calls),
-            Self::Union(columns) | Self::Recursion { columns, .. } => firsts(columns),
-            Self::Filter(_) | Self::Sort(_) | Self::Barrier | Self::Limit { .. } => Vec::new(),
+            Self::Union(columns) => firsts(columns),
+            Self::Recursion { columns, numbers, .. } => {
+                firsts(columns).into_iter().chain(numbers.iter().flatten().copied()).collect()
+            }
+            Self::Filter(_) | Self::Sort(_) | Self::Barrier | Self::Limit { .. } | Self::InBlocks(_) => Vec::new(),
         }
     }
 
@@ -165,6 +173,7 @@ impl Operator {
                 read.extend(partition.iter().copied().chain(sorted(order)))
             }
             Self::Sort(keys) => read.extend(sorted(keys)),
+            Self::InBlocks(columns) => read.extend(columns),
             Self::Union(columns) | Self::Recursion { columns, .. } => {
                 read.extend(columns.iter().flat_map(|(_, sources)| sources));
             }
@@ -179,7 +188,11 @@ impl Operator {
         let rename_key =
             |key: &mut SortKey| key.column = renamed.get(&Column(key.column)).map_or(key.column, |new| new.0);
         self.expressions_mut().into_iter().for_each(|expression| expression.rename(renamed));
+        if let Self::Recursion { numbers, .. } = self {
+            numbers.iter_mut().flatten().for_each(rename);
+        }
         match self {
+            Self::InBlocks(columns) => columns.iter_mut().for_each(rename),
             Self::Read { columns, .. } => columns.iter_mut().for_each(|(column, _)| rename(column)),
             Self::Map(columns) | Self::Unnest(columns) => {
                 columns.iter_mut().for_each(|(column, _)| rename(column))
@@ -227,7 +240,7 @@ macro_rules! expressions {
                     WindowFunction::Positional { arguments, .. } => arguments.$iterate().chain(None),
                 })
                 .collect(),
-            Self::Read { .. } | Self::Barrier | Self::Sort(_) | Self::Limit { .. } | Self::Union(_) | Self::Recursion { .. } => vec![],
+            Self::Read { .. } | Self::Barrier | Self::Sort(_) | Self::Limit { .. } | Self::Union(_) | Self::Recursion { .. } | Self::InBlocks(_) => vec![],
         }
     };
 }
@@ -278,6 +291,7 @@ impl Node {
         let mut visible = match &self.operator {
             Operator::Aggregate { keys, .. } => keys.clone(),
             Operator::Union(_) | Operator::Recursion { .. } => Vec::new(),
+            Operator::InBlocks(_) => self.inputs[1].visible(),
             Operator::Join { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark, .. } => {
                 self.inputs[0].visible()
             }
@@ -420,7 +434,7 @@ impl Node {
     pub fn reads_a_round(&self) -> bool {
         match self.operator {
             Operator::Read { source: Source::PreviousRound, .. } => true,
-            Operator::Recursion { .. } => self.inputs[0].reads_a_round(),
+            Operator::Recursion { .. } | Operator::InBlocks(_) => self.inputs[0].reads_a_round(),
             _ => self.inputs.iter().any(Node::reads_a_round),
         }
     }

@@ -79,7 +79,14 @@ fn settled(mut node: Node, read: &ColumnSet) -> Node {
     let [input] = node.inputs.as_mut_slice() else { return node };
     let total = |order: &[SortKey], input: &Node| -> Vec<SortKey> {
         let rest = input.visible().into_iter().filter(|column| read.contains(column));
-        order.iter().copied().chain(rest.map(ascending)).unique_by(|key| key.column).collect()
+        // Two copies of a recursion agree on each row's round, but perhaps not on its place there.
+        let places = input.nodes().filter_map(|node| match node.operator {
+            Operator::Recursion { numbers: Some([_, place]), .. } => Some(place.0),
+            _ => None,
+        });
+        let places = places.collect_vec();
+        let keys = order.iter().copied().chain(rest.map(ascending));
+        keys.filter(|key| !places.contains(&key.column)).unique_by(|key| key.column).collect()
     };
     match &mut node.operator {
         Operator::Limit { .. } => {

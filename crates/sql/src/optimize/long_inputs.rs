@@ -1,0 +1,187 @@
+//! Lets a `LIMIT` end a recursion or a long series whose rows go through subqueries.
+//!
+//! A subquery is a join, after which a sort restores the order of the rows, and a correlated one may first collect
+//! the values of all of them. Either waits for the last row. So the limit is repeated below the joins if no row is
+//! dropped on the way. Otherwise the joins and the sort are run for one block of rows after another.
+
+use std::collections::HashSet;
+
+use crossdock_plan::{Expression, ExpressionKind, JoinKind, SharedId, SortKey};
+use crossdock_protocol::Result;
+
+use super::decorrelate::is_dependent;
+use super::{first_rows, sharing, sorts};
+use crate::tree::{Column, Node, Operator, Output, Source, Tree};
+
+/// A shorter series is soon sorted.
+const MIN_SERIES_ROWS: u64 = 1_000_000;
+
+pub fn read_only_as_needed(tree: &mut Tree) -> Result<()> {
+    let mut long = HashSet::new();
+    for id in sharing::readers_first(tree).into_iter().rev() {
+        if is_long(&tree.shared[id.0].output.node, &long) {
+            long.insert(id);
+        }
+    }
+    let mut limited = HashSet::new();
+    let mut is_concerned = find_limited(&tree.root.node, false, &long, &mut limited);
+    for id in sharing::readers_first(tree) {
+        is_concerned |= find_limited(&tree.shared[id.0].output.node, limited.contains(&id), &long, &mut limited);
+    }
+    if !is_concerned {
+        return Ok(());
+    }
+    sharing::inline(tree, |id, _| limited.contains(&id))?;
+    super::prune::prune(tree);
+    for id in sharing::readers_first(tree) {
+        let node = tree.shared[id.0].output.node.take();
+        tree.shared[id.0].output.node = visit(node, false, tree);
+    }
+    tree.root.node = visit(tree.root.node.take(), false, tree);
+    Ok(())
+}
+
+/// The inputs whose first rows are enough to give the first rows of `node`, sorts aside.
+fn streamed_inputs(node: &Node) -> usize {
+    match &node.operator {
+        Operator::Union(_) => node.inputs.len(),
+        Operator::Window { partition, order, .. } => usize::from(partition.is_empty() && order.is_empty()),
+        Operator::Limit { fetch: None, .. } | Operator::InBlocks(_) => 1,
+        _ => usize::from(takes_rows_singly(node)),
+    }
+}
+
+/// Whether the rows that `node` makes from one row of its first input do not depend on the others.
+fn takes_rows_singly(node: &Node) -> bool {
+    match node.operator {
+        Operator::Join { kind, .. } => kind != JoinKind::Full,
+        Operator::Map(_) | Operator::Filter(_) | Operator::Sort(_) | Operator::Unnest(_) | Operator::Barrier => true,
+        _ => false,
+    }
+}
+
+/// Whether `node` streams the rows of a recursion, of a long series, or of one of the `long` definitions.
+fn is_long(node: &Node, long: &HashSet<SharedId>) -> bool {
+    is_long_source(node, long) || node.inputs[..streamed_inputs(node)].iter().any(|input| is_long(input, long))
+}
+
+fn is_long_source(node: &Node, long: &HashSet<SharedId>) -> bool {
+    match &node.operator {
+        Operator::Recursion { .. } => true,
+        Operator::Read { source: Source::Series { count, .. }, .. } => *count >= MIN_SERIES_ROWS,
+        Operator::Read { source: Source::Shared(id), .. } => long.contains(id),
+        Operator::Unnest(lists) => node.inputs[0].nodes().all(is_tableless) && lists.iter().any(|(_, list)| is_series(list)),
+        _ => false,
+    }
+}
+
+fn is_tableless(node: &Node) -> bool {
+    !matches!(node.operator, Operator::Read { source: Source::Table(_) | Source::Shared(_), .. })
+}
+
+fn is_series(list: &Expression) -> bool {
+    match &list.kind {
+        ExpressionKind::Cast { .. } => is_series(&list.operands[0]),
+        ExpressionKind::Call { function, .. } => function == "series.part",
+        _ => false,
+    }
+}
+
+/// Whether only the first rows of that input are wanted, given whether that is so of `node`.
+fn is_limited(node: &Node, input: usize, is_node_limited: bool) -> bool {
+    match &node.operator {
+        Operator::Limit { fetch: Some(_), .. } => true,
+        _ => is_node_limited && input < streamed_inputs(node),
+    }
+}
+
+/// The inputs that run once. A correlated subquery and the step of a recursion do not.
+fn steady_inputs(node: &Node) -> usize {
+    let repeats = is_dependent(node) || matches!(node.operator, Operator::Recursion { .. } | Operator::InBlocks(_));
+    if repeats { 1 } else { node.inputs.len() }
+}
+
+/// Returns whether a limit is above a long source. Adds those that are definitions to `found`.
+fn find_limited(node: &Node, limited: bool, long: &HashSet<SharedId>, found: &mut HashSet<SharedId>) -> bool {
+    let mut is_found = limited && is_long_source(node, long);
+    if let Operator::Read { source: Source::Shared(id), .. } = node.operator {
+        found.extend(is_found.then_some(id));
+    }
+    for (index, input) in node.inputs[..steady_inputs(node)].iter().enumerate() {
+        is_found |= find_limited(input, is_limited(node, index, limited), long, found);
+    }
+    is_found
+}
+
+fn visit(mut node: Node, limited: bool, tree: &mut Tree) -> Node {
+    if matches!(node.operator, Operator::Limit { .. }) && is_long(&node.inputs[0], &HashSet::new()) {
+        first_rows::limit_input(&mut node);
+    }
+    if limited && is_long(&node, &HashSet::new()) {
+        run_in_blocks(&mut node, tree);
+    }
+    for index in 0..steady_inputs(&node) {
+        let limited = is_limited(&node, index, limited);
+        node.inputs[index] = visit(node.inputs[index].take(), limited, tree);
+    }
+    node
+}
+
+/// Does so if `node` is a sort that restores the order of the rows that went into some joins.
+fn run_in_blocks(node: &mut Node, tree: &mut Tree) -> Option<()> {
+    let Operator::Sort(keys) = node.operator.clone() else { return None };
+    let depth = depth_of_body(node)?;
+    let source = input_at(node, depth);
+    let visible = source.visible();
+    let order: Vec<_> = keys.iter().copied().take_while(|key| visible.contains(&Column(key.column))).collect();
+    // Rows that tie could be in two blocks, and the later keys would not be in order across those.
+    let has_no_ties = order.last().is_some_and(|key| tree.columns.is_ordinal(Column(key.column)));
+    if !(order.len() == keys.len() || has_no_ties) || !starts_in_order(source, &order, tree) {
+        return None;
+    }
+    let columns = visible.iter().copied().zip(0..).collect();
+    let block = Node { operator: Operator::Read { source: Source::PreviousRound, columns }, inputs: Vec::new() };
+    let input = Output { node: std::mem::replace(source, block).sort(order), columns: visible };
+    let input = input.copy(&mut tree.columns);
+    for level in 0..depth {
+        // An uncorrelated subquery is computed once, and has the same answer for every block.
+        if let [_, right] = &mut input_at(node, level).inputs[..]
+            && right.can_be_shared()
+        {
+            *right = tree.materialize(right.take());
+        }
+    }
+    *node = Node { operator: Operator::InBlocks(input.columns), inputs: vec![input.node, node.take()] };
+    Some(())
+}
+
+fn input_at(node: &mut Node, depth: usize) -> &mut Node {
+    (0..depth).fold(node, |node, _| &mut node.inputs[0])
+}
+
+/// How many operators, from `node` down, are to be run for each block. `None` if no join is among them.
+///
+/// Filters are included, since a block that waited for their rows might never be full. But a correlated subquery
+/// computes its outer rows twice, so nothing that is left to chance may be below a join.
+fn depth_of_body(mut node: &Node) -> Option<usize> {
+    let is_repeatable = |node: &Node| {
+        !node.operator.expressions().into_iter().any(Expression::is_volatile)
+            && node.inputs[1..].iter().all(|right| right.can_be_shared() || right.clone().settle_ties(&[]))
+    };
+    let (mut depth, mut has_join) = (0, false);
+    while takes_rows_singly(node) && !is_long_source(node, &HashSet::new()) && (!has_join || is_repeatable(node)) {
+        has_join |= matches!(node.operator, Operator::Join { .. });
+        depth += 1;
+        node = &node.inputs[0];
+    }
+    has_join.then_some(depth)
+}
+
+/// Whether `node` gives its rows in `order`, or will once its own joins are run in blocks.
+fn starts_in_order(node: &Node, order: &[SortKey], tree: &Tree) -> bool {
+    let below = depth_of_body(node).map(|depth| (0..depth).fold(node, |node, _| &node.inputs[0]));
+    match below {
+        Some(source) => starts_in_order(source, order, tree),
+        None => sorts::arrives_sorted(node, order, &tree.columns),
+    }
+}
