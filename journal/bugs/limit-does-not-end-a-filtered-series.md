@@ -1,12 +1,16 @@
 # A `LIMIT` does not end a long series that a subquery filters
 
-Hang. Open.
+Hang. Fixed.
 
-**How it showed.** `SELECT g FROM generate_series(1, 10000000000) g WHERE g NOT IN (SELECT ..) LIMIT 3` reads the whole series.
+**How it showed.** `SELECT g FROM generate_series(1, 10000000000) g WHERE g NOT IN (SELECT ..) LIMIT 3` read the whole series.
 
 **Cause.** The series' order is restored by a sort after the subquery's join. Before that sort was added, the query ended at once, but
 its order held only by luck.
 
-**Fix.** None was tried. The planner would have to promise that a join keeps the order of its probe side.
+**Fix.** Below a limit, the joins and the sort are run for one block of rows after another, each four times as large as the last
+(`optimize/long_inputs.rs`). If no row can be dropped on the way, the limit is repeated below the joins instead. A join that keeps its order
+would not have been enough, since a correlated subquery may first collect the values of all outer rows.
 
-**Test.** `tests/known_issues/test_queries.py::test_a_limit_ends_a_long_query_above_a_subquery`
+**Cost.** One task runs the blocks, so a limit that needs most of a series of millions of rows is slower than it was. Plans have a new operator.
+
+**Test.** `tests/test_long_inputs.py`

@@ -1,13 +1,17 @@
 # The order of a recursion or a `UNION ALL` is lost at a subquery
 
-Wrong answer. Open.
+Wrong answer. Fixed.
 
-**How it showed.** `SELECT n, (SELECT name FROM items WHERE id = n) FROM steps` does not give the rounds of a recursion in turn, nor the
-branches of a `UNION ALL`. SQL promises no order there, but PostgreSQL keeps it, and a `string_agg` shows the difference.
+**How it showed.** `SELECT n, (SELECT name FROM items WHERE id = n) FROM steps` did not give the rounds of a recursion in turn, nor the
+branches of a `UNION ALL`. SQL promises no order there, but PostgreSQL keeps it, and a `string_agg` shows the difference. A branch's own
+`ORDER BY` was dropped too, and a correlated `.. UNION ALL SELECT 'default' LIMIT 1` could pick the default.
 
 **Cause.** The subquery is a join, and only an order that the plan states is restored after one.
 
-**Fix.** None was tried. Stating this order would put a sort above every such join, and a `LIMIT` could then no longer end an endless
-recursion that is filtered by a subquery. Give the recursion a depth, and sort by it.
+**Fix.** Both state their order. A recursion numbers its rounds and rows, and a union sorts by its branch and then by that branch's keys.
+The sort is dropped where rows arrive so anyway. It is not stated for an uncorrelated union with a large unsorted branch, which PostgreSQL
+too reads side by side with the others.
 
-**Test.** `tests/known_issues/test_queries.py::test_a_subquery_keeps_the_order_of_a_recursion`
+**Cost.** A sort after such a subquery, and in each round if the step has one. The plan of a task has a new field, so all nodes must be upgraded together.
+
+**Test.** `crates/sql/tests/logic/first_rows.slt`

@@ -6,6 +6,7 @@ Wrong answer. Fixed.
 
 **Cause.** The fraction is read from the rows of a group, and nothing checked that they agree.
 
-**Fix.** It may read only the group's keys. Any other column is an error, 42803.
+**Fix.** It may read only the group's keys. Any other column is an error, 42803. That holds inside a correlated subquery too, and for the
+value of `rank(..) WITHIN GROUP` and its kin, which is refused if it is random.
 
-**Test.** `crates/sql/tests/logic/frames.slt`
+**Test.** `crates/sql/tests/logic/frames.slt` and `arguments.slt`

@@ -1,6 +1,6 @@
 """Queries about orders that no ORDER BY of their own asks for, and about values that are equal without being the same.
 
-They nest sorted subqueries, arrays, series, windows and correlated subqueries over intervals, `jsonb`, signed zeros,
+They nest sorted subqueries, arrays, series, recursions, unions, windows and correlated subqueries over intervals, `jsonb`, signed zeros,
 arrays, rows and times near a change of clocks. Only PostgreSQL can judge them. Where the answer is open, as with ties,
 random numbers, and which of its equal values a group shows, they ask only for what must hold in any case.
 """
@@ -109,7 +109,15 @@ class Generator:
         match = f" WHERE id % 3 = {rows[-1]}.n % 3" if rows and self.random.random() < 0.6 else ""
         makers = [lambda: f"SELECT {columns('id')} FROM {table}{match} ORDER BY j{self.random.choice(DIRECTIONS)}, id DESC",
                   lambda: f"SELECT {columns('e')} FROM generate_series({f'{rows[-1]}.n % 5' if rows else 20}, 0, -1) {alias}(e)",
-                  lambda: f"SELECT {columns('e')} FROM (VALUES (6), (1), (9), (2), (3)) {alias}(e)"]
+                  lambda: f"SELECT {columns('e')} FROM (VALUES (6), (1), (9), (2), (3)) {alias}(e)",
+                  lambda: f"WITH RECURSIVE {alias}(e) AS (VALUES ({f'{rows[-1]}.n % 3' if rows else 21} + 5), (104), (53) UNION ALL"
+                          f" SELECT e - 3 FROM {alias} WHERE e % 50 > 2) SELECT {columns('e')} FROM {alias}",
+                  lambda: f"SELECT {columns('e')} FROM (SELECT -7 UNION ALL (SELECT id FROM few{match} ORDER BY id DESC)"
+                          f" UNION ALL SELECT generate_series(-2, -4, -1)) {alias}(e)"]
+        if not rows:
+            endless = f"WITH RECURSIVE {alias}(e) AS (SELECT 0 UNION ALL SELECT e + 1 FROM {alias}) SELECT {columns('e')} FROM {alias}"
+            # The subquery drops only some of the first rows, so the limit is reached.
+            makers += [lambda: f"SELECT * FROM ({endless}) {alias} WHERE n > 9 OR {self.condition([alias], 1)} LIMIT {self.random.randint(1, 30)}"]
         if rows:
             array = self.random.choice(list(ARRAYS))
             makers += 3 * [lambda: f"SELECT {columns('9 - place', {ARRAYS[array]: 'e'})} FROM unnest({rows[-1]}.{array}) WITH ORDINALITY {alias}(e, place)"]
@@ -153,6 +161,10 @@ class Generator:
             lambda: f"SELECT {kind}::text = ANY (array_agg({kind}::text)) FROM {table} GROUP BY {kind}",
             lambda: f"SELECT n, count(*) OVER (PARTITION BY {key}), rank() OVER (ORDER BY {other}{direction}) FROM {table}",
             lambda: f"SELECT n, count(*) OVER (ORDER BY at{direction} RANGE interval '7 days' PRECEDING) FROM {table}",
+            lambda: f"SELECT n, count(*) OVER (ORDER BY timestamptz '2024-03-29 00:00+00' + n * interval '5 hours'{direction}"
+                    f" RANGE {self.random.choice(CONSTANTS['span'])} PRECEDING) FROM (SELECT n % 40 - shift AS n FROM {table}, (VALUES (0), (140)) s(shift)) months",
+            lambda: f"SELECT n, unnest(ARRAY[1, 2]) FROM {table} ORDER BY {key}{direction} FETCH FIRST {cut} ROWS WITH TIES",
+            lambda: f"SELECT DISTINCT ON (k) n FROM (SELECT * FROM {table} ORDER BY k, n{direction}) sorted ORDER BY k",
             lambda: f"SELECT count(*) FROM (SELECT {kind} FROM {table} {self.random.choice(['UNION', 'INTERSECT', 'EXCEPT ALL'])}"
                     f" SELECT {kind} FROM ({self.relation([], 1)}) others) both_sides",
             lambda: f"SELECT {t}.n, beside.n, beside.{kind}::text FROM {table} LEFT JOIN LATERAL ({self.relation([t], 1)}) beside ON true",
@@ -167,6 +179,7 @@ class Generator:
                     f" ((TABLE w LIMIT {cut}) UNION ALL (TABLE w OFFSET {cut})) parts",
             lambda: f"SELECT m FROM (SELECT n, lead(n) OVER w AS partner, row_number() OVER w AS place FROM {table}"
                     " WINDOW w AS (ORDER BY random())) s, unnest(ARRAY[n, partner]) m WHERE place % 2 = 1",
+            lambda: f"SELECT array_agg(place) FROM (SELECT row_number() OVER (ORDER BY random()) AS place FROM {table} ORDER BY random()) s",
             lambda: f"SELECT count(*) = count(DISTINCT draw) FROM (SELECT (SELECT lot FROM (SELECT id, gen_random_uuid() AS lot FROM few) lots"
                     f" WHERE id <= abs({t}.n % 3) LIMIT 1) AS draw FROM {table}) draws"]
         is_ordered = self.random.random() < 0.5

@@ -32,7 +32,8 @@ pub use functions::seed_draws;
 pub use functions::{
     AS_CHAR, AS_NUMERIC, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, Function, Functions,
     NEAR_FRACTION, ORDER_BUCKET, RANK_MARGIN, ROUGH_AVERAGE, ROUGH_EXP, ROUGH_POWER, ROUGH_QUOTIENT,
-    Resolved, SERIES_PART_VALUES, WITH_PADDING, WITH_SECOND_DIGITS, functions, with_second_digits,
+    Resolved, SERIES_PART, SERIES_PART_VALUES, WITH_PADDING, WITH_SECOND_DIGITS, functions,
+    with_second_digits,
 };
 pub use kernels::decimal::MIN_SIGNIFICANT_DIGITS;
 pub use kernels::membership::pack_long_list;

@@ -13,8 +13,8 @@ use crossdock_resources::Resources;
 
 use crate::spill::RowStore;
 use crate::{
-    Leaves, aggregate, batch, blocks, expand, filter, join, limit, project, recursion, series, shortlist, sort,
-    union, unnest, values, window,
+    Leaves, aggregate, batch, blocks, expand, filter, join, limit, project, recursion, series, shortlist,
+    sort, union, unnest, values, window,
 };
 
 /// A key filter for one column, which a join above will fill in before it first pulls, or never.
@@ -92,7 +92,9 @@ impl Pipeline {
             Relation::Expand { input, projections } => {
                 expand::open(below.open(input)?, projections, schema, resources)
             }
-            Relation::Unnest { input, lists } => unnest::open(below.open(input)?, lists, schema),
+            Relation::Unnest { input, lists, series, ordinal } => {
+                unnest::open(below.open(input)?, lists, series, *ordinal, schema)
+            }
             Relation::Join(plan) => join::open(plan, filters, false, self),
             Relation::Aggregate(plan) => {
                 let filters = move_filters(filters, |column| plan.keys.get(column).copied());

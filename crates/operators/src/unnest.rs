@@ -1,62 +1,157 @@
 //! Turns lists into rows. A row whose lists are all null or empty gives none.
+//!
+//! A series arrives as its first part. Each later part is made only when the one before has been used up, so a
+//! series need not fit in memory, and a limit can end it.
 
-use arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, UInt32Array};
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, Int64Array, ListArray, RecordBatch, UInt32Array, new_null_array,
+};
 use arrow::datatypes::SchemaRef;
-use crossdock_expression::take;
-use crossdock_plan::{BATCH_ROWS, Batches, batch_of};
+use crossdock_expression::{Evaluator, SERIES_PART, SERIES_PART_VALUES, take};
+use crossdock_plan::{BATCH_ROWS, Batches, Expression, ExpressionKind, SeriesColumns, batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
 
 use crate::batch::{BATCH_BYTES, column_bytes};
 use crate::pipeline::stream;
 
-pub(crate) fn open(mut input: Batches, lists: &[usize], schema: SchemaRef) -> Result<Batches> {
-    let lists = lists.to_vec();
-    let mut cursor: Option<Cursor> = None;
+pub(crate) fn open(
+    mut input: Batches,
+    lists: &[usize],
+    series: &[SeriesColumns],
+    ordinal: Option<usize>,
+    schema: SchemaRef,
+) -> Result<Batches> {
+    let (lists, series) = (lists.to_vec(), series.to_vec());
+    // The cursor of a batch, and above it perhaps that of the next part of one of its rows.
+    let mut cursors: Vec<Cursor> = Vec::new();
     Ok(stream(move || {
-        let cursor = match &mut cursor {
-            Some(cursor) if cursor.row < cursor.batch.num_rows() => cursor,
-            finished => {
+        let mut cursor = match cursors.pop() {
+            Some(cursor) => cursor,
+            None => {
                 let Some(batch) = input.next().transpose()? else { return Ok(None) };
-                finished.insert(Cursor::new(batch, &lists)?)
+                Cursor::new(batch, &lists, &series, 0)?
             }
         };
-        let positions = cursor.advance();
-        batch_of(&schema, cursor.columns_at(&positions)?, positions.len()).map(Some)
+        let (positions, unfinished_row) = cursor.advance();
+        let mut columns = cursor.columns_at(&positions)?;
+        if let Some(ordinal) = ordinal {
+            let places = positions.iter().map(|&(_, element)| (cursor.earlier + element + 1) as i64);
+            columns[ordinal] = Arc::new(Int64Array::from_iter_values(places));
+        }
+        let next_part = match unfinished_row {
+            Some(row) => Some(Cursor::new(
+                cursor.next_part(row)?,
+                &lists,
+                &series,
+                cursor.earlier + SERIES_PART_VALUES,
+            )?),
+            None => None,
+        };
+        if cursor.row < cursor.batch.num_rows() {
+            cursors.push(cursor);
+        }
+        cursors.extend(next_part);
+        batch_of(&schema, columns, positions.len()).map(Some)
     }))
 }
 
 struct Cursor {
     batch: RecordBatch,
     /// For each column, its lists if it is being unnested.
-    lists: Vec<Option<ListArray>>,
+    lists: Vec<Option<Lists>>,
+    series: Vec<SeriesColumns>,
+    /// How many elements the earlier parts of the row had.
+    earlier: usize,
     row: usize,
     element: usize,
 }
 
-impl Cursor {
-    fn new(batch: RecordBatch, columns: &[usize]) -> Result<Self> {
-        let mut lists = vec![None; batch.num_columns()];
-        for &column in columns {
-            let list = batch.column(column).as_list_opt();
-            lists[column] =
-                Some(list.ok_or_else(|| ErrorKind::Internal.with("only lists can be unnested"))?.clone());
-        }
-        Ok(Self { batch, lists, row: 0, element: 0 })
+#[derive(Clone)]
+struct Lists {
+    array: ListArray,
+    /// The elements that were given beside earlier parts of a series.
+    skipped: usize,
+}
+
+impl Lists {
+    fn length(&self, row: usize) -> usize {
+        let length = if self.array.is_valid(row) { self.array.value_length(row) as usize } else { 0 };
+        length.saturating_sub(self.skipped)
     }
 
-    /// The rows and elements of the next batch, which is short if it repeats wide values.
-    fn advance(&mut self) -> Vec<(usize, usize)> {
+    fn index(&self, row: usize, element: usize) -> Option<u32> {
+        (element < self.length(row))
+            .then(|| self.array.offsets()[row] as u32 + (self.skipped + element) as u32)
+    }
+}
+
+impl Cursor {
+    fn new(batch: RecordBatch, columns: &[usize], series: &[SeriesColumns], earlier: usize) -> Result<Self> {
+        let mut lists = vec![None; batch.num_columns()];
+        for &column in columns {
+            let array = batch.column(column).as_list_opt().cloned();
+            let array = array.ok_or_else(|| ErrorKind::Internal.with("only lists can be unnested"))?;
+            let skipped = if series.iter().any(|series| series.list == column) { 0 } else { earlier };
+            lists[column] = Some(Lists { array, skipped });
+        }
+        Ok(Self { batch, lists, series: series.to_vec(), earlier, row: 0, element: 0 })
+    }
+
+    /// The rows and elements of the next batch, which is short if it repeats wide values. If its last row is
+    /// to be continued by another part, that row is returned too.
+    fn advance(&mut self) -> (Vec<(usize, usize)>, Option<usize>) {
         let (mut positions, mut bytes) = (Vec::new(), 0);
         while self.row < self.batch.num_rows() && positions.len() < BATCH_ROWS && bytes < BATCH_BYTES {
-            let longest = self.lists.iter().flatten().map(|lists| length(lists, self.row)).max().unwrap_or(0);
+            let row = self.row;
+            let goes_on = self.series.iter().any(|series| self.next_start(series, row).is_some());
+            let longest = match goes_on {
+                true => SERIES_PART_VALUES,
+                false => self.lists.iter().flatten().map(|lists| lists.length(row)).max().unwrap_or(0),
+            };
             let row_bytes = if longest > 1 { self.repeated_bytes() } else { 0 };
             let room = (BATCH_BYTES - bytes).div_ceil(row_bytes.max(1)).min(BATCH_ROWS - positions.len());
             let end = longest.min(self.element + room);
-            positions.extend((self.element..end).map(|element| (self.row, element)));
+            positions.extend((self.element..end).map(|element| (row, element)));
             bytes += (end - self.element) * row_bytes;
-            (self.row, self.element) = if end == longest { (self.row + 1, 0) } else { (self.row, end) };
+            (self.row, self.element) = if end == longest { (row + 1, 0) } else { (row, end) };
+            if goes_on && end == longest {
+                return (positions, Some(row));
+            }
         }
-        positions
+        (positions, None)
+    }
+
+    fn next_start(&self, series: &SeriesColumns, row: usize) -> Option<ArrayRef> {
+        let lists = self.lists[series.list].as_ref()?;
+        Some(lists.array.values().slice(lists.index(row, SERIES_PART_VALUES)? as usize, 1))
+    }
+
+    /// That row alone, with the next part of each series, or null for one that has ended.
+    fn next_part(&self, row: usize) -> Result<RecordBatch> {
+        let mut columns = self.batch.slice(row, 1).columns().to_vec();
+        for series in &self.series {
+            let data_type = columns[series.list].data_type().clone();
+            let Some(start) = self.next_start(series, row) else {
+                columns[series.list] = new_null_array(&data_type, 1);
+                continue;
+            };
+            let arguments = [start, columns[series.stop].clone(), columns[series.step].clone()];
+            let types = arguments.each_ref().map(|argument| argument.data_type().clone());
+            let part = Expression {
+                kind: ExpressionKind::Call { function: SERIES_PART.to_owned(), volatile: false },
+                operands: types
+                    .iter()
+                    .enumerate()
+                    .map(|(index, of)| Expression::column(index, of.clone()))
+                    .collect(),
+                data_type,
+            };
+            let arguments = batch_of(&schema_of(types), arguments.into(), 1)?;
+            columns[series.list] = Evaluator::new(&part)?.evaluate(&arguments)?;
+        }
+        batch_of(self.batch.schema_ref(), columns, 1)
     }
 
     fn repeated_bytes(&self) -> usize {
@@ -69,17 +164,12 @@ impl Cursor {
 
     fn columns_at(&self, positions: &[(usize, usize)]) -> Result<Vec<ArrayRef>> {
         let rows: UInt32Array = positions.iter().map(|&(row, _)| row as u32).collect();
-        let column = |(column, lists): (&ArrayRef, &Option<ListArray>)| {
+        let column = |(column, lists): (&ArrayRef, &Option<Lists>)| {
             let Some(lists) = lists else { return take(column, &rows) };
-            let index = |&(row, element): &(usize, usize)| {
-                (element < length(lists, row)).then(|| lists.offsets()[row] as u32 + element as u32)
-            };
-            take(lists.values(), &positions.iter().map(index).collect::<UInt32Array>())
+            let indices: UInt32Array =
+                positions.iter().map(|&(row, element)| lists.index(row, element)).collect();
+            take(lists.array.values(), &indices)
         };
         Ok(self.batch.columns().iter().zip(&self.lists).map(column).collect::<Result<_, _>>()?)
     }
-}
-
-fn length(lists: &ListArray, row: usize) -> usize {
-    if lists.is_valid(row) { lists.value_length(row) as usize } else { 0 }
 }

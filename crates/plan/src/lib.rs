@@ -30,7 +30,8 @@ pub use format::{Codec, CsvDialect, FileFormat, TextFormat};
 pub use inequality::{Inequality, Margin};
 pub use join::{Join, JoinKey, JoinKind, Side};
 pub use relation::{
-    Aggregate, AggregatePhase, Query, Recursion, Relation, SharedId, Shortlist, SourceId, Window,
+    Aggregate, AggregatePhase, Query, Recursion, Relation, SeriesColumns, SharedId, Shortlist, SourceId,
+    Window,
 };
 pub use table::{
     AsOf, DeleteFile, FileSet, FileSplit, KeyFilter, Origin, PartitionKey, Scan, TableColumn, TableFiles,

@@ -74,6 +74,10 @@ pub enum Relation {
     Unnest {
         input: Box<Relation>,
         lists: Vec<usize>,
+        /// Those of the lists that are only the first part of a series.
+        series: Vec<SeriesColumns>,
+        /// An `Int64` column that is replaced by the element's place in its row, from 1.
+        ordinal: Option<usize>,
     },
     Join(Box<Join>),
     Aggregate(Box<Aggregate>),
@@ -102,6 +106,14 @@ pub enum Relation {
         input: Box<Relation>,
         target: WriteTarget,
     },
+}
+
+/// The columns from which `Unnest` makes the later parts of a series.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SeriesColumns {
+    pub list: usize,
+    pub stop: usize,
+    pub step: usize,
 }
 
 /// Emits the keys, then the calls' results or states. With no keys it emits exactly one row.
@@ -219,7 +231,7 @@ impl Relation {
             }
             Self::Project { columns, .. } => types_of(columns),
             Self::Expand { projections, .. } => types_of(&projections[0]),
-            Self::Unnest { input, lists } => unnested(input.types(), lists),
+            Self::Unnest { input, lists, .. } => unnested(input.types(), lists),
             Self::Join(join) => pick(&join.joined_types(), &join.output),
             Self::Aggregate(aggregate) => aggregate.types(),
             Self::Window(window) => {

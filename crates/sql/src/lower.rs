@@ -4,17 +4,19 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
-use crossdock_expression::pack_long_list;
+use crossdock_expression::{SERIES_PART, pack_long_list};
 use crossdock_plan::cardinality::TableEstimate;
 use crossdock_plan::{
     Aggregate, AggregateCall, AggregatePhase, Expression, Join, JoinKey, JoinKind, Query, Recursion,
-    Relation, Rows, Scan, SortKey, SourceId, TableRef, Window, WindowCall, WindowFunction, batch_of,
-    schema_of,
+    Relation, Rows, Scan, SeriesColumns, SortKey, SourceId, TableRef, Window, WindowCall, WindowFunction,
+    batch_of, schema_of,
 };
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 
 use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, safety, scalar};
+use crate::typing::arrays::series_arguments;
+use crate::typing::list_of;
 
 pub fn lower(tree: Tree) -> Result<Query> {
     let shared_types =
@@ -194,15 +196,7 @@ impl Lowering {
             Operator::Barrier => relation,
             Operator::Limit { skip, fetch } => limit(relation, skip, fetch),
             Operator::Map(added) => return self.map(Lowered { relation, layout }, added, needed),
-            Operator::Unnest(lists) => {
-                let count = lists.len();
-                let Lowered { relation, layout } = self.map(Lowered { relation, layout }, lists, needed)?;
-                let lists = (layout.0.len() - count..layout.0.len()).collect();
-                return Ok(Lowered {
-                    relation: Relation::Unnest { input: Box::new(relation), lists },
-                    layout,
-                });
-            }
+            Operator::Unnest(lists) => return self.unnest(Lowered { relation, layout }, lists, needed),
             Operator::Expand(added) => {
                 let mut kept = layout.kept(needed);
                 let projection = |copy: usize| {
@@ -239,6 +233,44 @@ impl Lowering {
             _ => unreachable!("the other operators are lowered with their inputs"),
         };
         Ok(Lowered { relation, layout })
+    }
+
+    fn unnest(
+        &mut self,
+        input: Lowered,
+        added: Vec<(Column, Expression)>,
+        needed: &ColumnSet,
+    ) -> Result<Lowered> {
+        let first = input.layout.kept(needed).len();
+        let (mut lists, mut series, mut ordinal) = (Vec::new(), Vec::new(), None);
+        let (mut computed, mut casts) = (Vec::new(), Vec::new());
+        for (column, list) in added {
+            let position = first + computed.len();
+            match list.data_type {
+                DataType::List(_) => lists.push(position),
+                _ => ordinal = Some(position),
+            }
+            let arguments = series_arguments(&list).filter(|_| !list.is_volatile());
+            let Some([start, stop, step]) = arguments else {
+                computed.push((column, list));
+                continue;
+            };
+            let element = self.columns.add(start.data_type.clone());
+            casts.push((column, scalar::cast(self.columns.value(element), self.columns.type_of(column))));
+            let data_type = list_of(start.data_type.clone());
+            computed.push((
+                element,
+                scalar::call(SERIES_PART, vec![start, stop.clone(), step.clone()], data_type),
+            ));
+            computed.extend([stop, step].map(|value| (self.columns.add(value.data_type.clone()), value)));
+            series.push(SeriesColumns { list: position, stop: position + 1, step: position + 2 });
+        }
+        let Lowered { relation, layout } = self.map(input, computed, needed)?;
+        let rows = Lowered {
+            relation: Relation::Unnest { input: Box::new(relation), lists, series, ordinal },
+            layout,
+        };
+        if casts.is_empty() { Ok(rows) } else { self.map(rows, casts, needed) }
     }
 
     /// The needed columns of `input`, then the added ones.

@@ -6,7 +6,7 @@ use arrow::datatypes::{DataType, Decimal128Type, Int64Type, IntervalMonthDayNano
 use crossdock_plan::Extension;
 use crossdock_protocol::Result;
 
-use super::SERIES_PART_VALUES;
+use super::{SERIES_PART, SERIES_PART_VALUES};
 use crate::cast::{cast_bytes, try_cast};
 use crate::json;
 use crate::kernels::temporal::{TIMESTAMP, interval_nanoseconds};
@@ -110,12 +110,11 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
             let largest = (0..counts.array.len()).map(numbers(&counts)?).max().unwrap_or(0);
             total(&|row| (2 * ELEMENT_BYTES + length(element, row)) * largest)
         }
-        ("generate_series" | "series.starts" | "series.part", [start, stop, step]) => {
+        ("generate_series" | SERIES_PART, [start, stop, step]) => {
             let (start, stop, step) = (numbers(start)?, numbers(stop)?, numbers(step)?);
             let steps = |row| stop(row).saturating_sub(start(row)).checked_div(step(row)).unwrap_or(0);
             let values = |row| match function {
-                "series.starts" => steps(row) / SERIES_PART_VALUES as i128,
-                "series.part" => steps(row).min(SERIES_PART_VALUES as i128),
+                SERIES_PART => steps(row).min(SERIES_PART_VALUES as i128),
                 _ => steps(row),
             };
             total(&|row| ELEMENT_BYTES.saturating_mul(values(row)))

@@ -44,7 +44,7 @@ pub use fractions::{NEAR_FRACTION, RANK_MARGIN};
 pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET};
 pub(crate) use pattern::Pattern;
 pub use rough::{ROUGH_AVERAGE, ROUGH_EXP, ROUGH_POWER, ROUGH_QUOTIENT};
-pub use series::SERIES_PART_VALUES;
+pub use series::{SERIES_PART, SERIES_PART_VALUES};
 pub(crate) use strings::in_case;
 
 pub use signature::{Function, Resolved};

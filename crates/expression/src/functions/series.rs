@@ -18,44 +18,42 @@ use crate::kernels::temporal::{interval_nanoseconds, later_by};
 
 const LIST: Returns = Returns::Computed(|types, _| DataType::new_list(types[0].clone(), true));
 
-/// How many values each part of a long series has.
-pub const SERIES_PART_VALUES: usize = 1 << 15;
+/// A whole series need not fit in memory. This function gives its first [`SERIES_PART_VALUES`] values and
+/// then, if there is one, the value at which the next part starts.
+pub const SERIES_PART: &str = "series.part";
+pub const SERIES_PART_VALUES: usize = 1 << 13;
 
-/// A whole series need not fit in memory. It is then the parts that begin at each of its starts, in order.
 pub(super) fn all() -> Vec<Function> {
     vec![
-        builtin("generate_series", overloads::<1, { usize::MAX }>()),
-        builtin("series.starts", overloads::<SERIES_PART_VALUES, { usize::MAX }>()),
-        builtin("series.part", overloads::<1, SERIES_PART_VALUES>()),
+        builtin("generate_series", overloads::<{ usize::MAX }>()),
+        builtin(SERIES_PART, overloads::<{ SERIES_PART_VALUES + 1 }>()),
     ]
 }
 
-/// These give one in every `STRIDE` of a series' first `COUNT` values.
-fn overloads<const STRIDE: usize, const COUNT: usize>() -> [Overload; 3] {
+/// These give a series' first `COUNT` values.
+fn overloads<const COUNT: usize>() -> [Overload; 3] {
     [
         overload(&[Integer, Integer, Integer], LIST, |arguments| {
             let step = arguments.read::<Int64Type>(2);
             let next = |value: i64, row| value.checked_add(step(row));
-            series::<Int64Type, STRIDE, COUNT>(arguments, |row| step(row).into(), next)
+            series::<Int64Type, COUNT>(arguments, |row| step(row).into(), next)
         }),
         overload(&[Numeric, Numeric, Numeric], LIST, |arguments| {
             let step = arguments.read::<Decimal128Type>(2);
-            series::<Decimal128Type, STRIDE, COUNT>(arguments, &step, |value, row| {
-                value.checked_add(step(row))
-            })
+            series::<Decimal128Type, COUNT>(arguments, &step, |value, row| value.checked_add(step(row)))
         }),
         overload(&[Timestamp, Timestamp, Interval], LIST, |arguments| {
             let step = arguments.read::<IntervalMonthDayNanoType>(2);
             let length = |row| interval_nanoseconds(step(row));
             let zone = Zone::of(arguments.values[0].data_type());
-            series::<TimestampMicrosecondType, STRIDE, COUNT>(arguments, length, |value, row| {
+            series::<TimestampMicrosecondType, COUNT>(arguments, length, |value, row| {
                 later_by(value, step(row), zone)
             })
         }),
     ]
 }
 
-fn series<T: ArrowPrimitiveType<Native: Ord>, const STRIDE: usize, const COUNT: usize>(
+fn series<T: ArrowPrimitiveType<Native: Ord>, const COUNT: usize>(
     arguments: &Arguments,
     step_length: impl Fn(usize) -> i128,
     next: impl Fn(T::Native, usize) -> Option<T::Native>,
@@ -68,9 +66,7 @@ fn series<T: ArrowPrimitiveType<Native: Ord>, const STRIDE: usize, const COUNT: 
             else {
                 break;
             };
-            if index % STRIDE == 0 {
-                values.push(current);
-            }
+            values.push(current);
             if index % SERIES_PART_VALUES == 0 {
                 crate::stop::check()?;
             }

@@ -17,7 +17,10 @@ use std::ops::Range;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
-use crossdock_plan::{BATCH_ROWS, Batches, Exclusion, Frame, FrameBound, FrameUnits, Literal, Window, WindowCall, WindowFunction, batch_of};
+use crossdock_plan::{
+    BATCH_ROWS, Batches, Exclusion, Frame, FrameBound, FrameUnits, Literal, Window, WindowCall,
+    WindowFunction, batch_of,
+};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use datafusion_common::ScalarValue;
@@ -43,7 +46,11 @@ pub(crate) fn open(
     let limit_bytes = batch::batch_bytes(resources) / 2;
     let is_eager = rows_ahead.is_some() && plan.partition.is_empty() && plan.order.is_empty();
     let mut window = Windowing {
-        input: if is_eager { batch::evened_gradually(input, limit_bytes) } else { batch::evened(input, limit_bytes) },
+        input: if is_eager {
+            batch::evened_gradually(input, limit_bytes)
+        } else {
+            batch::evened(input, limit_bytes)
+        },
         arguments: Computation::new(&derived.arguments(), resources)?,
         tape: Tape::new(derived.schema(), resources),
         derived,
@@ -63,7 +70,9 @@ pub(crate) fn open(
 fn rows_ahead(call: &WindowCall) -> Option<usize> {
     let Frame { units, end, exclusion, .. } = &call.frame;
     let in_frame = match end {
-        _ if *units != FrameUnits::Rows || exclusion.is_some_and(|rows| rows != Exclusion::CurrentRow) => None,
+        _ if *units != FrameUnits::Rows || exclusion.is_some_and(|rows| rows != Exclusion::CurrentRow) => {
+            None
+        }
         FrameBound::CurrentRow | FrameBound::Preceding(_) => Some(0),
         FrameBound::Following(Literal(ScalarValue::UInt64(Some(rows)))) => usize::try_from(*rows).ok(),
         _ => None,
@@ -178,7 +187,8 @@ impl Windowing {
 
     fn is_ready(&self) -> bool {
         self.next_row < self.tape.end()
-            && (self.next_row < self.early_rows || self.tape.rows_of_block(self.next_row).end <= self.last_start())
+            && (self.next_row < self.early_rows
+                || self.tape.rows_of_block(self.next_row).end <= self.last_start())
     }
 
     /// The rows before this one are in partitions that have ended.

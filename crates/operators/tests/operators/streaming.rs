@@ -53,7 +53,12 @@ fn lists_are_unnested_side_by_side() {
     let long = (0..20_000)
         .map(|index| row("a", if index < 2 { Cell::of(index) } else { Cell::Null }, Cell::of(index)));
     let expected: Vec<_> = long.chain([row("c", Cell::of(0), Cell::Null)]).collect();
-    let plan = Relation::Unnest { input: Box::new(scan(0, &table.types)), lists: vec![0, 2] };
+    let plan = Relation::Unnest {
+        input: Box::new(scan(0, &table.types)),
+        lists: vec![0, 2],
+        series: Vec::new(),
+        ordinal: None,
+    };
     assert_same(&run(&plan, &table), &expected, "unnest");
 }
 

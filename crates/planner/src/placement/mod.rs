@@ -113,7 +113,8 @@ impl StageGraph {
     /// Of a recursion, only the parts that do not depend on the previous round are distributed.
     fn place_in_one_task(&mut self, relation: &mut Relation) -> Option<Flow> {
         if let Relation::InBlocks { input, body } = relation {
-            let input = if reads_series(input) { Some(Flow::single(0)) } else { self.place_in_one_task(input) };
+            let input =
+                if reads_series(input) { Some(Flow::single(0)) } else { self.place_in_one_task(input) };
             let body = self.place_in_one_task(body);
             return Some(side_by_side(&[input?, body?]));
         }

@@ -44,7 +44,10 @@ impl StageGraph {
         fetch: Option<u64>,
     ) -> Option<Flow> {
         // A window would have the whole series gathered for it first.
-        if fetch.is_some() && reads_series(input) && input.nodes().any(|node| matches!(node, Relation::Window(_))) {
+        if fetch.is_some()
+            && reads_series(input)
+            && input.nodes().any(|node| matches!(node, Relation::Window(_)))
+        {
             return Some(Flow::single(0));
         }
         let flow = self.place(input)?;

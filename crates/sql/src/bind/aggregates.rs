@@ -112,11 +112,10 @@ impl Binder<'_> {
                 syntax.name
             )));
         }
+        let filter = syntax.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?;
         let arguments = match self.counted_row(syntax)? {
             Some(row) => vec![row],
-            None => self.values(
-                syntax.within_group.iter().map(|key| &key.expr).chain(syntax.arguments.iter().copied()),
-            )?,
+            None => self.aggregate_arguments(syntax, filter.as_ref())?,
         };
         let mut call = calls::aggregate_call(&syntax.name, arguments.clone())?;
         call.distinct =
@@ -125,7 +124,7 @@ impl Binder<'_> {
             // Values are compared, and not the text that they are joined as.
             call.arguments.extend(arguments.iter().cloned());
         }
-        call.filter = syntax.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?;
+        call.filter = filter;
         match call.function.as_str() {
             "count_if" => return Ok(count_if(call)),
             "arg_max" | "arg_min" => return self.by_extreme(call, syntax),
@@ -136,7 +135,10 @@ impl Binder<'_> {
             let written =
                 syntax.within_group.iter().map(|key| &key.expr).chain(syntax.arguments.iter().copied());
             let repeated = written.zip(&arguments).find(|(written, _)| **written == key.expr);
-            let value = repeated.map_or_else(|| self.value(&key.expr), |(_, value)| Ok(value.clone()))?;
+            let value = match repeated {
+                Some((_, value)) => value.clone(),
+                None => self.filtered_values([&key.expr], call.filter.as_ref())?.remove(0),
+            };
             if call.distinct && !call.arguments.iter().any(|argument| argument.reads() == value.reads()) {
                 return Err(ErrorKind::Grouping.with(
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list",
@@ -146,6 +148,38 @@ impl Binder<'_> {
             call.order.push(Direction::of(key).key(column));
         }
         Ok(call)
+    }
+
+    /// What is written in `WITHIN GROUP` comes first.
+    fn aggregate_arguments(&mut self, syntax: &Call, filter: Option<&Expression>) -> Result<Vec<Expression>> {
+        let (mut of_rows, mut direct) =
+            (syntax.within_group.iter().map(|key| &key.expr).collect::<Vec<_>>(), Vec::new());
+        if of_rows.is_empty() { &mut of_rows } else { &mut direct }.extend(syntax.arguments.iter().copied());
+        let mut arguments = self.filtered_values(of_rows.iter().copied(), filter)?;
+        let (tree, pending) = self.tree_and_pending();
+        for (written, argument) in of_rows.into_iter().zip(&mut arguments) {
+            // A random argument that is also sorted by is drawn only once.
+            if argument.is_volatile()
+                && syntax.order.iter().chain(syntax.within_group).any(|key| key.expr == *written)
+            {
+                *argument = pending.once(&mut tree.columns, if_passed(argument.clone(), filter));
+            }
+        }
+        arguments.extend(self.values(direct)?);
+        Ok(arguments)
+    }
+
+    /// No subquery in these may fail for a row that the aggregate's `filter` rejects.
+    pub(super) fn filtered_values<'a>(
+        &mut self,
+        written: impl IntoIterator<Item = &'a Expr>,
+        filter: Option<&Expression>,
+    ) -> Result<Vec<Expression>> {
+        let bind = |syntax| match filter {
+            Some(_) => self.guarded(&[], filter, |binder| binder.value(syntax)),
+            None => self.value(syntax),
+        };
+        written.into_iter().map(bind).collect()
     }
 
     /// The column by which an aggregate sorts its rows.

@@ -195,12 +195,16 @@ impl Binder<'_> {
         items: impl Iterator<Item = &'a mut Item<'b>>,
     ) -> Result<Node> {
         let mut calls = std::mem::take(&mut level.aggregates);
-        check_fractions(&calls, &group_by, &input, level)?;
+        check_direct_arguments(&calls, &group_by, &input, level)?;
         let mut needed: ColumnSet = group_by.keys.iter().flat_map(Scalar::reads).collect();
         needed.extend(Operator::Aggregate { keys: Vec::new(), calls: calls.clone() }.reads());
         let lists = level.lists.extract_if(.., |(element, _)| needed.contains(element)).collect_vec();
         inherit_order(&mut calls, &input);
-        let input = if lists.is_empty() { input } else { self.unnest(&mut level.pending, input, lists)?.0 };
+        let input = if lists.is_empty() {
+            input
+        } else {
+            level.pending.unnest(&mut self.tree.columns, input, lists).0
+        };
         let mut input = level.pending.apply_for(input, needed);
         let columns = &mut self.tree.columns;
         let sources = columns.compute(&mut input, group_by.keys.clone());
@@ -258,16 +262,25 @@ impl Binder<'_> {
     }
 }
 
-/// A percentile's fraction is read from one of its group's rows, so it must be the same in all of them.
-fn check_fractions(calls: &Calls, group_by: &GroupBy, input: &Node, level: &Level) -> Result<()> {
+/// A percentile's fraction and a hypothetical value are read from their group's rows, so each must be the same in all.
+fn check_direct_arguments(calls: &Calls, group_by: &GroupBy, input: &Node, level: &Level) -> Result<()> {
     let percentiles = calls.iter().filter(|(_, call)| call.function.starts_with("percentile_"));
-    for fraction in percentiles.filter_map(|(_, call)| call.arguments.get(1)) {
-        let keys = group_by.keys.iter().map(|key| (fold(key), key.clone())).collect();
-        Regrouping { keys, hidden: input.defined(), fields: &level.fields }.apply(&mut fraction.clone())?;
-        let is_key = fraction.reads_some_of(&level.pending.with_dependents(input.defined()));
+    let fractions = percentiles.filter_map(|(_, call)| call.arguments.get(1));
+    for argument in fractions.chain(&level.hypothetical_values) {
+        let keys = group_by.keys.iter().map(|key| (fold(key), scalar::null(&key.data_type))).collect();
+        let regrouping = Regrouping { keys, hidden: input.defined(), fields: &level.fields };
+        let mut ungrouped = argument.clone();
+        regrouping.apply(&mut ungrouped)?;
+        for node in level.pending.steps_for(ungrouped.reads()).into_iter().flat_map(Node::nodes) {
+            node.operator
+                .expressions()
+                .into_iter()
+                .try_for_each(|value| regrouping.apply(&mut value.clone()))?;
+        }
+        let is_key = argument.reads_some_of(&level.pending.with_dependents(input.defined()));
         refuse([(
             is_key && group_by.sets.len() > 1,
-            "a column as a percentile's fraction in grouping sets",
+            "a column as a percentile's fraction or a hypothetical value in grouping sets",
         )])?;
     }
     Ok(())
@@ -276,9 +289,9 @@ fn check_fractions(calls: &Calls, group_by: &GroupBy, input: &Node, level: &Leve
 /// PostgreSQL's users sort a subquery to order a `string_agg` over it. Here the rows are split
 /// among tasks, so the call must ask for that order itself.
 fn inherit_order(calls: &mut Calls, input: &Node) {
-    let unordered = calls
-        .iter_mut()
-        .filter(|(_, call)| depends_on_order(call) && call.order.is_empty() && !call.distinct);
+    let unordered = calls.iter_mut().filter(|(_, call)| {
+        depends_on_order(call) && input.order().starts_with(&call.order) && !call.distinct
+    });
     unordered.for_each(|(_, call)| call.order = input.order().to_vec());
 }
 

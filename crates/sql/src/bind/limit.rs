@@ -1,7 +1,7 @@
 //! `LIMIT`, `OFFSET` and `FETCH`.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression, JoinKind};
+use crossdock_plan::{BinaryOperator, Expression, JoinKind, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast;
@@ -13,7 +13,8 @@ use crate::tree::{Node, Output, scalar};
 use crate::typing::{self, operators};
 
 impl Binder<'_> {
-    pub(super) fn limited(&mut self, node: Node, query: &ast::Query) -> Result<Node> {
+    /// `keys` are those of the query's `ORDER BY`. The order of `node` may be finer.
+    pub(super) fn limited(&mut self, node: Node, keys: Vec<SortKey>, query: &ast::Query) -> Result<Node> {
         let (offset, limit) = written_counts(query)?;
         if offset.is_none() && limit.is_none() && query.fetch.is_none() {
             return Ok(node);
@@ -41,7 +42,8 @@ impl Binder<'_> {
         let skip = self.constant_count(skip, "OFFSET")?.unwrap_or(0);
         Ok(match self.constant_count(fetch, "LIMIT")? {
             Some(fetch @ 1..) if with_ties => {
-                sets::with_ties(&mut self.tree.columns, node, skip.saturating_add(fetch)).limit(skip, None)
+                sets::with_ties(&mut self.tree.columns, node, keys, skip.saturating_add(fetch))
+                    .limit(skip, None)
             }
             fetch => node.limit(skip, fetch),
         })

@@ -1,6 +1,6 @@
 //! Whole queries: set operations, `VALUES`, and the `ORDER BY` around them.
 
-use crossdock_plan::{Assignment, Expression, JoinKind, batch_of, schema_of};
+use crossdock_plan::{Assignment, Expression, JoinKind, SortKey, batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -27,8 +27,8 @@ impl Binder<'_> {
         self.within(query, |binder| {
             let outer_tables = binder.common_tables.len();
             query.with.iter().try_for_each(|with| binder.with(with, query))?;
-            let mut result = binder.ordered(&query.body, order_of(query))?;
-            result.output.node = binder.limited(result.output.node.take(), query)?;
+            let (mut result, keys) = binder.ordered(&query.body, order_of(query))?;
+            result.output.node = binder.limited(result.output.node.take(), keys, query)?;
             binder.common_tables.truncate(outer_tables);
             Ok(result)
         })
@@ -52,10 +52,10 @@ impl Binder<'_> {
         }
     }
 
-    fn ordered(&mut self, body: &SetExpr, order: &[ast::OrderByExpr]) -> Result<Named> {
+    fn ordered(&mut self, body: &SetExpr, order: &[ast::OrderByExpr]) -> Result<(Named, Vec<SortKey>)> {
         match body {
             SetExpr::Select(select) => self.select(select, order),
-            _ if order.is_empty() => self.body(body),
+            _ if order.is_empty() => Ok((self.body(body)?, Vec::new())),
             _ => {
                 let result = self.body(body)?;
                 self.sorted(result, order)
@@ -65,7 +65,7 @@ impl Binder<'_> {
 
     pub(super) fn body(&mut self, body: &SetExpr) -> Result<Named> {
         self.within(body, |binder| match body {
-            SetExpr::Select(select) => binder.select(select, &[]),
+            SetExpr::Select(select) => Ok(binder.select(select, &[])?.0),
             SetExpr::Query(query) => binder.query(query),
             SetExpr::Values(rows) => binder.rows(rows, None),
             SetExpr::SetOperation { op: SetOperator::Union, set_quantifier, .. } => {

@@ -47,6 +47,8 @@ pub struct Level {
     /// The items of the select list so far that have an alias, which later items, `HAVING` and `QUALIFY` may name.
     pub aliases: Vec<(String, Expression)>,
     pub aggregates: Vec<(Column, AggregateCall)>,
+    /// The arguments of `rank(..) WITHIN GROUP` and its kin.
+    pub hypothetical_values: Vec<Expression>,
     /// Calls of `GROUPING`, with their arguments.
     pub groupings: Vec<(Column, Vec<Expression>)>,
     pub named_windows: Vec<ast::NamedWindowDefinition>,

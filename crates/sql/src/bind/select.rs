@@ -70,7 +70,12 @@ enum Distinct {
 }
 
 impl Binder<'_> {
-    pub(super) fn select(&mut self, select: &ast::Select, order: &[ast::OrderByExpr]) -> Result<Named> {
+    /// Also returns the keys that `order` stands for.
+    pub(super) fn select(
+        &mut self,
+        select: &ast::Select,
+        order: &[ast::OrderByExpr],
+    ) -> Result<(Named, Vec<SortKey>)> {
         self.count_clause()?;
 
         let FromItem { mut node, fields } = self.tables(&select.from)?;
@@ -86,13 +91,17 @@ impl Binder<'_> {
             binder.clauses(select, order)
         })?;
         let scales = clauses.items.iter().map(|item| self.scale_of(item)).collect_vec();
-        let mut result = self.stack(node, clauses, level)?;
+        let (mut result, keys) = self.stack(node, clauses, level)?;
         self.note_scales(&mut result.output, scales);
-        Ok(result)
+        Ok((result, keys))
     }
 
     /// Sorts the result of a set operation.
-    pub(super) fn sorted(&mut self, result: Named, order: &[ast::OrderByExpr]) -> Result<Named> {
+    pub(super) fn sorted(
+        &mut self,
+        result: Named,
+        order: &[ast::OrderByExpr],
+    ) -> Result<(Named, Vec<SortKey>)> {
         let FromItem { node, fields } = self.as_from_item(result, None);
         let items = fields.iter().map(|field| Item {
             name: field.name.clone(),
@@ -265,7 +274,12 @@ impl Binder<'_> {
         }))
     }
 
-    fn stack(&mut self, mut node: Node, mut clauses: Clauses, mut level: Level) -> Result<Named> {
+    fn stack(
+        &mut self,
+        mut node: Node,
+        mut clauses: Clauses,
+        mut level: Level,
+    ) -> Result<(Named, Vec<SortKey>)> {
         if clauses.group_by.is_some()
             || clauses.having.is_some()
             || !level.aggregates.is_empty()
@@ -284,13 +298,14 @@ impl Binder<'_> {
             };
             refuse([(level.lists.iter().any(is_late), "a set-returning function beside DISTINCT ON")])?;
         }
-        node = self.stack_windows(node, &mut level);
+        node = self.stack_windows(node, &mut level, &mut clauses.items);
         if let Some(qualify) = clauses.qualify.take() {
             node = level.pending.filter(&self.tree.columns, node, qualify.value);
         }
+        let mut early_keys = Vec::new();
         if !level.lists.is_empty() {
-            node = self.sort_before_unnesting(node, &mut clauses, &mut level);
-            node = self.unnest(&mut level.pending, node, level.lists)?.0;
+            early_keys = self.sort_before_unnesting(&mut node, &mut clauses, &mut level);
+            node = level.pending.unnest(&mut self.tree.columns, node, level.lists).0;
         }
         node = level.pending.apply_all(node);
 
@@ -303,8 +318,8 @@ impl Binder<'_> {
             Distinct::No => node,
             Distinct::Rows => node.distinct(&columns),
             Distinct::On(keys) => {
-                // Without an order of its own, it takes each group's first row in the order of a sorted subquery.
-                let order = if order.is_empty() { node.order().to_vec() } else { order.clone() };
+                // Among rows that tie, it takes the first in the order of a sorted subquery.
+                let order = [&order, node.order()].concat();
                 sets::distinct_on(
                     &mut self.tree.columns,
                     node,
@@ -315,7 +330,10 @@ impl Binder<'_> {
         };
         names.truncate(clauses.selected);
         columns.truncate(clauses.selected);
-        Ok(Named { output: Output { node: node.sort(order), columns }, names })
+        Ok((
+            Named { output: Output { node: node.sort_unless_sorted(&order), columns }, names },
+            [early_keys, order].concat(),
+        ))
     }
 
     /// `order` points into `items`.
@@ -326,8 +344,13 @@ impl Binder<'_> {
     }
 
     /// As in PostgreSQL, rows are sorted before set-returning functions multiply them, if the order allows.
-    /// The elements that come from one row then stay together and in their order.
-    fn sort_before_unnesting(&mut self, node: Node, clauses: &mut Clauses, level: &mut Level) -> Node {
+    /// The elements that come from one row then stay together and in their order. Returns the keys, if it does.
+    fn sort_before_unnesting(
+        &mut self,
+        node: &mut Node,
+        clauses: &mut Clauses,
+        level: &mut Level,
+    ) -> Vec<SortKey> {
         let elements =
             level.pending.with_dependents(level.lists.iter().map(|(element, _)| *element).collect());
         let sorted = clauses.order.iter().map(|&(index, _)| index).unique().collect_vec();
@@ -335,17 +358,18 @@ impl Binder<'_> {
         if !matches!(clauses.distinct, Distinct::No)
             || values.iter().any(|value| value.reads_some_of(&elements))
         {
-            return node;
+            return Vec::new();
         }
-        let mut node = level.pending.apply_for(node, values.iter().flat_map(Scalar::reads).collect());
-        let columns = self.tree.columns.compute(&mut node, values);
+        *node = level.pending.apply_for(node.take(), values.iter().flat_map(Scalar::reads).collect());
+        let columns = self.tree.columns.compute(node, values);
         for (&index, &column) in sorted.iter().zip(&columns) {
             clauses.items[index].value = self.tree.columns.value(column);
         }
         let order = clauses.order.drain(..).unique_by(|&(index, _)| index);
         let order = order.map(|(_, direction)| direction).enumerate().collect_vec();
-        let keys = self.sort_keys(&mut node, &order, &columns);
-        node.sort(keys)
+        let keys = self.sort_keys(node, &order, &columns);
+        *node = node.take().sort_unless_sorted(&keys);
+        keys
     }
 
     pub(super) fn condition(&mut self, syntax: &ast::Expr, construct: &str) -> Result<Expression> {

@@ -1,8 +1,7 @@
 //! Functions in `FROM` that compute their rows. Those that read files are bound as tables.
 
 use arrow::datatypes::DataType;
-use crossdock_expression::SERIES_PART_VALUES;
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, SortKey};
+use crossdock_plan::{BinaryOperator, Expression, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -13,8 +12,7 @@ use super::scope::{FromItem, Level};
 use super::{Binder, Named, refuse};
 use crate::identifier;
 use crate::references::name_parts;
-use crate::sugar::pending::Pending;
-use crate::tree::{Column, Columns, Node, Output, Source, ascending, scalar};
+use crate::tree::{Node, Output, Source, ascending, scalar};
 use crate::typing::arrays::{self, count_to, element_type};
 use crate::typing::{self, calls, operators};
 
@@ -57,41 +55,6 @@ fn series_list(arguments: &[Expression]) -> Result<Expression> {
     let is_narrow = matches!(arguments[0].data_type, DataType::Int16 | DataType::Int32);
     let list = calls::scalar_call("generate_series", arguments)?;
     Ok(if is_narrow { scalar::cast(list, &typing::list_of(DataType::Int32)) } else { list })
-}
-
-/// The call that makes `list`, if that is a series.
-fn series_call(list: &Expression) -> Option<&Expression> {
-    match &list.kind {
-        ExpressionKind::Cast { null_on_failure: false } => series_call(&list.operands[0]),
-        ExpressionKind::Call { function, .. } if function == "generate_series" => Some(list),
-        _ => None,
-    }
-}
-
-/// Returns a column for the start of a part, the list of all those starts, and the part of `list` that starts there.
-fn in_parts(
-    list: Expression,
-    pending: &mut Pending,
-    columns: &mut Columns,
-) -> Result<(Column, Expression, Expression)> {
-    if let Some(call) = series_call(&list) {
-        let mut arguments =
-            call.operands.iter().map(|argument| pending.once(columns, argument.clone())).collect_vec();
-        let starts = scalar::call("series.starts", arguments.clone(), call.data_type.clone());
-        let start = columns.add(element_type(&starts));
-        arguments[0] = columns.value(start);
-        let part = scalar::call("series.part", arguments, call.data_type.clone());
-        return Ok((start, starts, scalar::cast(part, &list.data_type)));
-    }
-    let list = pending.once(columns, list);
-    let length = calls::scalar_call("array_length", vec![list.clone(), scalar::bigint(1)])?;
-    let step = SERIES_PART_VALUES as i64;
-    let starts =
-        calls::scalar_call("generate_series", vec![scalar::bigint(1), length, scalar::bigint(step)])?;
-    let start = columns.add(element_type(&starts));
-    let last = operators::binary(columns.value(start), BinaryOperator::Add, scalar::bigint(step - 1))?;
-    let data_type = list.data_type.clone();
-    Ok((start, starts, scalar::call("array_slice", vec![list, columns.value(start), last], data_type)))
 }
 
 impl Binder<'_> {
@@ -185,37 +148,6 @@ impl Binder<'_> {
         Ok(Some(self.tree.columns.project(node, [value, self.tree.columns.value(columns[1])])))
     }
 
-    /// As `Pending::unnest`, but a series is made a part at a time, so that it need not fit in memory. The lists
-    /// beside it are cut into parts of the same length, and so keep step.
-    pub(super) fn unnest(
-        &mut self,
-        pending: &mut Pending,
-        node: Node,
-        lists: Vec<(Column, Expression)>,
-    ) -> Result<(Node, Expression)> {
-        let columns = &mut self.tree.columns;
-        if lists.iter().all(|(_, list)| series_call(list).is_none()) {
-            let (node, ordinal) = pending.unnest(columns, node, lists)?;
-            return Ok((node, columns.value(ordinal)));
-        }
-        let cut = |(element, list)| {
-            let (start, starts, part) = in_parts(list, pending, columns)?;
-            Ok(((start, starts), (element, part)))
-        };
-        let (starts, parts) = lists.into_iter().map(cut).collect::<Result<_>>()?;
-        let (node, part) = pending.unnest(columns, node, starts)?;
-        let (node, place) = pending.unnest(columns, node, parts)?;
-
-        let parts_before =
-            operators::binary(columns.value(part), BinaryOperator::Subtract, scalar::bigint(1))?;
-        let values_before = operators::binary(
-            parts_before,
-            BinaryOperator::Multiply,
-            scalar::bigint(SERIES_PART_VALUES as i64),
-        )?;
-        Ok((node, operators::binary(values_before, BinaryOperator::Add, columns.value(place))?))
-    }
-
     /// The elements of each list and their ordinals, or the one value of an ordinary function.
     fn elements(&mut self, name: &str, arguments: Vec<Expression>, level: &mut Level) -> Result<Output> {
         let Some(lists) = lists_of(name, &arguments)? else {
@@ -229,8 +161,8 @@ impl Binder<'_> {
         let mut columns = lists.iter().map(|list| self.tree.columns.add(element_type(list))).collect_vec();
         let lists = columns.iter().copied().zip(lists).collect();
         let input = level.pending.apply_all(Node::default());
-        let (mut node, ordinal) = self.unnest(&mut level.pending, input, lists)?;
-        columns.extend(self.tree.columns.compute(&mut node, [ordinal]));
+        let (node, ordinal) = level.pending.unnest(&mut self.tree.columns, input, lists);
+        columns.push(ordinal);
         Ok(Output { node, columns })
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
+use crossdock_expression::interval_nanoseconds;
 use crossdock_plan::{
     Exclusion, Expression, Frame, FrameBound, FrameUnits, Literal, SortKey, WindowCall, WindowFunction,
 };
@@ -14,7 +15,7 @@ use sqlparser::ast::{self, WindowFrameBound};
 use super::aggregates::if_passed;
 use super::calls::{Call, not_allowed};
 use super::scope::{Clause, Level};
-use super::select::{Direction, sortable};
+use super::select::{Direction, Item, sortable};
 use super::{Binder, refuse};
 use crate::identifier;
 use crate::syntax::Modifier;
@@ -200,10 +201,7 @@ impl Binder<'_> {
         }
         let offsets: Vec<_> =
             offsets.into_iter().map(|offset| self.constant(offset, "a frame offset")).try_collect()?;
-        if offsets.iter().any(|offset| {
-            !offset.is_null() && ScalarValue::new_zero(&offset.data_type()).is_ok_and(|zero| *offset < zero)
-                || matches!(offset, ScalarValue::Float64(Some(offset)) if offset.is_nan())
-        }) {
+        if offsets.iter().any(|offset| is_negative_or_nan(offset, &key.data_type)) {
             return Err(
                 ErrorKind::InvalidArgument.with("invalid preceding or following size in window function")
             );
@@ -211,7 +209,7 @@ impl Binder<'_> {
         Ok(offsets)
     }
 
-    pub(super) fn stack_windows(&mut self, input: Node, level: &mut Level) -> Node {
+    pub(super) fn stack_windows(&mut self, input: Node, level: &mut Level, items: &mut [Item]) -> Node {
         let mut windows = std::mem::take(&mut level.windows);
         let needed = windows
             .iter_mut()
@@ -227,6 +225,12 @@ impl Binder<'_> {
         let keys = keys.unique().cloned().collect_vec();
         let columns = self.tree.columns.compute(&mut node, keys.clone());
         let columns: HashMap<_, _> = keys.into_iter().zip(columns).collect();
+        // As in PostgreSQL, a key that repeats an item of the select list or of `ORDER BY` is that item.
+        for (key, &column) in columns.iter().filter(|(key, _)| key.is_volatile()) {
+            if let Some(item) = items.iter_mut().find(|item| item.value == *key) {
+                item.value = self.tree.columns.value(column);
+            }
+        }
         let with_keys = |window: PendingWindow| KeyedCall {
             partition: window.partition.iter().map(|key| columns[key]).sorted().dedup().collect(),
             order: window.order.iter().map(|(key, direction)| direction.key(columns[key])).collect(),
@@ -236,6 +240,16 @@ impl Binder<'_> {
         let mut calls = windows.into_iter().map(with_keys).collect_vec();
         let order = inherit_order(&mut self.tree.columns, &mut node, &mut calls);
         stack_calls(node, calls).sort(order)
+    }
+}
+
+fn is_negative_or_nan(offset: &ScalarValue, key: &DataType) -> bool {
+    match (offset, key) {
+        // Months and days do not count beside a time of day.
+        (ScalarValue::IntervalMonthDayNano(Some(interval)), DataType::Time64(_)) => interval.nanoseconds < 0,
+        (ScalarValue::IntervalMonthDayNano(Some(interval)), _) => interval_nanoseconds(*interval) < 0,
+        (ScalarValue::Float64(Some(offset)), _) => offset.is_nan() || *offset < 0.0,
+        _ => !offset.is_null() && ScalarValue::new_zero(&offset.data_type()).is_ok_and(|zero| *offset < zero),
     }
 }
 
@@ -250,9 +264,14 @@ struct KeyedCall {
 impl KeyedCall {
     /// Whether rows that are in `order` need no sort for this window.
     fn is_sorted_by(&self, order: &[SortKey]) -> bool {
+        let own = self
+            .order
+            .iter()
+            .copied()
+            .filter(|key| !self.partition.contains(&Column(key.column)))
+            .collect_vec();
         order.split_at_checked(self.partition.len()).is_some_and(|(leading, rest)| {
-            leading.iter().all(|key| self.partition.contains(&Column(key.column)))
-                && rest.starts_with(&self.order)
+            leading.iter().all(|key| self.partition.contains(&Column(key.column))) && rest.starts_with(&own)
         })
     }
 }

@@ -76,7 +76,8 @@ impl Binder<'_> {
             // With a single reader, materialising changes nothing that can be seen.
             let rows = if output.node.can_be_shared() {
                 let mut order = output.node.order().to_vec();
-                let may_tie = order.last().is_some_and(|key| !self.tree.columns.is_ordinal(Column(key.column)));
+                let may_tie =
+                    order.last().is_some_and(|key| !self.tree.columns.is_ordinal(Column(key.column)));
                 if may_tie && may_be_read_again(&identifier(&table.alias.name), scope) {
                     // Each reader would settle ties in its own way. Those that ignore the order prune this.
                     let number = self.tree.columns.number_rows(&mut output.node, Vec::new(), order);
@@ -84,7 +85,15 @@ impl Binder<'_> {
                     order = vec![ascending(number)];
                 }
                 output.columns.extend(order.iter().map(|key| Column(key.column)));
-                let materialized = table.materialized == Some(ast::CteAsMaterialized::Materialized);
+                // Nothing is ever moved into a recursion, and to materialise an endless one would never end.
+                let source = output
+                    .node
+                    .nodes()
+                    .find(|node| !matches!(node.operator, Operator::Map(_) | Operator::Sort(_)));
+                let is_recursion =
+                    source.is_some_and(|node| matches!(node.operator, Operator::Recursion { .. }));
+                let materialized =
+                    table.materialized == Some(ast::CteAsMaterialized::Materialized) && !is_recursion;
                 Rows::Shared { id: self.tree.share(output, materialized), order }
             } else {
                 let is_repeatable = output.node.settle_ties(&output.columns);
@@ -146,7 +155,9 @@ impl Binder<'_> {
             Rows::PreviousRound { .. } if is_in_inner_step => return Err(unsupported("mutual recursion")),
             Rows::PreviousRound { types, is_read } => {
                 *is_read = true;
-                self.tree.columns.read(Source::PreviousRound, types.clone())
+                let mut round = self.tree.columns.read(Source::PreviousRound, types.clone());
+                let order = self.tree.columns.total_order(&mut round.node);
+                Output { node: round.node.sort(order), ..round }
             }
         };
         let names = table.column_names.clone();

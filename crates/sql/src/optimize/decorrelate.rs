@@ -388,7 +388,12 @@ impl<'a> Domain<'a> {
         }
         let Output { node, columns } = self.carry(input)?;
         self.redirect(&mut operator, &columns);
-        if let Operator::Aggregate { keys, .. } | Operator::Window { partition: keys, .. } = &mut operator {
+        // Numbers that only record the order of arrival can run on from one value of the domain to the next.
+        let records_arrival = matches!(&operator, Operator::Window { order, calls, .. }
+            if order.is_empty() && calls.iter().all(|(number, _)| self.tree.columns.is_ordinal(*number)) && node.reads_a_round());
+        if let Operator::Aggregate { keys, .. } | Operator::Window { partition: keys, .. } = &mut operator
+            && !records_arrival
+        {
             *keys = keys.iter().chain(&columns).copied().unique().collect();
         }
         Ok(Output { node: node.under(operator), columns })
@@ -494,9 +499,13 @@ impl<'a> Domain<'a> {
 
     fn carry_union(&mut self, Node { mut operator, inputs }: Node) -> Result<Output> {
         let was_in_step = self.is_in_step;
-        let carry_input = |(index, input)| {
-            self.is_in_step |= index == 1 && matches!(operator, Operator::Recursion { .. });
-            self.carry(input)
+        let is_recursion = matches!(operator, Operator::Recursion { .. });
+        let carry_input = |(index, input): (usize, Node)| -> Result<Output> {
+            self.is_in_step |= index == 1 && is_recursion;
+            // A recursion numbers its rows as they arrive.
+            let order = if is_recursion { input.order().to_vec() } else { Vec::new() };
+            let carried = self.carry(input)?;
+            Ok(Output { node: carried.node.sort(order), ..carried })
         };
         let inputs: Vec<_> = inputs.into_iter().enumerate().map(carry_input).try_collect()?;
         self.is_in_step = was_in_step;

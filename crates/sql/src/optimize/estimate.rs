@@ -53,6 +53,15 @@ impl StoredTable {
     }
 }
 
+/// For a tree that is still being bound, in which each definition reads only earlier ones.
+pub fn estimated_rows(tree: &Tree, node: &Node) -> f64 {
+    let mut estimator = Estimator::default();
+    if node.nodes().any(|node| matches!(node.operator, Operator::Read { source: Source::Shared(_), .. })) {
+        (0..tree.shared.len()).for_each(|id| estimator.learn_definition(tree, SharedId(id)));
+    }
+    estimator.rows_from_scratch(node)
+}
+
 /// Is told of each operator once, inputs first.
 #[derive(Default)]
 pub struct Estimator {

@@ -31,6 +31,10 @@ fn below_maps(node: &mut Node) -> &mut Node {
     }
 }
 
+fn is_constant(node: &Node, column: Column) -> bool {
+    matches!(&node.operator, Operator::Map(added) if added.iter().any(|(own, value)| *own == column && value.as_literal().is_some()))
+}
+
 /// Only the first `rows` of `node` are wanted. The limits that this adds are in turn moved further.
 fn limit_below(node: &mut Node, keys: &[SortKey], rows: u64) {
     let first = |input: &mut Node, keys| *input = input.take().sort(keys).limit(0, Some(rows));
@@ -52,7 +56,8 @@ fn limit_below(node: &mut Node, keys: &[SortKey], rows: u64) {
                 let source = |key: &SortKey| columns.iter().find(|(column, _)| column.0 == key.column);
                 let moved =
                     keys.iter().filter_map(|key| Some(SortKey { column: source(key)?.1[index].0, ..*key }));
-                first(input, moved.collect());
+                let moved = moved.filter(|key| !is_constant(input, Column(key.column))).collect();
+                first(input, moved);
             }
         }
         _ => {}

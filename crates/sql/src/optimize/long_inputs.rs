@@ -5,13 +5,16 @@
 //! dropped on the way. Otherwise the joins and the sort are run for one block of rows after another.
 
 use std::collections::HashSet;
+use std::iter::successors;
 
-use crossdock_plan::{Expression, ExpressionKind, JoinKind, SharedId, SortKey};
+use crossdock_plan::{Expression, JoinKind, SharedId, SortKey};
 use crossdock_protocol::Result;
+use itertools::Itertools;
 
 use super::decorrelate::is_dependent;
 use super::{first_rows, sharing, sorts};
 use crate::tree::{Column, Node, Operator, Output, Source, Tree};
+use crate::typing::arrays::series_arguments;
 
 /// A shorter series is soon sorted.
 const MIN_SERIES_ROWS: u64 = 1_000_000;
@@ -26,7 +29,8 @@ pub fn read_only_as_needed(tree: &mut Tree) -> Result<()> {
     let mut limited = HashSet::new();
     let mut is_concerned = find_limited(&tree.root.node, false, &long, &mut limited);
     for id in sharing::readers_first(tree) {
-        is_concerned |= find_limited(&tree.shared[id.0].output.node, limited.contains(&id), &long, &mut limited);
+        is_concerned |=
+            find_limited(&tree.shared[id.0].output.node, limited.contains(&id), &long, &mut limited);
     }
     if !is_concerned {
         return Ok(());
@@ -45,7 +49,8 @@ pub fn read_only_as_needed(tree: &mut Tree) -> Result<()> {
 fn streamed_inputs(node: &Node) -> usize {
     match &node.operator {
         Operator::Union(_) => node.inputs.len(),
-        Operator::Window { partition, order, .. } => usize::from(partition.is_empty() && order.is_empty()),
+        // Its rows may arrive in its order.
+        Operator::Window { partition, .. } => usize::from(partition.is_empty()),
         Operator::Limit { fetch: None, .. } | Operator::InBlocks(_) => 1,
         _ => usize::from(takes_rows_singly(node)),
     }
@@ -55,14 +60,19 @@ fn streamed_inputs(node: &Node) -> usize {
 fn takes_rows_singly(node: &Node) -> bool {
     match node.operator {
         Operator::Join { kind, .. } => kind != JoinKind::Full,
-        Operator::Map(_) | Operator::Filter(_) | Operator::Sort(_) | Operator::Unnest(_) | Operator::Barrier => true,
+        Operator::Map(_)
+        | Operator::Filter(_)
+        | Operator::Sort(_)
+        | Operator::Unnest(_)
+        | Operator::Barrier => true,
         _ => false,
     }
 }
 
 /// Whether `node` streams the rows of a recursion, of a long series, or of one of the `long` definitions.
 fn is_long(node: &Node, long: &HashSet<SharedId>) -> bool {
-    is_long_source(node, long) || node.inputs[..streamed_inputs(node)].iter().any(|input| is_long(input, long))
+    is_long_source(node, long)
+        || node.inputs[..streamed_inputs(node)].iter().any(|input| is_long(input, long))
 }
 
 fn is_long_source(node: &Node, long: &HashSet<SharedId>) -> bool {
@@ -70,7 +80,10 @@ fn is_long_source(node: &Node, long: &HashSet<SharedId>) -> bool {
         Operator::Recursion { .. } => true,
         Operator::Read { source: Source::Series { count, .. }, .. } => *count >= MIN_SERIES_ROWS,
         Operator::Read { source: Source::Shared(id), .. } => long.contains(id),
-        Operator::Unnest(lists) => node.inputs[0].nodes().all(is_tableless) && lists.iter().any(|(_, list)| is_series(list)),
+        Operator::Unnest(lists) => {
+            (node.inputs[0].has_exactly_one_row() || node.inputs[0].nodes().all(is_tableless))
+                && lists.iter().any(|(_, list)| series_arguments(list).is_some())
+        }
         _ => false,
     }
 }
@@ -79,25 +92,19 @@ fn is_tableless(node: &Node) -> bool {
     !matches!(node.operator, Operator::Read { source: Source::Table(_) | Source::Shared(_), .. })
 }
 
-fn is_series(list: &Expression) -> bool {
-    match &list.kind {
-        ExpressionKind::Cast { .. } => is_series(&list.operands[0]),
-        ExpressionKind::Call { function, .. } => function == "series.part",
-        _ => false,
-    }
-}
-
 /// Whether only the first rows of that input are wanted, given whether that is so of `node`.
 fn is_limited(node: &Node, input: usize, is_node_limited: bool) -> bool {
     match &node.operator {
         Operator::Limit { fetch: Some(_), .. } => true,
+        Operator::Join { kind: JoinKind::Mark, conditions, .. } if input == 1 => conditions.is_empty(),
         _ => is_node_limited && input < streamed_inputs(node),
     }
 }
 
 /// The inputs that run once. A correlated subquery and the step of a recursion do not.
 fn steady_inputs(node: &Node) -> usize {
-    let repeats = is_dependent(node) || matches!(node.operator, Operator::Recursion { .. } | Operator::InBlocks(_));
+    let repeats =
+        is_dependent(node) || matches!(node.operator, Operator::Recursion { .. } | Operator::InBlocks(_));
     if repeats { 1 } else { node.inputs.len() }
 }
 
@@ -127,20 +134,33 @@ fn visit(mut node: Node, limited: bool, tree: &mut Tree) -> Node {
     node
 }
 
-/// Does so if `node` is a sort that restores the order of the rows that went into some joins.
+/// Does so if `node` tops some joins, and is either the sort that restores the order of their rows, or needs none.
 fn run_in_blocks(node: &mut Node, tree: &mut Tree) -> Option<()> {
-    let Operator::Sort(keys) = node.operator.clone() else { return None };
     let depth = depth_of_body(node)?;
-    let source = input_at(node, depth);
+    let body = successors(Some(&*node), |node| node.inputs.first()).take(depth).collect_vec();
+    let source = &body[depth - 1].inputs[0];
     let visible = source.visible();
-    let order: Vec<_> = keys.iter().copied().take_while(|key| visible.contains(&Column(key.column))).collect();
-    // Rows that tie could be in two blocks, and the later keys would not be in order across those.
-    let has_no_ties = order.last().is_some_and(|key| tree.columns.is_ordinal(Column(key.column)));
-    if !(order.len() == keys.len() || has_no_ties) || !starts_in_order(source, &order, tree) {
-        return None;
+    let mut order = Vec::new();
+    if let Operator::Sort(keys) = &node.operator {
+        order.extend(keys.iter().take_while(|key| visible.contains(&Column(key.column))));
+        // Rows that tie could be in two blocks, and the later keys would not be in order across those.
+        let has_no_ties =
+            order.last().is_some_and(|key: &SortKey| tree.columns.is_ordinal(Column(key.column)));
+        if !(order.len() == keys.len() || has_no_ties) || !starts_in_order(source, &order, tree) {
+            return None;
+        }
+    } else {
+        // Many tasks share the joins of a series, and stream its rows.
+        let is_recursive = source.nodes().any(|node| matches!(node.operator, Operator::Recursion { .. }));
+        let is_sorted = body.iter().any(|node| matches!(node.operator, Operator::Sort(_)));
+        if is_sorted || !is_recursive || !body.into_iter().any(joins_a_subquery) {
+            return None;
+        }
     }
+    let source = input_at(node, depth);
     let columns = visible.iter().copied().zip(0..).collect();
-    let block = Node { operator: Operator::Read { source: Source::PreviousRound, columns }, inputs: Vec::new() };
+    let block =
+        Node { operator: Operator::Read { source: Source::PreviousRound, columns }, inputs: Vec::new() };
     let input = Output { node: std::mem::replace(source, block).sort(order), columns: visible };
     let input = input.copy(&mut tree.columns);
     for level in 0..depth {
@@ -153,6 +173,14 @@ fn run_in_blocks(node: &mut Node, tree: &mut Tree) -> Option<()> {
     }
     *node = Node { operator: Operator::InBlocks(input.columns), inputs: vec![input.node, node.take()] };
     Some(())
+}
+
+fn joins_a_subquery(node: &Node) -> bool {
+    match node.operator {
+        Operator::Join { kind: JoinKind::Mark | JoinKind::Single, .. } => true,
+        Operator::Join { .. } => is_dependent(node) || node.inputs[1].has_exactly_one_row(),
+        _ => false,
+    }
 }
 
 fn input_at(node: &mut Node, depth: usize) -> &mut Node {
@@ -169,7 +197,10 @@ fn depth_of_body(mut node: &Node) -> Option<usize> {
             && node.inputs[1..].iter().all(|right| right.can_be_shared() || right.clone().settle_ties(&[]))
     };
     let (mut depth, mut has_join) = (0, false);
-    while takes_rows_singly(node) && !is_long_source(node, &HashSet::new()) && (!has_join || is_repeatable(node)) {
+    while takes_rows_singly(node)
+        && !is_long_source(node, &HashSet::new())
+        && (!has_join || is_repeatable(node))
+    {
         has_join |= matches!(node.operator, Operator::Join { .. });
         depth += 1;
         node = &node.inputs[0];

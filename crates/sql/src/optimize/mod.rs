@@ -10,8 +10,8 @@ mod existence;
 mod filters;
 mod first_rows;
 mod join_order;
-mod long_inputs;
 mod large_partitions;
+mod long_inputs;
 mod ordered_sets;
 mod outer_rows;
 mod prune;
@@ -27,6 +27,7 @@ use crossdock_protocol::Result;
 
 use crate::limits;
 use crate::tree::{Columns, Node, Tree};
+pub use estimate::estimated_rows;
 
 pub fn optimize(tree: &mut Tree) -> Result<()> {
     limits::check_height(tree)?;

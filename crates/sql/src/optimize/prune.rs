@@ -48,7 +48,11 @@ impl Pruning<'_> {
         self.needed.extend(node.operator.reads());
         let ordered = match node.operator {
             Operator::Limit { .. } | Operator::InBlocks(_) => true,
-            Operator::Filter(_) | Operator::Map(_) | Operator::Unnest(_) | Operator::Barrier | Operator::Union(_) => ordered,
+            Operator::Filter(_)
+            | Operator::Map(_)
+            | Operator::Unnest(_)
+            | Operator::Barrier
+            | Operator::Union(_) => ordered,
             Operator::Recursion { numbers, .. } => ordered || numbers.is_some(),
             Operator::Window { ref partition, ref order, ref calls }
                 if partition.is_empty() && order.is_empty() =>
@@ -81,7 +85,9 @@ impl Pruning<'_> {
             Operator::Aggregate { calls, .. } => calls.retain(|(column, _)| needed(column)),
             Operator::Window { calls, .. } => calls.retain(|(column, _)| needed(column)),
             Operator::Union(columns) => columns.retain(|(column, _)| needed(column)),
-            Operator::Recursion { numbers, .. } => *numbers = numbers.filter(|numbers| numbers.iter().any(needed)),
+            Operator::Recursion { numbers, .. } => {
+                *numbers = numbers.filter(|numbers| numbers.iter().any(needed))
+            }
             _ => {}
         }
     }

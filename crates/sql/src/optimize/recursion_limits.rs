@@ -53,7 +53,9 @@ fn stop_after(node: &mut Node, rows: u64, mut conditions: Vec<Expression>, colum
 }
 
 fn is_by_round(node: &Node, key: Column) -> bool {
-    node.nodes().any(|node| matches!(node.operator, Operator::Recursion { numbers: Some([round, _]), .. } if round == key))
+    node.nodes().any(
+        |node| matches!(node.operator, Operator::Recursion { numbers: Some([round, _]), .. } if round == key),
+    )
 }
 
 /// Besides its rows, each round hands the next a *tally*: how many rows have been found, and in how many rounds.

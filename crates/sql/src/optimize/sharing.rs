@@ -41,7 +41,9 @@ pub fn inline(tree: &mut Tree, may_copy: impl Fn(SharedId, &Node) -> bool) -> Re
     let mut readers: HashMap<SharedId, usize> = HashMap::new();
     for node in nodes {
         // The step of a recursion runs many times, and so does what is run in blocks.
-        let steps = node.nodes().filter(|node| matches!(node.operator, Operator::Recursion { .. } | Operator::InBlocks(_)));
+        let steps = node
+            .nodes()
+            .filter(|node| matches!(node.operator, Operator::Recursion { .. } | Operator::InBlocks(_)));
         let repeated = steps.flat_map(|recursion| shared_reads(&recursion.inputs[1]));
         shared_reads(node).chain(repeated).for_each(|id| *readers.entry(id).or_default() += 1);
     }

@@ -15,19 +15,25 @@ use crate::tree::{
 
 pub fn drop_needless_sorts(node: Node, columns: &mut Columns) -> Node {
     node.rewrite(&mut |mut node| {
-        match &mut node.operator {
-            Operator::Sort(keys) if arrives_sorted(&node.inputs[0], keys, columns) => return node.inputs.remove(0),
-            Operator::Window { partition, order, calls }
-                if partition.is_empty()
-                    && calls.iter().all(|(number, _)| columns.is_ordinal(*number))
-                    && arrives_sorted(&node.inputs[0], order, columns) =>
-            {
-                order.clear()
-            }
-            _ => {}
+        if takes_rows_as_they_arrive(&node, columns)
+            && let Operator::Window { order, .. } = &mut node.operator
+        {
+            order.clear();
         }
-        node
+        match &node.operator {
+            Operator::Sort(keys) if arrives_sorted(&node.inputs[0], keys, columns) => node.inputs.remove(0),
+            _ => node,
+        }
     })
+}
+
+/// Whether `node` is a window that needs no sort. One that the query asked for keeps its sort, which tasks can share.
+fn takes_rows_as_they_arrive(node: &Node, columns: &Columns) -> bool {
+    let Operator::Window { partition, order, calls } = &node.operator else { return false };
+    let is_hidden = calls.iter().all(|(number, _)| columns.is_ordinal(*number));
+    partition.is_empty()
+        && calls.iter().all(|(_, call)| follows_arrival(call))
+        && (order.is_empty() || (is_hidden && arrives_sorted(&node.inputs[0], order, columns)))
 }
 
 /// An aggregation takes each group's rows as they arrive, and an exchange keeps the order of each producer's rows. So
@@ -92,11 +98,7 @@ pub fn arrives_sorted(node: &Node, keys: &[SortKey], columns: &Columns) -> bool 
                 && input_is_sorted(of_rows)
         }
         // Any other window may yet be rewritten with a join or a sort.
-        Operator::Window { partition, order, calls }
-            if partition.is_empty()
-                && order.is_empty()
-                && calls.iter().all(|(_, call)| follows_arrival(call)) =>
-        {
+        Operator::Window { calls, .. } if takes_rows_as_they_arrive(node, columns) => {
             matches!(keys, [number] if calls.iter().any(|call| is_row_number(call, *number)))
                 || input_is_sorted(keys)
         }

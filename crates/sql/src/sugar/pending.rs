@@ -5,11 +5,25 @@
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind, Side};
-use crossdock_protocol::Result;
-use itertools::Itertools;
 
 use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, ascending, safety, scalar};
-use crate::typing::{TEXT, arrays, calls::scalar_call, literals};
+use crate::typing::{TEXT, arrays, literals};
+
+/// Functions that have no result for some everyday arguments.
+const PARTIAL_FUNCTIONS: [&str; 12] = [
+    "acos",
+    "asin",
+    "ln",
+    "log",
+    "log10",
+    "make_date",
+    "mod",
+    "power",
+    "sqrt",
+    "to_date",
+    "to_number",
+    "to_timestamp",
+];
 
 #[derive(Default)]
 pub struct Pending {
@@ -137,6 +151,18 @@ impl Pending {
         columns
     }
 
+    /// The steps that `needed` comes from.
+    pub fn steps_for(&self, mut needed: ColumnSet) -> Vec<&Node> {
+        let is_needed = |step: &&Node| {
+            let is_needed = !step.defined().is_disjoint(&needed);
+            if is_needed {
+                needed.extend(step.free());
+            }
+            is_needed
+        };
+        self.steps.iter().rev().filter(is_needed).collect()
+    }
+
     pub fn for_each_operator(&mut self, visit: &mut impl FnMut(&mut Operator)) {
         self.steps.iter_mut().for_each(|step| step.for_each_operator(visit));
     }
@@ -174,22 +200,24 @@ impl Pending {
         &mut self,
         columns: &mut Columns,
         input: Node,
-        lists: Vec<(Column, Expression)>,
-    ) -> Result<(Node, Column)> {
-        let mut lists =
-            lists.into_iter().map(|(element, list)| (element, self.once(columns, list))).collect_vec();
+        mut lists: Vec<(Column, Expression)>,
+    ) -> (Node, Column) {
+        for (_, list) in &mut lists {
+            // A series must stay one, so that it is made a part at a time.
+            let values = match arrays::series_arguments(list) {
+                Some(_) if list.kind != ExpressionKind::Case => series_operands(list),
+                _ => std::slice::from_mut(list),
+            };
+            values.iter_mut().for_each(|value| *value = self.once(columns, value.clone()));
+        }
         let mut input = self.apply_for(input, lists.iter().flat_map(|(_, list)| list.reads()).collect());
-        let length = |(_, list): &(Column, Expression)| {
-            scalar_call("array_length", vec![list.clone(), scalar::bigint(1)])
-        };
-        let longest = scalar_call("greatest", lists.iter().map(length).try_collect()?)?;
         let ordinal = columns.add_ordinal();
-        lists.push((ordinal, arrays::count_to(longest, DataType::Int64)?));
+        lists.push((ordinal, scalar::bigint(0)));
         let mut order = columns.total_order(&mut input);
         order.push(ascending(ordinal));
         // The query gets a copy, which it may sort by even where that has ties.
         let copy = columns.add(DataType::Int64);
-        Ok((input.under(Operator::Unnest(lists)).sort(order).map(vec![(copy, columns.value(ordinal))]), copy))
+        (input.under(Operator::Unnest(lists)).sort(order).map(vec![(copy, columns.value(ordinal))]), copy)
     }
 
     /// Each subquery sees only the rows that have passed the conditions before it.
@@ -213,6 +241,13 @@ impl Pending {
     }
 }
 
+fn series_operands(list: &mut Expression) -> &mut [Expression] {
+    match list.kind {
+        ExpressionKind::Call { .. } => &mut list.operands,
+        _ => series_operands(&mut list.operands[0]),
+    }
+}
+
 /// Makes null the parts of `value` that could fail on `outer`, for the rows that are not reached.
 fn spare(value: &mut Expression, outer: &ColumnSet, is_reached: &Expression) {
     if safety::step_cannot_fail(value) {
@@ -230,7 +265,7 @@ fn spare_recursions(node: &mut Node, is_reached: &Expression) {
     }
 }
 
-/// Whether the last step of `value` is a division or a cast from text, which ordinary data makes fail.
+/// Whether the last step of `value` is one that ordinary data makes fail, such as a division or a cast from text.
 pub(super) fn is_likely_to_fail(value: &Expression) -> bool {
     match value.kind {
         ExpressionKind::Binary(BinaryOperator::Divide | BinaryOperator::Remainder) => {
@@ -239,11 +274,12 @@ pub(super) fn is_likely_to_fail(value: &Expression) -> bool {
         ExpressionKind::Cast { null_on_failure: false } => {
             value.operands[0].data_type == TEXT && value.data_type != TEXT
         }
+        ExpressionKind::Call { ref function, .. } => PARTIAL_FUNCTIONS.contains(&function.as_str()),
         _ => false,
     }
 }
 
-/// Does what `spare` does for a division or a cast from text that reads none of `outer`.
+/// Does what `spare` does for a step that is likely to fail, and reads none of `outer`.
 fn spare_uncorrelated(
     value: &mut Expression,
     outer: &ColumnSet,

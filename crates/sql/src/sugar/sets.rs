@@ -7,6 +7,7 @@ use crossdock_plan::{Expression, JoinKind, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 
+use crate::optimize::estimated_rows;
 use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, Tree, ascending, scalar};
 use crate::typing;
 
@@ -44,7 +45,7 @@ pub fn literal_behind(output: &Output, position: usize) -> Option<Expression> {
 /// since restoring it would take a sort in which nearly all rows tie.
 pub fn union_all(tree: &mut Tree, mut inputs: Vec<Output>) -> Output {
     let is_worth_stating = |input: &Output| {
-        !input.node.order().is_empty() || input.node.has_exactly_one_row() || reads_little(tree, &input.node)
+        !input.node.order().is_empty() || input.node.has_exactly_one_row() || is_small(tree, &input.node)
     };
     if !inputs.iter().all(is_worth_stating) && inputs.iter().all(|input| input.node.free().is_empty()) {
         return tree.columns.union(inputs);
@@ -69,10 +70,8 @@ pub fn union_all(tree: &mut Tree, mut inputs: Vec<Output>) -> Output {
             sources.push(source);
         }
     }
-    let within = slots.iter().zip(&keys[1..]).map(|(&(_, _, descending, nulls_first), (column, _))| SortKey {
-        column: column.0,
-        descending,
-        nulls_first,
+    let within = slots.iter().zip(&keys[1..]).map(|(&(_, _, descending, nulls_first), (column, _))| {
+        SortKey { column: column.0, descending, nulls_first }
     });
     let order = [ascending(keys[0].0)].into_iter().chain(within).collect();
     let mut union = columns.union(inputs);
@@ -82,7 +81,8 @@ pub fn union_all(tree: &mut Tree, mut inputs: Vec<Output>) -> Output {
     Output { node: union.node.sort(order), ..union }
 }
 
-fn reads_little(tree: &Tree, node: &Node) -> bool {
+/// Before conditions have been moved into joins, the estimate for even the smallest tables can be large.
+fn is_small(tree: &Tree, node: &Node) -> bool {
     let mut pending = vec![node];
     let mut seen = HashSet::new();
     let mut rows = 0_u64;
@@ -96,7 +96,7 @@ fn reads_little(tree: &Tree, node: &Node) -> bool {
             _ => {}
         }
     }
-    rows <= MAX_ROWS_IN_TURN
+    rows <= MAX_ROWS_IN_TURN || estimated_rows(tree, node) <= MAX_ROWS_IN_TURN as f64
 }
 
 /// `kind` is `Semi` for `INTERSECT` and `Anti` for `EXCEPT`. With `ALL`, the nth copy of a row
@@ -129,9 +129,9 @@ pub fn distinct_on(columns: &mut Columns, mut node: Node, keys: Vec<Column>, ord
     node.filter(vec![scalar::equal(columns.value(number), scalar::bigint(1))])
 }
 
-/// The first `count` rows of a sorted node, and those that tie with the last of them.
-pub fn with_ties(columns: &mut Columns, mut node: Node, count: u64) -> Node {
+/// The first `count` rows of a sorted node, and those that tie with the last of them in `keys`.
+pub fn with_ties(columns: &mut Columns, mut node: Node, keys: Vec<SortKey>, count: u64) -> Node {
     let order = node.order().to_vec();
-    let rank = columns.rank_rows("rank", &mut node, Vec::new(), order.clone());
+    let rank = columns.rank_rows("rank", &mut node, Vec::new(), keys);
     node.filter(vec![scalar::at_most(columns.value(rank), count)]).sort(order)
 }

@@ -51,6 +51,13 @@ impl Node {
         if keys.is_empty() { self } else { self.under(Operator::Sort(keys)) }
     }
 
+    /// As in PostgreSQL, rows that are in order already keep any finer order that they have.
+    pub fn sort_unless_sorted(self, keys: &[SortKey]) -> Self {
+        let keys =
+            if keys.is_empty() || !self.order().starts_with(keys) { keys } else { self.order() }.to_vec();
+        self.sort(keys)
+    }
+
     pub fn limit(self, skip: u64, fetch: Option<u64>) -> Self {
         if skip == 0 && fetch.is_none() { self } else { self.under(Operator::Limit { skip, fetch }) }
     }

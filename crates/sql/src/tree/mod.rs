@@ -77,7 +77,7 @@ pub enum Operator {
     Map(Vec<(Column, Expression)>),
     /// Repeats each row once for each of the values that every added column has.
     Expand(Vec<(Column, Vec<Expression>)>),
-    /// Adds the elements of lists, side by side.
+    /// Adds the elements of lists, side by side. An ordinal has a constant in place of a list, and numbers them.
     Unnest(Vec<(Column, Expression)>),
     /// `mark` is there for a `Mark` join alone. `Right` joins are written as `Left`.
     Join {
@@ -150,7 +150,9 @@ impl Operator {
             Self::Recursion { columns, numbers, .. } => {
                 firsts(columns).into_iter().chain(numbers.iter().flatten().copied()).collect()
             }
-            Self::Filter(_) | Self::Sort(_) | Self::Barrier | Self::Limit { .. } | Self::InBlocks(_) => Vec::new(),
+            Self::Filter(_) | Self::Sort(_) | Self::Barrier | Self::Limit { .. } | Self::InBlocks(_) => {
+                Vec::new()
+            }
         }
     }
 

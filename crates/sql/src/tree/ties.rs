@@ -9,7 +9,7 @@ use crossdock_plan::{
 };
 use itertools::Itertools;
 
-use super::{Column, ColumnSet, Node, Operator, ascending, depends_on_order};
+use super::{Column, ColumnSet, Node, Operator, Source, ascending, depends_on_order};
 
 impl Node {
     /// Returns whether every copy will now give the same values in `results`. If not, nothing is changed.
@@ -75,6 +75,12 @@ fn needs_peers(call: &WindowCall) -> bool {
     }
 }
 
+fn is_round(node: &Node) -> bool {
+    node.nodes().all(|node| {
+        matches!(node.operator, Operator::Filter(_) | Operator::Read { source: Source::PreviousRound, .. })
+    })
+}
+
 fn settled(mut node: Node, read: &ColumnSet) -> Node {
     let [input] = node.inputs.as_mut_slice() else { return node };
     let total = |order: &[SortKey], input: &Node| -> Vec<SortKey> {
@@ -98,6 +104,9 @@ fn settled(mut node: Node, read: &ColumnSet) -> Node {
                 call.order = total(&call.order, input);
             }
         }
+        // All readers of a round get its rows in one order.
+        Operator::Window { partition, order, .. }
+            if partition.is_empty() && order.is_empty() && is_round(input) => {}
         Operator::Window { partition, order, calls } => {
             let picking: Vec<_> = calls.extract_if(.., |(_, call)| picks_among_ties(call)).collect();
             if !picking.is_empty() {

@@ -1,13 +1,13 @@
 //! The types of array functions, whose arrays and elements must agree.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind};
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
 
 use super::calls::scalar_call;
 use super::{TEXT, convert, evaluate, is_constant, is_untyped, list_of, unify, untyped_text};
-use crate::tree::scalar;
+use crate::tree::{Scalar, scalar};
 
 pub fn element_type(list: &Expression) -> DataType {
     match &list.data_type {
@@ -139,4 +139,28 @@ fn with_elements(mut arguments: Vec<Expression>) -> Result<Vec<Expression>> {
 pub fn count_to(last: Expression, element: DataType) -> Result<Expression> {
     let list = scalar_call("generate_series", vec![scalar::bigint(1), last, scalar::bigint(1)])?;
     Ok(scalar::cast(list, &list_of(element)))
+}
+
+/// The start, the end and the step of the series that `list` is, before any cast of its elements.
+pub fn series_arguments(list: &Expression) -> Option<[Expression; 3]> {
+    match (&list.kind, list.operands.as_slice()) {
+        (ExpressionKind::Call { function, .. }, arguments) if function == "generate_series" => {
+            arguments.to_vec().try_into().ok()
+        }
+        (ExpressionKind::Cast { null_on_failure: false }, [series])
+            if list.data_type == list_of(DataType::Int32) =>
+        {
+            series_arguments(series)
+        }
+        (ExpressionKind::Case, [condition, series, otherwise])
+            if otherwise.is_null_literal() && !condition.is_volatile() =>
+        {
+            let only_if = |argument: Expression| {
+                let null = scalar::null(&argument.data_type);
+                scalar::when(condition.clone(), argument, null)
+            };
+            Some(series_arguments(series)?.map(only_if))
+        }
+        _ => None,
+    }
 }

@@ -1,0 +1,12 @@
+# A random value that is both shown and sorted by is drawn twice
+
+Wrong answer. Fixed.
+
+**How it showed.** `array_agg(random() ORDER BY random())` was not sorted, and `percentile_cont(ARRAY[0.9]) WITHIN GROUP (ORDER BY random() DESC)` was
+wrong. In `SELECT random(), rank() OVER (ORDER BY random())`, the rank was not that of the number beside it.
+
+**Cause.** The key was computed apart from the argument or the item that it repeats. To PostgreSQL they are one value.
+
+**Fix.** It is computed once, and both read it.
+
+**Test.** `crates/sql/tests/logic/arguments.slt`

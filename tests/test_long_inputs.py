@@ -1,0 +1,24 @@
+"""A `LIMIT` ends a series that is far too long to be read, whatever stands between them."""
+import pytest
+
+SERIES = "generate_series(1, 1000000000000) n"
+
+
+@pytest.fixture(scope="module")
+def tens(cluster):
+    cluster.query("CREATE TABLE first_ten AS SELECT id::int AS id FROM generate_series(1, 10) id")
+    return cluster
+
+
+@pytest.mark.parametrize("sql, expected", [
+    (f"SELECT n FROM {SERIES} WHERE n NOT IN (SELECT id FROM first_ten) LIMIT 2", [(11,), (12,)]),
+    (f"SELECT n FROM {SERIES} WHERE NOT EXISTS (SELECT FROM first_ten WHERE id = n % 11) LIMIT 2 OFFSET 9999", [(110000,), (110011,)]),
+    (f"SELECT (SELECT max(id) FROM first_ten WHERE id < n) FROM {SERIES} LIMIT 2", [(None,), (1,)]),
+    (f"SELECT lead(n) OVER (), (SELECT id FROM first_ten WHERE id = n) FROM {SERIES} LIMIT 2", [(2, 1), (3, 2)]),
+    (f"SELECT row_number() OVER () FROM {SERIES} WHERE n > (SELECT max(id) FROM first_ten) LIMIT 2", [(1,), (2,)]),
+    (f"SELECT count(*) FROM first_ten UNION ALL SELECT n FROM {SERIES} LIMIT 2", [(10,), (1,)]),
+    ("SELECT n FROM generate_series((SELECT min(id) FROM first_ten), 9223372036854775807) n"
+     " WHERE n NOT IN (SELECT id FROM first_ten) LIMIT 2", [(11,), (12,)]),
+    ("SELECT at::text FROM generate_series(timestamp '2000-01-01', '9999-01-01', '1 second') at LIMIT 1", [("2000-01-01 00:00:00",)])])
+def test_a_limit_ends_a_huge_series(tens, sql, expected):
+    assert tens.query(sql) == expected
