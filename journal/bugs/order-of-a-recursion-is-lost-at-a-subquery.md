@@ -8,7 +8,7 @@ branches of a `UNION ALL`. SQL promises no order there, but PostgreSQL keeps it,
 
 **Cause.** The subquery is a join, and only an order that the plan states is restored after one.
 
-**Fix.** Both state their order. A recursion numbers its rounds and rows, and a union sorts by its branch and then by that branch's keys.
+**Fix.** Both state their order. A recursion numbers its rows, and a union sorts by its branch and then by that branch's keys.
 The sort is dropped where rows arrive so anyway. It is not stated for an uncorrelated union with a large unsorted branch, which PostgreSQL
 too reads side by side with the others.
 

@@ -179,7 +179,7 @@ class Generator:
                     f" ((TABLE w LIMIT {cut}) UNION ALL (TABLE w OFFSET {cut})) parts",
             lambda: f"SELECT m FROM (SELECT n, lead(n) OVER w AS partner, row_number() OVER w AS place FROM {table}"
                     " WINDOW w AS (ORDER BY random())) s, unnest(ARRAY[n, partner]) m WHERE place % 2 = 1",
-            lambda: f"SELECT array_agg(place) FROM (SELECT row_number() OVER (ORDER BY random()) AS place FROM {table} ORDER BY random()) s",
+            lambda: f"SELECT array_agg(place)::text FROM (SELECT row_number() OVER (ORDER BY random()) AS place FROM {table} ORDER BY random()) s",
             lambda: f"SELECT count(*) = count(DISTINCT draw) FROM (SELECT (SELECT lot FROM (SELECT id, gen_random_uuid() AS lot FROM few) lots"
                     f" WHERE id <= abs({t}.n % 3) LIMIT 1) AS draw FROM {table}) draws"]
         is_ordered = self.random.random() < 0.5

@@ -35,7 +35,6 @@ pub(crate) fn open(plan: &Recursion, output: SchemaRef, pipeline: &Pipeline) -> 
         rows_are_new: false,
         pipeline: pipeline.first_input().after(&plan.seed),
         schema,
-        number: 0,
     };
     if !plan.is_numbered {
         return Ok(stream(move || rounds.next()));
@@ -46,7 +45,6 @@ pub(crate) fn open(plan: &Recursion, output: SchemaRef, pipeline: &Pipeline) -> 
         let (first, count) = (emitted, batch.num_rows());
         emitted += count as i64;
         let mut columns = batch.columns().to_vec();
-        columns.push(Arc::new(Int64Array::from_value(rounds.number, count)));
         columns.push(Arc::new(Int64Array::from_iter_values(first..emitted)));
         batch_of(&output, columns, count).map(Some)
     }))
@@ -57,8 +55,6 @@ struct Rounds {
     pipeline: Pipeline,
     schema: SchemaRef,
     step: Relation,
-    /// That of this round. The seed's is 0.
-    number: i64,
     /// The rest of this round, and what it has emitted so far.
     rows: Batches,
     round: RowStore,
@@ -103,7 +99,6 @@ impl Rounds {
             let previous = Arc::new(std::mem::replace(&mut self.round, next_round));
             self.rows = self.pipeline.with_previous_round(previous).open(&self.step)?;
             self.rows_are_new = false;
-            self.number += 1;
         }
     }
 }

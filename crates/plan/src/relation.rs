@@ -160,7 +160,7 @@ pub struct Recursion {
     pub seed: Relation,
     pub step: Relation,
     pub distinct: bool,
-    /// Whether it adds two `Int64` columns: the number of each row's round, and that of the row among all.
+    /// Whether it adds an `Int64` column that numbers its rows.
     pub is_numbered: bool,
 }
 
@@ -240,10 +240,12 @@ impl Relation {
             }
             Self::Shortlist(shortlist) => shortlist.input.types(),
             Self::Union(inputs) => inputs[0].types(),
-            Self::Recursion(recursion) => {
-                let numbers = vec![DataType::Int64; if recursion.is_numbered { 2 } else { 0 }];
-                [recursion.seed.types(), numbers].concat()
-            }
+            Self::Recursion(recursion) => recursion
+                .seed
+                .types()
+                .into_iter()
+                .chain(recursion.is_numbered.then_some(DataType::Int64))
+                .collect(),
             Self::InBlocks { body, .. } => body.types(),
             Self::Write { .. } => vec![DataType::BinaryView],
         }

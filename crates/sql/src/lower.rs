@@ -293,11 +293,11 @@ impl Lowering {
         });
         let mut inputs: Vec<_> = inputs.try_collect()?;
         let relation = match node.operator {
-            Operator::Recursion { distinct, numbers, .. } => Relation::Recursion(Box::new(Recursion {
+            Operator::Recursion { distinct, ordinal, .. } => Relation::Recursion(Box::new(Recursion {
                 step: inputs.remove(1),
                 seed: inputs.remove(0),
                 distinct,
-                is_numbered: numbers.is_some(),
+                is_numbered: ordinal.is_some(),
             })),
             _ => Relation::Union(inputs),
         };

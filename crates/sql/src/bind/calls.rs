@@ -72,6 +72,9 @@ impl<'a> Call<'a> {
                 _ => return Err(unsupported(format!("{clause} in a call"))),
             }
         }
+        if !call.within_group.is_empty() && (call.distinct || !call.order.is_empty()) {
+            return Err(ErrorKind::Syntax.with("cannot use DISTINCT or another ORDER BY with WITHIN GROUP"));
+        }
         Ok(call)
     }
 

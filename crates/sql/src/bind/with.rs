@@ -206,12 +206,12 @@ impl Binder<'_> {
         let inputs = [convert(seed)?, convert(rows)?];
         let sources = self.tree.columns.union_columns(&inputs);
         let columns = sources.iter().map(|(column, _)| *column).collect();
-        let numbers = [self.tree.columns.add(DataType::Int64), self.tree.columns.add_ordinal()];
+        let ordinal = self.tree.columns.add_ordinal();
         let node = Node {
-            operator: Operator::Recursion { columns: sources, distinct: !all, numbers: Some(numbers) },
+            operator: Operator::Recursion { columns: sources, distinct: !all, ordinal: Some(ordinal) },
             inputs: inputs.map(|input| input.node).into(),
         };
-        let mut output = Output { node: node.sort(numbers.map(ascending).into()), columns };
+        let mut output = Output { node: node.sort(vec![ascending(ordinal)]), columns };
         self.note_scales(&mut output, scales);
         Ok(Named { output, names })
     }

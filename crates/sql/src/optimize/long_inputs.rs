@@ -26,23 +26,46 @@ pub fn read_only_as_needed(tree: &mut Tree) -> Result<()> {
             long.insert(id);
         }
     }
-    let mut limited = HashSet::new();
-    let mut is_concerned = find_limited(&tree.root.node, false, &long, &mut limited);
+    let has_draws = tree.outputs().any(|output| output.node.is_volatile());
+    let mut search = Search { long, has_draws, limited: HashSet::new(), is_found: false };
+    search.visit(&tree.root.node, false);
     for id in sharing::readers_first(tree) {
-        is_concerned |=
-            find_limited(&tree.shared[id.0].output.node, limited.contains(&id), &long, &mut limited);
+        search.visit(&tree.shared[id.0].output.node, search.limited.contains(&id));
     }
-    if !is_concerned {
+    if !search.is_found {
         return Ok(());
     }
-    sharing::inline(tree, |id, _| limited.contains(&id))?;
+    sharing::inline(tree, |id, _| search.limited.contains(&id))?;
     super::prune::prune(tree);
     for id in sharing::readers_first(tree) {
         let node = tree.shared[id.0].output.node.take();
-        tree.shared[id.0].output.node = visit(node, false, tree);
+        tree.shared[id.0].output.node = rewrite(node, false, has_draws, tree);
     }
-    tree.root.node = visit(tree.root.node.take(), false, tree);
+    tree.root.node = rewrite(tree.root.node.take(), false, has_draws, tree);
     Ok(())
+}
+
+/// Looks for a long source below a limit.
+struct Search {
+    /// The definitions that stream a long source, and those of them that are read below a limit.
+    long: HashSet<SharedId>,
+    limited: HashSet<SharedId>,
+    has_draws: bool,
+    is_found: bool,
+}
+
+impl Search {
+    fn visit(&mut self, node: &Node, limited: bool) {
+        if limited && is_long_source(node, &self.long) {
+            self.is_found = true;
+            if let Operator::Read { source: Source::Shared(id), .. } = node.operator {
+                self.limited.insert(id);
+            }
+        }
+        for (index, input) in node.inputs[..searched_inputs(node, self.has_draws)].iter().enumerate() {
+            self.visit(input, is_limited(node, index, limited));
+        }
+    }
 }
 
 /// The inputs whose first rows are enough to give the first rows of `node`, sorts aside.
@@ -95,41 +118,33 @@ fn is_tableless(node: &Node) -> bool {
 /// Whether only the first rows of that input are wanted, given whether that is so of `node`.
 fn is_limited(node: &Node, input: usize, is_node_limited: bool) -> bool {
     match &node.operator {
-        Operator::Limit { fetch: Some(_), .. } => true,
-        Operator::Join { kind: JoinKind::Mark, conditions, .. } if input == 1 => conditions.is_empty(),
+        Operator::Limit { fetch: Some(_), .. } => node.can_be_shared(),
+        Operator::Join { kind: JoinKind::Mark, conditions, .. } if input == 1 => {
+            conditions.is_empty() && node.inputs[1].can_be_shared()
+        }
         _ => is_node_limited && input < streamed_inputs(node),
     }
 }
 
-/// The inputs that run once. A correlated subquery and the step of a recursion do not.
-fn steady_inputs(node: &Node) -> usize {
-    let repeats =
-        is_dependent(node) || matches!(node.operator, Operator::Recursion { .. } | Operator::InBlocks(_));
-    if repeats { 1 } else { node.inputs.len() }
+/// The inputs in which limits are looked for. A correlated subquery must draw anew for each outer row, and blocks cannot.
+fn searched_inputs(node: &Node, has_draws: bool) -> usize {
+    let skips_second = matches!(node.operator, Operator::InBlocks(_)) || (has_draws && is_dependent(node));
+    if skips_second { 1 } else { node.inputs.len() }
 }
 
-/// Returns whether a limit is above a long source. Adds those that are definitions to `found`.
-fn find_limited(node: &Node, limited: bool, long: &HashSet<SharedId>, found: &mut HashSet<SharedId>) -> bool {
-    let mut is_found = limited && is_long_source(node, long);
-    if let Operator::Read { source: Source::Shared(id), .. } = node.operator {
-        found.extend(is_found.then_some(id));
-    }
-    for (index, input) in node.inputs[..steady_inputs(node)].iter().enumerate() {
-        is_found |= find_limited(input, is_limited(node, index, limited), long, found);
-    }
-    is_found
-}
-
-fn visit(mut node: Node, limited: bool, tree: &mut Tree) -> Node {
-    if matches!(node.operator, Operator::Limit { .. }) && is_long(&node.inputs[0], &HashSet::new()) {
+fn rewrite(mut node: Node, limited: bool, has_draws: bool, tree: &mut Tree) -> Node {
+    if matches!(node.operator, Operator::Limit { .. })
+        && node.can_be_shared()
+        && is_long(&node.inputs[0], &HashSet::new())
+    {
         first_rows::limit_input(&mut node);
     }
     if limited && is_long(&node, &HashSet::new()) {
         run_in_blocks(&mut node, tree);
     }
-    for index in 0..steady_inputs(&node) {
+    for index in 0..searched_inputs(&node, has_draws) {
         let limited = is_limited(&node, index, limited);
-        node.inputs[index] = visit(node.inputs[index].take(), limited, tree);
+        node.inputs[index] = rewrite(node.inputs[index].take(), limited, has_draws, tree);
     }
     node
 }

@@ -53,7 +53,7 @@ impl Pruning<'_> {
             | Operator::Unnest(_)
             | Operator::Barrier
             | Operator::Union(_) => ordered,
-            Operator::Recursion { numbers, .. } => ordered || numbers.is_some(),
+            Operator::Recursion { ordinal, .. } => ordered || ordinal.is_some(),
             Operator::Window { ref partition, ref order, ref calls }
                 if partition.is_empty() && order.is_empty() =>
             {
@@ -85,9 +85,7 @@ impl Pruning<'_> {
             Operator::Aggregate { calls, .. } => calls.retain(|(column, _)| needed(column)),
             Operator::Window { calls, .. } => calls.retain(|(column, _)| needed(column)),
             Operator::Union(columns) => columns.retain(|(column, _)| needed(column)),
-            Operator::Recursion { numbers, .. } => {
-                *numbers = numbers.filter(|numbers| numbers.iter().any(needed))
-            }
+            Operator::Recursion { ordinal, .. } => *ordinal = ordinal.filter(needed),
             _ => {}
         }
     }

@@ -5,7 +5,7 @@
 //! to give no more when there are enough.
 
 use arrow::datatypes::DataType::Int64;
-use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, JoinKind};
+use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, JoinKind, SortKey};
 use itertools::Itertools;
 
 use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, scalar};
@@ -38,7 +38,7 @@ fn stop_after(node: &mut Node, rows: u64, mut conditions: Vec<Expression>, colum
                 |column| added.iter().find(|(added, _)| *added == column).map(|(_, value)| value.clone());
             conditions = conditions.iter().map(|condition| condition.substituted(&value_of)).collect();
         }
-        Operator::Sort(keys) if is_by_round(&node.inputs[0], Column(keys[0].column)) => {}
+        Operator::Sort(keys) if numbers_a_recursion(Column(keys[0].column), node) => {}
         Operator::Recursion { .. }
             if !node.free().is_empty() && !conditions.iter().any(Expression::is_volatile) =>
         {
@@ -52,10 +52,9 @@ fn stop_after(node: &mut Node, rows: u64, mut conditions: Vec<Expression>, colum
     }
 }
 
-fn is_by_round(node: &Node, key: Column) -> bool {
-    node.nodes().any(
-        |node| matches!(node.operator, Operator::Recursion { numbers: Some([round, _]), .. } if round == key),
-    )
+fn numbers_a_recursion(key: Column, node: &Node) -> bool {
+    node.nodes()
+        .any(|node| matches!(node.operator, Operator::Recursion { ordinal, .. } if ordinal == Some(key)))
 }
 
 /// Besides its rows, each round hands the next a *tally*: how many rows have been found, and in how many rounds.
@@ -66,12 +65,23 @@ fn count_in_step(recursion: &mut Node, rows: u64, is_wanted: Expression, columns
     let tally = next_tally(&own, rows, is_wanted, columns);
     let no_tally = [scalar::null(&Int64), scalar::null(&Int64)];
     hide_tallies(&mut inputs[1], columns);
+    let order = inputs[1].order().to_vec();
+    let keys = columns.values(&order.iter().map(|key| Column(key.column)).collect_vec());
+    let no_keys = keys.iter().map(|key| scalar::null(&key.data_type)).collect_vec();
     let step = inputs[1].take().join(JoinKind::Inner, tally.copy(columns).node, Vec::new());
-    let of_step = sources.iter().map(|(_, sources)| columns.value(sources[1])).chain(no_tally.clone());
-    let of_tally =
-        columns.types_of(&own).iter().map(scalar::null).chain(columns.values(&tally.columns)).collect_vec();
+    let of_step =
+        sources.iter().map(|(_, sources)| columns.value(sources[1])).chain(no_tally.clone()).chain(keys);
+    let of_tally = columns
+        .types_of(&own)
+        .iter()
+        .map(scalar::null)
+        .chain(columns.values(&tally.columns))
+        .chain(no_keys)
+        .collect_vec();
     let parts = vec![columns.project(step, of_step.collect_vec()), columns.project(tally.node, of_tally)];
-    let step = columns.union(parts);
+    let mut step = columns.union(parts);
+    let keys = order.iter().zip(step.columns.split_off(own.len() + no_tally.len()));
+    step.node = step.node.sort(keys.map(|(key, column)| SortKey { column: column.0, ..*key }).collect());
     let of_seed = columns.compute(&mut inputs[0], no_tally);
     sources.extend(of_seed.into_iter().map(|none| (columns.add(Int64), vec![none, none])));
     sources.iter_mut().zip(step.columns).for_each(|((_, sources), column)| sources[1] = column);

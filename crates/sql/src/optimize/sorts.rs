@@ -78,9 +78,7 @@ pub fn arrives_sorted(node: &Node, keys: &[SortKey], columns: &Columns) -> bool 
             };
             input_is_sorted(&keys.iter().filter_map(original).collect::<Vec<_>>())
         }
-        Operator::Recursion { numbers: Some(numbers), .. } => {
-            keys.iter().all(|key| numbers.iter().any(|&number| *key == ascending(number)))
-        }
+        Operator::Recursion { ordinal: Some(ordinal), .. } => keys[0] == ascending(*ordinal),
         Operator::Union(sources) => branches_arrive_sorted(sources, &node.inputs, keys, columns),
         Operator::Unnest(lists) => {
             let is_place = |key: &SortKey| {

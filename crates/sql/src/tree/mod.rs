@@ -109,8 +109,8 @@ pub enum Operator {
     Recursion {
         columns: Vec<(Column, Vec<Column>)>,
         distinct: bool,
-        /// The number of each row's round, and its place among all the rows. Together they state its order.
-        numbers: Option<[Column; 2]>,
+        /// Numbers the rows as they are made.
+        ordinal: Option<Column>,
     },
     /// Gives the rows of its second input, which reads these columns of one block of the first at a time, as
     /// [`Source::PreviousRound`]. Neither input reads an enclosing query.
@@ -147,9 +147,7 @@ impl Operator {
             Self::Aggregate { calls, .. } => firsts(calls),
             Self::Window { calls, .. } => firsts(calls),
             Self::Union(columns) => firsts(columns),
-            Self::Recursion { columns, numbers, .. } => {
-                firsts(columns).into_iter().chain(numbers.iter().flatten().copied()).collect()
-            }
+            Self::Recursion { columns, ordinal, .. } => firsts(columns).into_iter().chain(*ordinal).collect(),
             Self::Filter(_) | Self::Sort(_) | Self::Barrier | Self::Limit { .. } | Self::InBlocks(_) => {
                 Vec::new()
             }
@@ -190,8 +188,8 @@ impl Operator {
         let rename_key =
             |key: &mut SortKey| key.column = renamed.get(&Column(key.column)).map_or(key.column, |new| new.0);
         self.expressions_mut().into_iter().for_each(|expression| expression.rename(renamed));
-        if let Self::Recursion { numbers, .. } = self {
-            numbers.iter_mut().flatten().for_each(rename);
+        if let Self::Recursion { ordinal: Some(ordinal), .. } = self {
+            rename(ordinal);
         }
         match self {
             Self::InBlocks(columns) => columns.iter_mut().for_each(rename),

@@ -82,23 +82,19 @@ fn is_round(node: &Node) -> bool {
 }
 
 fn settled(mut node: Node, read: &ColumnSet) -> Node {
-    let [input] = node.inputs.as_mut_slice() else { return node };
     let total = |order: &[SortKey], input: &Node| -> Vec<SortKey> {
         let rest = input.visible().into_iter().filter(|column| read.contains(column));
-        // Two copies of a recursion agree on each row's round, but perhaps not on its place there.
-        let places = input.nodes().filter_map(|node| match node.operator {
-            Operator::Recursion { numbers: Some([_, place]), .. } => Some(place.0),
-            _ => None,
-        });
-        let places = places.collect_vec();
-        let keys = order.iter().copied().chain(rest.map(ascending));
-        keys.filter(|key| !places.contains(&key.column)).unique_by(|key| key.column).collect()
+        order.iter().copied().chain(rest.map(ascending)).unique_by(|key| key.column).collect()
     };
+    let settle = |input: &mut Node| {
+        let order = total(input.order(), input);
+        *input = input.take().sort(order);
+    };
+    if matches!(node.operator, Operator::Limit { .. } | Operator::Recursion { ordinal: Some(_), .. }) {
+        node.inputs.iter_mut().for_each(settle);
+    }
+    let [input] = node.inputs.as_mut_slice() else { return node };
     match &mut node.operator {
-        Operator::Limit { .. } => {
-            let order = total(input.order(), input);
-            *input = input.take().sort(order);
-        }
         Operator::Aggregate { calls, .. } => {
             for (_, call) in calls.iter_mut().filter(|(_, call)| depends_on_order(call) && !call.distinct) {
                 call.order = total(&call.order, input);
