@@ -2,11 +2,10 @@
 import pytest
 
 
-@pytest.mark.xfail(strict=True, reason="a LIMIT does not end an endless recursion if it is computed, is correlated, or is one of two")
+@pytest.mark.xfail(strict=True, reason="a LIMIT does not end an endless recursion if it is computed, or is correlated and above a subquery")
 @pytest.mark.parametrize("first_two", [
     "SELECT n FROM t LIMIT (SELECT 2)",
-    "SELECT (SELECT n FROM t WHERE n > m LIMIT 1) FROM generate_series(0, 1) m",
-    "(TABLE t LIMIT 1) UNION ALL (TABLE t LIMIT 1 OFFSET 1)"])
+    "SELECT (SELECT n FROM t WHERE n > m AND n NOT IN (SELECT 0) LIMIT 1) FROM generate_series(0, 1) m"])
 def test_any_limit_ends_an_endless_recursion(cluster, first_two):
     with cluster.connect() as connection:
         connection.execute("SET statement_timeout = '2s'")

@@ -34,10 +34,13 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     // Simplifying first shows which subqueries are never looked at.
     each_output(tree, |node, _| simplify::simplify(node));
     prune::prune(tree);
-    if tree.outputs().any(|output| recursion_limits::has_correlated_recursion(&output.node)) {
+    let may_not_end =
+        |node| recursion_limits::has_correlated_recursion(node) || recursion_limits::is_endless(node);
+    if tree.outputs().map(|output| &output.node).any(may_not_end) {
         // It may never end for an outer row that is not wanted, so filters and limits must reach those rows first.
         sharing::inline(tree, |_, node| {
-            recursion_limits::has_correlated_recursion(node) && !node.is_unrepeatable()
+            recursion_limits::is_endless(node)
+                || (recursion_limits::has_correlated_recursion(node) && !node.is_unrepeatable())
         })?;
         each_output(tree, |node, _| first_rows::limit_inputs(node));
         each_output(tree, recursion_limits::stop_at_limits);

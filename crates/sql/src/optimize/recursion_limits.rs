@@ -14,6 +14,20 @@ pub fn has_correlated_recursion(node: &Node) -> bool {
     node.nodes().any(|node| matches!(node.operator, Operator::Recursion { .. }) && !node.free().is_empty())
 }
 
+/// Whether `node` is a recursion that has no way to end, and whose copies all give the same rows in the same order.
+/// It cannot be computed once for all its readers, so each gets a copy.
+pub fn is_endless(node: &Node) -> bool {
+    let passes_rows = |node: &&Node| matches!(node.operator, Operator::Map(_) | Operator::Sort(_));
+    let has_constants_only = |node: &Node| {
+        matches!(node.operator, Operator::Read { source: Source::Rows(_) | Source::PreviousRound, .. })
+    };
+    let is_numbering = |node: &Node| matches!(&node.operator, Operator::Window { partition, order, .. } if partition.is_empty() && order.is_empty());
+    let mut nodes = node.nodes().skip_while(passes_rows);
+    matches!(nodes.next().map(|node| &node.operator), Some(Operator::Recursion { distinct: false, .. }))
+        && nodes.all(|node| passes_rows(&node) || has_constants_only(node) || is_numbering(node))
+        && !node.is_volatile()
+}
+
 pub fn stop_at_limits(node: Node, columns: &mut Columns) -> Node {
     node.rewrite(&mut |mut node| {
         match &node.operator {
@@ -40,7 +54,7 @@ fn stop_after(node: &mut Node, rows: u64, mut conditions: Vec<Expression>, colum
         }
         Operator::Sort(keys) if numbers_a_recursion(Column(keys[0].column), node) => {}
         Operator::Recursion { .. }
-            if !node.free().is_empty() && !conditions.iter().any(Expression::is_volatile) =>
+            if is_correlated(node, &conditions) && !conditions.iter().any(Expression::is_volatile) =>
         {
             return count_in_step(node, rows, scalar::all(conditions), columns);
         }
@@ -50,6 +64,11 @@ fn stop_after(node: &mut Node, rows: u64, mut conditions: Vec<Expression>, colum
     if conditions.iter().all(|condition| condition.size() <= crate::limits::MAX_EXPRESSION_SIZE) {
         stop_after(&mut node.inputs[0], rows, conditions, columns);
     }
+}
+
+fn is_correlated(recursion: &Node, conditions: &[Expression]) -> bool {
+    let own = recursion.defined();
+    !recursion.free().is_empty() || !conditions.iter().all(|condition| condition.reads_only(&own))
 }
 
 fn numbers_a_recursion(key: Column, node: &Node) -> bool {

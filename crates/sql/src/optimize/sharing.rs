@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use crossdock_plan::SharedId;
 use crossdock_protocol::Result;
 
+use super::recursion_limits::is_endless;
 use crate::limits;
 use crate::tree::{Column, Node, Operator, Output, Source, Tree};
 
@@ -51,7 +52,7 @@ pub fn inline(tree: &mut Tree, may_copy: impl Fn(SharedId, &Node) -> bool) -> Re
     for &id in live.iter().rev() {
         let mut output = std::mem::take(&mut tree.shared[id.0].output);
         copy_in(&mut output, &copied, tree)?;
-        let pays = readers[&id] == 1 || is_cheap(&output.node);
+        let pays = readers[&id] == 1 || is_cheap(&output.node) || is_endless(&output.node);
         if pays && !tree.shared[id.0].materialized && may_copy(id, &output.node) {
             copied.insert(id, output);
         } else {
