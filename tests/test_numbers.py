@@ -35,13 +35,15 @@ def test_copy_a_cursor_and_the_console_have_them_too(lake):
     assert DIGITS[0] in str(http(f"{lake.http_url}/api/sql", ("admin", lake.password), SHARES))
 
 
-def test_arrow_clients_and_exports_get_a_tiny_quotient_rounded_but_never_to_zero(lake, tmp_path):
+def test_arrow_clients_tables_and_exports_get_a_tiny_quotient_rounded_but_never_to_zero(lake, table, tmp_path):
     rounded = [(round(Decimal(digits), 16),) for digits in DIGITS]
     with flight(lake) as connection, connection.cursor() as cursor:
         cursor.execute(SHARES)
         assert cursor.fetchall() == rounded
     lake.query(f"COPY ({SHARES}) TO '{tmp_path}/shares.parquet'")
     assert lake.query(f"SELECT * FROM '{tmp_path}/shares.parquet' ORDER BY 1") == rounded
+    lake.query(f"CREATE TABLE {table} AS {SHARES}")
+    assert lake.query(f"SELECT * FROM {table} ORDER BY 1") == rounded
     with pytest.raises(NumericValueOutOfRange):
         lake.query(f"COPY (SELECT 1 / x FROM (VALUES (3e20)) AS t(x)) TO '{tmp_path}/nothing.parquet'")
 

@@ -13,16 +13,18 @@ places were read. That refused ordinary reports: `amount / sum(amount) OVER ()` 
 Now each such value has two forms. The *fixed* one is a decimal of 16 places, as before. The *exact* one is computed as PostgreSQL does, with a scale
 for each value, and is held as a `jsonb` number. `crates/sql/src/exact` adds it to the plan beside the fixed one, and uses it wherever the
 digits can be seen: in results, text, sorts, groups, sums, roundings and most comparisons. Whichever form nothing reads is pruned.
+Where a product would magnify a quotient's rounding, the fixed form is the exact one rounded once. So the rule of seven digits could go, other than
+for casts, and only a value that would be rounded to zero is an error.
 
 The exact form cannot replace the other. Iceberg's and Arrow's decimals have one scale, so a stored third is 0.3333333333333333, and it must still
 equal `1 / 3.0`. Refusing to store it would refuse every `CREATE TABLE AS` with an average. So tables, exports and Flight results have 16 places, and so
 does a comparison with a column that may hold a stored quotient. Recursions, percentiles, the keys of grouping sets, volatile values and most other
-functions have only the fixed form too. That was not attempted, and there a tiny value is still an error.
+functions have only the fixed form too. To give them the exact one was not attempted.
 
 One difference is deliberate. PostgreSQL rounds an average beyond 10¹⁶ to a whole number, and so gives a variance of 0.75 for 0.25. We keep the fraction.
 
 **Cost.** Exact arithmetic takes some hundreds of nanoseconds for each row and operation. That matters where it is done for every row
-that is read, as in `sum(a / b)`, `ORDER BY a / b` or `WHERE a / b > 0`. `round(a / b, 2)` and `a / b > 0.5` use the fixed form. A number is rounded at 400 places.
+that is read, as in `sum(a / b)`, `a / b * c`, `ORDER BY a / b` or `WHERE a / b > 0`. `round(a / b, 2)` and `a / b > 0.5` use the fixed form. A number is rounded at 400 places.
 
 **Test.** `crates/sql/tests/logic/numbers.slt`, `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py`, and for what is left,
 `tests/known_issues/test_values.py::test_a_quotient_keeps_postgresqls_digits`

@@ -5,13 +5,15 @@ Lost data. Open.
 **How it showed.** In a table that an earlier version made by `CREATE TABLE AS SELECT 0::numeric`, 19.99 is stored as 20.
 
 **Cause.** That version kept no record of where a scale came from. It left the same metadata for `0::numeric`, which must not
-round, as for `0::numeric(10, 0)`, which must. The digits that it rounded away are in no file.
+round, as for `0::numeric(10, 0)`, which must. That was checked on its binary: the two tables differ only in ids, paths and times.
+The digits that it rounded away are in no file.
 
-**Fix.** None can be right for both. Two guesses were examined on that version's tables:
+**Fix.** None can be right for both. Three guesses were examined on that version's tables:
 
 - By the type. Sums have 38 digits, but `0::numeric` gave `numeric(10, 0)` and `12.50` gave `numeric(4, 2)`, which people also declare.
 - By a first snapshot that has rows. That also holds for a copy of declared columns, where `price * 1.1` would begin to fail.
   And the snapshot expires, so the table would later round again.
+- By the statement's text in the audit trail. It does not say whether the columns that the statement copied had declared scales, and they may be gone.
 
 Making the table again, with `CREATE OR REPLACE TABLE t AS SELECT v::numeric AS v, ... FROM t`, gives a column that does not round.
 

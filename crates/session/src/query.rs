@@ -9,8 +9,7 @@ use crossdock_plan::{Assignment, FileFormat, Origin, TableColumn, TableFiles, Ta
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_sql::{
-    Bound, ColumnStatistics, Context, ReadRights, ResultNumbers, Table, TableStatistics, View, ast,
-    identifier,
+    Bound, ColumnStatistics, Context, ReadRights, Table, TableStatistics, View, ast, identifier,
 };
 use datafusion_common::ScalarValue;
 use futures::future::BoxFuture;
@@ -134,8 +133,9 @@ impl Session {
 
     pub(crate) async fn select(&self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Rows> {
         let (handle, deadline) = self.begin_query(statement)?;
-        let (bound, pinned) =
-            handle.attend(self.bind_as(&handle, statement, parameters, None, self.result_numbers)).await?;
+        let (bound, pinned) = handle
+            .attend(self.bind_as(&handle, statement, parameters, None, self.shows_exact_numbers))
+            .await?;
         let (query, columns) = (Some(handle.id()), Column::zip(bound.column_names, bound.column_types));
         let held = (deadline, self.backend.clone());
         let batches = handle.run(bound.query, pinned).inspect(move |_| {
@@ -157,7 +157,7 @@ impl Session {
     ) -> Result<Rows> {
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
-            let plan = self.bind_as(&handle, statement, parameters, None, self.result_numbers).await?;
+            let plan = self.bind_as(&handle, statement, parameters, None, self.shows_exact_numbers).await?;
             if handle.is_confidential() && !self.is_administrator() {
                 let message = "permission denied: the plan would show what a view hides";
                 return Err(ErrorKind::Forbidden
@@ -251,7 +251,7 @@ impl Session {
         parameters: Vec<ScalarValue>,
         result_types: Option<Vec<Assignment>>,
     ) -> Result<(Bound, Pinned)> {
-        self.bind_as(handle, statement, parameters, result_types, ResultNumbers::Stored).await
+        self.bind_as(handle, statement, parameters, result_types, false).await
     }
 
     pub(crate) async fn bind_as(
@@ -260,7 +260,7 @@ impl Session {
         statement: &Statement,
         parameters: Vec<ScalarValue>,
         result_types: Option<Vec<Assignment>>,
-        result_numbers: ResultNumbers,
+        shows_exact_numbers: bool,
     ) -> Result<(Bound, Pinned)> {
         let (mut context, pinned, rows_charge) =
             self.pin_tables(statement, parameters, Facts::default()).await?;
@@ -276,7 +276,7 @@ impl Session {
         let names = context.tables.keys().chain(pinned.keys()).chain(context.known_as.values());
         names.for_each(|name| self.catalog.note_read(name));
         context.result_types = result_types;
-        context.result_numbers = result_numbers;
+        context.shows_exact_numbers = shows_exact_numbers;
         let statement = statement.clone();
         // The context comes back too, since freeing it there would hide as much of the plan from the count.
         let bind = move || Ok((statement.planned(&context, crossdock_sql::bind)?, context));

@@ -9,7 +9,7 @@ use crossdock_coordinator::ExplainFormat;
 use crossdock_coordinator::{Allowance, QueryHandle, Seat};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::{ResultNumbers, StatementKind, UserChange, ast, identifier};
+use crossdock_sql::{StatementKind, UserChange, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -53,7 +53,7 @@ pub struct Session {
     pub(crate) details: Details,
     /// Whether the statement keeps what it reads, where others may read it.
     pub(crate) stores_rows: bool,
-    pub(crate) result_numbers: ResultNumbers,
+    pub(crate) shows_exact_numbers: bool,
     /// Of the query that was bound last.
     pub(crate) reads: Mutex<Vec<Read>>,
 }
@@ -88,7 +88,7 @@ impl Session {
             early_query: Mutex::default(),
             details: Details::default(),
             stores_rows: false,
-            result_numbers: ResultNumbers::Exact,
+            shows_exact_numbers: true,
             reads: Mutex::default(),
             ingestions: HashMap::new(),
             backend: database.backends().register(user.clone(), canceller.clone(), wanted_pid),
@@ -107,7 +107,7 @@ impl Session {
 
     /// For a client that is sent the batches themselves, which must then have their columns' types.
     pub fn with_fixed_scales(mut self) -> Self {
-        self.result_numbers = ResultNumbers::Fixed;
+        self.shows_exact_numbers = false;
         self
     }
 

@@ -37,19 +37,9 @@ pub struct Context {
     pub zone_of_literals: Option<String>,
     /// For `INSERT`: what the result's columns are converted to.
     pub result_types: Option<Vec<Assignment>>,
-    pub result_numbers: ResultNumbers,
-}
-
-/// How a result gives those decimals whose places PostgreSQL would choose value by value.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub enum ResultNumbers {
-    /// In their types, for a table. A quotient that would keep too few digits is an error.
-    #[default]
-    Stored,
-    /// In their types, for Arrow clients and exports. A quotient is rounded, unless nothing would be left of it.
-    Fixed,
-    /// With PostgreSQL's digits. The rows then have `jsonb` numbers where the column's type has such decimals.
-    Exact,
+    /// Whether the result has PostgreSQL's digits for quotients and their like. Its rows then have `jsonb` numbers,
+    /// each with a scale of its own, where a column's type has such decimals.
+    pub shows_exact_numbers: bool,
 }
 
 #[derive(Clone, Debug, Default)]

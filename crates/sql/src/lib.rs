@@ -27,7 +27,7 @@ pub use sqlparser::ast;
 
 pub use bind::Declaration;
 pub use bind::{Resolutions, declares_scale, meaning_has_changed};
-pub use context::{ColumnStatistics, Context, ReadRights, ResultNumbers, Table, TableStatistics, View};
+pub use context::{ColumnStatistics, Context, ReadRights, Table, TableStatistics, View};
 pub use files::READ_FILES;
 pub use references::{DATABASE_NAME, any_table_name, identifier, table_name, table_references};
 pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, RightsChange};
@@ -44,7 +44,7 @@ pub struct Bound {
     pub query: Query,
     /// Names may repeat.
     pub column_names: Vec<String>,
-    /// Those that a client is told. See [`ResultNumbers::Exact`].
+    /// Those that a client is told. See [`Context::shows_exact_numbers`].
     pub column_types: Vec<DataType>,
     /// One for each column.
     pub declarations: Vec<Declaration>,
@@ -68,7 +68,7 @@ pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
             in_zones_of(context, || bind::bind(statement, context))?;
         let column_types = tree.columns.types_of(&tree.root.columns);
         limits::check_height(&tree)?;
-        exact::add_exact_forms(&mut tree, context.result_numbers);
+        exact::add_exact_forms(&mut tree, context.shows_exact_numbers);
         optimize::optimize(&mut tree)?;
         Ok(Bound { query: lower::lower(tree)?, column_names, column_types, declarations, resolutions })
     })

@@ -19,7 +19,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use super::count::Count;
 use super::words::Words;
 use super::{Function, capacity_bytes, few_groups, for_each_row, moments, wanted_rows};
-use crate::kernels::decimal::{Shape, has_enough_digits, power_of_ten, scaled_quotient, vanished};
+use crate::kernels::decimal::{Shape, scaled_quotient, vanished};
 use crate::kernels::out_of_range;
 use crate::kernels::temporal::{INTERVAL, interval_of_parts, scale_interval};
 
@@ -245,7 +245,7 @@ struct Average {
     count: Count,
     sum: Sum,
     scale: i8,
-    /// Whether a tiny result may be rounded to few digits or none.
+    /// Whether a tiny result may be rounded to zero.
     is_rough: bool,
 }
 
@@ -285,16 +285,9 @@ impl Function for Average {
             0 => Ok(None),
             count => {
                 let total = self.sum.total(words.starting_at(1), group);
-                let scaled_total = || total.checked_mul(i256::from_i128(power_of_ten(exponent)?));
                 match scaled_quotient(total, exponent, count.into()) {
                     // As for a quotient, which is what an average in two levels is.
-                    Some(average)
-                        if !self.is_rough
-                            && !has_enough_digits(average)
-                            && scaled_total() != Some(i256::from_i128(average * i128::from(count))) =>
-                    {
-                        Err(vanished(shape))
-                    }
+                    Some(0) if !self.is_rough && total != i256::ZERO => Err(vanished(shape)),
                     Some(average) if shape.holds(average) => Ok(Some(average)),
                     _ => Err(out_of_range(&data_type)),
                 }

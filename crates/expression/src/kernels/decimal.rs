@@ -104,12 +104,7 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result_type: &DataType) 
             let result = in_general(operator, left, right, shapes).filter(|&result| shapes[2].holds(result));
             match result {
                 None => Err(out_of_range(result_type)),
-                Some(0) if left != 0 && right != 0 && operator == Multiply => Err(vanished(shapes[2])),
-                Some(result)
-                    if operator == Divide
-                        && !has_enough_digits(result)
-                        && is_rounded(left, right, result, shapes) =>
-                {
+                Some(0) if left != 0 && right != 0 && matches!(operator, Multiply | Divide) => {
                     Err(vanished(shapes[2]))
                 }
                 Some(result) => Ok(result),
@@ -119,7 +114,7 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result_type: &DataType) 
     Ok(Arc::new(results.with_data_type(result_type.clone())))
 }
 
-/// A quotient whose small digits nothing reads, and which may therefore be rounded to few or none.
+/// A quotient whose small digits nothing reads, and which may therefore be rounded to zero.
 pub fn rough_quotient(dividend: i128, divisor: i128, shapes: [Shape; 3]) -> Result<Option<i128>> {
     if divisor == 0 {
         return Err(division_by_zero());
@@ -127,20 +122,11 @@ pub fn rough_quotient(dividend: i128, divisor: i128, shapes: [Shape; 3]) -> Resu
     Ok(in_general(Divide, dividend, divisor, shapes).filter(|&result| shapes[2].holds(result)))
 }
 
-/// A number that we round, where PostgreSQL would add digits after the point, must keep at least this many.
+/// A float or a text that is rounded to become a plain `numeric` must keep at least this many.
 pub const MIN_SIGNIFICANT_DIGITS: i8 = 7;
 
 pub fn has_enough_digits(units: i128) -> bool {
     units.unsigned_abs() >= POWERS_OF_TEN[MIN_SIGNIFICANT_DIGITS as usize - 1] as u128
-}
-
-fn is_rounded(dividend: i128, divisor: i128, quotient: i128, [left, right, result]: [Shape; 3]) -> bool {
-    let scaled = |value: i256, exponent: i32| {
-        value.checked_mul(i256::from_i128(10).checked_pow(exponent.max(0) as u32)?)
-    };
-    let shift = result.scale + right.scale - left.scale;
-    scaled(i256::from_i128(quotient).wrapping_mul(i256::from_i128(divisor)), -shift)
-        != scaled(i256::from_i128(dividend), shift)
 }
 
 /// PostgreSQL would keep the significant digits of such a result, so ours would be another answer.

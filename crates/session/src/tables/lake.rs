@@ -12,8 +12,7 @@ use crossdock_datafile::WrittenFile;
 use crossdock_plan::{Extension, Origin, Query, Relation, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{
-    Bound, ConnectionChange, ConnectionStatement, Export, READ_FILES, ResultNumbers, any_table_name, ast,
-    identifier,
+    Bound, ConnectionChange, ConnectionStatement, Export, READ_FILES, any_table_name, ast, identifier,
 };
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
@@ -116,7 +115,7 @@ impl Session {
         let (handle, _deadline) = self.begin_query(&statement)?;
         let plan = handle.attend(async {
             let (Bound { query, column_names, .. }, pinned) =
-                self.bind_as(&handle, &statement, Vec::new(), None, ResultNumbers::Fixed).await?;
+                self.bind(&handle, &statement, Vec::new(), None).await?;
             let columns = columns_to_export(&column_names, &query.root)?;
             let catalog = self.database.coordinator().catalog();
             let files =

@@ -19,34 +19,28 @@ use crossdock_plan::{
     has_plain_numeric,
 };
 use itertools::Itertools;
-use values::{Difference, Exact, Known, exact_type, exact_value, mend, numeric, rounded_to, sort_key};
+use values::{Difference, Exact, Known, exact_type, exact_value, mend, numeric, sort_key};
 pub(super) use values::{PLAIN_SCALE, alone, fold};
 
-use crate::ResultNumbers;
 use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
 use crate::typing::{calls, digits};
 
-pub(super) fn add_exact_forms(tree: &mut Tree, numbers: ResultNumbers) {
+/// With `in_result`, the columns of the result become their exact forms.
+pub(super) fn add_exact_forms(tree: &mut Tree, in_result: bool) {
     let mut forms = Forms { columns: &mut tree.columns, shared: Vec::new(), sort_keys: HashMap::new() };
     for shared in &mut tree.shared {
         forms.share(&mut shared.output);
     }
     let mut known = Known::new();
     forms.visit(&mut tree.root.node, &mut known);
-    let result = |column: &Column| {
-        let fixed = tree.columns.value(*column);
-        match (known.get(column), numbers) {
-            (Some(form), ResultNumbers::Exact) => exact_value(&fixed, Some(form)),
-            (Some(form @ Exact { difference, .. }), ResultNumbers::Fixed)
-                if difference.is_rounded() && difference.has_quotient && fixed.data_type.is_decimal() =>
-            {
-                rounded_to(exact_value(&fixed, Some(form)), &fixed.data_type)
-            }
-            _ => fixed,
-        }
-    };
-    let values = tree.root.columns.iter().map(result).collect_vec();
-    tree.root = tree.columns.project(tree.root.node.take(), values);
+    if in_result {
+        let exact = |column: &Column| {
+            let fixed = tree.columns.value(*column);
+            known.get(column).map_or(fixed.clone(), |form| exact_value(&fixed, Some(form)))
+        };
+        let values = tree.root.columns.iter().map(exact).collect_vec();
+        tree.root = tree.columns.project(tree.root.node.take(), values);
+    }
 }
 
 struct Forms<'a> {
@@ -271,10 +265,7 @@ impl Forms<'_> {
             self.sort_exactly(&mut call.order, known);
         }
         let difference = Difference::of(&forms);
-        if call.function == "count"
-            && difference.is_compared_exactly()
-            && (call.distinct || difference.may_be_tiny)
-        {
+        if call.function == "count" && call.distinct && difference.is_compared_exactly() {
             call.arguments = exact_values(&call.arguments, &forms);
         }
         let is_volatile = call.arguments.iter().chain(&call.filter).any(Expression::is_volatile);

@@ -20,6 +20,8 @@ pub const PLAIN_SCALE: i8 = 16;
 const MAX_HARMLESS_FACTOR: f64 = 1000.0;
 /// A rounded value below this may have too few digits to be compared.
 const TINY: f64 = 1e-9;
+/// The length of a number's shortest text, with its exponent, beyond which it is no everyday threshold.
+const MANY_DIGITS: usize = 12;
 
 const POWERS: [&str; 5] = ["exp", "ln", "log", "power", "sqrt"];
 /// Functions that only move their operands, or choose among them.
@@ -55,7 +57,7 @@ pub struct Difference {
     pub is_padded: bool,
     /// If not, digits that are lost are ones that somebody gave.
     pub has_quotient: bool,
-    /// Whether everyday data can make it so small that the fixed form has too few digits, and fails.
+    /// Whether everyday data can make it so small that the fixed form has few digits.
     pub may_be_tiny: bool,
     /// Whether some of its rows have only a fixed form, which may have been rounded before it was stored.
     pub is_mixed: bool,
@@ -143,11 +145,6 @@ pub fn numeric(function: &str, operands: Vec<Expression>) -> Expression {
     scalar::call(&format!("numeric.{function}"), operands.collect(), Extension::Jsonb.data_type())
 }
 
-/// Unlike the fixed form, this fails only if nothing at all is left of a tiny number.
-pub fn rounded_to(exact: Expression, data_type: &DataType) -> Expression {
-    scalar::call("numeric.fixed", vec![exact], data_type.clone())
-}
-
 /// Bytes that are equal and sort as an exact number does.
 pub fn sort_key(exact: Expression) -> Expression {
     scalar::call("json.sort_key", vec![extensions::unwrap(exact)], DataType::BinaryView)
@@ -160,10 +157,24 @@ pub fn mend(value: &mut Expression, known: &Known) -> Option<Exact> {
     }
     let forms = value.operands.iter_mut().map(|operand| mend(operand, known)).collect_vec();
     let form = has_part(&value.data_type, &DataType::is_decimal).then(|| form_of(value, &forms)).flatten();
-    if forms.iter().any(Option::is_some) {
-        use_forms(value, &forms);
+    match &form {
+        // The fixed form is rounded once, at the end.
+        Some(Exact { value: exact, difference })
+            if difference.loss == Loss::Any && difference.has_quotient && is_computed(value) =>
+        {
+            *value = scalar::call("numeric.fixed", vec![exact.clone()], value.data_type.clone());
+        }
+        _ if forms.iter().any(Option::is_some) => use_forms(value, &forms),
+        _ => {}
     }
     form
+}
+
+fn is_computed(value: &Expression) -> bool {
+    match &value.kind {
+        ExpressionKind::Call { function, .. } => POWERS.contains(&function.as_str()),
+        kind => matches!(kind, ExpressionKind::Binary(_)) && value.data_type.is_decimal(),
+    }
 }
 
 fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
@@ -282,7 +293,6 @@ fn use_forms(value: &mut Expression, forms: &[Option<Exact>]) {
     let difference = Difference::of(forms);
     let loss = difference.loss;
     let exact = |index: usize| exact_value(&value.operands[index], forms[index].as_ref());
-    let fixed = |index: usize| rounded_to(exact(index), &value.operands[index].data_type);
     let is_number = value.operands[0].data_type.is_decimal();
     match &value.kind {
         ExpressionKind::Cast { .. } if value.data_type == TEXT => value.operands[0] = exact(0),
@@ -316,11 +326,18 @@ fn use_forms(value: &mut Expression, forms: &[Option<Exact>]) {
             "sign" if difference.may_be_tiny => {
                 *value = scalar::cast(numeric("sign", vec![exact(0)]), &value.data_type)
             }
-            "width_bucket" if difference.may_be_tiny && forms[0].is_some() => value.operands[0] = fixed(0),
             _ => {}
         },
-        ExpressionKind::Unary(UnaryOperator::IsNull | UnaryOperator::IsNotNull) if difference.may_be_tiny => {
-            value.operands[0] = exact(0)
+        ExpressionKind::InList
+            if Difference::of(&forms[..1]).is_rounded() && value.operands[1..].iter().all(is_constant) =>
+        {
+            let needs_digits = |index: usize| {
+                Difference::of(&forms[index..=index]).is_rounded()
+                    || is_fine(&value.operands[index], forms[index].as_ref())
+            };
+            if loss == Loss::Any || (1..forms.len()).any(needs_digits) {
+                value.operands = (0..forms.len()).map(|index| sort_key(exact(index))).collect();
+            }
         }
         ExpressionKind::Binary(operator) if scalar::negated(*operator).is_some() => {
             compare(&mut value.operands, forms)
@@ -338,9 +355,7 @@ fn compare(operands: &mut [Expression], forms: &[Option<Exact>]) {
         differences.iter().all(|difference| difference.is_compared_exactly())
     } else {
         is_constant(&operands[other])
-            && (differences[side].loss == Loss::Any
-                || scale_of(&operands[other]) > Some(PLAIN_SCALE)
-                || magnitude(&operands[other]).is_some_and(|size| size < TINY))
+            && (differences[side].loss == Loss::Any || is_fine(&operands[other], forms[other].as_ref()))
     };
     let has_few_places = forms[other]
         .as_ref()
@@ -355,6 +370,16 @@ fn compare(operands: &mut [Expression], forms: &[Option<Exact>]) {
         // The other side stays as it is, so that its bounds can still skip files.
         operands[side] = scalar::call("numeric.beside", vec![exact(side)], operands[side].data_type.clone());
     }
+}
+
+/// Whether the fixed form of a value has too few digits to be compared with `constant`. One with many digits may be a
+/// value that a client was shown, which was the exact form unless it has the 16 places of Arrow's.
+fn is_fine(constant: &Expression, form: Option<&Exact>) -> bool {
+    let written = form.map_or(constant, |form| &form.value);
+    let has_many_digits =
+        |size: f64| format!("{size:e}").len() > MANY_DIGITS && scale_of(written) != Some(PLAIN_SCALE);
+    scale_of(written) > Some(PLAIN_SCALE)
+        || magnitude(written).is_some_and(|size| size < TINY || has_many_digits(size))
 }
 
 fn scale_of(value: &Expression) -> Option<i8> {

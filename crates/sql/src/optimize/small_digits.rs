@@ -1,7 +1,7 @@
-//! Lets a tiny decimal be rounded where the query cannot see the digits that it loses.
+//! Lets a tiny decimal be rounded to zero where the query cannot see the digits that it loses.
 //!
 //! The fixed forms of a quotient, an average, a power and a cast to plain `numeric` (see `exact`) have too few places
-//! for a tiny result. So they fail rather than give such a result. But `round(part / total, 4)` and
+//! for a tiny result. So they fail rather than give zero for it. But `round(part / total, 4)` and
 //! `part / total > 0.5` read only a few places, and get the right answer however small the part is.
 
 use std::collections::BTreeMap;

@@ -11,8 +11,7 @@ use crossdock_plan::{Assignment, Batches, Query, Relation, Rows, Scan, SourceId,
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_sql::{
-    Bound, Context, ResultNumbers, Statement, StatementKind, Table, ast, bind, data_type, identifier, parse,
-    table_name,
+    Bound, Context, Statement, StatementKind, Table, ast, bind, data_type, identifier, parse, table_name,
 };
 
 const MEMORY_BYTES: usize = 256 << 20;
@@ -90,8 +89,7 @@ impl Engine {
     }
 
     fn answer(&self, statement: &Statement) -> Result<Answer> {
-        let bound =
-            bind(statement, &Context { result_numbers: ResultNumbers::Exact, ..self.context.clone() })?;
+        let bound = bind(statement, &Context { shows_exact_numbers: true, ..self.context.clone() })?;
         let is_number = bound.column_types.iter().map(DataType::is_numeric).collect();
         answer(&rows_of(bound)?, is_number)
     }
