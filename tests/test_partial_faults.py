@@ -112,6 +112,34 @@ def test_large_reports_do_not_cost_the_workers_their_leases_on_a_very_slow_link(
     assert tasks(cluster, "state = 'lost'") == 0
 
 
+@pytest.mark.parametrize("messages", ["tasks", "reports"])
+def test_large_messages_do_not_fill_the_queues_of_a_link_of_two_megabits(network, start_cluster, messages):
+    cluster = start_cluster(workers=3, cores=8, memory_mib=2048, network=network)
+    if messages == "tasks":
+        network.cap_sending(cluster.coordinator, mbit=2)
+        sql = f"""SELECT count(*) FROM generate_series(1, 30000000) s(n)
+                  WHERE CASE WHEN n < 0 THEN strpos('{os.urandom(300_000).hex()}', n::text) = 0 ELSE true END"""
+    else:
+        network.cap_receiving(cluster.coordinator, mbit=2)
+        sql = "SELECT gen_random_uuid()::text FROM generate_series(1, 500000) s(n) WHERE n % 10 = 0"
+    jobs = [Running(cluster, sql, {"crossdock.task_bytes": 1 << 40}) for _ in range(6)]
+    assert all(rows_of(job) for job in jobs)
+    assert tasks(cluster, "state = 'lost'") == 0
+
+
+def test_a_draining_worker_keeps_its_lease_while_it_sends_large_reports(network, start_cluster):
+    """The reports take about 10 s, and no other worker could run their tasks again."""
+    cluster = start_cluster(workers=1, cores=4, memory_mib=2048, network=network)
+    network.cap_receiving(cluster.coordinator, mbit=2)
+    sql = "SELECT gen_random_uuid()::text FROM generate_series(1, 500000) s(n) WHERE n % 10 = 0"
+    jobs = [Running(cluster, sql, {"crossdock.task_bytes": 1 << 40}) for _ in range(3)]
+    wait_until(lambda: tasks(cluster, "true") == len(jobs), "the tasks to start")
+    cluster.workers[0].terminate()
+    assert all(len(rows_of(job)) == 50_000 for job in jobs)
+    assert received_bytes(cluster.coordinator) > len(jobs) * 50_000 * 15, "the reports were small"
+    assert cluster.workers[0].wait() == 0
+
+
 def test_our_clients_notice_a_coordinator_whose_machine_went_while_they_were_sending(network, start_cluster, tmp_path):
     """The shell sends a statement just after the loss, and a load is in the middle of its upload. They share the wait."""
     cluster, (keyboard, terminal), screen = start_cluster(workers=1, network=network), pty.openpty(), bytearray()

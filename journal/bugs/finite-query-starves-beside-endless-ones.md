@@ -8,7 +8,8 @@ minutes, on one or two workers that also ran endless queries. It looked like sta
 **Cause.** A store had lost many outputs of one stage, and each was missed only when it was read. The stage's inputs were computed
 again for the first, deleted as soon as the stage was whole, and computed again for the second: 16 times in one of the runs.
 
-**Fix.** A stage whose stored output has been damaged keeps its inputs for as long as it is needed itself.
+**Fix.** A stage whose stored output has been damaged keeps its inputs for as long as it is needed itself. One seed in the next million
+then began tasks on a kept output that had been outside the store for too long, so uploads are now reviewed as soon as one is needed again.
 
 **Cost.** After such damage, the inputs stay in the spool or on the workers for longer.
 

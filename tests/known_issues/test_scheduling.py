@@ -1,7 +1,10 @@
 """Queries that wait or fail, although the workers could finish them."""
+import os
+import subprocess
+
 import pytest
 
-from harness import Reading
+from harness import ROOT, Reading
 from harness.exchange import EXPORT, ROWS, SMALL_TASKS, lose_the_spool_and_the_copies, numbers_and_error, paused_reader
 
 
@@ -15,3 +18,10 @@ def test_a_partly_sent_task_is_computed_again_by_a_worker_on_which_it_spills(sta
     lose_the_spool_and_the_copies(cluster)
     numbers, error = numbers_and_error(client)
     assert error is None and sorted(numbers) == list(range(1, ROWS + 1))
+
+
+@pytest.mark.xfail(strict=True, reason="a worker that hangs keeps getting new tasks, and each then waits for a turn among endless queries")
+def test_a_query_ends_in_time_beside_endless_ones_and_a_worker_that_hangs():
+    command = [ROOT / "scripts/run-rust-tests", "queries_end_beside_their_users_endless_ones"]
+    replay = subprocess.run(command, env=os.environ | {"SEED": "39131"}, capture_output=True, text=True)
+    assert "no progress" not in replay.stdout

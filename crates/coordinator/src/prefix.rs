@@ -2,12 +2,14 @@
 //!
 //! How the rows were cut into blocks and batches makes no difference, since that depends on the attempt's memory.
 
+use std::iter::repeat_n;
 use std::slice::from_ref;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::DataType;
 use crossdock_keys::hash_columns;
+use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::Result;
 
 /// Some leading rows of a task's output.
@@ -53,12 +55,19 @@ fn hash_values(column: &ArrayRef) -> Result<Vec<u64>> {
     Ok(hashes)
 }
 
+/// Elements may take less room than their hashes, so only a batch of them is hashed at a time.
 fn hash_lists(offsets: &OffsetBuffer<i32>, elements: &[ArrayRef]) -> Result<Vec<u64>> {
-    let first = offsets[0] as usize;
-    let count = offsets[offsets.len() - 1] as usize - first;
-    let elements: Vec<_> = elements.iter().map(|column| column.slice(first, count)).collect();
-    let mut hashes = hash_rows(&elements, count)?.into_iter();
-    Ok(offsets.lengths().map(|length| hashes.by_ref().take(length).fold(1, chain)).collect())
+    let mut hashes = vec![1; offsets.len() - 1];
+    let mut owners = offsets.lengths().enumerate().flat_map(|(list, length)| repeat_n(list, length));
+    let end = offsets[hashes.len()] as usize;
+    for first in (offsets[0] as usize..end).step_by(BATCH_ROWS) {
+        let count = BATCH_ROWS.min(end - first);
+        let some: Vec<_> = elements.iter().map(|column| column.slice(first, count)).collect();
+        for (element, list) in hash_rows(&some, count)?.into_iter().zip(&mut owners) {
+            hashes[list] = chain(hashes[list], element);
+        }
+    }
+    Ok(hashes)
 }
 
 /// For a given `next` it loses nothing of `hash`, and the order of the values matters.

@@ -44,7 +44,7 @@ impl Scheduler {
     pub(crate) fn review(&mut self, id: QueryId) {
         let now = self.now;
         let Some(query) = self.live_query(id) else { return };
-        update_demand(query);
+        let is_any_needed_again = update_demand(query);
         let mut readable = BTreeSet::new();
         let mut unneeded = Vec::new();
         for (&number, stage) in &mut query.stages {
@@ -65,6 +65,10 @@ impl Scheduler {
             self.commands.push(Command::Deliver(id));
         }
         unneeded.into_iter().for_each(|stage| self.discard(stage));
+        // An output that was only kept has not been uploaded, however old it is.
+        if is_any_needed_again {
+            self.schedule_uploads(id);
+        }
         self.requeue(id);
     }
 
@@ -203,10 +207,14 @@ impl Scheduler {
 /// Goes from readers to their inputs, so each stage's demand is final before it is passed on.
 ///
 /// A damaged stage keeps its inputs. Otherwise they would be computed again for each output that proves to be lost.
-fn update_demand(query: &mut Query) {
+///
+/// Returns whether a stage that was kept is needed again.
+fn update_demand(query: &mut Query) -> bool {
+    let mut is_any_needed_again = false;
     let mut needed = BTreeSet::new();
     let mut kept = BTreeSet::new();
     for (number, stage) in query.stages.iter_mut().rev() {
+        is_any_needed_again |= stage.demand == Demand::Kept && needed.contains(number);
         stage.demand = if !stage.released || needed.contains(number) {
             Demand::Needed
         } else if kept.contains(number) {
@@ -220,6 +228,7 @@ fn update_demand(query: &mut Query) {
             kept.extend(stage.spec.inputs.iter().copied());
         }
     }
+    is_any_needed_again
 }
 
 /// A result's own output always goes to the store or the coordinator, so it cannot be lost with workers.

@@ -5,6 +5,7 @@
 //! from a pause stops before it obeys any order that waited in its socket.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use crossdock_link::{MAX_PARTS_UNDER_WAY, Receiver, Sender};
@@ -33,11 +34,13 @@ pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Store
     let Registered { connection, asked_at, .. } = registered;
     let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
     let (receipts, incoming_receipts) = mpsc::channel(MAX_PARTS_UNDER_WAY);
+    let holds_reports = AtomicBool::new(false);
     let lease = Lease {
         worker,
         stores,
         outbox,
         receipts,
+        holds_reports: &holds_reports,
         expires_at: asked_at + LEASE,
         next_heartbeat: 0,
         unanswered: VecDeque::new(),
@@ -50,7 +53,7 @@ pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Store
     tokio::select! {
         biased;
         outcome = lease.run(connection.receiver) => outcome,
-        failure = send(outgoing, incoming_receipts, connection.sender) => failure,
+        failure = send(outgoing, incoming_receipts, connection.sender, &holds_reports) => failure,
     }
 }
 
@@ -59,9 +62,11 @@ async fn send(
     mut outgoing: mpsc::Receiver<ToCoordinator>,
     mut receipts: mpsc::Receiver<()>,
     mut sender: Sender<ToCoordinator>,
+    holds_reports: &AtomicBool,
 ) -> Result<()> {
     let mut queue = SendQueue::default();
     loop {
+        holds_reports.store(queue.holds_reports(), Relaxed);
         tokio::select! {
             biased;
             next = outgoing.recv() => queue.push(next.ok_or_else(|| ErrorKind::Internal.with("the outbox was closed"))?)?,
@@ -77,6 +82,8 @@ struct Lease<'a> {
     outbox: mpsc::Sender<ToCoordinator>,
     /// One for each part of ours that the coordinator has received.
     receipts: mpsc::Sender<()>,
+    /// Whether the sender has taken reports from the outbox that a heartbeat would pass.
+    holds_reports: &'a AtomicBool,
     expires_at: Instant,
     next_heartbeat: u64,
     /// Oldest first. Bounded, since the lease lapses if they stay unanswered.
@@ -136,7 +143,7 @@ impl Lease<'_> {
         self.unanswered.push_back(SentHeartbeat {
             number,
             at: now,
-            is_farewell: draining && attempts.is_idle() && self.uploads.is_empty(),
+            is_farewell: draining && attempts.is_idle() && self.uploads.is_empty() && self.has_sent_all(),
         });
         let heartbeat = Heartbeat {
             number,
@@ -155,6 +162,10 @@ impl Lease<'_> {
         self.send(ToCoordinator::Heartbeat(heartbeat))?;
         let limit = if attempts.any_abandoned() { RESTART_LIMIT } else { DRAIN_LIMIT };
         Ok(draining && now >= *self.draining_since.get_or_insert(now) + limit)
+    }
+
+    fn has_sent_all(&self) -> bool {
+        self.outbox.capacity() == OUTBOX_MESSAGES && !self.holds_reports.load(Relaxed)
     }
 
     fn send(&self, message: ToCoordinator) -> Result<()> {

@@ -26,6 +26,10 @@ impl SendQueue {
         !self.urgent.is_empty() || self.may_send_next()
     }
 
+    pub(crate) fn holds_reports(&self) -> bool {
+        !self.in_order.is_empty()
+    }
+
     fn may_send_next(&self) -> bool {
         let may_send =
             |next: &ToCoordinator| !matches!(next, ToCoordinator::Part { .. }) || self.window.is_open();
@@ -34,9 +38,7 @@ impl SendQueue {
 
     pub(crate) fn push(&mut self, message: ToCoordinator) -> Result<()> {
         match &message {
-            // A draining worker leaves once a heartbeat is answered, so then its reports must have gone before.
-            ToCoordinator::Heartbeat(heartbeat) if !heartbeat.draining => self.urgent.push(message),
-            ToCoordinator::PartReceived => self.urgent.push(message),
+            ToCoordinator::Heartbeat(_) | ToCoordinator::PartReceived => self.urgent.push(message),
             _ if crossdock_link::encoded_bytes(&message) <= SMALL_BYTES => self.in_order.push_back(message),
             _ => {
                 let mut rest = Bytes::from(crossdock_link::encode(&message)?);

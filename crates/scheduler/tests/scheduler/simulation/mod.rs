@@ -127,6 +127,12 @@ fn inputs_are_not_computed_again_for_each_lost_output() {
     }
 }
 
+/// In this run an output is kept on its workers for 13 s, and then read again.
+#[test]
+fn an_old_output_that_is_needed_again_holds_back_new_tasks_at_once() {
+    World::new(Scenario::with_partial_faults(20_465_425), false).run();
+}
+
 /// In this run a tick comes exactly two seconds after a query's only attempt began.
 #[test]
 fn a_querys_last_attempt_is_not_preempted_before_it_is_long() {
