@@ -464,3 +464,11 @@ def test_the_padding_of_char_is_counted_before_it_is_made(watched):
     check_answered(cluster, "SELECT sum(octet_length(a::char(400000))) FROM t", [(400_000_000,)])
     for values in "array_fill('x' || a, ARRAY[1000])", "('{' || repeat('x,', 999) || a || '}')":
         check_answered_or_refused(cluster, f"SELECT cardinality({values}::char(10000000)[]) FROM t WHERE a = 1", [(1000,)])
+
+
+def test_a_filter_that_keeps_only_the_long_rows_gives_them_a_few_at_a_time(watched):
+    cluster = watched(memory_mib=256)
+    cluster.query("CREATE TABLE uneven AS SELECT n, array_fill(n::bigint, ARRAY[CASE WHEN n % 400 = 0 THEN 100000 ELSE 1 END]) AS list"
+                  " FROM generate_series(1, 120000) s(n)")
+    check_answered(cluster, "SELECT sum(cardinality(list)) FROM uneven WHERE n % 400 = 0", [(30_000_000,)])
+    check_answered(cluster, "SELECT sum(cardinality(list)) FROM generate_series(400, 120000, 400) s(n) JOIN uneven USING (n)", [(30_000_000,)])

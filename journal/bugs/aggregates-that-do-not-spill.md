@@ -11,5 +11,7 @@ x)` got 53200 over 4 million rows on a worker of 256 MiB. So did a list of fract
 cannot matter is dropped. For a list of fractions that cannot become one call each, the rows are numbered by a window, which spills,
 and the aggregate is given only those whose number lies near a fraction. A distinct call of two arguments is grouped by both first.
 
+**Cost.** A list of fractions that comes from a subquery is sorted along with every row. With a thousand fractions that is slow.
+
 **Test.** `tests/test_wide_and_uneven.py::test_an_aggregate_with_a_small_result_spills`,
 `test_a_computed_list_of_fractions_gives_what_each_does_alone`, `test_distinct_pairs_are_counted_beside_other_calls`.

@@ -13,6 +13,7 @@ queries that read no table, decoding and encoding results, `COPY`, footers and m
 statement gets 53200. Making the allocation fail instead was ruled out: stable Rust then aborts the process.
 
 **Cost.** An abandoned thread sleeps for good. What it held is lost until the coordinator restarts, which is logged, and half of that
-comes off the limit. So this is a last resort, and every known path is also bounded in advance.
+comes off the limit. So this is a last resort, and every known path is also bounded in advance. The I/O threads, which read and decode messages, cannot be held up.
+What they take is only charged.
 
 **Test.** `crates/worker/tests/gate.rs`.

@@ -26,7 +26,7 @@ use crate::fetch::{Fetcher, ReadAhead};
 use crate::footer::range_of;
 use crate::memory::Held;
 
-const BATCH_BYTES: usize = 2 << 20;
+pub(super) const BATCH_BYTES: usize = 2 << 20;
 /// Strings and lists that take more than this in one row group may crowd into one batch, and not fit there.
 const BULKY_BYTES: usize = 48 << 20;
 /// The `parquet` crate cannot cut a batch short, so it decodes bulky columns in pieces of one to eight rows.

@@ -12,11 +12,11 @@ use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::BatchCoalescer;
 use arrow::datatypes::SchemaRef;
-use crossdock_expression::Evaluator;
+use crossdock_expression::{Evaluator, unshared_bytes};
 use crossdock_plan::{BATCH_ROWS, Expression, FileSplit, KeyFilter, Scan, TableColumn, schema_of};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::Resources;
-use group::{Group, Selected};
+use group::{BATCH_BYTES, Group, Selected};
 pub use indexes::RARE_VALUE_BYTES;
 use prefetch::Prefetcher;
 
@@ -61,6 +61,8 @@ pub(crate) struct Scanner {
     current: Option<Group>,
     /// Gathers what a selective filter leaves of each batch.
     remnants: BatchCoalescer,
+    /// What they take. The rows that pass may be far longer than the others.
+    remnant_bytes: usize,
 }
 
 impl Scanner {
@@ -92,13 +94,21 @@ impl Scanner {
         };
         let blocks = Blocks::new(reader, resources.clone(), kind);
         let job = Job { blocks, resources, memory, columns, tests, output, schema };
-        Ok(Self { job, deletes, prefetcher: Prefetcher::new(splits), current: None, remnants })
+        Ok(Self {
+            job,
+            deletes,
+            prefetcher: Prefetcher::new(splits),
+            current: None,
+            remnants,
+            remnant_bytes: 0,
+        })
     }
 
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
         loop {
             self.job.resources.check()?;
             if let Some(batch) = self.remnants.next_completed_batch() {
+                self.remnant_bytes = 0;
                 return Ok(Some(batch));
             }
             let Some(group) = &mut self.current else {
@@ -115,8 +125,10 @@ impl Scanner {
                     return Ok(Some(batch));
                 }
                 Some(batch) => {
+                    self.remnant_bytes += batch.columns().iter().map(unshared_bytes).sum::<usize>();
                     self.remnants.push_batch(batch)?;
-                    if self.remnants.get_buffered_rows() * 2 >= group.latest_rows() {
+                    let are_many = self.remnants.get_buffered_rows() * 2 >= group.latest_rows();
+                    if are_many || self.remnant_bytes >= BATCH_BYTES {
                         self.remnants.finish_buffered_batch()?;
                     }
                 }
