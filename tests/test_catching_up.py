@@ -102,7 +102,8 @@ def test_a_cluster_that_kept_one_copy_of_each_file_is_given_the_second(start_clu
 class Clients:
     """Writers that add rows and raise a counter, and readers that must see every acknowledged write, once."""
 
-    def __init__(self, cluster, coordinators):
+    def __init__(self, cluster, coordinators, errors=()):
+        self.excused = (None, "57P01", "58030", *errors)
         self.cluster, self.hosts = cluster, ",".join(node.host for node in coordinators)
         self.numbers, self.acknowledged, self.refused, self.counter = itertools.count(), set(), set(), 0
         self.is_over = threading.Event()
@@ -142,29 +143,51 @@ class Clients:
                 try:
                     step()
                 except psycopg.Error as error:
-                    assert error.sqlstate in (None, "57P01", "58030"), error
+                    assert error.sqlstate in self.excused, error
         finally:
             self.is_over.set()
 
+    def has_written_since(self, number):
+        return self.is_over.is_set() or max(self.acknowledged.copy(), default=-1) > number
+
     def wait_for_a_write(self):
         first = next(self.numbers)
-        has_ended = lambda: self.is_over.is_set() or max(self.acknowledged.copy(), default=-1) > first
-        wait_until(has_ended, "a new write to be acknowledged", timeout_s=120)
+        wait_until(lambda: self.has_written_since(first), "a new write to be acknowledged", timeout_s=120)
+
+    def run_through(self, harm):
+        """Calls `harm` once for each round, with a write acknowledged before each and after the last."""
+        with ThreadPoolExecutor(5) as threads:
+            running = [threads.submit(self.repeat, step) for step in [self.insert] * 2 + [self.count] + [self.read] * 2]
+            try:
+                for number in range(ROUNDS):
+                    self.wait_for_a_write()
+                    if not self.is_over.is_set():
+                        harm(number)
+                self.wait_for_a_write()
+            finally:
+                self.is_over.set()
+        for client in running:
+            client.result()
+
+
+def with_a_standby(start_cluster, stores):
+    """Returns the cluster and both coordinators."""
+    cluster = start_cluster(start=False, stores=stores, coordinator_options=["--standby"])
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options))
+    for worker in cluster.workers:
+        worker.options[1] += f",{standby.host}:{cluster.worker_port}"
+    for node in cluster.nodes[:-1]:
+        node.start()
+    cluster.wait_for_workers(2)
+    return cluster, [cluster.coordinator, standby.start()]
 
 
 @pytest.mark.parametrize("stores, relapses", [(2, 0), (3, 0), (2, 2)])
 def test_disks_that_go_back_at_random_under_writes_and_failovers_lose_nothing(start_cluster, tmp_path, stores, relapses):
     """One disk at a time is emptied, or is given any earlier state of its own, also one from before an earlier repair.
     With `relapses`, that happens to it again while it is being repaired."""
-    cluster, rng = start_cluster(start=False, stores=stores, coordinator_options=["--standby"]), random.Random(SEED + stores)
-    standby = cluster.add_node("coordinator", list(cluster.coordinator.options))
-    coordinators = [cluster.coordinator, standby]
-    for worker in cluster.workers:
-        worker.options[1] += f",{standby.host}:{cluster.worker_port}"
-    for node in cluster.nodes[:-1]:
-        node.start()
-    cluster.wait_for_workers(2)
-    standby.start()
+    cluster, coordinators = with_a_standby(start_cluster, stores)
+    standby, rng = coordinators[1], random.Random(SEED + stores)
     clients, backups = Clients(cluster, coordinators), {store: [] for store in cluster.stores}
 
     def go_back(store):
@@ -186,23 +209,43 @@ def test_disks_that_go_back_at_random_under_writes_and_failovers_lose_nothing(st
             backups[store].append(store.copy_disk(tmp_path / f"{number}.{relapse}"))
             go_back(store)
 
-    with ThreadPoolExecutor(5) as threads:
-        running = [threads.submit(clients.repeat, step) for step in [clients.insert] * 2 + [clients.count] + [clients.read] * 2]
-        try:
-            for number in range(ROUNDS):
-                clients.wait_for_a_write()
-                if not clients.is_over.is_set():
-                    harm(number)
-            clients.wait_for_a_write()
-        finally:
-            clients.is_over.set()
-    for client in running:
-        client.result()
+    clients.run_through(harm)
     assert any("copying files" in node.log() for node in coordinators), "no store ever fell behind"
     standby.kill()
     cluster.nodes.remove(standby)
     shutil.rmtree(standby.dir)
     without_caches(cluster)
+    clients.read()
+    shutil.rmtree(tmp_path)
+
+
+def test_a_single_disk_that_goes_back_at_random_under_writes_and_failovers_is_never_served(start_cluster, tmp_path):
+    """It is served only if it lacks nothing. Otherwise both coordinators stop, and it is given its latest state again."""
+    cluster, coordinators = with_a_standby(start_cluster, stores=1)
+    [store], rng, backups, refusals = cluster.stores, random.Random(SEED), [], []
+    clients = Clients(cluster, coordinators, errors=["F0000"])
+
+    def harm(number):
+        backups.append(store.copy_disk(tmp_path / str(number)))
+        time.sleep(rng.random() ** 6)
+        crashed, latest = [node for node in coordinators if rng.random() < 0.6], tmp_path / f"latest-{number}"
+        for node in crashed:
+            node.kill(wipe_disk=rng.random() < 0.5)
+        (tmp_path / "empty").mkdir(exist_ok=True)
+        store.swap_disk(rng.choice([tmp_path / "empty", backups[-1], backups[-1], rng.choice(backups)]), keep_at=latest).start()
+        first = next(clients.numbers)
+        for node in crashed:
+            node.start()
+        have_stopped = lambda: not any(node.is_running() for node in coordinators)
+        wait_until(lambda: have_stopped() or clients.has_written_since(first), "the disk to be refused or served", timeout_s=120)
+        if have_stopped():
+            refusals.append(number)
+            store.swap_disk(latest).start()
+        for node in coordinators:
+            node.is_running() or node.start()
+
+    clients.run_through(harm)
+    assert refusals
     clients.read()
     shutil.rmtree(tmp_path)
 

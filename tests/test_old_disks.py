@@ -143,6 +143,20 @@ def test_a_witness_that_comes_late_is_still_believed(start_cluster, tmp_path, re
     refusal(cluster.coordinator.start())
 
 
+def test_a_worker_knows_of_each_commit_on_a_single_store_before_it_is_acknowledged(start_cluster):
+    """Otherwise nobody could tell that the disk had gone back to just before it, if the coordinator died then."""
+    cluster = start_cluster(workers=1)
+    [worker] = cluster.workers
+    with cluster.connect() as connection:
+        for number in range(3):
+            for step in range(5):
+                connection.execute(f"CREATE SCHEMA s{number}_{step}")
+            acknowledged = remembered_by(cluster.coordinator)
+            cluster.coordinator.pause()
+            wait_until(lambda: remembered_by(worker) >= acknowledged, "the worker to write down what it knows", timeout_s=20)
+            cluster.coordinator.resume()
+
+
 def emptied_but_for_an_absent_worker(start_cluster, witness_seconds, workers=1, empty_stores="wait"):
     cluster = start_cluster(workers=workers)
     cluster.query("CREATE TABLE t AS SELECT 1 AS id")

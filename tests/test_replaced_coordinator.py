@@ -194,7 +194,8 @@ def test_one_that_is_cut_off_answers_nothing_from_its_catalog(start_cluster):
     cluster.query(f"CREATE USER ana PASSWORD '{PASSWORD}' ROLE none; CREATE USER eve PASSWORD '{PASSWORD}'")
     cluster.query("CREATE VIEW opened AS SELECT 1 AS n; CREATE TABLE t AS SELECT 1 AS n")
     statements = ["SELECT * FROM system.grants", "SELECT * FROM system.users", "SELECT * FROM system.roles", "ANALYZE later",
-                  "CALL expire_versions(later, 1)", "SHOW CREATE TABLE later", "ALTER USER bob ROLE write"]
+                  "CALL expire_versions(later, 1)", "SHOW CREATE TABLE later", "ALTER USER bob ROLE write", "SELECT current_schema",
+                  "SELECT current_schemas(true)"]
     questions = {sql: asking(cluster.connect(), sql) for sql in statements}
     questions["a new right"] = asking(cluster.connect("ana", PASSWORD), "SELECT * FROM opened")
     for path in "iceberg/v1/namespaces", "iceberg/v1/namespaces/new", "api/tables":
@@ -243,14 +244,34 @@ def test_one_that_is_cut_off_from_the_store_is_told_by_its_successor(start_clust
     old, relay, direct = cluster.coordinator, Relay(cluster.stores[0].host, cluster.store_port), list(cluster.coordinator.options)
     old.options[1] = f"http://{relay.address}"
     cluster.restore().query(f"CREATE USER eve PASSWORD '{PASSWORD}' ROLE administer")
+    session = cluster.connect("eve", PASSWORD)
+    token = http(f"{cluster.http_url}/api/login", ("eve", PASSWORD), "")[1]["token"]
     relay.cut()
     old.should_run = False
+    cluster.connect("eve", PASSWORD).execute("SELECT * FROM system.queries")
     if takeovers == 2:
         between = cluster.add_silent_successor(direct).start()
         run_at(between, cluster, "CREATE SCHEMA between_them")
         between.kill()
     run_at(cluster.add_node("coordinator", direct).start(), cluster, "DROP USER eve")
-    assert old.wait() != 0 and "has been replaced" in old.log()
+    wait_until(lambda: "says that it has replaced" in old.log(), "the old one to be told")
+    answers = answers_given({
+        "a login": lambda: cluster.connect("eve", PASSWORD), "a session": asking(session, "SELECT * FROM system.queries"),
+        "a token": lambda: http(f"{cluster.http_url}/api/queries", headers={"Authorization": f"Bearer {token}"})})
+    assert all(isinstance(answer, OSError) for answer in answers.values()), answers
+    assert old.wait() != 0
+
+
+def test_a_coordinator_on_a_copy_of_the_store_does_not_depose_the_original(start_cluster):
+    cluster, trial = start_cluster(workers=1), start_cluster(workers=0, start=False)
+    cluster.stores[0].copy_disk(trial.stores[0].dir)
+    for node in trial.nodes:
+        node.environment["CROSSDOCK_SECRET"] = cluster.secret
+        node.start()
+    wait_until(lambda: "says that it has replaced" in cluster.coordinator.log(), "the original to be told")
+    cluster.query("CREATE SCHEMA still_serving")
+    cluster.stores[0].pause()
+    cluster.query("SELECT * FROM system.queries")
 
 
 def test_a_token_is_not_accepted_by_one_that_has_slept_through_its_replacement(start_cluster):

@@ -316,3 +316,26 @@ def test_a_cancelled_copy_stops_sending_its_file(start_cluster):
             sending.result()
     # An upload that fails is tried again at least twice a second, for two minutes.
     wait_until(lambda: time.monotonic() > relay.last_upload + 2, "the uploads to stop")
+
+
+def test_a_load_goes_through_the_coordinator_if_it_cannot_reach_one_of_the_stores(start_cluster, tmp_path):
+    """The relay drops uploads in plain HTTP, which only clients use."""
+    class RelayForNodes(Relay):
+        dropped = 0
+
+        def _forward(self, source, sink, is_download):
+            with suppress(OSError):
+                while data := source.recv(1 << 16):
+                    if data.startswith(b"PUT "):
+                        self.dropped += 1
+                        break
+                    sink.sendall(data)
+            with suppress(OSError):
+                sink.shutdown(socket.SHUT_RDWR)
+
+    cluster = start_cluster(workers=1, start=False)
+    relay = RelayForNodes(cluster.stores[0].host, cluster.store_port)
+    cluster.coordinator.options[1] = f"http://{relay.address}"
+    (tmp_path / "rows.csv").write_text("n\n1\n2\n")
+    cluster.restore().load("t", tmp_path / "rows.csv")
+    assert relay.dropped and cluster.value("SELECT sum(n) FROM t") == 3

@@ -68,3 +68,20 @@ def test_a_service_that_ignores_a_condition_is_refused(start_cluster, seaweedfs,
     tap.rule = lambda request: (200, [("ETag", '"taken"')], b"") if header.lower() in map(str.lower, request.headers) else None
     cluster = start_cluster(start=False, workers=0, store_urls=[f"s3://{tap.bucket}/crossdock"], environment=tap.environment)
     assert cluster.coordinator.start().wait() != 0 and f"ignores {header}" in cluster.coordinator.log()
+
+
+@pytest.mark.parametrize("answer", [(404, [], b"<html>no route</html>"), Tap.refusal(410, "Gone")], ids=["404", "410"])
+def test_a_proxys_answer_is_not_taken_for_a_lost_bucket(start_cluster, seaweedfs, answer):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs, workers=0)
+    cluster.query("CREATE VIEW v AS SELECT 1 AS n")
+    answers = [answer] * 3
+    tap.rule = lambda request: answers.pop() if request.is_root("GET") and answers else None
+    assert cluster.value("SELECT n FROM v") == 1 and not answers
+
+
+def test_a_standby_outlasts_a_refusal_of_its_first_request(start_cluster, seaweedfs):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs, workers=0, coordinator_options=["--standby"])
+    own_tap, answers = Tap(seaweedfs, tap.bucket), [Tap.refusal(400, "ExpiredToken")] * 2
+    own_tap.rule = lambda request: answers.pop() if answers else None
+    standby = start_successor(cluster, own_tap)
+    wait_until(lambda: cluster.check_no_node_crashed() or "standing by" in standby.log(), "the standby")

@@ -13,7 +13,9 @@ which the cluster must be watched and queries cancelled. Such a session gets not
 text or plan of another user's statement. It can still list the workers, and an administrator's can cancel queries.
 
 That left it open for as long as the cut lasted. So the root now lists where the latest eight coordinators listened, and a successor keeps calling each until
-it has heard. It begins 1.5 s before its first commit. Tokens, which were never checked, now wait for the same check as passwords unless one is recent.
+it has heard. It begins 1.5 s before its first commit. The old one then lets nobody in, and answers no statement, until the store has spoken, and exits if that takes 5 s. At first it
+exited at once, but then a coordinator that was tried out on a copy of the stores deposed the original. A login no longer counts a pause of the coordinator's own as
+the store's silence, and `current_schema()` waits like any look at the catalog. Tokens, which were never checked, now wait for the same check as passwords unless one is recent.
 
 **What cannot be fixed.** A coordinator that is cut off from the store and from its successor, together with a worker. It sees exactly what it would see if the
 store were down and nobody had replaced it, and then `CANCEL QUERY` must work, which takes a login. A lease on logins does not help: it would have to last for the
@@ -21,7 +23,7 @@ store were down and nobody had replaced it, and then `CANCEL QUERY` must work, w
 dropped user gains is a list of the workers and of queries that can never end well, and the texts of those for 10 s.
 
 **Cost.** A login, and each HTTP request with a password, reads the root. During an outage of the first store, administrators do not
-see others' SQL. The root and the workers' protocol have a new member each. A coordinator calls a predecessor that never answers every 2 s.
+see others' SQL, and each login or token takes 0.3 s. The root and the workers' protocol have a new member each. A coordinator calls a predecessor that never answers every 2 s.
 
 **Test.** `tests/test_replaced_coordinator.py::test_one_that_is_cut_off_answers_nothing_from_its_catalog`, and the tests after it.
 What is left is in `tests/known_issues/test_disks.py`.

@@ -2,7 +2,8 @@
 import psycopg
 import pytest
 
-from harness import Relay, wait_until
+from harness import Relay, Running, wait_until
+from harness.clients import silent_query, wait_for_state
 
 
 @pytest.mark.xfail(strict=True, reason="unless founding is ruled out, emptied stores are taken for new once the time for witnesses is up")
@@ -64,3 +65,16 @@ def test_a_late_file_of_a_committed_write_is_deleted_after_many_other_commits(st
     late = first.with_name("late.parquet")
     late.write_bytes(first.read_bytes())
     wait_until(lambda: not late.exists(), "the late file to go", timeout_s=10)
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.ConnectionTimeout,
+                   reason="a coordinator that has lost both the store and its workers lets nobody in, not even to cancel")
+def test_cancel_query_is_served_while_the_store_and_every_worker_are_away(start_cluster):
+    cluster = start_cluster(workers=1)
+    sql = silent_query()
+    Running(cluster, sql)
+    query = wait_for_state(cluster, sql, "running")
+    cluster.workers[0].kill()
+    cluster.wait_for_workers(0)
+    cluster.stores[0].pause()
+    cluster.connect(connect_timeout=5).execute(f"CANCEL QUERY '{query}'")

@@ -22,11 +22,17 @@ use crate::stores::Marks;
 use crate::{Catalog, Shared, founding};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// A commit goes on without a witness after this long. Later ones do not wait until some worker has answered again.
+const WITNESS_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Tells other disks how far the root has got, and the root who they are.
 pub(crate) struct Witnesses {
     latest: watch::Sender<Checkpoint>,
     file: Mutex<Option<CheckpointFile>>,
+    /// Whether a single disk holds the root. If that goes back while this process dies, only a worker can tell.
+    are_awaited: bool,
+    /// The latest revision that a worker is known to remember. `None` while no worker answers.
+    witnessed: watch::Sender<Option<u64>>,
     /// The hosts of the workers, which each commit takes into the root.
     pub workers: Mutex<BTreeSet<String>>,
     /// Asks for a commit that changes no table, because what is stored of the root is out of date.
@@ -44,20 +50,29 @@ pub enum Awaited {
 }
 
 impl Witnesses {
-    pub fn new(root: &Root) -> Self {
+    pub fn new(root: &Root, storage: &Storage) -> Self {
         Self {
             latest: watch::Sender::new(root.checkpoint()),
             file: Mutex::default(),
+            are_awaited: storage.store_count() == 1 && !storage.is_service(),
+            witnessed: watch::Sender::new(None),
             workers: Mutex::new(root.workers.clone()),
             needs_commit: Notify::new(),
         }
     }
 
-    /// Call it once a commit is durable, and before it is acknowledged.
-    pub fn record(&self, checkpoint: Checkpoint) {
-        let file = self.file.lock();
-        file.as_ref().inspect(|file| file.write(checkpoint));
+    /// Call it once a commit is durable, and before it is acknowledged or shown to anyone.
+    pub async fn record(&self, checkpoint: Checkpoint) {
+        self.file.lock().as_ref().inspect(|file| file.write(checkpoint));
         self.latest.send_replace(checkpoint);
+        let mut witnessed = self.witnessed.subscribe();
+        let is_settled =
+            |witnessed: &Option<u64>| witnessed.is_none_or(|revision| revision >= checkpoint.revision);
+        if self.are_awaited
+            && tokio::time::timeout(WITNESS_PATIENCE, witnessed.wait_for(is_settled)).await.is_err()
+        {
+            self.witnessed.send_replace(None);
+        }
     }
 }
 
@@ -65,6 +80,15 @@ impl Catalog {
     /// The latest commit, and each later one.
     pub fn checkpoints(&self) -> watch::Receiver<Checkpoint> {
         self.shared.ledger.witnesses.latest.subscribe()
+    }
+
+    pub fn commits_wait_for_a_witness(&self) -> bool {
+        self.shared.ledger.witnesses.are_awaited
+    }
+
+    /// A worker has been told of the commit with this revision.
+    pub fn note_witnessed(&self, revision: u64) {
+        self.shared.ledger.witnesses.witnessed.send_modify(|known| *known = Some(revision).max(*known));
     }
 
     /// From now on, each commit is written to `file` before it is acknowledged.

@@ -387,7 +387,7 @@ struct Seen {
 impl Ledger {
     pub async fn take_over(storage: &Storage, candidate: &Candidate) -> Result<Self> {
         let (root, version, reached) = takeover::take_over(storage, candidate).await?;
-        let witnesses = Witnesses::new(&root);
+        let witnesses = Witnesses::new(&root, storage);
         if root.sequence.is_none() {
             // The stores have just been given their second copies.
             witnesses.needs_commit.notify_one();
@@ -564,7 +564,7 @@ impl Ledger {
             Ok(written) => {
                 self.roots.write_copy(next).await.map_err(landed_unsafely)?;
                 *version = written;
-                self.install(next.clone());
+                self.install(next.clone()).await;
                 return Ok(Landing::Landed);
             }
             Err(failure) => failure,
@@ -585,7 +585,7 @@ impl Ledger {
         let was_overtaken = found_version != *version;
         if found.commit != known.commit {
             found_version = self.make_durable(&found, found_version).await.map_err(explain)?;
-            self.install(found);
+            self.install(found).await;
         }
         *version = found_version;
         if landed {
@@ -643,8 +643,8 @@ impl Ledger {
         self.stores.has_restarted.notified().await;
     }
 
-    fn install(&self, root: Root) {
-        self.witnesses.record(root.checkpoint());
+    async fn install(&self, root: Root) {
+        self.witnesses.record(root.checkpoint()).await;
         let seen = &mut *self.seen.lock();
         let kept: HashSet<_> = root.pointers().map(Arc::as_ptr).collect();
         seen.retired.retain(|pointer| pointer.strong_count() > 0);

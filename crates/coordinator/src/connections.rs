@@ -27,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::control::Control;
 use crate::send_queue::SendQueue;
+use crate::tenure::Tenure;
 
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -36,7 +37,7 @@ const FIRST_WORKER_WAIT: Duration = Duration::from_millis(500);
 /// Encoding a task recurses through its plan. Only the pages that are used cost memory.
 const STACK_BYTES: usize = 64 << 20;
 
-/// However fast commits come, each worker hears of the latest no more often than this.
+/// However fast commits come, each worker hears of the latest no more often than this, unless they wait for a worker.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 
 const MESSAGES_AT_ONCE: usize = 16;
@@ -88,15 +89,9 @@ impl ControlThreads {
         self.runtime().spawn(work).await.map_err(|error| ErrorKind::Internal.with(error.to_string()))
     }
 
-    pub(crate) fn serve(
-        &self,
-        reception: Reception,
-        control: Arc<Control>,
-        catalog: Catalog,
-        stores: Stores,
-    ) {
-        self.runtime().spawn(essential(keep_time(control.clone())));
-        self.runtime().spawn(essential(reception.serve(Arc::new(Host { control, catalog, stores }))));
+    pub(crate) fn serve(&self, reception: Reception, host: Host) {
+        self.runtime().spawn(essential(keep_time(host.control.clone())));
+        self.runtime().spawn(essential(reception.serve(Arc::new(host))));
     }
 }
 
@@ -227,20 +222,19 @@ async fn registration(mut connection: Connection, host: Option<&Host>) -> Option
     let host = host?;
     let ours = *host.catalog.checkpoints().borrow();
     connection.sender.send(&ToWorker::Remember(ours)).await.ok();
-    if let Some(theirs) =
-        announced.filter(|theirs| theirs.cluster == ours.cluster && theirs.epoch > ours.epoch)
-    {
-        let message =
-            format!("this coordinator (epoch {}) has been replaced by epoch {}", ours.epoch, theirs.epoch);
-        host.control.close(ErrorKind::Superseded.with(message));
+    if announced.is_some_and(|theirs| theirs.cluster == ours.cluster && theirs.epoch > ours.epoch) {
+        tracing::warn!(peer = %connection.peer, "another coordinator says that it has replaced this one");
+        host.tenure.challenge().await;
     }
     None
 }
 
-struct Host {
-    control: Arc<Control>,
-    catalog: Catalog,
-    stores: Stores,
+/// What the workers' port needs of a coordinator whose catalog is open.
+pub(crate) struct Host {
+    pub(crate) control: Arc<Control>,
+    pub(crate) catalog: Catalog,
+    pub(crate) tenure: Arc<Tenure>,
+    pub(crate) stores: Stores,
 }
 
 impl Host {
@@ -269,6 +263,7 @@ impl Host {
         let expelled = CancellationToken::new();
         let mut checkpoints = self.catalog.checkpoints();
         let checkpoint = *checkpoints.borrow_and_update();
+        self.catalog.note_witnessed(checkpoint.revision);
         let encrypts_exchange = self.control.storage.is_encrypted();
         let welcome = |worker| Welcome { worker, checkpoint, stores: self.stores.clone(), encrypts_exchange };
         let worker = self.control.join(registration, outbox.clone(), expelled.clone(), welcome);
@@ -276,7 +271,7 @@ impl Host {
         let reason = tokio::select! {
             error = self.listen(worker, receiver, outbox.clone(), receipts) => error,
             error = self.speak(worker, sender, outgoing, incoming_receipts) => error,
-            () = tell_of_commits(checkpoints, outbox) => expulsion(),
+            () = self.tell_of_commits(checkpoints, outbox) => expulsion(),
             () = expelled.cancelled() => expulsion(),
         };
         self.control.leave(worker);
@@ -302,6 +297,20 @@ impl Host {
         }
     }
 
+    async fn tell_of_commits(
+        &self,
+        mut checkpoints: watch::Receiver<Checkpoint>,
+        outbox: mpsc::Sender<Outgoing>,
+    ) {
+        while checkpoints.changed().await.is_ok() {
+            let latest = *checkpoints.borrow_and_update();
+            outbox.send(Outgoing::Message(ToWorker::Remember(latest))).await.ok();
+            if !self.catalog.commits_wait_for_a_witness() {
+                tokio::time::sleep(CHECKPOINT_INTERVAL).await;
+            }
+        }
+    }
+
     /// `receipts` gets one for each part of a task that the worker has received.
     async fn listen(
         &self,
@@ -317,6 +326,7 @@ impl Host {
                 Ok(ToCoordinator::Finished { attempt, outcome, usage, profile, unreadable_input }) => {
                     self.control.finish(worker, attempt, outcome, usage, profile, unreadable_input);
                 }
+                Ok(ToCoordinator::Remembered { revision }) => self.catalog.note_witnessed(revision),
                 Ok(ToCoordinator::Uploaded { attempt, scope, outcome }) => {
                     self.control.finish_upload(worker, attempt, scope, outcome);
                 }
@@ -403,14 +413,6 @@ impl Host {
                 filled.map(ToWorker::Start).map_err(fail).ok()
             }
         }
-    }
-}
-
-async fn tell_of_commits(mut checkpoints: watch::Receiver<Checkpoint>, outbox: mpsc::Sender<Outgoing>) {
-    while checkpoints.changed().await.is_ok() {
-        let latest = *checkpoints.borrow_and_update();
-        outbox.send(Outgoing::Message(ToWorker::Remember(latest))).await.ok();
-        tokio::time::sleep(CHECKPOINT_INTERVAL).await;
     }
 }
 

@@ -53,7 +53,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use allowance::{Allowance, Charge};
-use connections::{ControlThreads, Reception};
+use connections::{ControlThreads, Host, Reception};
 use control::Control;
 use crossdock_catalog::{Catalog, Table};
 use crossdock_exchange::{Exchange, Peers};
@@ -190,8 +190,11 @@ impl Coordinator {
         let exchange = Exchange::new(spool).with_peers(peers.clone());
         let control = Arc::new(Control::new(catalog.epoch(), peers, storage.clone()));
         let stores = Stores { urls: stores, identities: storage.identities() };
-        threads.serve(reception, control.clone(), catalog.clone(), stores);
         let tenure = Arc::new(Tenure::new(catalog.clone(), control.clone()));
+        threads.serve(
+            reception,
+            Host { control: control.clone(), catalog: catalog.clone(), tenure: tenure.clone(), stores },
+        );
         let janitor = Janitor {
             control: control.clone(),
             tenure: tenure.clone(),
@@ -268,10 +271,15 @@ impl Coordinator {
     /// The same before a token is accepted. It trusts a recent check, since tokens come with every request.
     pub fn confirm_epoch_for_token(&self) -> BoxFuture<'_, Result<()>> {
         self.0.tenure.note_use();
-        match self.0.tenure.is_confirmed_recently() {
+        match self.0.tenure.is_confirmed_recently() && !self.is_challenged() {
             true => Box::pin(std::future::ready(Ok(()))),
             false => self.confirm_epoch_for_login(),
         }
+    }
+
+    /// Whether another coordinator claims to have replaced this one, and the store has yet to say who is right.
+    pub fn is_challenged(&self) -> bool {
+        self.0.tenure.is_challenged()
     }
 
     /// Whether the first store has been silent for so long that a successor may have changed anyone's rights.

@@ -25,6 +25,8 @@ const EXPIRY: Duration = Duration::from_secs(2);
 const EXPIRY_AFTER_AN_OUTAGE: Duration = Duration::from_secs(10);
 /// A longer gap between two answers means that the store, or the standby itself, stood still too.
 const LONGEST_GAP: Duration = Duration::from_millis(1200);
+/// So many refusals, before the store has shown us a lease, mean that our settings are wrong.
+const MAX_REFUSALS: u32 = 20;
 /// A request is given up and made afresh after this long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -96,6 +98,7 @@ impl Lease {
         let mut sighting = None;
         let mut last_answer = Instant::now();
         let mut had_failures = false;
+        let mut refusals = 0;
         loop {
             let look = async {
                 let found = lease.read().await?;
@@ -119,7 +122,10 @@ impl Lease {
                 Err(error) if error.kind == ErrorKind::StoreLostData => lease.store = connect()?,
                 // Once the store has answered, a refusal is no mistake in our settings, and may pass.
                 Err(error) if error.kind == ErrorKind::Configuration && sighting.is_none() => {
-                    return Err(error);
+                    refusals += 1;
+                    if refusals >= MAX_REFUSALS {
+                        return Err(error);
+                    }
                 }
                 _ => {}
             }

@@ -22,6 +22,10 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE_INTERVAL: Duration = Duration::from_secs(30);
 /// A login goes ahead once the first store has been silent for this long, so that the cluster can be watched meanwhile.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(1);
+/// The silence may have been a pause of our own, so each login gives the store this long whatever went before.
+const LEAST_LOGIN_PATIENCE: Duration = Duration::from_millis(300);
+/// A coordinator that says it has replaced us is believed once the store has been silent for this long.
+const CHALLENGE_PATIENCE: Duration = Duration::from_secs(5);
 /// After a silence this long, we no longer take our catalog's word that a user may read others' statements.
 const DOUBT_LIMIT: Duration = Duration::from_secs(10);
 
@@ -31,7 +35,9 @@ pub(crate) struct Tenure {
     checks_begun: AtomicU64,
     /// The number of the latest check that succeeded. Held during a check, so that those who come meanwhile share the next.
     last_success: tokio::sync::Mutex<u64>,
-    /// When that check began, by two clocks, since a machine that sleeps stops only the first.
+    /// The number of a check that must succeed before anyone is let in or answered again, or 0. See [`Self::challenge`].
+    challenge: AtomicU64,
+    /// When the latest check that succeeded began, by two clocks, since a machine that sleeps stops only the first.
     confirmed: Mutex<Option<(Instant, SystemTime)>>,
     /// When the first check since that one began.
     unanswered_since: Mutex<Option<Instant>>,
@@ -46,6 +52,7 @@ impl Tenure {
             control,
             checks_begun: 0.into(),
             last_success: 0.into(),
+            challenge: 0.into(),
             unanswered_since: Mutex::default(),
             confirmed: Mutex::default(),
             last_used: watch::Sender::new(Instant::now()),
@@ -96,6 +103,7 @@ impl Tenure {
             self.unanswered_since.lock().get_or_insert(began.0);
             self.stop_if_deposed(self.catalog.confirm_epoch().await)?;
             *last_success = number;
+            self.challenge.fetch_update(SeqCst, SeqCst, |needed| (needed <= number).then_some(0)).ok();
             *self.confirmed.lock() = Some(began);
             *self.unanswered_since.lock() = None;
             Ok(())
@@ -108,10 +116,26 @@ impl Tenure {
         self.stop_if_deposed(self.catalog.confirm_current().await)
     }
 
+    /// Another coordinator says that it has replaced us. Only the store can settle that, since the other may be
+    /// running on a copy of it. Until it does, its silence is not taken for an outage.
+    pub(crate) async fn challenge(&self) {
+        self.challenge.fetch_max(self.checks_begun.load(SeqCst) + 1, SeqCst);
+        if tokio::time::timeout(CHALLENGE_PATIENCE, self.confirm_now()).await.is_err() {
+            let message =
+                "this coordinator cannot reach the first store, and another says that it has replaced it";
+            self.control.close(ErrorKind::Superseded.with(message));
+        }
+    }
+
+    pub(crate) fn is_challenged(&self) -> bool {
+        self.challenge.load(SeqCst) != 0
+    }
+
     /// As [`Self::confirm_now`], but does not wait for a store that seems to be away for everyone.
     pub(crate) async fn confirm_for_login(&self) -> Result<()> {
         let outage = async {
-            while self.silence() < LOGIN_PATIENCE || self.has_lost_its_workers() {
+            tokio::time::sleep(LEAST_LOGIN_PATIENCE).await;
+            while self.silence() < LOGIN_PATIENCE || self.has_lost_its_workers() || self.is_challenged() {
                 tokio::time::sleep(LOGIN_PATIENCE / 20).await;
             }
         };

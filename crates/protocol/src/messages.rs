@@ -27,6 +27,10 @@ pub enum ToCoordinator {
     /// From a coordinator that has taken over, to its predecessors. It is answered like an `Inquire`.
     Announce(Checkpoint),
     Heartbeat(Heartbeat),
+    /// Answers a `Remember`.
+    Remembered {
+        revision: u64,
+    },
     /// Sent once for every `Start`, stopped or not, after the attempt has given back its memory.
     /// Success means that the output would outlast the worker's machine.
     Finished {

@@ -187,10 +187,10 @@ impl Session {
     pub(crate) async fn confirm_catalog(&self, statement: &Statement) -> Result<()> {
         // The first statement of such a block takes the snapshot of them all.
         let fixes_a_snapshot = self.is_in_repeatable_block() && !self.catalog.has_snapshot();
-        if !statement.needs_the_catalog() && !fixes_a_snapshot {
+        let coordinator = self.database.coordinator();
+        if !statement.needs_the_catalog() && !fixes_a_snapshot && !coordinator.is_challenged() {
             return Ok(());
         }
-        let coordinator = self.database.coordinator();
         // A batch of inserts only gathers rows for a commit, which is fenced by itself.
         let is_batched = statement.inserts_only_values() && !self.ingestions.is_empty();
         let mut confirm =

@@ -283,13 +283,24 @@ impl Statement {
         match self.syntax() {
             Some(Query(_)) => {
                 let tables = crossdock_sql::table_references(&self.parsed, &Default::default());
-                !tables
-                    .iter()
-                    .all(|table| system::shows_cluster_state(table) || pg_catalog::shows_sessions(table))
+                let is_state =
+                    |table| system::shows_cluster_state(table) || pg_catalog::shows_sessions(table);
+                !tables.iter().all(is_state) || self.asks_which_schemas_exist()
             }
             Some(Close { .. } | Deallocate { .. } | Discard { .. } | Fetch { .. } | UNLISTEN { .. }) => false,
             _ => self.takes_a_snapshot() && !matches!(self.parsed.kind, StatementKind::CancelQuery(_)),
         }
+    }
+
+    /// `current_schema` and `current_schemas` leave out those of the search path that do not.
+    fn asks_which_schemas_exist(&self) -> bool {
+        let look = |expression: &ast::Expr| match expression {
+            ast::Expr::Function(call) if call.name.to_string().to_lowercase().contains("current_schema") => {
+                ControlFlow::Break(())
+            }
+            _ => ControlFlow::Continue(()),
+        };
+        self.parsed.query().is_some_and(|query| ast::visit_expressions(query, look).is_break())
     }
 
     pub fn purpose(&self) -> Purpose {

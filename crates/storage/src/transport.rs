@@ -132,7 +132,7 @@ impl Transport {
         }
         let (head, body) = response.into_parts();
         let body = body.bytes().await?;
-        let Some(error) = refusal(status, &String::from_utf8_lossy(&body)) else {
+        let Some(error) = refusal(status, &String::from_utf8_lossy(&body), is_ours) else {
             self.contact.hear();
             return Ok(HttpResponse::from_parts(head, body.into()));
         };
@@ -177,13 +177,17 @@ fn has_wrong_key(error: &(dyn std::error::Error + 'static)) -> bool {
 }
 
 /// `None` for the answers that `object_store` has a type for: no such object, and a failed condition.
-fn refusal(status: StatusCode, body: &str) -> Option<Error> {
+fn refusal(status: StatusCode, body: &str, is_ours: bool) -> Option<Error> {
     let code = element(body, "Code").unwrap_or_default();
     let detail = element(body, "Message").or(element(body, "Code")).unwrap_or(status.as_str());
     Some(match status {
+        // So says a proxy that has lost its route. It would otherwise pass for proof that the object is gone.
+        StatusCode::NOT_FOUND if code.is_empty() && !body.is_empty() => {
+            ErrorKind::Configuration.with("something that does not speak S3 answered 404")
+        }
         StatusCode::NOT_FOUND if code != "NoSuchBucket" => return None,
         StatusCode::PRECONDITION_FAILED => return None,
-        StatusCode::GONE => wrong_identity(),
+        StatusCode::GONE if is_ours => wrong_identity(),
         StatusCode::INSUFFICIENT_STORAGE => ErrorKind::DiskFull.with(detail),
         StatusCode::RANGE_NOT_SATISFIABLE => ErrorKind::Corrupt.with("the object is shorter than expected"),
         // Nothing is wrong with the settings. Other nodes can do this one's work until its clock is put right.

@@ -199,7 +199,10 @@ impl Lease<'_> {
                 };
                 self.uploads.spawn_on(upload, &self.worker.io);
             }
-            ToWorker::Remember(checkpoint) => _ = self.worker.checkpoint.send_replace(Some(checkpoint)),
+            ToWorker::Remember(checkpoint) => {
+                self.worker.checkpoint.send_replace(Some(checkpoint));
+                self.send(ToCoordinator::Remembered { revision: checkpoint.revision })?;
+            }
             ToWorker::Peers(changes) => self.stores.membership.peers.update(&changes),
             ToWorker::Discard { stages } => self.stores.membership.discard(&stages),
             ToWorker::Refused(error) => return Err(error),

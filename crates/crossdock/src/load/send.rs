@@ -17,7 +17,7 @@ use super::csv;
 use super::csv_parts::Part;
 use super::hive::Folders;
 use super::parquet::ParquetFile;
-use super::store::SignatureRefused;
+use super::store::NoDirectWay;
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// Encoders pass errors on as text, so this one is known by its words.
@@ -41,7 +41,7 @@ pub enum Upload {
 impl Sender<'_> {
     pub async fn send(&self, number: usize, upload: &Upload) -> Result<()> {
         match self.send_once(number, upload).await {
-            Err(error) if error.is::<SignatureRefused>() => {
+            Err(error) if error.is::<NoDirectWay>() => {
                 self.load.go_through_the_coordinator();
                 self.send_once(number, upload).await
             }

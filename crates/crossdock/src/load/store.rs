@@ -9,19 +9,20 @@ use reqwest::{Client, StatusCode};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const PART_TIMEOUT: Duration = Duration::from_secs(600);
-/// How long a part is tried again while the store is away, or asks us to slow down.
-const PATIENCE: Duration = Duration::from_secs(60);
+/// How long a part is tried again while the store is away, or asks us to slow down. The coordinator then waits for longer.
+const PATIENCE: Duration = Duration::from_secs(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Store(Client);
 
-/// A store does not take the coordinator's signature, as when one of their clocks is wrong.
+/// A store that the coordinator may still be able to use: it cannot be reached from here, or does not take the
+/// coordinator's signature, as when one of their clocks is wrong.
 #[derive(Debug)]
-pub struct SignatureRefused;
+pub struct NoDirectWay;
 
-impl std::fmt::Display for SignatureRefused {
+impl std::fmt::Display for NoDirectWay {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("a store refused a signed URL")
+        formatter.write_str("cannot send to a store directly")
     }
 }
 
@@ -57,9 +58,6 @@ impl Store {
                         .to_str()?
                         .to_owned());
                 }
-                Ok(answer) if answer.status() == StatusCode::FORBIDDEN => {
-                    return Err(anyhow!(SignatureRefused));
-                }
                 Ok(answer) => {
                     let status = answer.status();
                     let body = answer.text().await.unwrap_or_default();
@@ -68,14 +66,16 @@ impl Store {
                         .and_then(|(_, rest)| rest.split_once('<'))
                         .unwrap_or_default()
                         .0;
-                    let is_full = status == StatusCode::INSUFFICIENT_STORAGE;
-                    let is_passing = status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS;
-                    (anyhow!("the store answered {status}: {message}"), is_passing && !is_full)
+                    let failure = anyhow!("the store answered {status}: {message}");
+                    if status == StatusCode::INSUFFICIENT_STORAGE {
+                        return Err(failure);
+                    }
+                    (failure, status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS)
                 }
                 Err(error) => (anyhow!(error.without_url()).context("no answer from the store"), true),
             };
             if !may_pass || first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
-                return Err(failure);
+                return Err(failure.context(NoDirectWay));
             }
             tokio::time::sleep(pause).await;
             pause = (pause * 2).min(LONGEST_PAUSE);
