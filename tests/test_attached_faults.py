@@ -22,6 +22,7 @@ from pyiceberg.exceptions import CommitFailedException
 from pyiceberg.schema import Schema
 from pyiceberg.table.update import AddSchemaUpdate, RemoveSnapshotRefUpdate, SetCurrentSchemaUpdate
 from pyiceberg.types import NestedField, StringType
+from test_old_disks import refusal
 
 SEEDS = range(*map(int, os.environ.get("FAULTY_RUNS", "0:2").split(":")))
 
@@ -65,6 +66,20 @@ def test_a_write_does_not_land_after_its_right_was_revoked(lake):
             connection.execute(change)
         assert was_revoked.is_set()
     assert lake.their_numbers() == [1] and lake.theirs.list_tables("sales") == [("sales", "t")]
+
+
+def test_restoring_a_backup_from_during_an_insert_deletes_none_of_its_files(lake, tmp_path):
+    lake.make([1])
+    coordinator, [store] = lake.cluster.coordinator, lake.cluster.stores
+    lake.files.once(lambda request: request.method in ("PUT", "POST") and ".parquet" in request.path,
+                    lambda request: store.copy_disk(tmp_path / "backup") and request.forward())
+    lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
+    coordinator.kill()
+    store.swap_disk(tmp_path / "backup").start()
+    coordinator.options = [*coordinator.options, "--restore-revision", refusal(coordinator.start())]
+    lake.cluster.restore()
+    wait_for_cleaning(lake)
+    assert lake.their_numbers() == [1, 2]
 
 
 def test_replacing_an_attached_table_shows_no_row_that_a_view_hides(lake):

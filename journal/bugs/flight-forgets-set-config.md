@@ -8,4 +8,6 @@ Lost data. Fixed.
 
 **Fix.** A query that calls `set_config` counts too, and so is refused.
 
+So it was, in the console too, with a table that is temporary only by its schema. After `CREATE TABLE pg_temp.t`, `DELETE FROM t` emptied `public.t`.
+
 **Test.** `tests/clients/test_flight.py::test_a_setting_that_would_be_forgotten_is_refused`

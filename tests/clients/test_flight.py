@@ -130,6 +130,9 @@ def test_an_empty_batch_of_parameters_does_not_repeat_the_last_ones(cluster, cur
     assert cluster.query(f"TABLE after_{first}") == [(6,)]
 
 
-def test_a_setting_that_would_be_forgotten_is_refused(cursor):
+@pytest.mark.parametrize("sql", [
+    "SELECT set_config('search_path', 'scratch', false)", "CREATE TABLE pg_temp.scratch AS SELECT 1 AS n",
+    "CREATE VIEW pg_temp.scratch AS SELECT 1 AS n", "SELECT 1 AS n INTO TEMP scratch"])
+def test_a_setting_that_would_be_forgotten_is_refused(cursor, sql):
     with pytest.raises(adbc.Error, match="0A000"):
-        cursor.execute("SELECT set_config('search_path', 'scratch', false)")
+        cursor.execute(sql)

@@ -193,6 +193,8 @@ impl Catalog {
         root.revision = root.revision.max(given_up).max(microseconds) + 1;
         root.lineage = Some(Lineage::starting_at(root.revision));
         root.epoch = witnesses.iter().map(|witness| witness.epoch).fold(root.epoch, Ord::max);
+        // A write outside the cluster that was under way then may have finished since, and is not ours to give up.
+        root.leftovers.clear();
         roots.write_first(&root, version.as_ref()).await.map(drop)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use crossdock_catalog::{QueryEnvironment, Table};
+use crossdock_catalog::{QueryEnvironment, TEMPORARY_SCHEMA, Table};
 use crossdock_coordinator::{Allowance, Charge, Meter};
 use crossdock_plan::{Expression, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
@@ -237,9 +237,10 @@ impl Statement {
     /// Whether its only effect is on the statements that follow it in the same session.
     pub fn lasts_for_the_session(&self) -> bool {
         use ast::Statement::{CreateTable, CreateView, Declare, Set, StartTransaction};
+        let is_temporary = |name| crossdock_sql::any_table_name(name).schema == TEMPORARY_SCHEMA;
         match self.syntax() {
-            Some(CreateTable(create)) => create.temporary,
-            Some(CreateView(create)) => create.temporary,
+            Some(CreateTable(create)) => create.temporary || is_temporary(&create.name),
+            Some(CreateView(create)) => create.temporary || is_temporary(&create.name),
             Some(Set(_) | StartTransaction { .. } | Declare { .. }) => true,
             _ => self.changes_settings(),
         }
