@@ -135,7 +135,7 @@ def check_comparisons(cluster, shape, sources, chance):
         check_answered(cluster, template.format(chance.choice(sources[1:])), [(expected,)])
 
 
-SEEDS = range(*map(int, os.environ["SHAPE_SEEDS"].split("-"))) if "SHAPE_SEEDS" in os.environ else [0, 5, 6, 11, 13, 30, 1000, 1010]
+SEEDS = range(*map(int, os.environ["SHAPE_SEEDS"].split("-"))) if "SHAPE_SEEDS" in os.environ else [0, 5, 6, 11, 13, 30, 1000, 1010, 1027]
 
 
 @pytest.mark.parametrize("seed", SEEDS)

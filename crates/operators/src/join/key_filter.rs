@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{Array, ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
+use crossdock_expression::trimmed;
 use crossdock_keys::{hash_columns, prefetch};
 use crossdock_plan::{BATCH_ROWS, KeyFilter};
 use crossdock_protocol::Result;
@@ -17,6 +18,7 @@ use crossdock_resources::Resources;
 use datafusion_common::ScalarValue;
 
 use super::words::{hash_word, integers, range_of};
+use crate::batch::{BATCH_BYTES, column_bytes};
 use crate::gather::PREFETCH_DISTANCE;
 
 const SEED: u64 = 0xbb67_ae85_84ca_a73b;
@@ -165,6 +167,12 @@ fn bounds(keys: &ArrayRef, range: RangeInclusive<i64>) -> Result<(ScalarValue, S
 fn hashes(keys: &ArrayRef) -> Result<Vec<u64>> {
     if let Some(values) = integers(keys) {
         return Ok(values.iter().map(|&value| hash_word(value as u64)).collect());
+    }
+    // Nested keys are encoded to be hashed, which copies a string for each row that shares it.
+    if keys.data_type().is_nested() && keys.len() > 1 && column_bytes(keys) > BATCH_BYTES {
+        let half = keys.len() / 2;
+        let of_part = |first, rows| hashes(&trimmed(&keys.slice(first, rows)));
+        return Ok([of_part(0, half)?, of_part(half, keys.len() - half)?].concat());
     }
     let mut hashes = Vec::new();
     hash_columns(std::slice::from_ref(keys), SEED, &mut hashes)?;
