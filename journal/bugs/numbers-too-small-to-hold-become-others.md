@@ -23,8 +23,9 @@ functions have only the fixed form too. To give them the exact one was not attem
 
 One difference is deliberate. PostgreSQL rounds an average beyond 10¹⁶ to a whole number, and so gives a variance of 0.75 for 0.25. We keep the fraction.
 
-**Cost.** Exact arithmetic takes some hundreds of nanoseconds for each row and operation. That matters where it is done for every row
-that is read, as in `sum(a / b)`, `a / b * c`, `ORDER BY a / b` or `WHERE a / b > 0`. `round(a / b, 2)` and `a / b > 0.5` use the fixed form. A number is rounded at 400 places.
+**Cost.** Exact arithmetic is 7 to 20 times slower, which matters where it is done for every row that is read. On two million rows and a busy machine,
+`sum(a / b)` went from 0.07 s to 0.9 s, `ORDER BY a / b LIMIT 5` from 0.06 s to 1.3 s, and a moving average of a plain `numeric` from 0.8 s to 10 s.
+`round(sum(a / b), 2)` and `a / b > 0.5` use the fixed form, and doubles are unaffected. A number is rounded at 400 places.
 
 **Test.** `crates/sql/tests/logic/numbers.slt`, `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py`, and for what is left,
 `tests/known_issues/test_values.py::test_a_quotient_keeps_postgresqls_digits`
