@@ -189,3 +189,14 @@ def test_elements_keep_their_order_through_subqueries_and_windows(connection):
         f"SELECT (array_agg({same}))[1:9] = '{{-1,7,1,3,1,1,9,-2,7}}' FROM (SELECT unnest(list) AS e FROM {lists} ORDER BY n) s",
     ]:
         assert connection.execute(sql).fetchall() == [(True,)], sql
+
+
+def test_exact_quotients_are_summed_grouped_and_sorted_alike(connection):
+    """No two of them differ within 16 places."""
+    rows = f"(SELECT n, 1.0 / (30000000000000 + n % 500) AS q FROM {NUMBERS}) x"
+    least, next_least = connection.execute("SELECT 1.0 / (30000000000000 + n) FROM (VALUES (499), (498)) t(n) ORDER BY n DESC").fetchall()
+    assert least < next_least
+    assert connection.execute(f"SELECT DISTINCT q FROM {rows} ORDER BY q LIMIT 2").fetchall() == [least, next_least]
+    places = f"SELECT q, dense_rank() OVER (ORDER BY q) AS place FROM {rows}"
+    assert connection.execute(f"SELECT count(DISTINCT q), max(place) FROM ({places}) y").fetchall() == [(500, 500)]
+    assert connection.execute(f"SELECT sum(total) = (SELECT sum(q) FROM {rows}) FROM (SELECT sum(q) AS total FROM {rows} GROUP BY n) y").fetchall() == [(True,)]
