@@ -11,6 +11,7 @@ import pytest
 from psycopg.types.json import Jsonb
 
 from harness import Reference, check_answer
+from lake.files import catalog_of
 
 KEY = uuid.UUID("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11")
 
@@ -176,6 +177,14 @@ def test_only_a_varchar_column_loses_its_trailing_spaces_beside_a_char(cluster):
     cluster.query("ALTER TABLE three_strings ALTER COLUMN label TYPE text")
     cluster.query("ALTER TABLE three_strings ALTER COLUMN name TYPE varchar(9)")
     assert cluster.query(compared) == [(False, True, False, True)]
+
+
+def test_padding_that_another_program_stored_counts_for_nothing(cluster):
+    cluster.query("CREATE TABLE shared_codes (code char(3)); INSERT INTO shared_codes VALUES ('DE')")
+    catalog_of(cluster).load_table("public.shared_codes").append(pa.table({"code": ["DE ", "FR "]}))
+    assert cluster.query("SELECT code, count(*) FROM shared_codes WHERE code IN ('DE', 'FR') GROUP BY code ORDER BY code") == [("DE ", 2), ("FR ", 1)]
+    cluster.query("DELETE FROM shared_codes WHERE code = 'DE'")
+    assert cluster.query("SELECT code || '|' FROM shared_codes") == [("FR|",)]
 
 
 def test_a_char_column_is_planned_as_text_is(cluster):

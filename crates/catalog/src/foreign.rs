@@ -18,7 +18,7 @@ use serde_json::Value;
 use crate::append::new_table_folder;
 use crate::files::{Files, LARGEST_METADATA_BYTES, loose_metadata_path};
 use crate::history::Update;
-use crate::layout::{built, creating};
+use crate::layout::{MAY_BE_PADDED, built, columns_of, creating};
 use crate::names::check_name;
 use crate::root::Root;
 use crate::sweep::Chore;
@@ -260,11 +260,17 @@ impl Catalog {
                 .check(Some(&update.before))
                 .map_err(|error| ErrorKind::Conflict.with(error.message()))?;
         }
+        let adds_rows = commit.updates.iter().any(|change| matches!(change, TableUpdate::AddSnapshot { .. }));
+        let mut changes = commit.updates;
+        let columns = columns_of(&update.before, update.before.current_schema());
+        if adds_rows && columns.is_ok_and(|columns| columns.iter().any(|column| column.char_length.is_some()))
+        {
+            changes.push(TableUpdate::SetProperties {
+                updates: [(MAY_BE_PADDED.to_owned(), "true".to_owned())].into(),
+            });
+        }
         let after = built(
-            commit
-                .updates
-                .into_iter()
-                .try_fold(update.builder(self)?, |builder, change| change.apply(builder)),
+            changes.into_iter().try_fold(update.builder(self)?, |builder, change| change.apply(builder)),
         )?;
         if after.location() != update.before.location() {
             return Err(ErrorKind::Unsupported.with("a table cannot be moved"));
@@ -347,7 +353,9 @@ fn check_own_properties(before: &TableMetadata, after: &TableMetadata) -> Result
     let (before, after) = (before.properties(), after.properties());
     let is_own =
         |key: &&String| key.starts_with(OWN_PROPERTIES) && *key != KEEP_VERSIONS && *key != KEEP_SECONDS;
-    match before.keys().chain(after.keys()).filter(is_own).find(|&key| before.get(key) != after.get(key)) {
+    // To add this one is harmless, and each commit of rows does so.
+    let keys = before.keys().chain(after.keys().filter(|&key| key != MAY_BE_PADDED));
+    match keys.filter(is_own).find(|&key| before.get(key) != after.get(key)) {
         Some(key) => Err(ErrorKind::Forbidden.with(format!("the property {key} can be changed only by SQL"))),
         None => Ok(()),
     }

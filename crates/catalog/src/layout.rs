@@ -23,6 +23,8 @@ use crate::types::{from_iceberg, from_literal, to_iceberg};
 
 /// The property that gives field ids to the columns of files that have none.
 const NAME_MAPPING: &str = "schema.name-mapping.default";
+/// See [`TableColumn::may_be_padded`].
+pub(crate) const MAY_BE_PADDED: &str = "crossdock.chars-may-be-padded";
 /// The metadata names every version that is kept, and is written anew by every commit.
 const USUAL_VERSIONS_KEPT: usize = 100;
 
@@ -264,6 +266,7 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
                 char_length: (metadata.properties().get(&length_property_name(field.id)))
                     .filter(|_| is_of_text(&column.data_type))
                     .and_then(|length| length.parse().ok()),
+                may_be_padded: metadata.properties().contains_key(MAY_BE_PADDED),
                 is_varchar: is_of_text(&column.data_type)
                     && metadata.properties().get(&type_property_name(field.id))
                         == Some(&Extension::Varchar.label()),

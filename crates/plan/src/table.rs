@@ -88,6 +88,9 @@ pub struct TableColumn {
     /// The `n` of `char(n)`, or of an array of that. Trailing spaces count for nothing there, so they need not be stored.
     #[serde(default)]
     pub char_length: Option<u64>,
+    /// Whether another program has written to the table, and may have stored a `char(n)` with trailing spaces.
+    #[serde(default)]
+    pub may_be_padded: bool,
     /// See [`Extension::Varchar`].
     #[serde(default)]
     pub is_varchar: bool,
@@ -182,6 +185,7 @@ impl TableColumn {
             extension: None,
             second_digits: None,
             char_length: None,
+            may_be_padded: false,
             is_varchar: false,
             fixed_bytes: None,
             is_required: false,

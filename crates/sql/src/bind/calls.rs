@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression};
+use crossdock_plan::{BinaryOperator, Expression, Extension};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
@@ -191,7 +191,7 @@ impl Binder<'_> {
             return self.grouping(arguments);
         }
         if let ("bpchar", [value]) = (call.name.as_str(), &arguments[..]) {
-            return Ok(self.as_bpchar(value.clone()));
+            return Ok(self.cast_to_string(value.clone(), Extension::Char(None)));
         }
         if call.name == "nullif" {
             arguments = self.repeatable(arguments);

@@ -47,21 +47,24 @@ impl Binder<'_> {
         match (kind.filter(|&kind| self.meets_string(kind)), arrays::dimensions(&value.data_type)) {
             (None, _) => value,
             (Some(kind @ (Char(Some(_)) | Varchar)), 0) => extensions::wrap(value, kind),
-            (Some(kind), dimensions) => scalar::cast(value, &arrays::nested(kind.data_type(), dimensions)),
+            (Some(kind), _) => self.cast_to_string(value, kind),
         }
     }
 
-    pub(super) fn as_bpchar(&mut self, value: Expression) -> Expression {
-        self.meets_string(Char(None));
-        scalar::cast(value, &Char(None).data_type())
+    /// The same by a cast, which takes any text.
+    pub(super) fn cast_to_string(&mut self, value: Expression, kind: Extension) -> Expression {
+        self.meets_string(kind);
+        let data_type = arrays::nested(kind.data_type(), arrays::dimensions(&value.data_type));
+        scalar::cast(value, &data_type)
     }
 
     /// A column that is held as text is read with its type at once, which leaves nothing to remove from the plan.
-    pub(super) fn type_as_read(&mut self, column: &TableColumn) -> DataType {
+    /// That does not go for a `char(n)` that other programs may have stored with its padding.
+    pub(super) fn type_as_read(&mut self, column: &TableColumn, is_attached: bool) -> DataType {
         self.strings.shows_varchars |= has_part(&column.data_type, &is_char);
-        let kind = column
-            .string_type()
-            .filter(|kind| column.data_type == TEXT && is_held_as_text(&kind.data_type()));
+        let is_bare = |kind: &Extension| *kind == Varchar || !(column.may_be_padded || is_attached);
+        let kind = column.string_type().filter(is_bare);
+        let kind = kind.filter(|kind| column.data_type == TEXT && is_held_as_text(&kind.data_type()));
         kind.filter(|&kind| self.meets_string(kind))
             .map_or_else(|| column.data_type.clone(), Extension::data_type)
     }
@@ -71,6 +74,7 @@ impl Binder<'_> {
         match (column.string_type(), column.extension) {
             _ if is_held_as_text(&stored.data_type) => stored,
             (None, Some(extension)) => extensions::wrap(stored, extension),
+            (Some(kind @ Char(_)), _) => self.cast_to_string(stored, kind),
             (kind, _) => self.with_string_type(stored, kind),
         }
     }

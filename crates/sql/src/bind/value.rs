@@ -1,7 +1,7 @@
 //! Expressions, other than calls.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -47,7 +47,9 @@ impl Binder<'_> {
                 let text = self.literal(&typed.value.value)?;
                 match typed.data_type {
                     // Only in a cast does `char` mean `char(1)`.
-                    ast::DataType::Char(None) | ast::DataType::Character(None) => Ok(self.as_bpchar(text)),
+                    ast::DataType::Char(None) | ast::DataType::Character(None) => {
+                        Ok(self.cast_to_string(text, Extension::Char(None)))
+                    }
                     _ => self.cast(text, &typed.data_type),
                 }
             }
