@@ -266,21 +266,25 @@ impl Binder<'_> {
 fn check_direct_arguments(calls: &Calls, group_by: &GroupBy, input: &Node, level: &Level) -> Result<()> {
     let percentiles = calls.iter().filter(|(_, call)| call.function.starts_with("percentile_"));
     let fractions = percentiles.filter_map(|(_, call)| call.arguments.get(1));
-    for argument in fractions.chain(&level.hypothetical_values) {
-        let keys = group_by.keys.iter().map(|key| (fold(key), scalar::null(&key.data_type))).collect();
+    let reads_only = |argument: &Expression, is_key: &dyn Fn(&usize) -> bool| -> Result<()> {
+        let keys = (0..group_by.keys.len()).filter(is_key).map(|index| &group_by.keys[index]);
+        let keys = keys.map(|key| (fold(key), scalar::null(&key.data_type))).collect();
         let regrouping = Regrouping { keys, hidden: input.defined(), fields: &level.fields };
         let mut ungrouped = argument.clone();
         regrouping.apply(&mut ungrouped)?;
-        for node in level.pending.steps_for(ungrouped.reads()).into_iter().flat_map(Node::nodes) {
-            node.operator
-                .expressions()
-                .into_iter()
-                .try_for_each(|value| regrouping.apply(&mut value.clone()))?;
-        }
-        let is_key = argument.reads_some_of(&level.pending.with_dependents(input.defined()));
+        let steps = level.pending.steps_for(ungrouped.reads()).into_iter().flat_map(Node::nodes);
+        steps
+            .flat_map(|node| node.operator.expressions())
+            .try_for_each(|value| regrouping.apply(&mut value.clone()))
+    };
+    for argument in fractions.chain(&level.hypothetical_values) {
+        reads_only(argument, &|_| true)?;
+        // Where a set lacks the key, it is null in the group but not in its rows.
+        let may_be_nulled =
+            reads_only(argument, &|key| group_by.sets.iter().all(|set| set.contains(key))).is_err();
         refuse([(
-            is_key && group_by.sets.len() > 1,
-            "a column as a percentile's fraction or a hypothetical value in grouping sets",
+            may_be_nulled,
+            "a key that some grouping set lacks, as a percentile's fraction or a hypothetical value,",
         )])?;
     }
     Ok(())
