@@ -300,6 +300,23 @@ def test_a_catalog_that_ignores_the_request_to_stage_shows_no_empty_table(lake):
     assert lake.their_numbers() == [1]
 
 
+@pytest.mark.parametrize("staging", ["refused", "ignored"])
+def test_a_creation_that_ends_in_a_plain_error_leaves_no_table(lake, staging):
+    """The catalog makes the table at once, spells its column otherwise, and lets nobody drop it."""
+    def create_at_once(request):
+        request.body = request.body.replace(b'"stage-create":true', b'"stage-create":null')
+        status, headers, body = request.forward()
+        return status, headers, body.replace(b'"n"', b'"N"')
+
+    if staging == "refused":
+        refuse_staging(lake)
+    lake.catalog.always(lambda request: b'"stage-create"' in request.body, create_at_once)
+    lake.catalog.always(lambda request: request.method == "DELETE", lambda _: (403, {}, b"{}"))
+    error = error_of(lake.cluster, "CREATE TABLE lake.sales.t (n int)")
+    assert lake.theirs.list_tables("sales") == [("sales", "t")]
+    assert not error or admits_doubt(error)
+
+
 def test_a_commit_that_is_turned_away_can_be_cancelled_and_shows_as_failed(lake):
     lake.make([1])
     lake.catalog.always(is_commit, lambda _: (429, {}, b"{}"))

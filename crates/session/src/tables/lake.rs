@@ -220,7 +220,10 @@ impl Session {
             let definition = self.table_definition(create, &name.name, columns).await?;
             let append = catalog.begin_creation(name, &definition, false, renumbered).await?;
             self.catalog.unpin(name);
-            return self.commit_attached(statement, name, append).await;
+            return match append {
+                Some(append) => self.commit_attached(statement, name, append).await,
+                None => Ok(0),
+            };
         }
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
@@ -232,6 +235,8 @@ impl Session {
             let given: Vec<_> = (0..columns.len()).collect();
             let definition = self.table_definition(create, &name.name, columns).await?;
             let append = catalog.begin_creation(name, &definition, true, renumbered).await?;
+            let append =
+                append.ok_or_else(|| ErrorKind::Internal.with("a table was created before its rows"))?;
             Ok((append, given, bound.query, pinned))
         });
         let (append, given, query, pinned) = plan.await?;

@@ -27,15 +27,16 @@ pub(super) const TEMPORARY_PREFIX: &str = "crossdock_staging_";
 type Properties = HashMap<String, String>;
 
 impl AttachedCatalog {
-    /// The table appears once the append commits. A catalog may number the columns anew, so `renumber` is
-    /// given the definition's properties and the new field ids, and returns the properties for those ids.
+    /// The table appears once the append commits. `None` means that nothing was left to commit, and it is there already.
+    /// A catalog may number the columns anew, so `renumber` is given the definition's properties and the new field ids,
+    /// and returns the properties for those ids.
     pub async fn begin_creation(
         &self,
         name: &TableRef,
         definition: &TableDefinition,
         has_rows: bool,
         renumber: fn(&Properties, &[i32]) -> Properties,
-    ) -> Result<AttachedAppend> {
+    ) -> Result<Option<AttachedAppend>> {
         if [KEEP_VERSIONS, KEEP_SECONDS].iter().any(|key| definition.properties.contains_key(*key)) {
             return Err(ErrorKind::Unsupported
                 .with("a table in another catalog cannot have keep_versions or keep_seconds"));
@@ -48,9 +49,7 @@ impl AttachedCatalog {
         let staging = Staging::new(&self.shared);
         let (target, loaded, creation) = match self.stage(name, &layout).await? {
             Some(staged) => (name.clone(), staged, Creation::Staged),
-            None if is_complete_at_once => {
-                (name.clone(), self.create(name, &layout, false).await?, Creation::None)
-            }
+            None if is_complete_at_once => return self.create(name, &layout, false).await.map(|_| None),
             None => {
                 let temporary =
                     TableRef { name: format!("{TEMPORARY_PREFIX}{}", staging.id.simple()), ..name.clone() };
@@ -83,7 +82,7 @@ impl AttachedCatalog {
         let mut properties = renumber(&definition.properties, &ids);
         properties
             .extend(definition.columns.iter().zip(ids).filter_map(|(column, id)| column.type_property(id)));
-        AttachedAppend::begin(self, target, loaded, creation, properties, staging).await
+        AttachedAppend::begin(self, target, loaded, creation, properties, staging).await.map(Some)
     }
 
     /// `None` if the catalog cannot stage a table.
@@ -102,7 +101,7 @@ impl AttachedCatalog {
                 if staged.metadata["table-uuid"] == json!(found.uuid())
                     && found.current_snapshot().is_none() =>
             {
-                self.drop_table(name).await.map(|()| None)
+                self.drop_table(name).await.map(|()| None).map_err(in_doubt)
             }
             (Ok(_), Some(_)) => Err(already_exists(name)),
         }
