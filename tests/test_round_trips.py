@@ -135,6 +135,10 @@ def send(way, lake, connection, table, folder):
         case ["ingestion"]:
             with flight(lake) as ingestion, ingestion.cursor() as cursor:
                 cursor.adbc_ingest(table, arrow_table(), mode="append")
+        case ["flight", "parameters"]:
+            values = ", ".join(f"${place}::{kind}" if kind in ("uuid", "jsonb") else f"${place}" for place, kind in enumerate(TYPES, 1))
+            with flight(lake) as sender, sender.cursor() as cursor:
+                cursor.executemany(f"INSERT INTO {table} VALUES ({values})", arrow_table())
         case ["load", format]:
             lake.load(table, write_file(folder / f"in.{format}"))
         case ["select", format]:
@@ -156,7 +160,7 @@ def connection(lake, table):
 
 
 @pytest.mark.parametrize("way", ["literals", "parameters %t", "parameters %b", "copy text", "copy csv", "copy binary", "ingestion",
-                                 "load csv", "load json", "load parquet", "select csv", "select json", "select parquet"])
+                                 "flight parameters", "load csv", "load json", "load parquet", "select csv", "select json", "select parquet"])
 def test_awkward_values_come_back_unchanged(lake, connection, table, tmp_path, way):
     send(way, lake, connection, table, tmp_path)
     check(connection, sql.SQL(f"SELECT * FROM {table}"))
