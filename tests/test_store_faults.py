@@ -318,7 +318,7 @@ def test_a_cancelled_copy_stops_sending_its_file(start_cluster):
     wait_until(lambda: time.monotonic() > relay.last_upload + 2, "the uploads to stop")
 
 
-def test_a_load_goes_through_the_coordinator_if_it_cannot_reach_one_of_the_stores(start_cluster, tmp_path):
+def test_a_load_goes_through_the_coordinator_if_it_cannot_reach_a_store(start_cluster, tmp_path):
     """The relay drops uploads in plain HTTP, which only clients use."""
     class RelayForNodes(Relay):
         dropped = 0

@@ -1,4 +1,6 @@
 """Known issues of old and empty disks, and of coordinators that have been replaced."""
+import time
+
 import psycopg
 import pytest
 
@@ -78,3 +80,21 @@ def test_cancel_query_is_served_while_the_store_and_every_worker_are_away(start_
     cluster.wait_for_workers(0)
     cluster.stores[0].pause()
     cluster.connect(connect_timeout=5).execute(f"CANCEL QUERY '{query}'")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.OperationalError,
+                   reason="a coordinator that has handed over closes its ports, though clients that it passed on send their cancels there")
+def test_a_client_that_was_passed_on_can_cancel(start_cluster):
+    cluster = start_cluster(workers=0, coordinator_options=["--standby", "--drain-seconds", 600])
+    cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
+    holder, idle = cluster.connect(autocommit=False), cluster.connect()
+    holder.execute("SELECT 1")
+    cluster.coordinator.terminate()
+    with pytest.raises(psycopg.errors.AdminShutdown):
+        wait_until(lambda: not idle.execute("SELECT 1"), "idle connections to be closed")
+    latecomer = cluster.connect()
+    holder.close()
+    assert latecomer.execute("SELECT 1")
+    for _ in range(50):
+        latecomer.cancel_safe()
+        time.sleep(0.1)

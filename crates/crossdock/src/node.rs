@@ -207,7 +207,9 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
     } else {
         runtime.block_on(coordinate::alone(config, frontend, &node.shutdown))
     };
-    runtime.shutdown_background();
+    // The process is about to end. Shutting the runtime down would cancel its tasks one by one, and a statement that
+    // outlived another task by a moment would report that to its client as an internal error.
+    std::mem::forget(runtime);
     match outcome {
         Err(error) if !node.shutdown.is_cancelled() => start_again_after(error, options.standby),
         outcome => outcome,
