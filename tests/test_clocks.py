@@ -120,6 +120,25 @@ def test_versions_that_were_made_while_the_clock_was_behind_do_not_expire_early(
     assert cluster.query("SELECT n FROM t FOR VERSION AS OF 1") == [(1,)]
 
 
+def test_clocks_that_all_go_back_for_a_while_expire_no_version_and_shorten_no_hour(start_cluster, tmp_path):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, "coordinator store")
+    cluster.query("CREATE TABLE dropped AS SELECT 1 AS n")
+    clock.move_to(minutes=-5 * 24 * 60)
+    cluster.query("CREATE TABLE t WITH (keep_versions = 1, keep_seconds = 86400) AS SELECT 1 AS n")
+    cluster.query("INSERT INTO t VALUES (2)")
+    location = catalog_of(cluster).load_table("public.dropped").metadata_location
+    catalog_of(cluster).drop_table("public.dropped")
+    clock.move_to(minutes=0)
+    for _ in range(3):
+        cluster.query("INSERT INTO t VALUES (3)")
+    assert cluster.query("SELECT n FROM t FOR VERSION AS OF 1") == [(1,)]
+    kept = set(cluster.table_files())
+    cluster.query("CREATE TABLE swept AS SELECT 1 AS n; COMMIT; DROP TABLE swept")
+    wait_until(lambda: set(cluster.table_files()) <= kept, "a sweep")
+    catalog_of(cluster).register_table("public.dropped", location)
+    assert cluster.query("SELECT n FROM dropped") == [(1,)]
+
+
 def test_a_version_that_a_table_was_rolled_back_to_is_kept_for_its_time(start_cluster, tmp_path):
     clock, cluster = with_shifted_clock(start_cluster, tmp_path, "coordinator store")
     cluster.query("CREATE TABLE t WITH (keep_versions = 1, keep_seconds = 86400) AS SELECT 1 AS n")

@@ -252,11 +252,16 @@ def test_a_table_that_is_dropped_without_a_purge_leaves_no_file_after_an_hour(st
     cluster.coordinator.restart()
     cluster.restore()
     files_of = lambda table: {path for path in cluster.table_files() if table.location().rsplit("/", 1)[1] in str(path)}
-    kept = files_of(back)
-    assert files_of(gone)
-    # A running coordinator would take this for a jump of the clocks.
+    kept, dropped, dropped_at = files_of(back), files_of(gone), time.monotonic()
+    assert dropped
+    # A running coordinator would take these for jumps of the clocks. It has to wait out the last seconds itself.
     cluster.coordinator.kill()
-    clock.move_to(minutes=61)
+    clock.move_to(minutes=50)
+    cluster.restore().query("CREATE SCHEMA later")
+    wait_for_a_sweep(cluster, "later")
+    assert files_of(gone) == dropped
+    cluster.coordinator.kill()
+    clock.move_to(minutes=60, seconds=-5 - int(time.monotonic() - dropped_at))
     cluster.restore()
     wait_until(lambda: not files_of(gone), "the files to be deleted")
     assert files_of(back) == kept and cluster.query("SELECT n FROM back") == [(2,)]

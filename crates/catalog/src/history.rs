@@ -24,8 +24,8 @@ pub const KEEP_SECONDS: &str = "crossdock.keep-seconds";
 /// Gets a new value whenever the main branch is moved to a snapshot that does not descend from the one before.
 /// The snapshots' parents cannot tell that later, since those in between may have expired.
 pub(crate) const LAST_ROLLBACK: &str = "crossdock.last-rollback";
-/// In the summary of a snapshot that was made while the store's clock was well ahead of the coordinator's: the
-/// store's time, in milliseconds after 1970.
+/// In the summary of a snapshot that was made while the coordinator's clock may have been well behind: the latest
+/// that the time may have been, in milliseconds after 1970.
 pub(crate) const STORE_TIME: &str = "crossdock.store-time";
 
 /// Which versions of a table are kept, besides the current one and those that a branch or a tag names.

@@ -288,7 +288,7 @@ fn find_snapshot<'a>(metadata: &'a TableMetadata, as_of: &AsOf) -> Result<&'a Sn
 fn snapshot_at(metadata: &TableMetadata, moment: i64) -> Result<Option<&SnapshotRef>> {
     let log = metadata.history();
     let next = log.iter().rposition(|entry| entry.timestamp_ms <= moment).map_or(0, |last| last + 1);
-    let present = milliseconds_of(clock::latest() + clock::TOLERANCE);
+    let present = milliseconds_of(clock::latest_shown() + clock::TOLERANCE);
     if log.get(next).is_some_and(|entry| entry.timestamp_ms > present) {
         let message =
             "its version at that time is unknown, since a wrong clock has dated the next one in the future";

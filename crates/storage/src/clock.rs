@@ -55,9 +55,15 @@ pub fn earliest() -> SystemTime {
     others.map(Reading::carried_forward).fold(own, SystemTime::min)
 }
 
-/// The time from which a thing's age is counted. Until a store has once agreed with this machine, either may be
-/// behind, and it is the later of the two.
+/// The time from which a thing's age is counted. [`earliest`] may jump ahead to it, once clocks that had all gone
+/// back are put right.
 pub fn latest() -> SystemTime {
+    let present = latest_shown();
+    present.max(READINGS.lock().at_start.carried_forward())
+}
+
+/// [`now`], but until a store has once agreed with this machine either may be behind, and it is the later of the two.
+pub fn latest_shown() -> SystemTime {
     let present = now();
     let readings = READINGS.lock();
     let of_store = readings.of_store.filter(|_| readings.confirmed.is_none());
