@@ -8,6 +8,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 from harness import wait_until
+from harness.clients import flight
 from lake.catalogs import KEYS, Gate, Warehouse
 from pyiceberg.catalog.rest import RestCatalog
 
@@ -38,6 +39,17 @@ def open_gate(warehouse):
 
 def numbers_in(catalog, name="sales.numbers"):
     return sorted(catalog.load_table(name).scan().to_arrow()["n"].to_pylist())
+
+
+def test_executemany_over_flight_leaves_no_part_of_its_rows_there(start_cluster, warehouse, theirs):
+    cluster = start_cluster(workers=1)
+    warehouse.attach(cluster)
+    insert = "INSERT INTO lake.sales.numbers VALUES (1000 / $1)"
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        with pytest.raises(Exception, match="SQLSTATE"):
+            cursor.executemany(insert, [(1,), (0,)])
+        cursor.executemany(insert, [(2,)])
+    assert numbers_in(theirs)[100:] == [500]
 
 
 def test_a_catalog_is_remembered_and_its_tables_join_ours(start_cluster, warehouse, theirs):

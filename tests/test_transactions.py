@@ -219,6 +219,8 @@ def test_the_console_refuses_what_it_would_forget_before_the_next_run(cluster, s
     insert = f"INSERT INTO {s}.t VALUES (1)"
     for script in "BEGIN", f"BEGIN; {insert}", f"{insert}; COMMIT; BEGIN; SELECT 1", f"SET search_path = {s}":
         assert not run(script), script
+    for script in f"BEGIN; SET search_path = {s}; COMMIT", "CREATE TABLE pg_temp.t (n int)", "CREATE VIEW pg_temp.t AS SELECT 1":
+        assert not run(script), script
     assert cluster.query(f"SELECT * FROM {s}.t") == []
     assert run(f"BEGIN; {insert}; ROLLBACK") and run(f"SET search_path = {s}; BEGIN; INSERT INTO t VALUES (2); COMMIT")
     assert cluster.query(f"SELECT * FROM {s}.t") == [(2,)]
@@ -417,6 +419,10 @@ def test_a_rollback_takes_back_cursors_modes_and_on_commit_drop(a):
     ("BEGIN READ ONLY; SAVEPOINT s; BEGIN READ WRITE", "25001"),
     ("BEGIN; CREATE TABLE t (n int); SET TRANSACTION READ ONLY; SELECT * FROM t FOR UPDATE", "25006"),
     ("BEGIN; DISCARD ALL", "25001"),
+    ("CREATE TABLE t (n int); CREATE MATERIALIZED VIEW v AS SELECT * FROM t; DROP TABLE t RESTRICT", "2BP01"),
+    ("CREATE TABLE t (n int, m int); CREATE MATERIALIZED VIEW v AS SELECT n FROM t; ALTER TABLE t DROP n RESTRICT", "2BP01"),
+    ("CREATE MATERIALIZED VIEW v AS SELECT 1 AS n; CREATE OR REPLACE TABLE v AS SELECT 2 AS n", "42809"),
+    ("SELECT 1, set_config('TimeZone', 'Asia/Tokyo', false), current_setting('TimeZone')", "0A000"),
     ("CREATE TABLE t (n int, m int); CREATE VIEW v AS SELECT n FROM t; ALTER TABLE t DROP n RESTRICT", "2BP01"),
     ("CREATE TABLE IF NOT EXISTS t (n int CONSTRAINT k UNIQUE, m int CONSTRAINT k UNIQUE)", "22023"),
 ])
@@ -429,6 +435,27 @@ def test_clauses_that_tools_send_are_accepted(a):
     a.execute("CREATE INDEX CONCURRENTLY i ON t USING btree (n DESC) INCLUDE (m) WITH (fillfactor = 70); DROP INDEX i CASCADE")
     a.execute("ANALYZE t (m); VACUUM (FULL, ANALYZE) t; DESCRIBE SELECT 1; DROP VIEW v RESTRICT; ALTER TABLE t DROP m RESTRICT")
     a.execute("EXPLAIN (ANALYZE 'off', COSTS false, FORMAT JSON) SELECT 1 / n FROM generate_series(0, 1) s(n)")
+
+
+def test_a_read_only_transaction_may_explain_a_lock_and_lock_its_own_temporary_table(a):
+    a.execute("CREATE TABLE t (n int); CREATE TEMP TABLE own (n int)")
+    a.execute("BEGIN READ ONLY; EXPLAIN SELECT * FROM t FOR UPDATE; SELECT * FROM own FOR UPDATE; COMMIT")
+
+
+def test_only_what_follows_set_config_in_its_query_sees_the_new_value(a):
+    zone, call = "current_setting('TimeZone')", "set_config('TimeZone', '{}', {})"
+    assert rows(a, f"SELECT {zone}, {call.format('Asia/Tokyo', False)}") == [("Europe/Berlin", "Asia/Tokyo")]
+    assert rows(a, f"SELECT {call.format('Europe/Berlin', True)}, {zone}") == [("Europe/Berlin", "Europe/Berlin")]
+    assert sqlstate(a, f"SELECT {call.format('Europe/Berlin', False)}, 1 / 0") == "22012"
+    assert rows(a, f"SELECT {zone}") == [("Asia/Tokyo",)]
+
+
+def test_a_table_made_from_show_create_rounds_what_the_first_did_and_nothing_else(a):
+    a.execute("CREATE TABLE t (plain numeric, list numeric[], fixed numeric(38, 16))")
+    (shown,), = rows(a, "SHOW CREATE TABLE t")
+    a.execute(f"DROP TABLE t; {shown} INSERT INTO t VALUES (42, '{{42}}', 1.000000000000000001)")
+    assert rows(a, "SELECT plain::text, list::text, fixed::text FROM t") == [("42", "{42}", "1.0000000000000000")]
+    assert sqlstate(a, "INSERT INTO t VALUES (1.000000000000000001)") == "22003"
 
 
 def test_a_drop_that_names_a_temporary_table_twice_leaves_the_table_that_it_hid(a):

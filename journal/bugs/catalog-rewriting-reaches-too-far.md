@@ -11,5 +11,6 @@ were rough. A question about keys that could not be planned got no rows.
 such a question is an error. So is one about functions, unless its conditions rule out `pg_catalog`, which holds them all.
 `indkey[n]` counted from 0 but `generate_subscripts(indkey, 1)` and `array_upper` from 1, so a usual question about a
 primary key lost its first column. All now count from 0.
+Refusing questions about functions broke pgcli's completion. It compares `prorettype`, which is null here, and so is told of none again.
 
 **Test.** `tests/clients/test_catalog_views.py::test_rewriting_for_the_catalog_changes_no_answer` and `test_a_question_about_functions_that_cannot_be_planned_is_refused_unless_it_is_about_none`

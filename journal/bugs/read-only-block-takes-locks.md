@@ -8,4 +8,6 @@ Broken promise. Fixed.
 
 **Fix.** They fail with PostgreSQL's 25006 and 25001.
 
-**Test.** `tests/test_transactions.py::test_a_mode_or_a_clause_is_obeyed_or_refused`
+At first that also refused `EXPLAIN` of such a query, and one of a temporary table. Neither takes a lock now.
+
+**Test.** `tests/test_transactions.py::test_a_mode_or_a_clause_is_obeyed_or_refused` and `test_a_read_only_transaction_may_explain_a_lock_and_lock_its_own_temporary_table`

@@ -8,5 +8,6 @@ Lost data. Fixed.
 **Cause.** Each request has a session of its own, which was dropped without a word.
 
 **Fix.** A request that would end inside a block, or with a statement that only bears on later ones, is refused before any of it runs.
+That holds also if a `COMMIT` follows the statement, and, over Flight SQL too, for a table that is temporary only by its name, `pg_temp.t`.
 
 **Test.** `tests/test_transactions.py::test_the_console_refuses_what_it_would_forget_before_the_next_run`

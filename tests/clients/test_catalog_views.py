@@ -94,5 +94,7 @@ def test_a_question_about_functions_that_cannot_be_planned_is_refused_unless_it_
     for condition in ["true", "n.nspname = 'pg_catalog'", "n.nspname <> 'public'", "n.nspname = 'public' OR proname = 'sum'"]:
         with pytest.raises(psycopg.errors.FeatureNotSupported):
             cluster.query(question + condition)
-    for condition in ["n.nspname <> 'pg_catalog' AND true", "n.nspname IN ('public')"]:
+    # The last is pgcli's.
+    for condition in ["n.nspname <> 'pg_catalog' AND true", "n.nspname IN ('public')", "p.prorettype::regtype != 'trigger'::regtype"]:
         assert cluster.query(question + condition) == []
+    assert cluster.query("SELECT typname FROM pg_type WHERE oid::regtype = 'integer'::regtype") == [("int4",)]

@@ -136,3 +136,10 @@ def test_an_empty_batch_of_parameters_does_not_repeat_the_last_ones(cluster, cur
 def test_a_setting_that_would_be_forgotten_is_refused(cursor, sql):
     with pytest.raises(adbc.Error, match="0A000"):
         cursor.execute(sql)
+
+
+def test_an_ingestion_does_not_replace_a_materialized_view(cluster, cursor):
+    cluster.query("CREATE MATERIALIZED VIEW not_ingested AS SELECT 1 AS n")
+    with pytest.raises(adbc.Error, match="42809"):
+        cursor.adbc_ingest("not_ingested", pyarrow.table({"n": [2]}), mode="replace")
+    cluster.query("REFRESH MATERIALIZED VIEW not_ingested; DROP MATERIALIZED VIEW not_ingested")

@@ -264,9 +264,7 @@ impl Session {
         use ast::Statement as Sql;
         match syntax {
             Sql::Query(_) if !statement.set_config.is_empty() => {
-                let rows = self.select(statement, parameters.clone()).await?;
-                self.apply_set_config(&statement.set_config, &parameters)?;
-                Ok(Outcome::Rows(rows))
+                self.select_with_set_config(statement, parameters).await.map(Outcome::Rows)
             }
             Sql::Query(_) => self.select(statement, parameters).await.map(Outcome::Rows),
             Sql::Explain {

@@ -1,7 +1,8 @@
 //! `set_config(name, value, is_local)`, the function that changes a setting.
 //!
 //! Workers cannot change a session, so it is taken only where clients write it: as a whole item of a `SELECT`
-//! that has no other clause. The item becomes its value, and the setting changes once the query has been bound.
+//! that has no other clause. The item becomes its value. The setting changes before the query is bound if other items
+//! follow, which must see the new value, and otherwise after.
 
 use std::sync::Arc;
 
@@ -13,11 +14,14 @@ use crossdock_sql::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArgum
 use crossdock_sql::{StatementKind, identifier};
 use datafusion_common::ScalarValue;
 
-use crate::Session;
 use crate::statement::{bare_select, parameter_number};
+use crate::{Rows, Session, Statement};
 
-/// The three arguments of one call.
-pub(crate) type Call = [Expr; 3];
+#[derive(Clone)]
+pub(crate) struct Call {
+    arguments: [Expr; 3],
+    precedes_other_items: bool,
+}
 
 /// Takes the calls out of `statement`.
 pub(crate) fn extract(statement: &mut crossdock_sql::Statement) -> Vec<Call> {
@@ -26,24 +30,36 @@ pub(crate) fn extract(statement: &mut crossdock_sql::Statement) -> Vec<Call> {
     // Any other clause could leave the query without a row, and the call unmade.
     let is_bare = bare_select(query).is_some();
     let (ast::SetExpr::Select(select), true) = (&mut *query.body, is_bare) else { return Vec::new() };
+    let is_other = |item: &SelectItem| call_in(item).is_none();
+    let first_other = select.projection.iter().position(is_other);
+    let last_other = select.projection.iter().rposition(is_other);
     let mut calls = Vec::new();
-    for item in &mut select.projection {
-        let (value, alias) = match &*item {
-            SelectItem::UnnamedExpr(value) => (value, "set_config".into()),
-            SelectItem::ExprWithAlias { expr, alias } => (expr, alias.clone()),
-            _ => continue,
-        };
-        let Some(call) = arguments(value) else { continue };
-        let expr = Box::new(call[1].clone());
+    for (position, item) in select.projection.iter_mut().enumerate() {
+        let Some((arguments, alias)) = call_in(item) else { continue };
+        let precedes_other_items = last_other.is_some_and(|last| position < last);
+        // One query cannot see both values, so binding is left to refuse this call.
+        if precedes_other_items && first_other.is_some_and(|first| first < position) {
+            continue;
+        }
+        let expr = Box::new(arguments[1].clone());
         let expr =
             Expr::Cast { kind: ast::CastKind::Cast, expr, data_type: ast::DataType::Text, format: None };
         *item = SelectItem::ExprWithAlias { expr, alias };
-        calls.push(call);
+        calls.push(Call { arguments, precedes_other_items });
     }
     calls
 }
 
-fn arguments(value: &Expr) -> Option<Call> {
+/// Its arguments, and the name of its column.
+fn call_in(item: &SelectItem) -> Option<([Expr; 3], ast::Ident)> {
+    match item {
+        SelectItem::UnnamedExpr(value) => Some((arguments(value)?, "set_config".into())),
+        SelectItem::ExprWithAlias { expr, alias } => Some((arguments(expr)?, alias.clone())),
+        _ => None,
+    }
+}
+
+fn arguments(value: &Expr) -> Option<[Expr; 3]> {
     let Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. }) = value else {
         return None;
     };
@@ -56,11 +72,25 @@ fn arguments(value: &Expr) -> Option<Call> {
 }
 
 impl Session {
-    pub(crate) fn apply_set_config(&mut self, calls: &[Call], parameters: &[ScalarValue]) -> Result<()> {
-        for [name, value, is_local] in calls {
+    pub(crate) async fn select_with_set_config(
+        &mut self,
+        statement: &Statement,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Rows> {
+        // The block undoes the changes if the query fails, and ends those that are local.
+        self.begin_implicit_block();
+        let (early, late): (Vec<_>, Vec<_>) =
+            statement.set_config.iter().partition(|call| call.precedes_other_items);
+        self.apply_set_config(&early, &parameters)?;
+        let rows = self.select(statement, parameters.clone()).await?;
+        self.apply_set_config(&late, &parameters).map(|()| rows)
+    }
+
+    fn apply_set_config(&mut self, calls: &[&Call], parameters: &[ScalarValue]) -> Result<()> {
+        for Call { arguments: [name, value, is_local], .. } in calls {
             let name = text_of(name, parameters)?.unwrap_or_default();
             let is_local = text_of(is_local, parameters)?.map_or(Ok(false), |flag| boolean(&flag))?;
-            self.set_config(&name, text_of(value, parameters)?.as_deref(), is_local)?;
+            self.settings.set(&name, text_of(value, parameters)?.as_deref(), is_local)?;
         }
         Ok(())
     }

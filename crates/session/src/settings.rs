@@ -166,7 +166,7 @@ impl Settings {
     }
 
     /// With no value, returns to what the setting was at login.
-    fn set(&mut self, name: &str, value: Option<&str>, for_block: bool) -> Result<()> {
+    pub fn set(&mut self, name: &str, value: Option<&str>, for_block: bool) -> Result<()> {
         let definition = definition(name)?;
         let value = match value {
             Some(value) => definition.check(value)?,
@@ -209,14 +209,6 @@ impl Session {
             written.into_iter().map(|name| if name == "$user" { self.user.name.to_string() } else { name });
         let is_built_in = |name: &str| name == system::SCHEMA || pg_catalog::SCHEMAS.contains(&name);
         named.filter(|name| is_built_in(name) || self.catalog.has_schema(name)).collect()
-    }
-
-    /// Outside a block, a local setting would end with the statement that makes it.
-    pub(crate) fn set_config(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
-        match is_local && self.block.is_none() {
-            true => self.settings.clone().set(name, value, true),
-            false => self.settings.set(name, value, is_local),
-        }
     }
 
     pub fn reported_settings(&self) -> impl Iterator<Item = (&'static str, &str)> {

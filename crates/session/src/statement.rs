@@ -246,15 +246,23 @@ impl Statement {
         }
     }
 
-    /// Whether a session that runs all of `statements` is then inside a transaction block.
-    pub fn leave_a_block_open(statements: &[Self]) -> bool {
+    /// Such a change commits by itself, also inside a block.
+    pub fn changes_another_catalog(&self) -> bool {
+        crate::tables::lake::attached_target(self).is_some()
+    }
+
+    /// Whether `statements` end inside a transaction block, or with something that only later ones could use.
+    pub fn expect_more_to_follow(statements: &[Self]) -> bool {
         use ast::Statement::{Commit, Rollback, StartTransaction};
         let last_boundary = statements.iter().rev().find_map(|statement| match statement.syntax()? {
             StartTransaction { .. } => Some(true),
             Commit { .. } | Rollback { savepoint: None, .. } => Some(false),
             _ => None,
         });
-        last_boundary.unwrap_or(false)
+        let last_step = statements
+            .iter()
+            .rfind(|statement| !matches!(statement.syntax(), Some(StartTransaction { .. } | Commit { .. })));
+        last_boundary.unwrap_or(false) || last_step.is_some_and(Self::lasts_for_the_session)
     }
 
     /// The first that does fixes the snapshot of a `REPEATABLE READ` transaction.

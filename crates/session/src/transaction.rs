@@ -10,7 +10,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
-use crossdock_catalog::Transaction;
+use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction};
 use crossdock_coordinator::Charge;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -164,6 +164,9 @@ impl Session {
     /// The clause reaches the tables below a view. A view that an earlier version stored may have one of its own.
     pub(crate) fn watch_tables_read_for_update(&mut self, statement: &Statement) -> Result<()> {
         let (Some(syntax), Some(_)) = (statement.syntax(), &self.block) else { return Ok(()) };
+        if matches!(syntax, ast::Statement::Explain { .. }) {
+            return Ok(());
+        }
         let mut pending = relations_with_lock(&statement.parsed, None);
         if crate::tables::target_of(syntax).is_some() {
             let _ = ast::visit_relations(syntax, |name| {
@@ -187,8 +190,9 @@ impl Session {
                 }
             } else if lock.is_some() && name.origin != Origin::Cluster {
                 return Err(ErrorKind::Unsupported.with("cannot lock rows that are kept outside the cluster"));
-            } else if lock.is_some() && self.catalog.contains(&name) {
-                // The others are common table expressions, system tables, or errors that binding will report.
+            } else if lock.is_some() && name.schema != TEMPORARY_SCHEMA && self.catalog.contains(&name) {
+                // The others are this session's own, common table expressions, system tables, or errors that
+                // binding will report.
                 self.permit_change()?;
                 self.catalog.watch(&name, lock == Some(ast::LockType::Update))?;
             }

@@ -33,9 +33,7 @@ pub(super) async fn run(
         Err(rejection) => return Ok(rejection.into_response()),
     };
     let statements = session.parse_request(text).await?;
-    if statements.last().is_some_and(Statement::lasts_for_the_session)
-        || Statement::leave_a_block_open(&statements)
-    {
+    if Statement::expect_more_to_follow(&statements) {
         let message = "the console keeps no transaction, setting or temporary table from one run to the next";
         let hint =
             "Nothing was run. Send them with the statements that need them, and end a transaction there too.";

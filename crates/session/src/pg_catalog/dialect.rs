@@ -311,10 +311,13 @@ impl VisitorMut for Expander {
 
     /// A name that is cast to `regtype` or its kin becomes a number, whose text is the name again.
     fn pre_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Error> {
+        if let Expr::BinaryOp { left, op: BinaryOperator::Eq | BinaryOperator::NotEq, right } = expression {
+            compare_by_number(left, right);
+            compare_by_number(right, left);
+        }
         if let Expr::Cast { expr: inner, data_type: DataType::Text | DataType::Varchar(_), .. } = expression
-            && let Expr::Cast { expr: name, data_type, .. } = &**inner
-            && matches!(catalog_type(data_type), Some(CatalogType::Reference(_)))
-            && is_text(name)
+            && let Expr::Cast { data_type, .. } = &**inner
+            && reference_to(inner).is_some_and(is_text)
         {
             **inner = Expr::Cast {
                 kind: ast::CastKind::DoubleColon,
@@ -376,4 +379,19 @@ fn compare_by_name(column: &Expr, other: &mut Expr) {
         }
         _ => {}
     }
+}
+
+/// In `number::regtype = 'name'::regtype`, the number must stay one.
+fn compare_by_number(number: &mut Expr, name: &Expr) {
+    if reference_to(name).is_some_and(is_text)
+        && let Some(bare) = reference_to(number).filter(|bare| !is_text(bare))
+    {
+        *number = bare.clone();
+    }
+}
+
+/// What is cast to `regtype` or its kin.
+fn reference_to(expression: &Expr) -> Option<&Expr> {
+    let Expr::Cast { expr, data_type, .. } = expression else { return None };
+    matches!(catalog_type(data_type)?, CatalogType::Reference(_)).then_some(expr)
 }

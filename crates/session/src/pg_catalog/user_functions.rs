@@ -11,7 +11,7 @@ use crossdock_sql::identifier;
 use super::SCHEMAS;
 use super::dialect::local_name;
 
-/// Renames each `pg_proc` whose rows are all ruled out by their schema to `_user_functions`, which stands for no rows.
+/// Renames each `pg_proc` whose rows are all ruled out to `_user_functions`, which stands for no rows.
 pub(super) fn mark_as_empty(statement: &mut ast::Statement) {
     let Continue(()) = statement.visit(&mut Marker);
 }
@@ -24,7 +24,8 @@ impl VisitorMut for Marker {
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
         let aliases_of = |table| factors(select).filter_map(move |factor| alias_of(factor, table));
         let is_ruled_out = |functions: &String| {
-            aliases_of("pg_namespace").any(|schemas| rules_out_built_ins(select, functions, &schemas))
+            compares_result_type(select, functions)
+                || aliases_of("pg_namespace").any(|schemas| rules_out_built_ins(select, functions, &schemas))
         };
         let empty: Vec<_> = aliases_of("pg_proc").filter(is_ruled_out).collect();
         for from in &mut select.from {
@@ -48,6 +49,14 @@ fn factors(select: &Select) -> impl Iterator<Item = &TableFactor> {
 fn alias_of(factor: &TableFactor, table: &str) -> Option<String> {
     let TableFactor::Table { name, alias: Some(alias), args: None, .. } = factor else { return None };
     (local_name(name)? == table && alias.columns.is_empty()).then(|| identifier(&alias.name))
+}
+
+/// No comparison holds for `prorettype`, which is null for every function here.
+fn compares_result_type(select: &Select, functions: &str) -> bool {
+    select.selection.iter().flat_map(conjuncts).any(|filter| {
+        matches!(filter, Expr::BinaryOp { left, op: BinaryOperator::Eq | BinaryOperator::NotEq, .. }
+            if is_column(left, functions, "prorettype"))
+    })
 }
 
 /// Whether each function is joined to its schema, and `WHERE` then asks for another schema than `pg_catalog`.

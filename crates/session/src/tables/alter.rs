@@ -10,6 +10,7 @@ use crossdock_sql::{ast, data_type, identifier};
 
 use super::declarations::{COMMENT, Key, KeyKind, default_property, default_zone_property, properties_of};
 use super::definition::{self, DeclaredKey, key_columns, no_column};
+use super::drop::reads_a_column;
 use super::{missing, simple_name, unsupported};
 use crate::Session;
 
@@ -67,8 +68,8 @@ impl Session {
             }
             DropColumn { column_names, if_exists, drop_behavior, has_column_keyword: _ } => {
                 if let Some(behavior) = drop_behavior {
-                    let views = self.views_that_read_columns(table, column_names);
-                    self.keep_views(&views, *behavior == ast::DropBehavior::Restrict)?;
+                    let restrict = *behavior == ast::DropBehavior::Restrict;
+                    self.keep_views(|view| reads_a_column(view, table, column_names), restrict).await?;
                 }
                 let names = column_names.iter().filter(|name| !if_exists || exists(name));
                 names.map(|name| of_column(name, ColumnChange::Drop)).collect()

@@ -2,7 +2,8 @@
 //!
 //! A view finds its tables by name, so it may outlive them. Only `CASCADE` and `RESTRICT` look for such views.
 
-use crossdock_catalog::{Kind, QUERY, Table, View};
+use crossdock_catalog::{Kind, QUERY, QUERY_ENVIRONMENT, Table, View};
+use crossdock_coordinator::Allowance;
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{Ident, ObjectName, ObjectType};
@@ -44,28 +45,44 @@ impl Session {
         if what == ObjectType::Index || !(cascade || restrict) {
             return Ok(());
         }
-        self.keep_views(&self.views_that_read(&existing), restrict)
+        let allowance = self.allowance();
+        self.keep_views(|view| reads_one_of(&existing, &view.query, &allowance), restrict).await
     }
 
-    /// `views` read what is being dropped. `RESTRICT` refuses that, and `CASCADE` says that they stay.
-    pub(super) fn keep_views(&mut self, views: &[TableRef], restrict: bool) -> Result<()> {
+    /// Makes room for a new table of this name. A materialized view is refused, since its query would be lost.
+    pub(super) async fn drop_to_replace(&mut self, name: &TableRef) -> Result<()> {
+        // A damaged table can be replaced too.
+        let old = self.catalog.pin(name).await.ok().flatten();
+        self.catalog.drop(Kind::Table, std::slice::from_ref(name), true)?;
+        if old.is_some_and(|old| old.properties().contains_key(QUERY)) {
+            let message = format!("\"{}\" is a materialized view, not a table", name.name);
+            return Err(ErrorKind::WrongObjectType.with(message).with_hint("Drop it first."));
+        }
+        Ok(())
+    }
+
+    /// `RESTRICT` refuses to drop what a view reads, and `CASCADE` says that the view stays. Only views that the user
+    /// may see count.
+    pub(super) async fn keep_views(
+        &mut self,
+        reads_it: impl Fn(&View) -> bool,
+        restrict: bool,
+    ) -> Result<()> {
+        let mut views = self.catalog.views();
+        views.retain(|name| self.catalog.view(name).is_some_and(|view| reads_it(&view)));
+        // Finding the materialized ones takes a look at every table, and tools send `CASCADE` with every drop.
+        for name in if restrict { self.catalog.tables() } else { Vec::new() } {
+            let table = self.catalog.pin(&name).await.ok().flatten();
+            if table.as_deref().and_then(as_view).is_some_and(|view| reads_it(&view)) {
+                views.push(name);
+            }
+        }
         if let Some(view) = views.first().filter(|_| restrict) {
             return Err(ErrorKind::HasDependents.with(format!("cannot drop what view {view} reads")));
         }
         self.warnings
             .extend(views.iter().map(|view| format!("view {view} is kept, although what it reads is gone")));
         Ok(())
-    }
-
-    /// Only those that the user may see.
-    pub(super) fn views_that_read_columns(&self, table: &Table, columns: &[Ident]) -> Vec<TableRef> {
-        let reads_one = |view: &View| {
-            let read = view.environment.columns_read.get(&table.uuid());
-            read.is_some_and(|read| columns.iter().any(|column| read.contains_key(&identifier(column))))
-        };
-        let mut views = self.catalog.views();
-        views.retain(|name| self.catalog.view(name).is_some_and(|view| reads_one(&view)));
-        views
     }
 
     fn drop_schema(&mut self, schema: &str, if_exists: bool, cascade: bool) -> Result<()> {
@@ -82,21 +99,26 @@ impl Session {
         }
         self.catalog.drop(Kind::Table, std::slice::from_ref(name), if_exists)
     }
+}
 
-    /// Only those that the user may see.
-    fn views_that_read(&self, names: &[TableRef]) -> Vec<TableRef> {
-        let reads_one = |query: &str| {
-            let mut charge = self.allowance().nothing();
-            crossdock_sql::parse_stored_query(query, |bytes| charge.resize(bytes)).is_ok_and(|query| {
-                let mut read = crossdock_sql::table_references(&query, &Default::default()).into_iter();
-                read.any(|table| names.contains(&TableRef { version: None, ..table }))
-            })
-        };
-        let mentions_one = |query: &str| names.iter().any(|name| may_name(query, name));
-        let mut views = self.catalog.views();
-        views.retain(|name| {
-            self.catalog.view(name).is_some_and(|view| mentions_one(&view.query) && reads_one(&view.query))
-        });
-        views
-    }
+/// `None` unless `table` is a materialized view.
+fn as_view(table: &Table) -> Option<View> {
+    let query = table.properties().get(QUERY)?.clone();
+    let environment =
+        table.properties().get(QUERY_ENVIRONMENT).and_then(|json| serde_json::from_str(json).ok());
+    Some(View { query, environment: environment.unwrap_or_default(), ..View::default() })
+}
+
+pub(super) fn reads_a_column(view: &View, table: &Table, columns: &[Ident]) -> bool {
+    let read = view.environment.columns_read.get(&table.uuid());
+    read.is_some_and(|read| columns.iter().any(|column| read.contains_key(&identifier(column))))
+}
+
+fn reads_one_of(names: &[TableRef], query: &str, allowance: &Allowance) -> bool {
+    let mut charge = allowance.nothing();
+    names.iter().any(|name| may_name(query, name))
+        && crossdock_sql::parse_stored_query(query, |bytes| charge.resize(bytes)).is_ok_and(|query| {
+            let mut read = crossdock_sql::table_references(&query, &Default::default()).into_iter();
+            read.any(|table| names.contains(&TableRef { version: None, ..table }))
+        })
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Schema};
-use crossdock_catalog::{Append, Kind, NewColumn, Object, Privilege, Table, TableDefinition};
+use crossdock_catalog::{Append, NewColumn, Object, Privilege, Table, TableDefinition};
 use crossdock_coordinator::{Allowance, Charge, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::{
@@ -258,7 +258,7 @@ impl Session {
         }
         if !exists || if_exists != IfExists::Append {
             if if_exists == IfExists::Replace {
-                self.catalog.drop(Kind::Table, std::slice::from_ref(name), true)?;
+                self.drop_to_replace(name).await?;
             }
             let columns =
                 schema.fields().iter().map(|field| NewColumn::new(field.name(), field.data_type().clone()));

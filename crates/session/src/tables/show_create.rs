@@ -2,7 +2,7 @@
 
 use arrow::array::RecordBatch;
 use crossdock_catalog::{QUERY, TEMPORARY_SCHEMA, Table, View};
-use crossdock_plan::{PartitionKey, TableColumn, TableRef, Transform, type_name};
+use crossdock_plan::{NUMERIC, PartitionKey, TableColumn, TableRef, Transform, type_name};
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
 
@@ -43,8 +43,11 @@ fn declared_type(column: &TableColumn) -> String {
     if column.is_varchar {
         return name.replace("text", "character varying");
     }
+    if column.has_derived_scale {
+        return name.replace(&type_name(&NUMERIC), "numeric");
+    }
     if let Some(digits) = column.second_digits {
-        name.insert_str(name.find(' ').unwrap_or(name.len()), &format!("({digits})"));
+        name.insert_str(name.find([' ', '[']).unwrap_or(name.len()), &format!("({digits})"));
     }
     name
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::DataType;
-use crossdock_catalog::{Append, Kind, NewColumn, Table};
+use crossdock_catalog::{Append, NewColumn, Table};
 use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::Evaluator;
@@ -186,7 +186,7 @@ impl Session {
     ) -> Result<()> {
         let definition = self.table_definition(create, &name.name, columns).await?;
         if create.or_replace {
-            self.catalog.drop(Kind::Table, std::slice::from_ref(name), true)?;
+            self.drop_to_replace(name).await?;
         }
         self.catalog.create_table(name, &definition)?;
         if create.on_commit == Some(ast::OnCommit::Drop) {

@@ -1,0 +1,11 @@
+# What follows `set_config` in one query sees the old value
+
+Wrong answer. Fixed.
+
+**How it showed.** `SELECT set_config('TimeZone', 'Asia/Tokyo', false), current_setting('TimeZone')` gave `UTC` as its second column.
+
+**Cause.** Settings always changed after the query had been bound.
+
+**Fix.** A call that other items follow takes effect first. One with other items on both sides is refused.
+
+**Test.** `tests/test_transactions.py::test_only_what_follows_set_config_in_its_query_sees_the_new_value`
