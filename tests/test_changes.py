@@ -237,3 +237,11 @@ def test_a_change_tells_its_table_from_one_of_the_same_name_in_another_schema(cl
     cluster.query(change.format(live=f"{live}.t", old=f"{old}.t"))
     assert cluster.query(f"SELECT * FROM {live}.t ORDER BY id") == expected
     cluster.query(f"DROP SCHEMA {live} CASCADE; DROP SCHEMA {old} CASCADE")
+
+
+def test_a_value_of_a_merge_need_fit_its_column_only_in_the_rows_of_its_own_clause(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE TEMP TABLE own (id int, small int, large float8); INSERT INTO own VALUES (1, 0, 0)")
+        connection.execute("""MERGE INTO own USING (VALUES (1, 5), (2, 9e18::float8)) AS s(id, amount) ON s.id = own.id
+            WHEN MATCHED THEN UPDATE SET small = s.amount WHEN NOT MATCHED THEN INSERT (id, large) VALUES (id, amount)""")
+        assert connection.execute("SELECT * FROM own ORDER BY id").fetchall() == [(1, 5, 0), (2, None, 9e18)]

@@ -79,19 +79,39 @@ def test_a_view_that_takes_columns_by_position_fails_once_they_have_moved(run, q
     run("CREATE TABLE t AS SELECT 1 AS cost, 2 AS price", f"CREATE VIEW v AS {query}", "CREATE VIEW by_name AS SELECT * FROM t")
     run("ALTER TABLE t DROP COLUMN cost, ADD COLUMN stock int")
     assert run("SELECT price FROM by_name") == [(2,)]
+    with pytest.raises(psycopg.ProgrammingError):
+        run("SELECT * FROM v")
+    run("CREATE OR REPLACE TABLE t AS TABLE t")
     with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
         run("SELECT * FROM v")
+
+
+# Queries whose text would mean something else if the table had the column.
+ADDITIONS = [
+    ("SELECT id FROM t WHERE EXISTS (SELECT FROM u WHERE size = price)", "u", "price"),
+    ("SELECT id FROM t WHERE EXISTS (SELECT FROM all_of_u WHERE size = price)", "u", "price"),
+    ("SELECT price + 1 AS gross, gross * 2 AS twice FROM t", "t", "gross"),
+    ("SELECT id FROM t NATURAL JOIN u", "u", "price"),
+    ("SELECT c FROM (SELECT *, 5 FROM t) AS x(a, b, c)", "t", "stock"),
+    ("SELECT id FROM (SELECT *, -id FROM t ORDER BY 3 LIMIT 1) AS x", "t", "stock"),
+]
+
+
+@pytest.mark.parametrize("query, table, column", [
+    *ADDITIONS, ("SELECT * FROM t JOIN u USING (id)", "t", "stock"), ("SELECT count(*) FROM (SELECT DISTINCT * FROM t) AS x", "t", "stock")])
+def test_a_view_does_not_see_a_column_that_is_added_later(run, query, table, column):
+    run("CREATE TABLE t AS SELECT * FROM (VALUES (1, 10), (1, 10), (2, 20)) AS x(id, price)", "CREATE TABLE u AS SELECT 1 AS id, 10 AS size")
+    run("CREATE VIEW all_of_u AS SELECT * FROM u", f"CREATE VIEW v AS {query}", f"CREATE MATERIALIZED VIEW m AS {query}")
+    expected = sorted(run(query))
+    run(f"ALTER TABLE {table} ADD COLUMN {column} int", f"UPDATE {table} SET {column} = -1e9 * random()", "REFRESH MATERIALIZED VIEW m")
+    assert sorted(run("SELECT * FROM v")) == sorted(run("SELECT * FROM m")) == expected
+    assert run(f"SELECT count({table}.{column}) > 0 FROM v, {table}") == [(True,)]
 
 
 @pytest.mark.parametrize("query, change", [
     ("SELECT id FROM t WHERE id IN (SELECT id FROM u)", "ALTER TABLE u DROP COLUMN id"),
     ("SELECT id FROM t WHERE id IN (SELECT id FROM u)", "CREATE OR REPLACE TABLE u AS SELECT 1 AS other"),
-    ("SELECT id FROM t WHERE EXISTS (SELECT FROM u WHERE size = price)", "ALTER TABLE u ADD COLUMN price int"),
-    ("SELECT id FROM t WHERE EXISTS (SELECT FROM all_of_u WHERE size = price)", "ALTER TABLE u ADD COLUMN price int"),
-    ("SELECT price + 1 AS gross, gross * 2 AS twice FROM t", "ALTER TABLE t ADD COLUMN gross int"),
-    ("SELECT id FROM t NATURAL JOIN u", "ALTER TABLE u ADD COLUMN price int"),
-    ("SELECT c FROM (SELECT *, 5 FROM t) AS x(a, b, c)", "ALTER TABLE t ADD COLUMN stock int"),
-    ("SELECT id FROM (SELECT *, -id FROM t ORDER BY 3 LIMIT 1) AS x", "ALTER TABLE t ADD COLUMN stock int"),
+    *((query, f"ALTER TABLE {table} ADD COLUMN {column} int; CREATE OR REPLACE TABLE {table} AS TABLE {table}") for query, table, column in ADDITIONS),
     ("SELECT * FROM t EXCEPT SELECT * FROM u", "CREATE OR REPLACE TABLE u AS SELECT size, id FROM u"),
 ])
 def test_a_view_fails_rather_than_take_a_name_or_a_position_for_another_column(run, query, change):

@@ -34,6 +34,9 @@ pub struct QueryEnvironment {
     /// By table and name, the field ids of the columns that it read when it was written, and of their members.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub columns_read: BTreeMap<Uuid, BTreeMap<String, i32>>,
+    /// By table, the greatest field id among its columns when the query was written. It never sees later columns.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub last_field_ids: BTreeMap<Uuid, i32>,
     /// The binder's choices that depended on which columns its tables had.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub resolutions: Option<BTreeSet<String>>,

@@ -19,7 +19,7 @@ use tokio::sync::Semaphore;
 use crate::pg_catalog::{self, Facts};
 use crate::statement::PrivateTable;
 use crate::table_builder::TableBuilder;
-use crate::tables::{Insertion, check_columns_read};
+use crate::tables::{Insertion, check_columns_read, columns_added_since};
 use crate::view_rights::reads_of;
 use crate::{Column, Rows, Session, Statement, audit, blocking, system};
 
@@ -353,7 +353,13 @@ impl Session {
         for name in context.tables.keys() {
             if let Some(view) = self.catalog.view(name) {
                 check_columns_read(name, &view.environment, &pinned)?;
+                let added = columns_added_since(&view.environment, &pinned);
+                context.hidden_columns.extend(added.map(|(table, ids)| ((Some(name.clone()), table), ids)));
             }
+        }
+        if let Some(environment) = &statement.environment {
+            let added = columns_added_since(environment, &pinned);
+            context.hidden_columns.extend(added.map(|(table, ids)| ((None, table), ids)));
         }
         context.rights = Some(rights);
         self.guard_views_from_owners(&mut context);

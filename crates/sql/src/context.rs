@@ -19,6 +19,8 @@ pub struct Context {
     pub tables: HashMap<TableRef, Table>,
     /// The schema and name that qualify the columns of a table which stands in for another.
     pub known_as: HashMap<TableRef, TableRef>,
+    /// The field ids of a table's columns that a view, or with `None` the statement itself, does not see.
+    pub hidden_columns: HashMap<(Option<TableRef>, TableRef), Vec<i32>>,
     /// Without them, every table may be read.
     pub rights: Option<ReadRights>,
     /// The values of `$1`, `$2` and so on.

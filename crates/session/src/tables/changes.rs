@@ -187,10 +187,12 @@ impl Target<'_> {
         ))?;
         let Continue(()) = query.visit(&mut Filler { holes: &holes, source: Some(&merge.source) });
 
+        let old_row = self.row_of(&self.qualifier())?;
         let actions = clauses.into_iter().enumerate().map(|(number, clause)| match clause.action {
             Action::Write(values) => values
                 .into_iter()
-                .map(|value| only_in_clause(value, number))
+                .zip(&old_row)
+                .map(|(value, old)| if value == *old { Ok(value) } else { only_in_clause(value, number) })
                 .collect::<Result<_>>()
                 .map(Action::Write),
             other => Ok(other),
@@ -405,16 +407,11 @@ fn on_side(value: Expr, side: Option<Modifier>) -> Expr {
     }
 }
 
-/// Keeps a value from being computed, and perhaps failing, for the rows of other clauses. A bare
+/// Keeps a value from being computed or converted, and perhaps failing, for the rows of other clauses. A bare
 /// constant is left alone, so that it still takes the type of its column.
 fn only_in_clause(value: Expr, clause: usize) -> Result<Expr> {
     match &value {
-        Expr::Value(_) | Expr::Identifier(_) | Expr::CompoundIdentifier(_) => Ok(value),
-        Expr::Prefixed { value: name, .. }
-            if matches!(**name, Expr::Identifier(_) | Expr::CompoundIdentifier(_)) =>
-        {
-            Ok(value)
-        }
+        Expr::Value(_) => Ok(value),
         _ => filled(&format!("CASE WHEN {CLAUSE} = {clause} THEN $1 END"), &value),
     }
 }

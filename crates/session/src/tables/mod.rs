@@ -26,7 +26,7 @@ use datafusion_common::ScalarValue;
 pub(crate) use ingest::Ingestion;
 pub use ingest::{IfExists, Load, LoadColumn};
 pub use slices::check_row_size;
-pub(crate) use views::check_columns_read;
+pub(crate) use views::{check_columns_read, columns_added_since};
 pub(crate) use write::Insertion;
 
 use crate::{Outcome, Session, Statement};

@@ -85,6 +85,10 @@ impl Session {
             resolutions: Some(bound.resolutions),
             ..self.trust_in(&named, &pinned)
         };
+        for (_, table) in pinned.iter().filter(|(name, _)| named.contains(name) && has_field_ids(name)) {
+            let last = table.columns().iter().map(|column| column.field_id).max();
+            environment.last_field_ids.extend(last.map(|last| (table.uuid(), last)));
+        }
         for node in bound.query.nodes() {
             if let Relation::Scan(scan) = node
                 && named.contains(&scan.table)
@@ -110,8 +114,9 @@ impl Session {
             };
             match check.await {
                 // Its author's time zone, and whom its author trusted, cannot be learned now.
-                Ok(QueryEnvironment { columns_read, resolutions, .. }) => {
-                    let environment = QueryEnvironment { columns_read, resolutions, ..Default::default() };
+                Ok(QueryEnvironment { columns_read, last_field_ids, resolutions, .. }) => {
+                    let environment =
+                        QueryEnvironment { columns_read, last_field_ids, resolutions, ..Default::default() };
                     self.catalog.set_environment(&name, environment).await?;
                 }
                 Err(error) if error.kind.retry_may_help() && error.kind != ErrorKind::Corrupt => {
@@ -239,6 +244,19 @@ pub(crate) fn check_columns_read(
         }
     }
     Ok(())
+}
+
+/// For each table that has gained columns since a stored query was written, their field ids.
+pub(crate) fn columns_added_since(
+    environment: &QueryEnvironment,
+    pinned: &Pinned,
+) -> impl Iterator<Item = (TableRef, Vec<i32>)> {
+    pinned.iter().filter(|(name, _)| has_field_ids(name)).filter_map(|(name, table)| {
+        let last = environment.last_field_ids.get(&table.uuid())?;
+        let added: Vec<_> =
+            table.columns().iter().map(|column| column.field_id).filter(|id| id > last).collect();
+        (!added.is_empty()).then(|| (name.clone(), added))
+    })
 }
 
 /// Fails unless each column of `result` is the one that the materialized view keeps in its place, and loses nothing there.

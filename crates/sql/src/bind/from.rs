@@ -136,6 +136,7 @@ impl Binder<'_> {
         }
         let result = match self.context.tables.get(&reference).ok_or_else(missing)? {
             Table::Stored { columns, statistics, files } => {
+                let hidden = self.context.hidden_columns.get(&(self.view.clone(), reference.clone()));
                 let table = StoredTable {
                     name: reference,
                     columns: columns.clone(),
@@ -146,11 +147,13 @@ impl Binder<'_> {
                     columns.iter().map(|column| self.type_as_read(column, is_attached)).collect();
                 let output = self.tree.columns.read(Source::Table(Arc::new(table)), types);
                 let stored = self.tree.columns.values(&output.columns).into_iter().zip(columns);
-                let values: Vec<_> =
-                    stored.map(|(stored, column)| self.typed_column(stored, column)).collect();
+                let seen =
+                    stored.filter(|(_, column)| hidden.is_none_or(|ids| !ids.contains(&column.field_id)));
+                let (values, columns): (Vec<_>, Vec<_>) =
+                    seen.map(|(stored, column)| (self.typed_column(stored, column), column)).unzip();
                 let output = self.tree.columns.project(output.node, values);
                 let declared =
-                    output.columns.iter().zip(columns).filter(|(_, stored)| !stored.has_derived_scale);
+                    output.columns.iter().zip(&columns).filter(|(_, stored)| !stored.has_derived_scale);
                 self.scales.extend(declared.map(|(&column, _)| (column, Scale::Declared)));
                 Named { output, names: columns.iter().map(|column| column.name.clone()).collect() }
             }

@@ -1,0 +1,15 @@
+# A view's `*` takes in columns that are added later
+
+Wrong answer. Fixed.
+
+**How it showed.** After `ADD COLUMN`, a view of `SELECT *` had one more column, which all its readers could see, and one that counted `SELECT DISTINCT *`
+gave another number. `REFRESH` of a `SELECT *` failed. In PostgreSQL none of them changes.
+
+**Cause.** A view's text was bound against all the columns that its tables had at the time of reading.
+
+**Fix.** A view remembers each table's greatest field id, and the binder hides later columns from it. So an added column no longer makes a view fail
+by capturing a name, either. A table that is replaced as a whole is a new one, and all its columns are seen.
+
+**Cost.** A view's environment has a new member, `last_field_ids`. A view that has an environment without it behaves as before until it is created again.
+
+**Test.** `tests/test_stored_sql.py::test_a_view_does_not_see_a_column_that_is_added_later`
