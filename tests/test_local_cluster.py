@@ -104,6 +104,21 @@ def test_down_keeps_the_audit_trail_and_stops_an_up_that_was_suspended(home):
         assert "CREATE TABLE evidence" in succeed("sql", "--home", home, "--format", "csv", "TABLE system.audit")
 
 
+def test_closing_the_terminal_keeps_the_audit_trail_and_spares_an_up_under_nohup(home):
+    before = signal.signal(signal.SIGHUP, signal.SIG_DFL)
+    try:
+        with up(home) as process:
+            succeed("sql", "--home", home, "CREATE TABLE evidence AS SELECT 1 AS n")
+            process.send_signal(signal.SIGHUP)
+            assert process.wait(60) == 0
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)
+        with up(home) as process:
+            process.send_signal(signal.SIGHUP)
+            assert "CREATE TABLE evidence" in succeed("sql", "--home", home, "--format", "csv", "TABLE system.audit")
+    finally:
+        signal.signal(signal.SIGHUP, before)
+
+
 def test_up_replaces_a_worker_when_nobody_reads_its_output(home):
     with up(home) as process:
         process.stdout.close()

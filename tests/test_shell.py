@@ -334,3 +334,12 @@ def test_our_own_clients_accept_the_certificate_that_the_documents_make(start_cl
         done = crossdock(*arguments, environment=cluster.environment | {"SSL_CERT_FILE": str(tmp_path / "chain.pem")})
         assert done.returncode == 0, done.stderr
         assert "certificate" in crossdock(*arguments, environment=cluster.environment).stderr
+
+
+def test_a_script_runs_to_its_end_even_if_it_cannot_show_a_warning(cluster):
+    script = "CREATE TABLE unwarned (n int); COMMIT; INSERT INTO unwarned VALUES (1)"
+    with open("/dev/full", "w") as full:
+        subprocess.run([BINARY, "sql", "--url", cluster.url(), script], env=base_environment(), stderr=full, check=True)
+    rows = cluster.query("TABLE unwarned")
+    cluster.query("DROP TABLE unwarned")
+    assert rows == [(1,)]

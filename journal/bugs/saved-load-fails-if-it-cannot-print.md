@@ -8,4 +8,7 @@ Lost data. Fixed.
 
 **Fix.** Lines that a command can do without are printed by `process::say`, which does not.
 
-**Test.** `tests/test_loading.py::test_a_load_that_was_saved_succeeds_even_if_it_cannot_say_so`
+The shell panicked in the same way, after a commit, if it could not print a warning.
+
+**Test.** `tests/test_loading.py::test_a_load_that_was_saved_succeeds_even_if_it_cannot_say_so`,
+`tests/test_shell.py::test_a_script_runs_to_its_end_even_if_it_cannot_show_a_warning`

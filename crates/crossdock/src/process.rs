@@ -6,7 +6,7 @@ use std::io::{IsTerminal, Write};
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
@@ -35,7 +35,12 @@ pub fn say(line: impl Display) {
     let _ = writeln!(std::io::stdout(), "{line}");
 }
 
-/// Runs a command until it ends, or until Ctrl-C or SIGTERM drops it. Returns whether it got to its end.
+/// The same, on standard error.
+pub fn warn(line: impl Display) {
+    let _ = writeln!(std::io::stderr(), "{} {line}", console::style("warning:").for_stderr().bold());
+}
+
+/// Runs a command until it ends, or until a [`shutdown_signal`] drops it. Returns whether it got to its end.
 pub fn run_until_signal(command: impl Future<Output = Result<()>>) -> Result<bool> {
     let shutdown = shutdown_signal()?;
     let runtime = tokio::runtime::Runtime::new()?;
@@ -44,30 +49,43 @@ pub fn run_until_signal(command: impl Future<Output = Result<()>>) -> Result<boo
     Ok(outcome.transpose()?.is_some())
 }
 
-/// A token that SIGTERM or Ctrl-C cancels. A second signal ends the process at once.
+/// A token that SIGTERM, Ctrl-C or the closing of the terminal cancels. A further SIGTERM or Ctrl-C ends the
+/// process at once.
 pub fn shutdown_signal() -> Result<CancellationToken> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    let (mut terminate, mut interrupt) = {
+    let (mut terminate, mut interrupt, hangup) = {
         let _on_runtime = runtime.enter();
-        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
+        let hangup = (!ignores_hangups()).then(|| signal(SignalKind::hangup())).transpose()?;
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?, hangup)
     };
     let shutdown = CancellationToken::new();
     let signalled = shutdown.clone();
-    let mut next_signal = move || {
+    let mut next_signal = move |hangup: Option<Signal>| {
         runtime.block_on(async {
             tokio::select! {
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
+                Some(()) = async { hangup?.recv().await } => {}
             }
         })
     };
     std::thread::Builder::new().name("signals".into()).spawn(move || {
-        next_signal();
+        next_signal(hangup);
         signalled.cancel();
-        next_signal();
+        // A terminal that closes may send more than one hangup.
+        next_signal(None);
         std::process::exit(1);
     })?;
     Ok(shutdown)
+}
+
+/// As under `nohup`.
+fn ignores_hangups() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    // SIGHUP is the lowest bit.
+    mask.is_none_or(|mask| mask & 1 == 1)
 }
 
 /// The usual soft limit of 1024 is too few for 600 workers' sockets, or one sort's spill files.

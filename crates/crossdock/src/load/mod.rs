@@ -120,7 +120,9 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
     if load.columns.is_none()
         && let Some(name) = text_files.first().and_then(|file| csv::name_like_a_value(file))
     {
-        eprintln!("warning: a column will be called \"{name}\". If the first line is a row, use --no-header");
+        process::warn(format!(
+            "a column will be called \"{name}\". If the first line is a row, use --no-header"
+        ));
     }
     let text_bytes = text_files.iter().map(|file| file.bytes.end - file.bytes.start);
     let bytes = parquet_files.iter().map(|file| file.bytes).chain(text_bytes).sum();

@@ -76,9 +76,7 @@ impl Session {
                 Reply::Row(row) => printed = printer.row(row),
                 Reply::CopyData(bytes) => printed = printer.bytes(&bytes),
                 Reply::Columns(columns) => printer.set_columns(columns),
-                Reply::Notice(message) => {
-                    eprintln!("{} {message}", console::style("warning:").for_stderr().bold())
-                }
+                Reply::Notice(message) => crate::process::warn(message),
                 Reply::Complete(completed) => tag = completed,
             }
             if let Err(error) = printed {

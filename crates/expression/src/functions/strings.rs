@@ -77,6 +77,7 @@ pub(super) fn all() -> Vec<Function> {
         builtin("quote_literal", [overload(&[Rest], TEXT, |arguments| quote(arguments, 'L', false))]),
         builtin("quote_nullable", [overload(&[Rest], TEXT, |arguments| quote(arguments, 'L', true))]),
         builtin("_unknown_setting", [overload(&[Text], TEXT, unknown_setting)]),
+        builtin("_unknown_relation", [overload(&[Text], TEXT, unknown_relation)]),
         builtin("num_nulls", [overload(&[Rest], COUNT, |arguments| count_nulls(arguments, true))]),
         builtin("num_nonnulls", [overload(&[Rest], COUNT, |arguments| count_nulls(arguments, false))]),
     ]
@@ -307,6 +308,14 @@ fn unknown_setting(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.map_text(|row, _| {
         Err(ErrorKind::UndefinedObject
             .with(format!("unrecognized configuration parameter \"{}\"", name(row))))
+    })
+}
+
+/// The same for a cast to `regclass`.
+fn unknown_relation(arguments: &Arguments) -> Result<ArrayRef> {
+    let name = arguments.text(0);
+    arguments.map_text(|row, _| {
+        Err(ErrorKind::UndefinedTable.with(format!("relation \"{}\" does not exist", name(row))))
     })
 }
 

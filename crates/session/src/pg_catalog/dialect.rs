@@ -194,6 +194,11 @@ impl Expander {
             }
             Expr::Cast { expr, data_type, .. } => match catalog_type(data_type) {
                 Some(CatalogType::Plain(plain)) => *data_type = plain,
+                Some(CatalogType::Reference(kind))
+                    if kind == "regclass" && matches!(**expr, Expr::Value(_)) && is_text(expr) =>
+                {
+                    return self.call("_existing_regclass", &[expr]);
+                }
                 Some(CatalogType::Reference(kind)) if is_text(expr) => {
                     return self.call(&format!("to_{kind}"), &[expr]);
                 }

@@ -23,8 +23,9 @@ const ALWAYS_NULL: &[&str] = &[
 
 const SIZES: &[&str] = &["pg_relation_size", "pg_table_size", "pg_total_relation_size"];
 
-/// A relation may be given by its number or by any spelling of its name.
-const RELATION: &str = "replace(CAST($1 AS text), '\"', '')";
+/// A relation may be given by its number or by any spelling of its name. One without quotes is folded to lower case.
+const RELATION: &str = r#"CASE WHEN strpos(CAST($1 AS text), '"') > 0 THEN replace(CAST($1 AS text), '"', '')
+    ELSE translate(CAST($1 AS text), 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz') END"#;
 
 /// A name that ends in `/N` is for calls with N arguments.
 const FUNCTIONS: &[(&str, &str)] = &[
@@ -100,11 +101,17 @@ static BODIES: LazyLock<HashMap<&str, ast::Expr>> = LazyLock::new(|| {
         |column| format!("(SELECT min({column}) FROM pg_catalog._spellings WHERE _spelling = {RELATION})");
     let (size, oid, definition) = (of_relation("_bytes"), of_relation("_oid"), of_relation("_definition"));
     let sizes = SIZES.iter().map(|&name| (name, size.as_str()));
+    // A number need not be a relation's, and most of PostgreSQL's own relations have none here.
+    let existing_oid = format!(
+        "coalesce({oid}, CAST(_unknown_relation(CASE WHEN CAST($1 AS text) !~* '^([0-9]+$|\"?(pg_|information_schema))'
+           THEN CAST($1 AS text) END) AS bigint))"
+    );
     let format_type = format_type();
     let composed = [
         ("version", &version),
         ("format_type", &format_type),
         ("to_regclass", &oid),
+        ("_existing_regclass", &existing_oid),
         ("pg_get_viewdef", &definition),
     ];
     let composed = composed.map(|(name, text)| (name, text.as_str()));

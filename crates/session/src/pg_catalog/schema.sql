@@ -14,7 +14,7 @@ SELECT unnest(ARRAY[CAST(_oid AS text), _schema || '.' || _name, 'crossdock.' ||
 FROM (
     SELECT _oid, _schema, _name, _is_visible, _shortest_name, _bytes, _definition FROM pg_catalog._relations
     UNION ALL
-    SELECT _index, _schema, _name, false, _name, 0, NULL FROM pg_catalog._keys WHERE _kind <> 'f'
+    SELECT _index, _schema, _name, _schema = ANY(current_schemas(true)), _name, 0, NULL FROM pg_catalog._keys WHERE _kind <> 'f'
     UNION ALL
     SELECT _oid, 'pg_catalog', _name, true, _name, 0, NULL FROM (VALUES (1247, 'pg_type'), (1255, 'pg_proc'),
         (1259, 'pg_class'), (2606, 'pg_constraint'), (2615, 'pg_namespace'), (2618, 'pg_rewrite')) AS own (_oid, _name)
