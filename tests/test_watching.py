@@ -66,13 +66,14 @@ def test_a_password_in_a_query_enters_no_history_and_no_log(cluster):
     for sql in ("SELECT * FROM read_parquet('s3://key:#@bucket/x')", "SELECT * FROM read_files('s3://bucket/x', secret_access_key => '#')",
                 "COPY (SELECT 1) TO 's3://bucket/x' (secret_access_key '#')", "SELECT dblink('host=there password=#', 'SELECT 1')",
                 "SELECT * FROM 'https://bucket/x.csv?X-Amz-Signature=#'", "CALL register_table(t, 's3://key:#@bucket/x')",
+                "SELECT dblink('password = ''#''')", "SELECT f({'password': '#'}, token => ('a' || '#'))", """SELECT f('{"password":"#"}')""",
                 "CREATE LOCATION keyed 's3://key:#@bucket'"):
         with pytest.raises(psycopg.Error):
             cluster.query(sql.replace("#", "open-sesame"))
     for table in "audit", "queries":
         rows = f"SELECT sql FROM system.{table} WHERE concat(sql, error) LIKE %s"
         assert cluster.query(rows, ["%open-sesame%"]) == []
-        assert cluster.query(rows, ["SELECT dblink%"]) == [("SELECT dblink('host=there password=...', 'SELECT 1')",)]
+        assert cluster.query(rows, ["SELECT dblink('host%"]) == [("SELECT dblink('host=there password=...', 'SELECT 1')",)]
     assert "open-sesame" not in cluster.coordinator.log()
 
 
@@ -90,6 +91,21 @@ def test_a_statement_that_waits_for_the_catalog_shows_no_secret(start_cluster):
             outcome.result()
     assert cluster.query(listed) == [("CREATE SECRET ...",)]
     assert "sesame" not in str(cluster.query("SELECT * FROM system.audit"))
+
+
+def test_a_statement_about_users_enters_no_history_and_no_log_though_it_has_waited(start_cluster):
+    cluster = start_cluster(workers=0)
+    listed = "SELECT sql FROM system.queries WHERE sql LIKE 'CREATE%'"
+    with cluster.connect() as sender, cluster.connect() as watcher, ThreadPoolExecutor(1) as pool:
+        cluster.stores[0].pause()
+        outcome = pool.submit(sender.execute, "CREATE USER ana PASSWORD 'open sesame'")
+        try:
+            waiting = wait_until(lambda: watcher.execute(listed).fetchall(), "the statement to wait")
+        finally:
+            cluster.stores[0].resume()
+        outcome.result()
+    assert waiting == [("CREATE USER ana PASSWORD ...",)]
+    assert cluster.query(listed) == [] and "CREATE USER" not in cluster.coordinator.log()
 
 
 def test_nobody_crowds_a_statement_or_a_table_out_of_the_trail(start_cluster):

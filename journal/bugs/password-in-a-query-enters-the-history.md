@@ -9,6 +9,7 @@ some with an error that repeated the secret. `CREATE LOCATION` accepted such a U
 
 **Fix.** Each statement's strings are masked if a name marks them as secret, and so are such parts of URLs and connection strings. It is done on tokens,
 so nothing but the contents of a string can be hidden that way. The error of such a statement is recorded without its message.
+A second pass added `password = 'x'` inside a connection string, JSON, structs, brackets and `||`.
 A string that nothing marks cannot be told from data, and is kept.
 
 **Cost.** The history does not show what `WHERE token = '...'` looked for.

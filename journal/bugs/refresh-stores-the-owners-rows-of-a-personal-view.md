@@ -9,5 +9,6 @@ administrator's materialized view, asked for a refresh, and read every row there
 
 **Fix.** A view that hides something from a user, and depends on the session's user, is refused through that user's view in a refresh,
 and in an administrator's statement that stores rows. Other users may store their own rows that way, since nobody else can make them.
+At first the view's syntax was searched for such calls, which missed `FROM "user"()`. Now the binder refuses, at the one place where it gives the user's name.
 
 **Test.** `tests/clients/test_rights.py::test_nobodys_view_has_an_administrator_store_their_own_rows_of_another_view`

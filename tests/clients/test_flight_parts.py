@@ -7,6 +7,7 @@ import pyarrow.flight
 import pytest
 from harness import Relay, harrowgate_query
 from harness.clients import flight, new_user, wait_for_state
+from harness.clock import ShiftedClock
 
 CUT_SHORT = (adbc.Error, pyarrow.ArrowException, OSError)
 ROWS = 4_000_000
@@ -93,3 +94,26 @@ def test_the_last_part_fails_if_an_earlier_one_was_not_taken_whole(cluster):
     first.cancel()
     with pytest.raises(CUT_SHORT, match="abandoned"):
         last.read_all()
+
+
+def test_a_result_in_parts_outlasts_the_login_that_asked_for_it_and_nothing_else_does(start_cluster, tmp_path):
+    clock, cluster = ShiftedClock(tmp_path), start_cluster(start=False, workers=1)
+    cluster.coordinator.environment |= clock.environment
+    connection = flight(cluster.restore(), **headers(connections=3))
+    client = pyarrow.flight.connect(f"grpc://{cluster.host}:{cluster.flight_port}")
+    login = pyarrow.flight.FlightCallOptions(headers=[client.authenticate_basic_token("admin", cluster.password)])
+    cursor = connection.cursor()
+    try:
+        [partition], _ = flight(cluster).cursor().adbc_execute_partitions("SELECT 1")
+        [endpoint] = pyarrow.flight.FlightInfo.deserialize(partition).endpoints
+        assert client.do_get(endpoint.ticket, login).read_all().num_rows == 1
+        cursor.execute(f"SELECT n, md5(n::text) FROM generate_series(1, {ROWS}) t(n)")
+        clock.move_to(minutes=25 * 60)
+        with pytest.raises(pyarrow.flight.FlightUnauthenticatedError):
+            client.do_get(endpoint.ticket, login).read_all()
+        assert cursor.fetch_arrow_table().num_rows == ROWS
+    finally:
+        clock.move_to(minutes=0)
+        with suppress(adbc.Error):
+            cursor.close()
+            connection.close()

@@ -47,6 +47,10 @@ class Scene:
             cursor = connection.execute(self.fill(sql))
             return cursor.fetchall() if cursor.description else None
 
+    def scanned(self):
+        """The rows and bytes that the user's latest query has read."""
+        return self.admin("SELECT input_rows, input_bytes FROM system.queries WHERE user_name = '{user}' ORDER BY submitted_at DESC LIMIT 1")[0]
+
     def copy(self, sql):
         with self.cluster.connect(*self.login) as connection, connection.cursor().copy(self.fill(sql)) as copy:
             copy.write("3\tx\n") if "STDIN" in sql else list(copy)
@@ -231,6 +235,56 @@ def test_no_plan_and_no_count_tells_what_a_view_hides(start_cluster, tmp_path):
     assert read_bytes() == before
 
 
+@pytest.mark.parametrize("view", [
+    "SELECT pay FROM {s}.staff WHERE n % 100 = 0",
+    "WITH shown AS MATERIALIZED (SELECT pay FROM {s}.staff WHERE n % 100 = 0) TABLE shown",
+    "SELECT pay FROM {s}.staff JOIN generate_series(100, 20000, 100) AS g(n) USING (n)",
+    "SELECT DISTINCT pay FROM {s}.staff WHERE n <> 77 UNION ALL SELECT n FROM {t}",
+    "SELECT CASE WHEN n <> 77 THEN pay END AS pay FROM {s}.staff",
+], ids=["a filter", "a shared definition", "a join", "a union of groups", "a mask"])
+def test_what_a_query_scans_tells_nothing_of_hidden_rows(scene, view):
+    scene.admin("CREATE TABLE {s}.staff AS SELECT n, 100 + n % 7 AS pay FROM generate_series(101, 20000) AS g(n)",
+                "INSERT INTO {s}.staff VALUES (77, 7773), (200, 50)", f"CREATE VIEW {{s}}.v AS {view}", "GRANT SELECT ON {s}.v TO {user}",
+                "GRANT CREATE ON SCHEMA {s} TO {user}")
+    scene.sql("CREATE TABLE {s}.guesses AS SELECT n FROM generate_series(7773, 7774) AS g(n)")
+    for attack in ("SELECT * FROM {s}.v WHERE pay >= @", "SELECT * FROM {s}.v JOIN {s}.guesses ON pay = n WHERE n + 0 = @",
+                   "SELECT * FROM {s}.v WHERE pay >= (SELECT max(n) FROM {s}.guesses WHERE n + 0 <= @)", "TABLE {s}.mine"):
+        scanned = []
+        for guess in "7773", "7774":
+            scene.sql(f"CREATE OR REPLACE VIEW {{s}}.mine AS SELECT * FROM {{s}}.v WHERE pay >= {guess}")
+            assert scene.sql(attack.replace("@", guess)) == []
+            scanned.append(scene.scanned())
+        assert scanned[0] == scanned[1], attack
+
+
+def test_files_are_skipped_by_a_views_own_conditions_and_through_a_view_that_hides_only_columns(scene):
+    scene.admin("CREATE TABLE {s}.days AS SELECT 1 AS day, n, 'x' AS note FROM generate_series(1, 1000) AS g(n)",
+                "INSERT INTO {s}.days VALUES (2, 0, 'x'), (2, 2, 'x')",
+                "CREATE VIEW {s}.narrow AS SELECT day, n FROM {s}.days", "CREATE VIEW {s}.totals AS SELECT day, sum(n) FROM {s}.days GROUP BY day",
+                "CREATE VIEW {s}.even AS SELECT day, n FROM {s}.days WHERE n % 2 = 0", "CREATE VIEW {s}.late AS SELECT n FROM {s}.even WHERE day = 2",
+                "CREATE VIEW {s}.shares AS SELECT n, 2 / n AS share FROM {s}.days WHERE day = 2",
+                "GRANT SELECT ON {s}.narrow, {s}.totals, {s}.late, {s}.shares TO {user}")
+    for query in "{s}.narrow WHERE day = 2", "{s}.totals WHERE day = 2", "{s}.late", "{s}.shares WHERE n <> 0":
+        assert scene.sql("SELECT * FROM " + query)
+        assert scene.scanned()[0] <= 2, query
+
+
+@pytest.mark.parametrize("view", [
+    "SELECT n FROM {t} WHERE note::int = 1", "SELECT sum(note::int) AS n FROM {t}",
+    "WITH a AS MATERIALIZED (SELECT note::int AS n FROM {t}) SELECT n FROM a WHERE n = 1",
+])
+def test_a_views_own_error_quotes_no_hidden_row(scene, view):
+    scene.admin(f"CREATE VIEW {{s}}.v AS {view}", "CREATE VIEW {s}.safe AS SELECT note FROM {t} WHERE n = 2", "GRANT SELECT ON {s}.v TO {user}")
+    with pytest.raises(errors.InvalidTextRepresentation) as failure:
+        scene.sql("TABLE {s}.v")
+    assert SECRET not in str([failure.value, scene.sql("SELECT error FROM system.queries")])
+    with pytest.raises(errors.InvalidTextRepresentation, match=SECRET):
+        scene.admin("TABLE {s}.v")
+    scene.admin("GRANT SELECT ON {s}.safe TO {user}")
+    with pytest.raises(errors.InvalidTextRepresentation, match=SECRET):
+        scene.sql("SELECT note::int FROM {s}.safe")
+
+
 def test_a_refresh_sees_only_what_the_views_owner_would(scene):
     (scene.folder / "pay.csv").write_text(f"note\n{SECRET}\n")
     scene.admin("GRANT ALL ON SCHEMA {s} TO {user}", "ALTER USER {user} ROLE read", f"CREATE LOCATION {{s}} '{scene.folder}' WITH (administrators_only)",
@@ -318,6 +372,18 @@ def test_replacing_a_list_by_a_detour_shows_no_hidden_row_even_once_its_maker_is
     scene.admin("DROP SCHEMA {s}_lists CASCADE")
 
 
+def test_a_reader_of_all_tables_gains_no_row_of_the_audit_trail_by_replacing_a_list(scene):
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 'nobody' AS name", "ALTER USER {user} ROLE read", "GRANT CREATE, ALTER ON SCHEMA {s} TO {group}",
+                "CREATE VIEW {s}.trail AS SELECT action FROM system.audit WHERE user_name IN (TABLE {s}.allowed)",
+                "CREATE VIEW {s}.v AS SELECT n FROM {t} WHERE note IN (TABLE {s}.allowed)", "GRANT SELECT ON {s}.v TO public")
+    scene.sql("CREATE OR REPLACE TABLE {s}.allowed AS SELECT 'admin' AS name UNION SELECT '1'")
+    with pytest.raises(errors.InsufficientPrivilege, match="has been replaced"):
+        scene.sql("TABLE {s}.trail")
+    scene.admin("ALTER TABLE {s}.allowed OWNER TO admin", "DROP USER {user}")
+    scene.login = new_user(scene.cluster, "none")
+    assert scene.sql("TABLE {s}.v") == [(1,)]
+
+
 def test_a_user_goes_on_replacing_tables_in_a_schema_that_they_made_before_the_view(scene):
     scene.admin("GRANT CREATE ON CATALOG crossdock TO {group}")
     scene.sql("CREATE SCHEMA {s}_lists")
@@ -348,7 +414,7 @@ def test_a_refresh_that_fails_quotes_no_row_that_is_closed_to_whoever_asked(scen
         scene.sql("REFRESH MATERIALIZED VIEW {s}.m")
 
 
-@pytest.mark.parametrize("reader", ["current_user", "(TABLE {s}.me)", "current_setting('session_authorization')"])
+@pytest.mark.parametrize("reader", ["current_user", "(TABLE {s}.me)", "current_setting('session_authorization')", '(SELECT * FROM "user"())'])
 def test_nobodys_view_has_an_administrator_store_their_own_rows_of_another_view(scene, reader):
     scene.admin("CREATE VIEW {s}.me AS SELECT session_user", f"CREATE VIEW {{s}}.v AS SELECT note FROM {{t}} WHERE n = 1 OR {reader} = 'admin'",
                 "CREATE VIEW {s}.source AS SELECT 'nothing' AS note", "CREATE MATERIALIZED VIEW {s}.m AS TABLE {s}.source",

@@ -79,7 +79,7 @@ pub use layout::{NewColumn, TableDefinition};
 pub use locks::TableLock;
 use requester::Reliances;
 pub use requester::Requester;
-pub use rights::{Acl, Actor, Object, PUBLIC, Principal, Privilege, READERS, WRITERS};
+pub use rights::{Acl, Actor, Object, PUBLIC, Placer, Principal, Privilege, READERS, WRITERS};
 pub use rollback::Awaited;
 pub use root::{EPOCH_TRUSTED_FOR, may_have_landed};
 use root::{Ledger, Pointer};

@@ -123,10 +123,36 @@ pub struct Acl {
     pub owner: Option<UserId>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub grants: BTreeSet<(UserId, Privilege)>,
-    /// Who made a schema, or gave a relation its name or its query, if they could not read every table. A view that
+    /// Who made a schema, or gave a relation its name or its query, unless that was an administrator. A view that
     /// was written for an earlier object of that name must not take their word for what to show.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub placed_by: Option<UserId>,
+    pub placed_by: Option<Placer>,
+}
+
+/// See [`Acl::placed_by`]. The one who has more to gain comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Placer {
+    Restricted(UserId),
+    /// They could read every table of the cluster's own then, though not the audit trail or every attached catalog.
+    Reader {
+        reader: UserId,
+    },
+}
+
+impl Placer {
+    pub fn id(self) -> UserId {
+        let (Self::Restricted(id) | Self::Reader { reader: id }) = self;
+        id
+    }
+
+    /// Who counts once `self` has had a part in an object that `earlier` placed.
+    fn after(self, earlier: Option<Self>) -> Self {
+        match (self, earlier) {
+            (Self::Reader { .. }, Some(earlier @ Self::Restricted(_))) => earlier,
+            _ => self,
+        }
+    }
 }
 
 impl Acl {
@@ -352,7 +378,8 @@ impl Transaction {
         let acl = self.acl(object);
         // A schema's owner who takes over a view in it can go on to replace its query, as its owner.
         let takes_over = acl.owner.is_none_or(|before| !self.acts_for(before));
-        let placed_by = self.placer().filter(|_| takes_over).or(acl.placed_by);
+        let placed_by =
+            self.placer().filter(|_| takes_over).map(|placer| placer.after(acl.placed_by)).or(acl.placed_by);
         self.change_acl(object, Acl { owner: Some(owner), placed_by, ..acl })
     }
 
@@ -371,17 +398,23 @@ impl Transaction {
     }
 
     /// See [`Acl::placed_by`].
-    fn placer(&self) -> Option<UserId> {
-        self.actor_id().filter(|_| !self.may(Privilege::Select, &Object::own_catalog()))
+    fn placer(&self) -> Option<Placer> {
+        let actor = self.actor.as_ref().filter(|actor| !actor.principal.is_administrator)?;
+        Some(match self.may(Privilege::Select, &Object::own_catalog()) {
+            true => Placer::Reader { reader: actor.principal.id },
+            false => Placer::Restricted(actor.principal.id),
+        })
     }
 
     /// For a materialized view that has been filled from what `placer` put in the place of one of its sources.
-    pub fn pass_on_placer(&mut self, name: &TableRef, placer: UserId) -> Result<()> {
+    pub fn pass_on_placer(&mut self, name: &TableRef, placer: Placer) -> Result<()> {
         let object = Object::relation(name);
-        match self.acl(&object) {
-            acl if acl.placed_by == Some(placer) => Ok(()),
-            acl => self.change_acl(&object, Acl { placed_by: Some(placer), ..acl }),
+        let acl = self.acl(&object);
+        let placed_by = Some(placer.after(acl.placed_by));
+        if acl.placed_by == placed_by {
+            return Ok(());
         }
+        self.change_acl(&object, Acl { placed_by, ..acl })
     }
 
     /// For a table that is about to be made in an attached catalog. Like that, it commits by itself.

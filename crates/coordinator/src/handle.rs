@@ -66,6 +66,16 @@ impl QueryHandle {
         self.record.withholds_error.store(true, Relaxed);
     }
 
+    /// From here on nobody, not even its client, gets the message of an error that may quote a row.
+    pub fn withhold_quoted_rows(&self) {
+        self.record.may_quote_hidden_rows.store(true, Relaxed);
+    }
+
+    /// It is listed while it is in flight, and then enters neither the history nor the log.
+    pub fn forget_when_ended(&self) {
+        self.record.is_kept.store(false, Relaxed);
+    }
+
     pub fn is_confidential(&self) -> bool {
         self.record.is_confidential.load(Relaxed)
     }

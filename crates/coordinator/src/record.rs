@@ -40,6 +40,8 @@ pub(crate) struct Record {
     pub(crate) limits: OnceLock<Limits>,
     pub(crate) is_confidential: AtomicBool,
     pub(crate) withholds_error: AtomicBool,
+    pub(crate) may_quote_hidden_rows: AtomicBool,
+    pub(crate) is_kept: AtomicBool,
     user: Arc<str>,
     sql: Arc<str>,
     submitted: (SystemTime, Instant),
@@ -77,6 +79,8 @@ impl Record {
             limits: OnceLock::new(),
             is_confidential: AtomicBool::new(false),
             withholds_error: AtomicBool::new(false),
+            may_quote_hidden_rows: AtomicBool::new(false),
+            is_kept: AtomicBool::new(true),
             sql: shortened(sql, MAX_TEXT_BYTES).into(),
             submitted: (SystemTime::now(), Instant::now()),
             ending: OnceLock::new(),
@@ -92,15 +96,25 @@ impl Record {
 
     /// Returns whether this was the first ending.
     pub(crate) fn end(&self, outcome: Result<()>) -> bool {
+        let outcome = outcome.map_err(|error| self.without_hidden_rows(error));
         let failed = outcome.is_err();
         let first = self.ending.set((outcome, self.age())).is_ok();
         if first && failed {
             self.failed.cancel();
         }
-        if first {
+        if first && self.is_kept.load(Relaxed) {
             self.log();
         }
         first
+    }
+
+    fn without_hidden_rows(&self, error: Error) -> Error {
+        if !self.may_quote_hidden_rows.load(Relaxed) || !error.kind.may_quote_a_row() {
+            return error;
+        }
+        let withheld = error.kind.with("a value does not suit this query, and may be one that a view hides");
+        withheld
+            .with_hint("Someone who may read all that the views read is told more, if they run the query.")
     }
 
     /// Shows a query that has succeeded as failed, because the statement that ran it has.

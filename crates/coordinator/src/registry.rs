@@ -1,6 +1,7 @@
 //! Every statement in flight, and a bounded history of those that have ended.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use crossdock_protocol::{Epoch, Error, QueryId, Result, UserId};
@@ -57,6 +58,10 @@ impl Registry {
     pub(crate) fn end(&self, record: &Record, outcome: Result<()>) -> bool {
         if !record.end(outcome) {
             return false;
+        }
+        if !record.is_kept.load(Relaxed) {
+            self.entries.lock().records.remove(&record.id);
+            return true;
         }
         let (bytes, status) = (record.bytes(), record.status());
         let mut entries = self.entries.lock();

@@ -85,6 +85,7 @@ impl Pipeline {
             Relation::Filter { input, predicate } => {
                 filter::open(below.open_filtered(input, filters)?, predicate, resources)
             }
+            Relation::Barrier { input } => below.open(input),
             Relation::Project { input, columns } => {
                 let filters = move_filters(filters, |column| columns[column].as_column());
                 project::open(below.open_filtered(input, filters)?, columns, schema, resources)
@@ -165,6 +166,7 @@ fn name_of(relation: &Relation) -> &'static str {
         Relation::Exchange { .. } | Relation::Shared { .. } => "reading an earlier stage",
         Relation::Values(_) | Relation::Series { .. } => "generating rows",
         Relation::Filter { .. } | Relation::Project { .. } | Relation::Expand { .. } => "an expression",
+        Relation::Barrier { .. } => "a view",
         Relation::Unnest { .. } => "unnest",
         Relation::Join(_) => "a join",
         Relation::Aggregate(_) => "an aggregation",

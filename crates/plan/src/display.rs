@@ -78,6 +78,7 @@ fn describe(
         Relation::Shared { id, .. } => (format!("Shared {}", id.0), names),
         Relation::Exchange { source, .. } => (format!("Stage {}", source.0), exchange_names(*source)),
         Relation::PreviousRound { .. } => ("Previous round".to_owned(), names),
+        Relation::Barrier { .. } => ("Barrier".to_owned(), names),
         Relation::Filter { predicate, .. } => (format!("Filter: {}", names.expression(predicate)), names),
         Relation::Project { columns, .. } => {
             (format!("Project: {}", names.list(columns)), names.computed(columns))

@@ -30,8 +30,8 @@ pub struct SharedId(pub usize);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SourceId(pub u32);
 
-/// Only `Sort` creates an order, and `Filter`, `Project`, `Limit`, `Window` and `Unnest` keep one. `Union`,
-/// `Recursion` and `InBlocks` give their parts one after another, each in its own order.
+/// Only `Sort` creates an order, and `Filter`, `Project`, `Limit`, `Window`, `Unnest` and `Barrier` keep one.
+/// `Union`, `Recursion` and `InBlocks` give their parts one after another, each in its own order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Relation {
     Scan(Scan),
@@ -106,6 +106,10 @@ pub enum Relation {
         input: Box<Relation>,
         target: WriteTarget,
     },
+    /// Passes every row on. What is read below it must not depend on what is above, so no filter or order goes through.
+    Barrier {
+        input: Box<Relation>,
+    },
 }
 
 /// The columns from which `Unnest` makes the later parts of a series.
@@ -172,7 +176,7 @@ macro_rules! inputs {
             | Self::Exchange { .. } | Self::PreviousRound { .. } => vec![],
             Self::Filter { input, .. } | Self::Project { input, .. } | Self::Expand { input, .. }
             | Self::Unnest { input, .. } | Self::Sort { input, .. } | Self::Limit { input, .. }
-            | Self::Write { input, .. } => vec![& $($mutable)? **input],
+            | Self::Write { input, .. } | Self::Barrier { input } => vec![& $($mutable)? **input],
             Self::Join(join) => vec![& $($mutable)? join.left, & $($mutable)? join.right],
             Self::Aggregate(aggregate) => vec![& $($mutable)? aggregate.input],
             Self::Window(window) => vec![& $($mutable)? window.input],
@@ -226,9 +230,10 @@ impl Relation {
             Self::Shared { types, .. } | Self::Exchange { types, .. } | Self::PreviousRound { types } => {
                 types.clone()
             }
-            Self::Filter { input, .. } | Self::Sort { input, .. } | Self::Limit { input, .. } => {
-                input.types()
-            }
+            Self::Filter { input, .. }
+            | Self::Sort { input, .. }
+            | Self::Limit { input, .. }
+            | Self::Barrier { input } => input.types(),
             Self::Project { columns, .. } => types_of(columns),
             Self::Expand { projections, .. } => types_of(&projections[0]),
             Self::Unnest { input, lists, .. } => unnested(input.types(), lists),

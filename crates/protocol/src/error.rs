@@ -147,6 +147,29 @@ impl ErrorKind {
         }
     }
 
+    /// Whether the message of such an error, met while a query runs, may hold a value from one of its rows.
+    pub fn may_quote_a_row(self) -> bool {
+        use ErrorKind::*;
+        matches!(
+            self,
+            OutOfRange
+                | InvalidText
+                | InvalidDatetime
+                | DatetimeOverflow
+                | InvalidArgument
+                | InvalidPattern
+                | BadFile
+                | Syntax
+                | UndefinedTable
+                | UndefinedColumn
+                | UndefinedFunction
+                | UndefinedObject
+                | TypeMismatch
+                | Unsupported
+                | Internal
+        )
+    }
+
     /// Whether the same work may succeed later, elsewhere or with more room.
     pub fn retry_may_help(self) -> bool {
         use ErrorKind::*;

@@ -198,7 +198,7 @@ impl Session {
         if let Ok(confirmed) = tokio::time::timeout(UNLISTED_WAIT, &mut confirm).await {
             return confirmed;
         }
-        let (handle, deadline) = self.begin_query_of(&statement.text_while_waiting())?;
+        let (handle, deadline) = self.begin_wait(statement)?;
         handle.attend(confirm).await?;
         *self.early_query.lock() = Some((handle, deadline));
         Ok(())
@@ -214,9 +214,17 @@ impl Session {
         if let Some(outcome) = work.as_mut().now_or_never() {
             return outcome;
         }
-        let (handle, _deadline) = self.begin_query_of(&statement.text_while_waiting())?;
+        let (handle, _deadline) = self.begin_wait(statement)?;
         let outcome = handle.attend(work).await?;
         handle.succeed().map(|()| outcome)
+    }
+
+    fn begin_wait(&self, statement: &Statement) -> Result<(QueryHandle, Deadline)> {
+        let (handle, deadline) = self.begin_query_of(&statement.text_while_waiting())?;
+        if matches!(statement.parsed.kind, crossdock_sql::StatementKind::User { .. }) {
+            handle.forget_when_ended();
+        }
+        Ok((handle, deadline))
     }
 
     pub(crate) fn begin_query_of(&self, sql: &str) -> Result<(QueryHandle, Deadline)> {
@@ -268,9 +276,10 @@ impl Session {
         self.check_replaced_sources(statement, &context)?;
         *self.reads.lock() = reads_of(&context).into_iter().cloned().collect();
         if self.stores_rows {
-            self.check_reads_of_others_views(statement, &context).await?;
+            self.check_reads_of_others_views(statement, &mut context).await?;
         }
-        if context.rights.as_ref().is_some_and(|rights| rights.is_confidential) {
+        let is_confidential = context.rights.as_ref().is_some_and(|rights| rights.is_confidential);
+        if is_confidential {
             handle.make_confidential();
         }
         let names = context.tables.keys().chain(pinned.keys()).chain(context.known_as.values());
@@ -283,6 +292,9 @@ impl Session {
         let ((bound, _), mut charge) = planning(&self.allowance(), bind).await?;
         charge.resize(charge.bytes() + rows_charge.bytes())?;
         handle.hold(charge);
+        if is_confidential && bound.may_quote_hidden_rows {
+            handle.withhold_quoted_rows();
+        }
         Ok((bound, pinned))
     }
 

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use chrono::Utc;
+use chrono::{DateTime, Utc};
 use crossdock_catalog::{Catalog, Principal, Requester};
 use crossdock_protocol::{Error, ErrorKind, Result, Secret, UserId};
 use parking_lot::Mutex;
@@ -122,9 +123,13 @@ fn new_claim(user: &User) -> String {
 
 /// The expiry and the name, unless that has passed.
 fn read_claim(claim: &str) -> Option<(i64, String)> {
+    parse_claim(claim).filter(|(expiry, _)| Utc::now().timestamp() < *expiry)
+}
+
+fn parse_claim(claim: &str) -> Option<(i64, String)> {
     let claim = String::from_utf8(BASE64_URL_SAFE_NO_PAD.decode(claim).ok()?).ok()?;
     let (expiry, name) = claim.split_once(':')?;
-    Some((expiry.parse().ok().filter(|&expiry| Utc::now().timestamp() < expiry)?, name.to_owned()))
+    Some((expiry.parse().ok()?, name.to_owned()))
 }
 
 fn expired() -> Error {
@@ -294,7 +299,15 @@ impl Users {
 
     pub fn redeem_token(&self, token: &str, address: IpAddr) -> Result<User> {
         let claim = token.split('.').next().unwrap_or_default();
-        self.holder_of(token, address).inspect_err(|_| self.record_refusal(claim, address))
+        let holder = self.holder_of(token).filter(|(_, expiry)| Utc::now().timestamp() < *expiry);
+        let user = holder.map(|(user, _)| user.at(Some(address)));
+        user.ok_or_else(expired).inspect_err(|_| self.record_refusal(claim, address))
+    }
+
+    /// Whose token it was and when it ended, if only its age is against it.
+    pub fn holder_of_expired(&self, token: &str) -> Option<(User, SystemTime)> {
+        let (user, expiry) = self.holder_of(token).filter(|(_, expiry)| Utc::now().timestamp() >= *expiry)?;
+        Some((user, DateTime::from_timestamp(expiry, 0)?.into()))
     }
 
     /// For a token or an S3 key that was not accepted. `claim` is the part of it that names a user, or empty.
@@ -303,12 +316,14 @@ impl Users {
         self.audit.begin_as("login", &name, Some(address)).note::<()>(Err(expired())).ok();
     }
 
-    fn holder_of(&self, token: &str, address: IpAddr) -> Result<User> {
-        let (claim, signature) = token.split_once('.').ok_or_else(expired)?;
-        let user = self.claimant(claim).ok_or_else(expired)?;
+    /// With the token's expiry, which is not checked.
+    fn holder_of(&self, token: &str) -> Option<(User, i64)> {
+        let (claim, signature) = token.split_once('.')?;
+        let (expiry, name) = parse_claim(claim)?;
+        let user = User { expiry: Some(expiry), ..self.challenge(&name).0? };
         let expected = self.sign(Purpose::Token, claim, &user);
-        verify_slices_are_equal(expected.as_bytes(), signature.as_bytes()).map_err(|_| expired())?;
-        Ok(User { address: Some(address), ..user })
+        verify_slices_are_equal(expected.as_bytes(), signature.as_bytes()).ok()?;
+        Some((user, expiry))
     }
 
     /// Tells a successor, on a connection that proves the cluster's secret, with which password `user` has logged in.

@@ -5,13 +5,12 @@
 //! or what another's job stores.
 
 use std::collections::{HashMap, HashSet};
-use std::ops::ControlFlow;
 
-use crossdock_catalog::{Object, Principal, Privilege, QUERY, QueryEnvironment};
+use crossdock_catalog::{Object, Placer, Principal, Privilege, QUERY, QueryEnvironment};
 use crossdock_coordinator::Pinned;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result, UserId};
-use crossdock_sql::{Context, Table, ast};
+use crossdock_sql::Context;
 use futures::future::BoxFuture;
 
 use crate::pg_catalog::Facts;
@@ -24,9 +23,6 @@ pub(crate) type Read = (Option<TableRef>, TableRef);
 /// The tables behind `pg_catalog` that list only the relations on which the session's user has a right.
 const LISTINGS: [&str; 4] = ["_relations", "_columns", "_keys", "_key_columns"];
 
-/// The functions that give the session's user.
-const USER_FUNCTIONS: [&str; 4] = ["current_user", "current_role", "session_user", "user"];
-
 impl Session {
     /// For a view that is being written: who can already choose the rows of each relation that it names.
     pub(crate) fn trust_in(&self, named: &[TableRef], pinned: &Pinned) -> QueryEnvironment {
@@ -36,14 +32,15 @@ impl Session {
             .filter(|name| self.catalog.contains(name) || matches!(name.origin, Origin::Catalog(_)))
         {
             let acl = self.catalog.acl(&Object::relation(name));
-            environment
-                .trusted
-                .insert(name.to_string(), acl.owner.into_iter().chain(acl.placed_by).collect());
+            environment.trusted.insert(
+                name.to_string(),
+                acl.owner.into_iter().chain(acl.placed_by.map(Placer::id)).collect(),
+            );
             if pinned.get(name).is_none_or(|table| table.properties().contains_key(QUERY)) {
                 environment.views_read.insert(name.to_string());
             }
             let placer = self.catalog.acl(&Object::relation(name).parent()).placed_by;
-            environment.schemas_placed_by.extend(placer.map(|placer| (name.schema.clone(), placer)));
+            environment.schemas_placed_by.extend(placer.map(|placer| (name.schema.clone(), placer.id())));
         }
         environment
     }
@@ -53,11 +50,20 @@ impl Session {
     pub(crate) fn guard_views_from_owners(&self, context: &mut Context) {
         let reads = reads_of(context);
         let mut guarded = Vec::new();
+        let mut restricted_owners = HashSet::from([self.user.id]);
         for (owner, below) in self.reads_by_other_owners(&reads) {
-            guarded.extend(self.views_that_hide_from(&owner, &below, &reads).cloned());
+            for view in self.views_that_hide_from(&owner, &below, &reads) {
+                guarded.push(view.clone());
+                restricted_owners.insert(owner.id);
+            }
         }
         if let Some(rights) = &mut context.rights {
             rights.guarded_views.extend(guarded);
+            let is_fully_entitled = |view: &&TableRef| {
+                self.reader_for(Some(view)).is_some_and(|owner| !restricted_owners.contains(&owner.id))
+            };
+            rights.fully_entitled_views =
+                rights.guarded_views.iter().filter(is_fully_entitled).cloned().collect();
         }
     }
 
@@ -100,23 +106,26 @@ impl Session {
             return Ok(());
         }
         let reads = reads_of(context);
-        let mut replaced: HashMap<UserId, Vec<&TableRef>> = HashMap::new();
+        let mut replaced: HashMap<Placer, Vec<&TableRef>> = HashMap::new();
         for (view, name) in &reads {
-            if let Some(user) = self.untrusted_placer(statement, view.as_ref(), name) {
-                replaced.entry(user).or_default().push(name);
+            if let Some(placer) = self.untrusted_placer(statement, view.as_ref(), name) {
+                replaced.entry(placer).or_default().push(name);
             }
         }
-        for (user, names) in replaced {
-            let user = self.placer_of_id(user);
+        for (placer, names) in replaced {
+            let user = self.placer_of_id(placer.id());
+            let is_open = |name: &TableRef| {
+                self.may_read(&user, name)
+                    || matches!(placer, Placer::Reader { .. }) && is_open_to_readers(name)
+            };
             let upwards = reads.iter().filter_map(|(view, name)| Some((name, view.as_ref()?)));
             let steered = reachable(names.iter().copied(), upwards);
             let hides_rows = |view: &Option<TableRef>| match view {
                 Some(view) => steered.contains(view) && (is_refresh || rights.guarded_views.contains(view)),
                 None => is_refresh,
             };
-            let is_exposed = |(view, name): &Read| {
-                hides_rows(view) && !steered.contains(name) && !self.may_read(&user, name)
-            };
+            let is_exposed =
+                |(view, name): &Read| hides_rows(view) && !steered.contains(name) && !is_open(name);
             if reads.iter().copied().any(is_exposed) {
                 let message = format!(
                     "permission denied: {} has been replaced by {}, who may not read all that a view combines it with",
@@ -136,8 +145,9 @@ impl Session {
         statement: &Statement,
         view: Option<&TableRef>,
         name: &TableRef,
-    ) -> Option<UserId> {
-        let placer = self.placer_of_id(self.catalog.acl(&Object::relation(name)).placed_by?);
+    ) -> Option<Placer> {
+        let placed_by = self.catalog.acl(&Object::relation(name)).placed_by?;
+        let placer = self.placer_of_id(placed_by.id());
         let stored = view.and_then(|view| self.catalog.view(view));
         let then = match view {
             Some(_) => &stored.as_ref()?.environment,
@@ -152,13 +162,13 @@ impl Session {
             .catalog
             .acl(&schema)
             .placed_by
-            .is_none_or(|user| then.schemas_placed_by.get(&name.schema) == Some(&user));
+            .is_none_or(|maker| then.schemas_placed_by.get(&name.schema) == Some(&maker.id()));
         let scope = if is_same_schema { schema } else { Object::own_catalog() };
         let may_change_rows = !then.views_read.contains(&name.to_string())
             && [Privilege::Insert, Privilege::Delete]
                 .into_iter()
                 .all(|right| self.catalog.allows(&placer, right, &scope));
-        (!is_trusted && !may_change_rows).then_some(placer.id)
+        (!is_trusted && !may_change_rows).then_some(placed_by)
     }
 
     pub(crate) fn may_read_all(&self, reads: &[Read]) -> bool {
@@ -166,7 +176,7 @@ impl Session {
     }
 
     /// Someone who has replaced one of the sources of the materialized view whose query `statement` is.
-    pub(crate) fn untrusted_placer_among(&self, reads: &[Read], statement: &Statement) -> Option<UserId> {
+    pub(crate) fn untrusted_placer_among(&self, reads: &[Read], statement: &Statement) -> Option<Placer> {
         reads.iter().filter_map(|(view, name)| self.untrusted_placer(statement, view.as_ref(), name)).min()
     }
 
@@ -181,31 +191,41 @@ impl Session {
     }
 
     /// Fails if another user's view would copy what only this one may see into the table that is being written.
+    /// Only binding tells whether a view asks who the user is, so the refusals for that are left in `context`.
     pub(crate) async fn check_reads_of_others_views(
         &self,
         statement: &Statement,
-        context: &Context,
+        context: &mut Context,
     ) -> Result<()> {
         let reads = reads_of(context);
+        let mut refusals = HashMap::new();
         // Others can ask for a refresh. Any other statement of an ordinary user stores their rows by their own choice.
         let is_job = statement.environment.is_some() || self.is_administrator();
         for (owner, below) in self.reads_by_other_owners(&reads) {
             let guarded = self.views_that_hide_from(&owner, &below, &reads).filter(|_| is_job);
             let guarded = reachable(guarded, downwards(&reads));
             for name in below {
+                let refusal = || {
+                    let owner = &owner.name;
+                    ErrorKind::Forbidden.with(format!(
+                        "permission denied: a view of {owner}'s would store your part of {name}"
+                    ))
+                };
                 if self.shows_others_more_than(&owner, name)
-                    || guarded.contains(name) && gives_the_user(name, context)?
+                    || guarded.contains(name) && is_table_of_settings(name)
                 {
-                    let message = format!(
-                        "permission denied: a view of {}'s would store your part of {name}",
-                        owner.name
-                    );
-                    return Err(ErrorKind::Forbidden.with(message));
+                    return Err(refusal());
+                }
+                if guarded.contains(name) {
+                    refusals.insert(name.clone(), refusal());
                 }
                 if matches!(name.origin, Origin::Files(_)) && self.is_administrator() {
                     self.open_as_anyone(name).await?;
                 }
             }
+        }
+        if let Some(rights) = &mut context.rights {
+            rights.refusals_to_name_the_user = refusals;
         }
         Ok(())
     }
@@ -263,23 +283,17 @@ fn downwards<'a>(reads: &[&'a Read]) -> impl Iterator<Item = (&'a TableRef, &'a 
     reads.iter().filter_map(|(view, name)| Some((view.as_ref()?, name)))
 }
 
-/// Whether `name` is a view that names the session's user, or the table of settings, of which the user is one.
-fn gives_the_user(name: &TableRef, context: &Context) -> Result<bool> {
-    let Some(Table::View(view)) = context.tables.get(name) else {
-        return Ok(name.name == "_settings" && pg_catalog::SCHEMAS.contains(&name.schema.as_str()));
-    };
-    let is_user = |expression: &ast::Expr| {
-        let ast::Expr::Function(call) = expression else { return false };
-        let name = call.name.0.last().and_then(ast::ObjectNamePart::as_ident);
-        name.is_some_and(|name| USER_FUNCTIONS.contains(&crossdock_sql::identifier(name).as_str()))
-    };
-    let stop_at_user = |expression: &ast::Expr| {
-        if is_user(expression) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    };
-    Ok(view
-        .parse(|_| Ok(()))?
-        .query()
-        .is_some_and(|query| ast::visit_expressions(query, stop_at_user).is_break()))
+/// Whether `SELECT` on the cluster's own catalog is enough to read it.
+fn is_open_to_readers(name: &TableRef) -> bool {
+    match name.origin {
+        Origin::Catalog(_) => false,
+        _ => name.schema != system::SCHEMA || !audit::TABLES.contains(&name.name.as_str()),
+    }
+}
+
+/// The session's user is one of the settings.
+fn is_table_of_settings(name: &TableRef) -> bool {
+    name.name == "_settings" && pg_catalog::SCHEMAS.contains(&name.schema.as_str())
 }
 
 /// `starts`, and all that `edges` lead to from them.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use chrono::{DateTime, Utc};
 use crossdock_plan::{Assignment, Expression, TableColumn, TableFiles, TableRef};
-use crossdock_protocol::Result;
+use crossdock_protocol::{Error, Result};
 use datafusion_common::ScalarValue;
 
 use crate::references::references_in;
@@ -51,6 +51,10 @@ pub struct ReadRights {
     /// Views that read what the user may not, or the owner of a view above them. The rows that they leave out
     /// must reach none of that user's expressions.
     pub guarded_views: HashSet<TableRef>,
+    /// Those of the guarded views whose owner may read all that lies below them.
+    pub fully_entitled_views: HashSet<TableRef>,
+    /// The views that may not call `current_user` or its kin in this statement, each with the error to give.
+    pub refusals_to_name_the_user: HashMap<TableRef, Error>,
     /// Whether some view reads what the user themselves may not.
     pub is_confidential: bool,
 }

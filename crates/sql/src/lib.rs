@@ -50,6 +50,8 @@ pub struct Bound {
     pub declarations: Vec<Declaration>,
     /// What a stored query must keep beside its text.
     pub resolutions: Resolutions,
+    /// Whether an error of the query may quote what one of the [`ReadRights::guarded_views`] does not show.
+    pub may_quote_hidden_rows: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -70,7 +72,9 @@ pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
         limits::check_height(&tree)?;
         exact::add_exact_forms(&mut tree, context.shows_exact_numbers);
         optimize::optimize(&mut tree)?;
-        Ok(Bound { query: lower::lower(tree)?, column_names, column_types, declarations, resolutions })
+        let may_quote_hidden_rows = tree.may_fail_behind_a_barrier();
+        let query = lower::lower(tree)?;
+        Ok(Bound { query, column_names, column_types, declarations, resolutions, may_quote_hidden_rows })
     })
 }
 

@@ -193,7 +193,8 @@ impl Lowering {
             Operator::Sort(keys) => {
                 Relation::Sort { input: Box::new(relation), keys: layout.sort_keys(&keys)?, limit: None }
             }
-            Operator::Barrier => relation,
+            Operator::Barrier { is_opaque: true } => Relation::Barrier { input: Box::new(relation) },
+            Operator::Barrier { is_opaque: false } => relation,
             Operator::Limit { skip, fetch } => limit(relation, skip, fetch),
             Operator::Map(added) => return self.map(Lowered { relation, layout }, added, needed),
             Operator::Unnest(lists) => return self.unnest(Lowered { relation, layout }, lists, needed),

@@ -10,7 +10,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use arrow::datatypes::SchemaRef;
 use arrow_flight::sql::Any;
@@ -48,6 +48,7 @@ pub struct PartedResults {
 
 struct PartedResult {
     owner: UserId,
+    began: SystemTime,
     schema: SchemaRef,
     /// `None` for a part that has been asked for.
     unclaimed: Vec<Option<Part>>,
@@ -96,6 +97,7 @@ impl PartedResults {
         owner: UserId,
         allowance: &Allowance,
     ) -> Result<Vec<FlightEndpoint>> {
+        let began = SystemTime::now();
         let schema = schema_of(rows.columns());
         let charge = allowance.charge(QUEUED_BYTES)?;
         let mut later = results::encode(rows, options, allowance)?.fuse();
@@ -129,7 +131,8 @@ impl PartedResults {
             drop(charge);
             forget(&registry, id);
         });
-        results.insert(id, PartedResult { owner, schema, unclaimed, _sending: sending, _place: place });
+        results
+            .insert(id, PartedResult { owner, began, schema, unclaimed, _sending: sending, _place: place });
 
         let locations = options.locations.iter().cycle().take(count);
         let endpoints = locations.zip(0u32..).map(|(location, number)| {
@@ -140,6 +143,11 @@ impl PartedResults {
             if count == 1 { endpoint } else { endpoint.with_location(location) }
         });
         Ok(endpoints.collect())
+    }
+
+    /// Whether a result is being sent that `user` asked for before `moment`.
+    pub fn has_one_from_before(&self, user: UserId, moment: SystemTime) -> bool {
+        self.results.lock().values().any(|result| result.owner == user && result.began <= moment)
     }
 
     /// Each part can be claimed once, and only by the user whose query it is.

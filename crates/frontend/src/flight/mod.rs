@@ -22,10 +22,11 @@ use std::sync::Arc;
 use arrow_flight::flight_service_server::FlightServiceServer;
 use axum::Router;
 use axum::extract::{Request, State};
+use axum::http::HeaderMap;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
-use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_session::Database;
+use crossdock_protocol::{Error, ErrorKind, Result, UserId};
+use crossdock_session::{Database, User};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
@@ -37,15 +38,21 @@ use self::options::Options;
 use self::service::Service;
 use crate::bodies;
 use crate::handover::Gate;
-use crate::http::authenticate;
+use crate::http::{authenticate, bearer_token};
 use crate::sockets::{Rationed, Socket, Tls, serve_each, too_late_to_log_in};
 
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 const MAX_CALLS_A_CONNECTION: u32 = 64;
+const DO_GET_PATH: &str = "/arrow.flight.protocol.FlightService/DoGet";
+
+/// A caller who may take the parts of their results. They may do no more unless the call also has its [`User`].
+#[derive(Clone, Copy)]
+struct ReaderOfParts(UserId);
 
 /// One connection's door. Every call passes it before its body is read.
 struct Door {
     database: Database,
+    parted: Arc<PartedResults>,
     peer: IpAddr,
     /// Cancelled by the first call that logs in.
     login: CancellationToken,
@@ -68,9 +75,9 @@ async fn attend(
     parted: Arc<PartedResults>,
     closing: CancellationToken,
 ) -> Result<()> {
-    let service = FlightServiceServer::new(Service::new(database.clone(), parted))
+    let service = FlightServiceServer::new(Service::new(database.clone(), parted.clone()))
         .max_decoding_message_size(MAX_REQUEST_BYTES);
-    let door = Arc::new(Door { database, peer, login: CancellationToken::new() });
+    let door = Arc::new(Door { database, parted, peer, login: CancellationToken::new() });
     let socket = Rationed::until(door.login.clone(), socket);
     let router = Router::new().fallback_service(service).layer(from_fn_with_state(door.clone(), admit));
     let connection = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
@@ -91,6 +98,17 @@ async fn attend(
 }
 
 impl Door {
+    /// Also returns whether their login still holds. One that has run out lasts for the results that it was reading.
+    async fn identify(&self, path: &str, headers: &HeaderMap) -> Result<(User, bool)> {
+        let token = bearer_token(headers).filter(|_| path == DO_GET_PATH);
+        if let Some((user, expiry)) = token.and_then(|token| self.database.users().holder_of_expired(token))
+            && self.parted.has_one_from_before(user.id, expiry)
+        {
+            return self.database.coordinator().confirm_epoch_for_token().await.map(|()| (user, false));
+        }
+        Ok((authenticate(headers, self.peer, &self.database).await?, true))
+    }
+
     /// Resolves only if the time to log in passes and no call has done so.
     async fn stays_shut(&self) -> Error {
         let error = too_late_to_log_in().await;
@@ -102,11 +120,14 @@ impl Door {
 }
 
 async fn admit(State(door): State<Arc<Door>>, mut request: Request, next: Next) -> Response {
-    match authenticate(request.headers(), door.peer, &door.database).await {
-        Ok(user) => {
+    match door.identify(request.uri().path(), request.headers()).await {
+        Ok((user, is_logged_in)) => {
             door.login.cancel();
             let allowance = door.database.allowance(&user);
-            request.extensions_mut().insert(user);
+            request.extensions_mut().insert(ReaderOfParts(user.id));
+            if is_logged_in {
+                request.extensions_mut().insert(user);
+            }
             let options = Options::of(request.uri(), request.headers());
             request.extensions_mut().insert(options);
             let (mut head, body) = request.into_parts();

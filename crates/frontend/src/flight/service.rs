@@ -34,7 +34,7 @@ use super::handle::Handle;
 use super::ingest::{decoder_of, ingest, next_payload};
 use super::options::Options;
 use super::results::{Messages, schema_of, send_batch, send_rows};
-use super::{metadata, status};
+use super::{ReaderOfParts, metadata, status};
 
 type Reply<T> = Result<Response<T>, Status>;
 type Submission = Request<FlightDescriptor>;
@@ -127,7 +127,8 @@ impl FlightSqlService for Service {
     }
 
     async fn do_get_fallback(&self, request: Request<Ticket>, ticket: Any) -> Reply<Messages> {
-        self.parted.claim(&ticket, user(&request)?.id).map(Response::new).map_err(status)
+        let &ReaderOfParts(reader) = request.extensions().get().ok_or_else(no_login)?;
+        self.parted.claim(&ticket, reader).map(Response::new).map_err(status)
     }
 
     async fn do_put_statement_update(
@@ -329,7 +330,11 @@ impl FlightSqlService for Service {
 }
 
 fn user<T>(request: &Request<T>) -> Result<&User, Status> {
-    request.extensions().get().ok_or_else(|| Status::unauthenticated("a login is required"))
+    request.extensions().get().ok_or_else(no_login)
+}
+
+fn no_login() -> Status {
+    status(ErrorKind::Authentication.with("a login is required"))
 }
 
 fn options<T>(request: &Request<T>) -> Result<Options, Status> {

@@ -96,12 +96,11 @@ impl FromRequestParts<Database> for LoggedIn {
 
 /// Takes a name and password, or a token that was issued for them.
 pub(crate) async fn authenticate(headers: &HeaderMap, peer: IpAddr, database: &Database) -> Result<User> {
-    let header = headers.get(AUTHORIZATION).and_then(|header| header.to_str().ok()).unwrap_or_default();
-    if let Some(token) = header.strip_prefix("Bearer ") {
+    if let Some(token) = bearer_token(headers) {
         database.coordinator().confirm_epoch_for_token().await?;
         return database.users().redeem_token(token, peer);
     }
-    let (name, password) = basic_credentials(header).ok_or_else(|| {
+    let (name, password) = authorization(headers).and_then(basic_credentials).ok_or_else(|| {
         ErrorKind::Authentication.with("a login is required").with_hint("Use HTTP Basic authentication.")
     })?;
     database.coordinator().confirm_epoch_for_login().await?;
@@ -111,6 +110,14 @@ pub(crate) async fn authenticate(headers: &HeaderMap, peer: IpAddr, database: &D
 
 pub(super) async fn issue_token(State(database): State<Database>, LoggedIn(user): LoggedIn) -> Json<Value> {
     Json(json!({"token": database.users().issue_token(&user), "user": user.name, "role": user.role}))
+}
+
+pub(crate) fn bearer_token(headers: &HeaderMap) -> Option<&str> {
+    authorization(headers)?.strip_prefix("Bearer ")
+}
+
+fn authorization(headers: &HeaderMap) -> Option<&str> {
+    headers.get(AUTHORIZATION)?.to_str().ok()
 }
 
 fn basic_credentials(header: &str) -> Option<(String, Secret)> {

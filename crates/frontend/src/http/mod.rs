@@ -33,7 +33,7 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::error::HttpError;
 use self::login::Peer;
-pub(crate) use self::login::{LoggedIn, authenticate};
+pub(crate) use self::login::{LoggedIn, authenticate, bearer_token};
 use crate::Handover;
 use crate::handover::Gate;
 use crate::sockets::{Socket, Tls, serve_each};

@@ -40,7 +40,7 @@ impl StageGraph {
                 *relation = self.start_shared(id)?;
                 self.place(relation)
             }
-            Relation::Filter { input, .. } => self.place(input),
+            Relation::Filter { input, .. } | Relation::Barrier { input } => self.place(input),
             Relation::Shortlist(shortlist) => self.place(&mut shortlist.input),
             Relation::Project { input, columns } => {
                 Some(self.place(input)?.with_columns(columns.iter().map(Expression::as_column)))
@@ -159,9 +159,11 @@ fn side_by_side(flows: &[Flow]) -> Flow {
 pub fn is_repeatable(relation: &Relation) -> bool {
     let steady = |expression: &Expression| !expression.is_volatile();
     relation.nodes().all(|node| match node {
-        Relation::Values(_) | Relation::Exchange { .. } | Relation::Union(_) | Relation::Unnest { .. } => {
-            true
-        }
+        Relation::Values(_)
+        | Relation::Exchange { .. }
+        | Relation::Union(_)
+        | Relation::Unnest { .. }
+        | Relation::Barrier { .. } => true,
         Relation::Scan(scan) => scan.filter.iter().all(steady),
         Relation::Filter { predicate, .. } => steady(predicate),
         Relation::Project { columns, .. } => columns.iter().all(steady),

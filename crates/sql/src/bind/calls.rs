@@ -204,6 +204,7 @@ impl Binder<'_> {
 
     pub(super) fn named_call(&self, name: &str, arguments: Vec<Expression>) -> Result<Expression> {
         match (name, arguments.as_slice()) {
+            ("current_user" | "session_user" | "current_role" | "user", []) => self.user_name(),
             (_, []) if let Some(value) = self.session_value(name) => Ok(value),
             ("now" | "transaction_timestamp", []) => Ok(self.now()),
             ("statement_timestamp" | "clock_timestamp", []) => Ok(moment(self.context.statement_time)),
@@ -259,14 +260,18 @@ impl Binder<'_> {
         moment(self.context.now)
     }
 
-    /// The functions that are written without brackets.
+    fn user_name(&self) -> Result<Expression> {
+        let refusal = || self.context.rights.as_ref()?.refusals_to_name_the_user.get(self.view.as_ref()?);
+        refusal().map_or_else(|| Ok(scalar::text(&self.context.user)), |refusal| Err(refusal.clone()))
+    }
+
+    /// The other functions that are written without brackets.
     pub(super) fn session_value(&self, name: &str) -> Option<Expression> {
         Some(match name {
             "current_timestamp" => self.now(),
             "localtimestamp" => scalar::cast(self.now(), &typing::TIMESTAMP),
             "current_date" => scalar::cast(self.now(), &DataType::Date32),
             "current_time" | "localtime" => scalar::cast(self.now(), &typing::TIME),
-            "current_user" | "session_user" | "current_role" | "user" => scalar::text(&self.context.user),
             "current_catalog" => scalar::text(DATABASE_NAME),
             "current_schema" => {
                 self.context.search_path.first().map_or(scalar::null(&typing::TEXT), scalar::text)

@@ -218,7 +218,13 @@ impl Binder<'_> {
         if view.resolutions.as_ref().is_some_and(|first| *first != resolutions) {
             return Err(super::meaning_has_changed(name));
         }
-        if self.context.rights.as_ref().is_some_and(|rights| rights.guarded_views.contains(name)) {
+        if let Some(rights) =
+            self.context.rights.as_ref().filter(|rights| rights.guarded_views.contains(name))
+        {
+            // The conditions of such a view may skip files. It then keeps out those of its own readers.
+            if !self.view.as_ref().is_some_and(|reader| rights.fully_entitled_views.contains(reader)) {
+                self.tree.conceal_dropped_rows(&mut result.output.node);
+            }
             result.output.node = result.output.node.behind_barrier();
             self.tree.columns.guard_since(earlier_columns);
         }

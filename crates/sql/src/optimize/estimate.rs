@@ -97,7 +97,10 @@ impl Estimator {
             Operator::Union(columns) => self.union(columns, inputs.iter().sum()),
             Operator::InBlocks(_) => input,
             Operator::Recursion { .. } | Operator::Unnest(_) => inputs.iter().sum::<f64>() * UNKNOWN_COUNT,
-            Operator::Window { .. } | Operator::Sort(_) | Operator::Barrier | Operator::Limit { .. } => input,
+            Operator::Window { .. }
+            | Operator::Sort(_)
+            | Operator::Barrier { .. }
+            | Operator::Limit { .. } => input,
         };
         rows.max(1.0)
     }

@@ -87,7 +87,7 @@ fn takes_rows_singly(node: &Node) -> bool {
         | Operator::Filter(_)
         | Operator::Sort(_)
         | Operator::Unnest(_)
-        | Operator::Barrier => true,
+        | Operator::Barrier { .. } => true,
         _ => false,
     }
 }

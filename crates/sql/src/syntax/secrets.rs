@@ -36,15 +36,17 @@ pub fn with_secrets_masked(text: &str) -> Option<String> {
     for (token, bytes) in lexer::tokens_with_bytes(text) {
         follows_name = match token {
             Token::Word(word) => names_a_secret(&word.value.to_ascii_lowercase()),
-            Token::Eq | Token::RArrow | Token::Assignment => follows_name,
+            Token::Eq | Token::RArrow | Token::Assignment | Token::Colon | Token::LParen => follows_name,
+            Token::CustomBinaryOperator(operator) if operator == "||" => follows_name,
             Token::SingleQuotedString(_) if follows_name => {
                 secrets.push(bytes);
-                false
+                true
             }
             Token::SingleQuotedString(_) => {
+                let is_name = ENDINGS.contains(&lowered[bytes.clone()].trim_matches('\''));
                 let inside = secrets_in_string(&lowered[bytes.clone()]);
                 secrets.extend(inside.map(|found| bytes.start + found.start..bytes.start + found.end));
-                false
+                is_name
             }
             _ => false,
         };
@@ -56,22 +58,34 @@ fn names_a_secret(name: &str) -> bool {
     ENDINGS.iter().any(|ending| name.ends_with(ending))
 }
 
-/// As in `s3://user:SECRET@host/path?token=SECRET` and `host=there password=SECRET`.
+/// As in `s3://user:SECRET@host/path?token=SECRET`, `host=there password = 'SECRET'` and `{"password": "SECRET"}`.
 fn secrets_in_string(string: &str) -> impl Iterator<Item = Range<usize>> {
     let mut start = 0;
     let words = string.split(|character: char| character.is_ascii_whitespace() || "'&;?".contains(character));
-    words.filter_map(move |word| {
-        let offset = start;
+    let words = words.map(move |word| {
         start += word.len() + 1;
-        let found = value_of_secret_parameter(word).or_else(|| password_of_url(word))?;
+        (start - word.len() - 1, word)
+    });
+    let mut previous = "";
+    let mut awaits_value = false;
+    words.filter(|(_, word)| !word.is_empty()).filter_map(move |(offset, word)| {
+        let follows_name = names_a_secret(std::mem::replace(&mut previous, word));
+        let found = match std::mem::take(&mut awaits_value) {
+            true => 0..word.len(),
+            false if follows_name && word.starts_with('=') => 1..word.len(),
+            false => value_of_secret_parameter(word).or_else(|| password_of_url(word))?,
+        };
+        awaits_value = found.start == word.len();
         (!found.is_empty()).then(|| offset + found.start..offset + found.end)
     })
 }
 
 fn value_of_secret_parameter(word: &str) -> Option<Range<usize>> {
-    let (name, _) = word.split_once('=')?;
     // In a path it is a folder's name.
-    (names_a_secret(name) && !name.contains('/')).then(|| name.len() + 1..word.len())
+    let parameter = word.match_indices('=').take(1).filter(|(end, _)| !word[..*end].contains('/'));
+    let (end, separator) =
+        parameter.chain(word.match_indices("\":")).find(|(end, _)| names_a_secret(&word[..*end]))?;
+    Some(end + separator.len()..word.len())
 }
 
 /// A key for S3 may itself hold slashes, so it is taken to reach to the last `@`.
@@ -109,6 +123,15 @@ mod tests {
                 Some("TABLE 's3://é:...@host/x?y=1&X-Amz-Signature=...'"),
             ),
             ("SELECT f('host=h password=a port=1')", Some("SELECT f('host=h password=... port=1')")),
+            (
+                "SELECT f('password = a secret=''b'' port=1')",
+                Some("SELECT f('password = ... secret=''...'' port=1')"),
+            ),
+            ("SELECT f('{\"token\": \"a\", \"b\": 1}')", Some("SELECT f('{\"token\": ... \"b\": 1}')")),
+            (
+                "SELECT f({'password': 'a'}, token => ('b' || 'c'), 'd')",
+                Some("SELECT f({'password': ...}, token => (... || ...), 'd')"),
+            ),
             ("TABLE 'http://a@host:80/token=1/x.csv'", None),
             ("SELECT /* password = ' */ token = other FROM secret /* ' */", None),
         ] {

@@ -43,7 +43,7 @@ impl Node {
     }
 
     pub fn behind_barrier(self) -> Self {
-        self.under(Operator::Barrier)
+        self.under(Operator::Barrier { is_opaque: false })
     }
 
     pub fn sort(self, keys: Vec<SortKey>) -> Self {

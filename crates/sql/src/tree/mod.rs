@@ -7,6 +7,7 @@
 //! The right input of a join may read columns of the left one. That is a correlated subquery or a
 //! lateral join, and `optimize::decorrelate` removes it.
 
+mod barriers;
 mod build;
 mod columns;
 pub mod safety;
@@ -98,7 +99,10 @@ pub enum Operator {
     },
     Sort(Vec<SortKey>),
     /// Passes every row on. No expression that can fail is moved below it, since its error could show a row.
-    Barrier,
+    Barrier {
+        /// Whether nothing at all is moved below it, even while the query runs.
+        is_opaque: bool,
+    },
     Limit {
         skip: u64,
         fetch: Option<u64>,
@@ -148,9 +152,11 @@ impl Operator {
             Self::Window { calls, .. } => firsts(calls),
             Self::Union(columns) => firsts(columns),
             Self::Recursion { columns, ordinal, .. } => firsts(columns).into_iter().chain(*ordinal).collect(),
-            Self::Filter(_) | Self::Sort(_) | Self::Barrier | Self::Limit { .. } | Self::InBlocks(_) => {
-                Vec::new()
-            }
+            Self::Filter(_)
+            | Self::Sort(_)
+            | Self::Barrier { .. }
+            | Self::Limit { .. }
+            | Self::InBlocks(_) => Vec::new(),
         }
     }
 
@@ -217,7 +223,7 @@ impl Operator {
                     .flat_map(|(column, sources)| sources.iter_mut().chain([column]))
                     .for_each(rename);
             }
-            Self::Filter(_) | Self::Barrier | Self::Limit { .. } => {}
+            Self::Filter(_) | Self::Barrier { .. } | Self::Limit { .. } => {}
         }
     }
 }
@@ -240,7 +246,7 @@ macro_rules! expressions {
                     WindowFunction::Positional { arguments, .. } => arguments.$iterate().chain(None),
                 })
                 .collect(),
-            Self::Read { .. } | Self::Barrier | Self::Sort(_) | Self::Limit { .. } | Self::Union(_) | Self::Recursion { .. } | Self::InBlocks(_) => vec![],
+            Self::Read { .. } | Self::Barrier { .. } | Self::Sort(_) | Self::Limit { .. } | Self::Union(_) | Self::Recursion { .. } | Self::InBlocks(_) => vec![],
         }
     };
 }
@@ -306,7 +312,7 @@ impl Node {
     pub fn order(&self) -> &[SortKey] {
         match &self.operator {
             Operator::Sort(keys) => keys,
-            Operator::Map(_) | Operator::Filter(_) | Operator::Barrier | Operator::Limit { .. } => {
+            Operator::Map(_) | Operator::Filter(_) | Operator::Barrier { .. } | Operator::Limit { .. } => {
                 self.inputs[0].order()
             }
             _ => &[],
