@@ -472,3 +472,27 @@ def test_a_filter_that_keeps_only_the_long_rows_gives_them_a_few_at_a_time(watch
                   " FROM generate_series(1, 120000) s(n)")
     check_answered(cluster, "SELECT sum(cardinality(list)) FROM uneven WHERE n % 400 = 0", [(30_000_000,)])
     check_answered(cluster, "SELECT sum(cardinality(list)) FROM generate_series(400, 120000, 400) s(n) JOIN uneven USING (n)", [(30_000_000,)])
+
+
+def test_tens_of_thousands_of_constants_take_no_more_than_their_size(watched):
+    cluster, each = watched(memory_mib=256), lambda template, between=", ": between.join(map(template.format, range(0, 60_000, 2)))
+    check_answered(cluster, f"SELECT count(*) FROM t WHERE a / 1.0 / (a / a::numeric(9, 1)) IN ({each('{}')})", [(500,)])
+    check_answered(cluster, f"SELECT count(*) FROM t WHERE ('a long string ' || a)::bytea IN ({each('$$a long string {}$$')})", [(500,)])
+    check_answered(cluster, f"SELECT max(CASE a {each('WHEN {0} THEN $$a long string {0}$$', ' ')} END) FROM t WHERE a < 5", [("a long string 4",)])
+    cluster.query("CREATE TABLE documents (document jsonb)")
+    check_answered(cluster, f"INSERT INTO documents VALUES {each('($$[1234567890123, {}]$$)')}", 30_000)
+
+
+def test_numbers_with_hundreds_of_digits_are_counted_at_their_size(watched):
+    cluster = watched(memory_mib=256)
+    cluster.query("CREATE TABLE amounts AS SELECT n, 400 AS places FROM generate_series(1, 3000) s(n)")
+    columns = ", ".join(f"round(1.0 / (n + {number}), places)" for number in range(200))
+    result = outcome(cluster, f"SELECT {columns} FROM amounts ORDER BY -n LIMIT 1")
+    check_no_restart(cluster, result)
+    assert isinstance(result, list), result
+
+
+def test_the_groups_of_a_long_match_are_found_in_little_memory(watched):
+    cluster = watched(memory_mib=256)
+    sql = "SELECT length(substring(repeat('a', 14000000 + a) FROM '^(.*)(a|a.)(a*)(b?)$')) FROM t WHERE a = 1"
+    check_answered(cluster, sql, [(14_000_000,)])

@@ -12,8 +12,14 @@ queries that read no table, decoding and encoding results, `COPY`, footers and m
 `--client-memory`, or 512 MiB if that is more. Beyond that it takes turns. One piece that needs more by itself is abandoned, and its
 statement gets 53200. Making the allocation fail instead was ruled out: stable Rust then aborts the process.
 
+At first the losses could grow until every statement was refused, each further one kept a thread, and an abandoned step kept its turn
+at decoding footers. Now the coordinator restarts in good order, with a handover if it has standbys, once more than the limit or 32 threads are lost,
+and permits are given back. Work that waited for the turn under a lock could also deadlock with the work that had it, so a turn
+that goes unused for 3 s no longer holds up the next.
+
 **Cost.** An abandoned thread sleeps for good. What it held is lost until the coordinator restarts, which is logged, and half of that
-comes off the limit. So this is a last resort, and every known path is also bounded in advance. The I/O threads, which read and decode messages, cannot be held up.
+comes off the limit. So this is a last resort, and every known path is also bounded in advance. Whoever finds another and repeats it causes a restart.
+The I/O threads, which read and decode messages, cannot be held up.
 What they take is only charged.
 
 **Test.** `crates/worker/tests/gate.rs`.

@@ -14,7 +14,7 @@ use crossdock_coordinator::{CoordinatorConfig, EmptyStores};
 use crossdock_frontend::{FrontendConfig, Handover, Tls};
 use crossdock_link::RUNNING_EXECUTABLE;
 use crossdock_protocol::{Error, ErrorKind, Secret};
-use crossdock_resources::mark_folder;
+use crossdock_resources::{AbortOnDropHandle, mark_folder};
 use crossdock_store::StoreConfig;
 use crossdock_worker::{Ending, WorkerConfig};
 use tokio::runtime::{Builder, Runtime};
@@ -195,25 +195,35 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
     crossdock_resources::limit_blocking_work(MIN_STATEMENT_BYTES.max(config.client_memory_bytes / 2));
     let runtime =
         Builder::new_multi_thread().enable_all().thread_stack_size(COORDINATOR_STACK_BYTES).build()?;
+    let leave = node.shutdown.child_token();
+    let _watch = AbortOnDropHandle::new(runtime.spawn(leave_if_starved(leave.clone())));
     let outcome = if options.standby {
         let lease_thread =
             Builder::new_multi_thread().worker_threads(1).thread_name("lease").enable_all().build()?;
         let drain_limit = Duration::from_secs(options.drain_seconds);
-        let life =
-            coordinate::with_standbys(config, frontend, drain_limit, lease_thread.handle(), &node.shutdown);
+        let life = coordinate::with_standbys(config, frontend, drain_limit, lease_thread.handle(), &leave);
         let outcome = runtime.block_on(life);
         lease_thread.shutdown_background();
         outcome
     } else {
-        runtime.block_on(coordinate::alone(config, frontend, &node.shutdown))
+        runtime.block_on(coordinate::alone(config, frontend, &leave))
     };
     // The process is about to end. Shutting the runtime down would cancel its tasks one by one, and a statement that
     // outlived another task by a moment would report that to its client as an internal error.
     std::mem::forget(runtime);
     match outcome {
-        Err(error) if !node.shutdown.is_cancelled() => start_again_after(error, options.standby),
-        outcome => outcome,
+        outcome if node.shutdown.is_cancelled() => outcome,
+        Err(error) => start_again_after(error, options.standby),
+        Ok(()) if leave.is_cancelled() => restart(RUNNING_EXECUTABLE),
+        Ok(()) => Ok(()),
     }
+}
+
+/// Only a new process gets back what abandoned work holds. This one leaves as it would on SIGTERM.
+async fn leave_if_starved(leave: CancellationToken) {
+    crossdock_resources::too_much_abandoned().await;
+    tracing::error!("restarting, to get back the memory and the threads of abandoned work");
+    leave.cancel();
 }
 
 /// The ports are held all at once, so that one which is given twice is found too.

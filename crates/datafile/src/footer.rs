@@ -12,7 +12,7 @@ use bytes::Bytes;
 use crossdock_expression::{canonical_type, cast};
 use crossdock_plan::{FileSplit, TableColumn};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
-use crossdock_resources::blocking;
+use crossdock_resources::{blocking, blocking_with_permit};
 use crossdock_storage::Storage;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
@@ -109,14 +109,9 @@ impl Footer {
         };
         let fetching = FETCHING.acquire_many(permits((range.end - range.start) as usize)).await;
         let (tail, file) = (storage.read_file(file, range).await?, file.clone());
-        let (encoded, fetching) =
-            blocking(move || Ok((EncodedFooter::in_tail(&file, &tail)?, fetching))).await?;
+        let encoded = blocking(move || EncodedFooter::in_tail(&file, &tail)).await?;
         let decoding = DECODING.acquire_many(permits(encoded.decoded_bytes)).await;
-        blocking(move || {
-            let _held_until_decoded = (fetching, decoding);
-            encoded.decode()
-        })
-        .await
+        blocking_with_permit(Box::new((fetching, decoding)), move || encoded.decode()).await
     }
 
     /// Checks what it reads, if the file has checksums.

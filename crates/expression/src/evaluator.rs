@@ -2,7 +2,7 @@
 
 use std::slice;
 
-use arrow::array::{ArrayRef, BooleanArray, RecordBatch, new_empty_array};
+use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, new_empty_array};
 use crossdock_plan::{Expression, ExpressionKind, batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{Reservation, Resources};
@@ -135,6 +135,12 @@ fn constant_value(expression: &Expression) -> Result<ScalarValue> {
     // The result of a cast takes the place of a constant that is about as large.
     let is_cast = matches!(expression.kind, ExpressionKind::Cast { .. });
     let room_bytes = if is_cast { LONE_ROW_BYTES } else { FOLDED_BYTES };
-    let columns = Projection::new(slice::from_ref(expression))?.evaluate(&one_row, room_bytes)?;
-    Ok(ScalarValue::try_from_array(&columns[0], 0)?)
+    let mut columns = Projection::new(slice::from_ref(expression))?.evaluate(&one_row, room_bytes)?;
+    only_value(columns.swap_remove(0))
+}
+
+/// A column of one row as a constant. A nested one keeps the column's buffers, which were made for many rows.
+pub fn only_value(mut column: ArrayRef) -> Result<ScalarValue> {
+    column.shrink_to_fit();
+    Ok(ScalarValue::try_from_array(&column, 0)?)
 }

@@ -27,7 +27,7 @@ pub use cast::{
     has_nanoseconds, parsing_bytes, refuse_finer_times, refuse_invalid_values, shown, unwrapped, write_date,
     write_timestamp, zone_label,
 };
-pub use evaluator::{Evaluator, Projection, fold};
+pub use evaluator::{Evaluator, Projection, fold, only_value};
 pub use functions::seed_draws;
 pub use functions::{
     AS_CHAR, AS_NUMERIC, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, Function, Functions,

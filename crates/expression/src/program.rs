@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use arrow::array::Array;
 use arrow::datatypes::DataType;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, UnaryOperator};
 use crossdock_protocol::{ErrorKind, Result};
@@ -150,7 +151,10 @@ fn operation(expression: &Expression) -> Result<Operation> {
     Ok(match &expression.kind {
         ExpressionKind::Column(index) => Operation::Column(*index),
         ExpressionKind::Literal(literal) => {
-            Operation::Literal(Value::constant(cast(&literal.0.to_array()?, &expression.data_type)?))
+            // A string comes in a block of 8 kB, and an expression may have 100,000.
+            let mut array = literal.0.to_array()?;
+            array.shrink_to_fit();
+            Operation::Literal(Value::constant(cast(&array, &expression.data_type)?))
         }
         ExpressionKind::Unary(operator) => Operation::Unary(*operator),
         ExpressionKind::Binary(BinaryOperator::And) => Operation::Connective { decisive: false },

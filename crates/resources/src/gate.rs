@@ -4,17 +4,19 @@
 //! allocator asks here before it allocates:
 //!
 //! - All the work that is running shares one limit. Whatever would pass it waits for its turn, and only
-//!   one piece at a time has that turn. So together they stay under twice the limit.
+//!   one piece at a time has that turn. So together they stay under twice the limit. But the one that has it
+//!   may be waiting for a lock that another holds here, so if it stops allocating, another gets a turn too.
 //! - One piece that would pass the limit by itself is abandoned. An allocation cannot be refused without
 //!   aborting the process, so its thread sleeps for good, and its caller gets an error. What it held is
 //!   lost until the process ends, and lowers the limit, so that the losses too stay under twice the limit.
+//!   Before the losses starve ordinary work, [`too_much_abandoned`] tells the process to start again.
 
 use std::cell::{Cell, RefCell};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::time::Duration;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 use crossdock_protocol::{Error, ErrorKind, Result};
-use tokio::sync::oneshot;
+use tokio::sync::{SetOnce, oneshot};
 
 use crate::AbortOnDropHandle;
 
@@ -23,12 +25,20 @@ const SMALL_WORK_BYTES: usize = 16 << 20;
 /// A smaller allocation may be made under a lock that others need. It never waits for a turn.
 const SMALL_ALLOCATION_BYTES: usize = 1 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+/// For how long work that has the turn may allocate nothing, before it is taken to be waiting for something.
+const IDLE_TURN_PATIENCE: Duration = Duration::from_secs(3);
+/// Each keeps one of the runtime's 512 threads for blocking work.
+const MAX_ABANDONED: usize = 32;
 
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 /// By all running work, as of when each last asked.
 static HELD_BYTES: AtomicUsize = AtomicUsize::new(0);
 static LOST_BYTES: AtomicUsize = AtomicUsize::new(0);
-static IS_TURN_TAKEN: AtomicBool = AtomicBool::new(false);
+static ABANDONED: AtomicUsize = AtomicUsize::new(0);
+static TOO_MUCH_ABANDONED: SetOnce<()> = SetOnce::const_new();
+static TURNS_TAKEN: AtomicUsize = AtomicUsize::new(0);
+/// Counts each time that work with a turn asks for memory.
+static TURN_PROGRESS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     /// The allocator may be called while a thread's locals are destroyed, so it looks at this first, which has no destructor.
@@ -43,6 +53,7 @@ struct Work {
     has_turn: bool,
     /// Is sent how many bytes the work wanted in all.
     abandoned: Option<oneshot::Sender<usize>>,
+    permit: Option<Box<dyn Send>>,
 }
 
 /// Closes the gate, which is open until then.
@@ -50,8 +61,21 @@ pub fn limit_blocking_work(bytes: usize) {
     LIMIT_BYTES.store(bytes, SeqCst);
 }
 
+/// Resolves once abandoned work holds more memory than the limit, or many threads.
+pub async fn too_much_abandoned() {
+    TOO_MUCH_ABANDONED.wait().await;
+}
+
 /// Starts `work` off the I/O threads. If it panics or takes too much memory, only its caller fails.
 pub fn blocking<T: Send + 'static, Task: FnOnce() -> Result<T> + Send + 'static>(
+    work: Task,
+) -> impl Future<Output = Result<T>> + Send + use<T, Task> {
+    blocking_with_permit(Box::new(()), work)
+}
+
+/// As [`blocking`]. The `permit` is dropped when the work ends or is abandoned, even if the caller has gone before.
+pub fn blocking_with_permit<T: Send + 'static, Task: FnOnce() -> Result<T> + Send + 'static>(
+    permit: Box<dyn Send>,
     work: Task,
 ) -> impl Future<Output = Result<T>> + Send + use<T, Task> {
     struct Leave;
@@ -63,7 +87,13 @@ pub fn blocking<T: Send + 'static, Task: FnOnce() -> Result<T> + Send + 'static>
     }
     let (sender, abandoned) = oneshot::channel();
     let running = AbortOnDropHandle::new(tokio::task::spawn_blocking(move || {
-        WORK.set(Some(Work { first_balance: None, held_bytes: 0, has_turn: false, abandoned: Some(sender) }));
+        WORK.set(Some(Work {
+            first_balance: None,
+            held_bytes: 0,
+            has_turn: false,
+            abandoned: Some(sender),
+            permit: Some(permit),
+        }));
         IS_GATED.set(true);
         let _leave = Leave;
         work()
@@ -108,9 +138,13 @@ impl Work {
             self.abandon(held_bytes, needed_bytes);
         }
         let may_wait = needed_bytes > SMALL_WORK_BYTES && bytes >= SMALL_ALLOCATION_BYTES;
-        while self.hold(needed_bytes) > limit_bytes && may_wait && !self.take_turn() {
+        let mut watch = TurnWatch::default();
+        while self.hold(needed_bytes) > limit_bytes && may_wait && !self.take_turn(&mut watch) {
             self.hold(held_bytes);
             std::thread::sleep(LOOK_INTERVAL);
+        }
+        if self.has_turn {
+            TURN_PROGRESS.fetch_add(1, SeqCst);
         }
     }
 
@@ -120,27 +154,53 @@ impl Work {
         HELD_BYTES.fetch_add(change, SeqCst).wrapping_add(change)
     }
 
-    fn take_turn(&mut self) -> bool {
-        self.has_turn = self.has_turn || !IS_TURN_TAKEN.swap(true, SeqCst);
+    fn take_turn(&mut self, watch: &mut TurnWatch) -> bool {
+        self.has_turn = self.has_turn || TURNS_TAKEN.compare_exchange(0, 1, SeqCst, SeqCst).is_ok();
+        if !self.has_turn && watch.is_first_to_see_no_progress() {
+            TURNS_TAKEN.fetch_add(1, SeqCst);
+            self.has_turn = true;
+        }
         self.has_turn
     }
 
     fn release(&mut self) {
         self.hold(0);
         if std::mem::take(&mut self.has_turn) {
-            IS_TURN_TAKEN.store(false, SeqCst);
+            TURNS_TAKEN.fetch_sub(1, SeqCst);
         }
     }
 
     fn abandon(&mut self, held_bytes: usize, needed_bytes: usize) -> ! {
-        LOST_BYTES.fetch_add(held_bytes, SeqCst);
+        let lost_bytes = LOST_BYTES.fetch_add(held_bytes, SeqCst) + held_bytes;
+        let abandoned_count = ABANDONED.fetch_add(1, SeqCst) + 1;
+        // More than one piece can lose, so that one statement alone never causes a restart.
+        let bearable_bytes = LIMIT_BYTES.load(SeqCst) / 4 * 5;
+        if lost_bytes > bearable_bytes || abandoned_count >= MAX_ABANDONED {
+            TOO_MUCH_ABANDONED.set(()).ok();
+        }
         self.release();
+        self.permit = None;
         if let Some(abandoned) = self.abandoned.take() {
             abandoned.send(needed_bytes).ok();
         }
         loop {
             std::thread::park();
         }
+    }
+}
+
+/// What [`TURN_PROGRESS`] was when waiting work last saw it change, and when that was.
+#[derive(Default)]
+struct TurnWatch(Option<(usize, Instant)>);
+
+impl TurnWatch {
+    /// The first counts as progress, so the others start waiting anew.
+    fn is_first_to_see_no_progress(&mut self) -> bool {
+        let progress = TURN_PROGRESS.load(SeqCst);
+        self.0.take_if(|(seen, _)| *seen != progress);
+        let (_, since) = self.0.get_or_insert((progress, Instant::now()));
+        since.elapsed() >= IDLE_TURN_PATIENCE
+            && TURN_PROGRESS.compare_exchange(progress, progress + 1, SeqCst, SeqCst).is_ok()
     }
 }
 

@@ -7,7 +7,7 @@ use arrow::datatypes::DataType;
 use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle, planning};
 use crossdock_plan::{Assignment, FileFormat, Origin, TableColumn, TableFiles, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_resources::{AbortOnDropHandle, spawn};
+use crossdock_resources::{AbortOnDropHandle, blocking_with_permit, spawn};
 use crossdock_sql::{
     Bound, ColumnStatistics, Context, ReadRights, Table, TableStatistics, View, ast, identifier,
 };
@@ -21,7 +21,7 @@ use crate::statement::PrivateTable;
 use crate::table_builder::TableBuilder;
 use crate::tables::{Insertion, check_columns_read, columns_added_since};
 use crate::view_rights::reads_of;
-use crate::{Column, Rows, Session, Statement, audit, blocking, system};
+use crate::{Column, Rows, Session, Statement, audit, system};
 
 /// Counting those that views read.
 pub(crate) const MAX_TABLES: usize = 1000;
@@ -411,8 +411,7 @@ impl Session {
             }
             let (database, user, name) = (self.database.clone(), self.user.clone(), name.name.clone());
             let turn = SYSTEM_TABLES_AT_ONCE.acquire().await;
-            return blocking(move || {
-                let _turn = turn;
+            return blocking_with_permit(Box::new(turn), move || {
                 Ok(system::table(&name, &database, &user)?.map(Table::Rows))
             })
             .await;

@@ -2,16 +2,20 @@
 
 use std::hint::black_box;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use crossdock_protocol::ErrorKind;
-use crossdock_resources::{blocking, limit_blocking_work};
+use crossdock_resources::{blocking, blocking_with_permit, limit_blocking_work, too_much_abandoned};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 #[global_allocator]
 static ALLOCATOR: crossdock_worker::Allocator = crossdock_worker::Allocator;
 
 const MIB: usize = 1 << 20;
 const LIMIT_BYTES: usize = 128 * MIB;
+const PATIENCE: Duration = Duration::from_secs(120);
 
 async fn a_crowd_takes_turns() {
     static HELD_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -25,6 +29,15 @@ async fn a_crowd_takes_turns() {
     let crowd: Vec<_> = (0..12).map(|_| blocking(hold)).collect();
     for work in crowd {
         assert!(work.await.unwrap() <= 2 * LIMIT_BYTES);
+    }
+}
+
+/// The barrier stands for a lock. The third to allocate must wait for the turn, which the second has.
+async fn work_with_the_turn_may_wait_for_work_without() {
+    let barrier = Arc::new(Barrier::new(3));
+    let hold = move || Ok((black_box(vec![1_u8; 100 * MIB]), barrier.wait()).0.len());
+    for work in [(); 3].map(|()| blocking(hold.clone())) {
+        assert_eq!(timeout(PATIENCE, work).await.unwrap().unwrap(), 100 * MIB);
     }
 }
 
@@ -42,6 +55,17 @@ async fn runaway_work_fails_alone() {
     assert_eq!(blocking(|| Ok(black_box(vec![1_u8; 50 * MIB]).len())).await.unwrap(), 50 * MIB);
 }
 
+async fn repeated_runaways_keep_no_permit_and_ask_for_a_restart() {
+    static ONE_AT_A_TIME: Semaphore = Semaphore::const_new(1);
+    assert!(timeout(Duration::ZERO, too_much_abandoned()).await.is_err());
+    for _ in 0..32 {
+        let permit = timeout(PATIENCE, ONE_AT_A_TIME.acquire()).await.unwrap();
+        let work = blocking_with_permit(Box::new(permit), || Ok(black_box(vec![0_u8; 1 << 40]).len()));
+        assert_eq!(work.await.unwrap_err().kind, ErrorKind::OutOfMemory);
+    }
+    timeout(PATIENCE, too_much_abandoned()).await.unwrap();
+}
+
 #[test]
 fn blocking_work_keeps_to_its_limit() {
     limit_blocking_work(LIMIT_BYTES);
@@ -49,7 +73,9 @@ fn blocking_work_keeps_to_its_limit() {
     let runtime = Box::leak(Box::new(tokio::runtime::Runtime::new().unwrap()));
     runtime.block_on(async {
         a_crowd_takes_turns().await;
+        work_with_the_turn_may_wait_for_work_without().await;
         only_what_is_held_counts().await;
         runaway_work_fails_alone().await;
+        repeated_runaways_keep_no_permit_and_ask_for_a_restart().await;
     });
 }

@@ -15,11 +15,17 @@ use crate::number::Number;
 pub const NUMERIC_SUM: &str = "numeric.sum";
 
 /// What the digits of a usual total take, as a number or as text.
-const BYTES_PER_TOTAL: usize = 48;
+const USUAL_BYTES: usize = 48;
+
+/// What a total takes beyond that. A digit of its text stands for over three bits.
+fn excess_bytes(total: &Number) -> usize {
+    (total.units.bits() as usize / 3).max(total.scale as usize).saturating_sub(USUAL_BYTES)
+}
 
 #[derive(Default)]
 pub(super) struct NumericSum {
     totals: Vec<Option<Number>>,
+    excess_bytes: usize,
 }
 
 impl Function for NumericSum {
@@ -41,8 +47,11 @@ impl Function for NumericSum {
         let mut terms = Number::all_of(&inputs[0])?;
         for_each_row(groups, filter, |row, group| {
             if let Some(term) = terms[row].take() {
-                let total = self.totals[group].as_ref().map(|total| total.plus(&term));
-                self.totals[group] = Some(total.unwrap_or(term));
+                let earlier = self.totals[group].as_ref();
+                self.excess_bytes -= earlier.map_or(0, excess_bytes);
+                let total = earlier.map(|earlier| earlier.plus(&term)).unwrap_or(term);
+                self.excess_bytes += excess_bytes(&total);
+                self.totals[group] = Some(total);
             }
         });
         Ok(())
@@ -62,14 +71,15 @@ impl Function for NumericSum {
     }
 
     fn clear(&mut self) {
-        self.totals = Vec::new();
+        *self = Self::default();
     }
 
     fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.totals) + self.totals.capacity() * BYTES_PER_TOTAL
+        capacity_bytes(&self.totals) + self.totals.capacity() * USUAL_BYTES + self.excess_bytes
     }
 
     fn variable_bytes(&self, groups: Range<usize>) -> usize {
-        groups.len() * BYTES_PER_TOTAL
+        let totals = if self.excess_bytes == 0 { &[] } else { &self.totals[groups.clone()] };
+        groups.len() * USUAL_BYTES + totals.iter().flatten().map(excess_bytes).sum::<usize>()
     }
 }

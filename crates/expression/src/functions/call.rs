@@ -71,7 +71,11 @@ impl Call {
                 converted.map(|(value, parameter)| value.map(|array| cast(array, parameter.data_type())));
             let converted = converted.collect::<Result<_>>()?;
             match &self.overload.kernel {
-                Kernel::Own(kernel) => Ok(Value { array: self.run(*kernel, converted, rows)?, constant }),
+                Kernel::Own(kernel) => {
+                    let array = self.run(*kernel, converted, rows)?;
+                    room.take(growth::measured_bytes(name, &array), name)?;
+                    Ok(Value { array, constant })
+                }
                 Kernel::Library(library) => self.run_borrowed(library, converted, rows, constant),
                 Kernel::None => Err(ErrorKind::Internal.with(format!("{name} is not a scalar function"))),
             }

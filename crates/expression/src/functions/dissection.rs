@@ -119,18 +119,26 @@ impl Dissection {
 impl Step {
     /// Where the part ends, if it and the rest match `span`.
     fn end(&mut self, text: &str, span: &Range<usize>) -> Result<usize> {
-        let mut ends = self.part.forwards.stops(text, span, |_| false)?;
-        if let [first, _, ..] = ends[..] {
-            let starts = self.rest.stops(text, &(first..span.end), |_| false)?;
-            ends.retain(|end| starts.binary_search_by(|start| end.cmp(start)).is_ok());
-        }
-        Ok(*if self.part.is_lazy { ends.first() } else { ends.last() }.unwrap_or(&span.end))
+        let (mut ends, mut first) = (Places::after(span.start), None);
+        let last = self.part.forwards.last_stop(text, span, false, |end| {
+            first.get_or_insert(end);
+            ends.insert(end);
+            true
+        })?;
+        let end = match first {
+            Some(first) if Some(first) != last => {
+                let is_greedy = !self.part.is_lazy;
+                self.rest.last_stop(text, &(first..span.end), is_greedy, |start| ends.contains(start))?
+            }
+            only => only,
+        };
+        Ok(end.unwrap_or(span.end))
     }
 }
 
 impl Part {
     fn matches(&mut self, text: &str, span: &Range<usize>) -> Result<bool> {
-        Ok(self.forwards.stops(text, span, |_| false)?.last() == Some(&span.end))
+        Ok(self.forwards.last_stop(text, span, false, |_| true)? == Some(span.end))
     }
 
     /// Each time takes as much or as little as lets the later ones take the rest, and none is empty unless the text is.
@@ -143,24 +151,69 @@ impl Part {
         if span.is_empty() {
             return Ok((!self.is_lazy && self.matches(text, span)?).then_some(span.start));
         }
-        let mut starts = vec![span.start];
-        // The places from which the end was out of reach, each with the number of times that had been used up.
-        let mut dead_ends = HashMap::new();
-        while let Some(&start) = starts.last() {
-            let used = most.map_or(0, |_| starts.len());
+        let (mut starts, mut used) = (Places::after(span.start), 1);
+        starts.insert(span.start);
+        // The places from which the end was out of reach and, if times are limited, how many had been used up by then.
+        let (mut dead_ends, mut used_at) = (Places::after(span.start), HashMap::new());
+        while let Some(start) = starts.last() {
             let may_go_on = most.is_none_or(|most| used < most as usize);
-            let fits = |end: usize| {
-                end == span.end
-                    || may_go_on && end > start && dead_ends.get(&end).is_none_or(|&dead| used + 1 < dead)
-            };
-            let ends = self.forwards.stops(text, &(start..span.end), |end| self.is_lazy && fits(end))?;
-            match ends.into_iter().rfind(|&end| fits(end)) {
+            let is_worth_trying =
+                |end| !dead_ends.contains(end) || used_at.get(&end).is_some_and(|&dead| used + 1 < dead);
+            let fits = |end: usize| end == span.end || may_go_on && end > start && is_worth_trying(end);
+            match self.forwards.last_stop(text, &(start..span.end), self.is_lazy, fits)? {
                 Some(end) if end == span.end => return Ok(Some(start)),
-                Some(end) => starts.push(end),
-                None => dead_ends.extend(starts.pop().map(|start| (start, used))),
+                Some(end) => {
+                    starts.insert(end);
+                    used += 1;
+                }
+                None => {
+                    starts.remove(start);
+                    dead_ends.insert(start);
+                    used_at.extend(most.map(|_| (start, used)));
+                    used -= 1;
+                }
             }
         }
         Ok(None)
+    }
+}
+
+/// A set of places in a text. Each takes one bit, because a part may be able to end at every byte of a long text.
+struct Places {
+    origin: usize,
+    /// The last is never zero.
+    words: Vec<u64>,
+}
+
+impl Places {
+    fn after(origin: usize) -> Self {
+        Self { origin, words: Vec::new() }
+    }
+
+    fn word_and_bit(&self, place: usize) -> (usize, u64) {
+        ((place - self.origin) / 64, 1 << ((place - self.origin) % 64))
+    }
+
+    fn contains(&self, place: usize) -> bool {
+        let (word, bit) = self.word_and_bit(place);
+        self.words.get(word).is_some_and(|word| word & bit != 0)
+    }
+
+    fn last(&self) -> Option<usize> {
+        let bit = self.words.last()?.ilog2() as usize;
+        Some(self.origin + (self.words.len() - 1) * 64 + bit)
+    }
+
+    fn insert(&mut self, place: usize) {
+        let (word, bit) = self.word_and_bit(place);
+        self.words.resize(self.words.len().max(word + 1), 0);
+        self.words[word] |= bit;
+    }
+
+    fn remove(&mut self, place: usize) {
+        let (word, bit) = self.word_and_bit(place);
+        self.words[word] &= !bit;
+        while self.words.pop_if(|word| *word == 0).is_some() {}
     }
 }
 
@@ -264,35 +317,50 @@ struct Scanner {
 }
 
 impl Scanner {
-    /// The places in the order in which they are reached, up to one that `is_enough`.
-    fn stops(
+    /// The last place reached that `fits`, or the first if `one_is_enough`. `fits` may be asked twice about a place.
+    fn last_stop(
         &mut self,
         text: &str,
         span: &Range<usize>,
-        is_enough: impl Fn(usize) -> bool,
-    ) -> Result<Vec<usize>> {
+        one_is_enough: bool,
+        mut fits: impl FnMut(usize) -> bool,
+    ) -> Result<Option<usize>> {
+        let mut last = None;
+        self.scan(text, span, |at| {
+            last = fits(at).then_some(at).or(last);
+            one_is_enough && last.is_some()
+        })?;
+        Ok(last)
+    }
+
+    /// Goes through the places until one `is_enough`. If the DFA gives up, it begins again.
+    fn scan(
+        &mut self,
+        text: &str,
+        span: &Range<usize>,
+        mut is_enough: impl FnMut(usize) -> bool,
+    ) -> Result<()> {
         let is_backwards = self.nfa.is_reverse();
         if let Some((dfa, cache)) = self.dfa.as_deref_mut().filter(|_| span.len() < MAX_UNCHECKED_BYTES) {
             stop::check()?;
             let input = Input::new(text).range(span.clone()).anchored(Anchored::Yes);
-            if let Some(stops) = stops_by_dfa(dfa, cache, &input, &is_enough) {
-                return Ok(stops);
+            if scan_by_dfa(dfa, cache, &input, &mut is_enough).is_some() {
+                return Ok(());
             }
         }
-        let (mut stops, mut pending, mut next) = (Vec::new(), vec![self.nfa.start_anchored()], Vec::new());
+        let (mut pending, mut next) = (vec![self.nfa.start_anchored()], Vec::new());
         for (at, byte) in places(text.as_bytes(), span.clone(), is_backwards) {
             self.steps += 1;
             if self.steps.is_multiple_of(BYTES_BETWEEN_CHECKS) {
                 stop::check()?;
             }
             let is_match = self.step(&mut pending, &mut next, byte, text.as_bytes(), at);
-            stops.extend(is_match.then_some(at));
-            if next.is_empty() || is_match && is_enough(at) {
+            if is_match && is_enough(at) || next.is_empty() {
                 break;
             }
             std::mem::swap(&mut pending, &mut next);
         }
-        Ok(stops)
+        Ok(())
     }
 
     /// Takes the `pending` states over `byte` to the `next`, and says whether there is a match before that byte.
@@ -325,33 +393,30 @@ impl Scanner {
 }
 
 /// `None` if the DFA cannot tell. It reports a match once it has seen the byte that follows.
-fn stops_by_dfa(
+fn scan_by_dfa(
     dfa: &DFA,
     cache: &mut Cache,
     input: &Input,
-    is_enough: &impl Fn(usize) -> bool,
-) -> Option<Vec<usize>> {
+    is_enough: &mut impl FnMut(usize) -> bool,
+) -> Option<()> {
     let is_backwards = dfa.get_nfa().is_reverse();
     let start = if is_backwards {
         dfa.start_state_reverse(cache, input)
     } else {
         dfa.start_state_forward(cache, input)
     };
-    let (mut state, mut stops) = (start.ok()?, Vec::new());
+    let mut state = start.ok()?;
     for (at, byte) in places(input.haystack(), input.get_range(), is_backwards) {
         let next = match byte {
             Some(byte) => dfa.next_state(cache, state, byte),
             None => dfa.next_eoi_state(cache, state),
         };
         state = next.ok().filter(|next| !next.is_quit())?;
-        if state.is_match() {
-            stops.push(at);
-        }
-        if state.is_dead() || state.is_match() && is_enough(at) {
+        if state.is_match() && is_enough(at) || state.is_dead() {
             break;
         }
     }
-    Some(stops)
+    Some(())
 }
 
 /// Each place in `span`, with the byte that comes next in that direction.

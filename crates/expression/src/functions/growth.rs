@@ -1,7 +1,7 @@
 //! Bounds the size of a function's result from its arguments, so that one that is too large is
 //! refused before it is allocated.
 
-use arrow::array::{Array, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type, IntervalMonthDayNanoType};
 use crossdock_plan::Extension;
 use crossdock_protocol::Result;
@@ -21,6 +21,9 @@ const FEW_ARGUMENTS: usize = 16;
 
 /// No batch holds this much, but its rows may share a constant or a dictionary's strings, and a function copies each.
 const SHARED_STRING_BYTES: i128 = 4 << 20;
+
+/// An exact number of 38 digits, and its place in a column. Only what a longer one adds is counted.
+const USUAL_NUMBER_BYTES: usize = 56;
 
 /// Usually zero for functions whose results are no larger than their arguments.
 pub(super) fn result_bytes(
@@ -101,7 +104,16 @@ pub(super) fn result_bytes(
     Ok(usize::try_from(bytes).unwrap_or(usize::MAX))
 }
 
-/// The same for most functions that make or take arrays. `None` for any other.
+/// For results that are counted once they are made, because their size is hard to foresee and has a small bound.
+pub(super) fn measured_bytes(function: &str, result: &ArrayRef) -> usize {
+    match function.starts_with("numeric.") {
+        true => variable_bytes(&Value::column(result.clone()), 0)
+            .saturating_sub(result.len() * USUAL_NUMBER_BYTES),
+        false => 0,
+    }
+}
+
+/// The same as [`result_bytes`] for most functions that make or take arrays. `None` for any other.
 fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Option<i128>> {
     let total = |bytes: &dyn Fn(usize) -> i128| total(rows, bytes);
     Ok(Some(match (function, arguments) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, MAX_INLINE_VIEW_LEN};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, MAX_INLINE_VIEW_LEN};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use crossdock_plan::{Expression, ExpressionKind, Literal};
@@ -35,10 +35,16 @@ pub(crate) fn constants_of_list(list: &Expression) -> Option<ArrayRef> {
     cast(&ScalarValue::iter_to_array(constants).ok()?, &needle.data_type).ok()
 }
 
+/// `None` unless it holds text or bytes.
+fn as_bytes(array: &ArrayRef) -> Option<BinaryViewArray> {
+    let text = array.as_string_view_opt().map(|text| text.clone().to_binary_view());
+    text.or_else(|| array.as_binary_view_opt().cloned())
+}
+
 pub struct ValueSet {
     /// The bits of fixed-width values, and the views of strings that are short enough to be one.
     words: HashSet<u128>,
-    long_strings: HashSet<Box<str>>,
+    long_strings: HashSet<Box<[u8]>>,
     has_null: bool,
 }
 
@@ -46,7 +52,7 @@ impl ValueSet {
     /// False for types whose equality is not that of their bytes.
     fn can_hold(data_type: &DataType) -> bool {
         (data_type.is_primitive() && !matches!(data_type, DataType::Interval(_)))
-            || *data_type == DataType::Utf8View
+            || matches!(data_type, DataType::Utf8View | DataType::BinaryView)
     }
 
     pub fn new(data_type: &DataType, values: &ArrayRef) -> Result<Self> {
@@ -54,8 +60,9 @@ impl ValueSet {
         let has_null = values.null_count() > 0;
         let mut set = Self { words: HashSet::new(), long_strings: HashSet::new(), has_null };
         let (data, width) = (values.to_data(), data_type.primitive_width().unwrap_or(0));
+        let strings = as_bytes(&values);
         for row in (0..values.len()).filter(|&row| values.is_valid(row)) {
-            match values.as_string_view_opt() {
+            match &strings {
                 Some(text) if text.value(row).len() > MAX_INLINE_VIEW_LEN as usize => {
                     _ = set.long_strings.insert(text.value(row).into())
                 }
@@ -73,7 +80,7 @@ impl ValueSet {
 
     pub fn contains(&self, array: &ArrayRef) -> Result<ArrayRef> {
         let array = crossdock_keys::normalize(array);
-        let found = match (array.as_string_view_opt(), array.data_type().primitive_width()) {
+        let found = match (as_bytes(&array), array.data_type().primitive_width()) {
             (Some(text), _) => BooleanBuffer::collect_bool(text.len(), |row| match text.views()[row] {
                 view if view as u32 <= MAX_INLINE_VIEW_LEN => self.words.contains(&view),
                 _ => self.long_strings.contains(text.value(row)),

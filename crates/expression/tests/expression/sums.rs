@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array, UInt32Array};
+use arrow::array::{
+    ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array, StringViewArray, UInt32Array,
+};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
-use crossdock_expression::aggregate::Accumulators;
+use crossdock_expression::aggregate::{Accumulators, NUMERIC_SUM};
 use crossdock_plan::{AggregateCall, Expression};
 use crossdock_protocol::{ErrorKind, Result};
 use num_bigint::BigInt;
@@ -83,6 +85,24 @@ fn a_float_sum_is_the_exact_sum_rounded_once() {
         assert_eq!(float("sum", &[&values], random).unwrap().to_bits(), expected.to_bits(), "{values:?}");
         assert_eq!(float("avg", &[&values], random).unwrap(), expected / values.len() as f64);
     }
+}
+
+#[test]
+fn long_exact_totals_are_counted_at_their_size() {
+    let call = AggregateCall {
+        function: NUMERIC_SUM.into(),
+        arguments: vec![Expression::column(0, DataType::Utf8View)],
+        filter: None,
+        distinct: false,
+        order: vec![],
+        data_type: DataType::Utf8View,
+    };
+    let mut totals = Accumulators::new(&[call], &[]).unwrap();
+    totals.grow(1000);
+    let terms = Arc::new(StringViewArray::from(vec!["7".repeat(350); 1000]));
+    totals.update(0, &[terms], &Vec::from_iter(0..1000), None).unwrap();
+    assert!(totals.memory_bytes() >= 1000 * 350);
+    assert!(totals.groups_within(0..1000, 100 * 350).len() <= 100);
 }
 
 #[test]

@@ -283,8 +283,11 @@ pub fn evaluate(constant: &Expression) -> Result<ScalarValue> {
     if let Some(value) = constant.as_literal() {
         return Ok(value.clone());
     }
-    let values = Evaluator::new(constant)?.evaluate(&batch_of(&schema_of([]), Vec::new(), 1)?)?;
-    Ok(ScalarValue::try_from_array(&values, 0)?)
+    crossdock_expression::only_value(Evaluator::new(constant)?.evaluate(&batch_of(
+        &schema_of([]),
+        Vec::new(),
+        1,
+    )?)?)
 }
 
 pub fn is_constant(value: &Expression) -> bool {
