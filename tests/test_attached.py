@@ -104,6 +104,17 @@ def test_what_we_write_there_is_read_by_its_owners(start_cluster, warehouse, the
     wait_until(lambda: theirs.list_tables("reports") == [], "the table of the failed write to be gone")
 
 
+def test_its_tables_have_no_padding_in_a_char_and_no_row_in_a_numbered_struct(start_cluster, warehouse, theirs):
+    cluster = start_cluster()
+    warehouse.attach(cluster)
+    cluster.query("CREATE TABLE lake.sales.codes (code char(3))")
+    theirs.load_table("sales.codes").append(pa.table({"code": ["DE "]}))
+    assert cluster.query("SELECT code || '|' FROM lake.sales.codes WHERE code = 'DE'") == [("DE|",)]
+    pairs = pa.table({"pair": [{"c0": 1}]})
+    theirs.create_table("sales.pairs", pairs.schema).append(pairs)
+    assert cluster.query("SELECT (pair).c0 FROM lake.sales.pairs") == [(1,)]
+
+
 def test_writers_that_race_all_land_once(start_cluster, open_gate, theirs):
     cluster, gate = start_cluster(), open_gate()
     gate.attach(cluster)

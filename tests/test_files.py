@@ -341,3 +341,14 @@ def test_an_export_shows_only_the_winners_files_and_a_failed_one_shows_none(star
         with pytest.raises(psycopg.errors.DivisionByZero):
             connection.execute(f"COPY (SELECT 1 / (200000 - i) AS n FROM generate_series(1, 200000) g(i)) TO '{root}/failed'")
     wait_until(lambda: all(key.startswith("out/part-") for key in bucket.keys()), "the other attempts' files to be deleted")
+
+
+@pytest.mark.parametrize("kind, content", [
+    ("parquet", {"code": ["ab "], "loose": ["ab "], "note": ["ab "]}), ("csv", 'code,loose,note\n"ab ","ab ","ab "\n'),
+    ("json", '{"code": "ab ", "loose": "ab ", "note": "ab "}\n')])
+def test_padding_does_not_count_in_a_column_of_files_that_is_declared_as_char(cluster, folder, kind, content):
+    write(folder / f"country=DE%20/codes.{kind}", content)
+    cluster.query(f"CREATE EXTERNAL TABLE padded_{kind} (code char(4), loose bpchar, note varchar, country char(3)) LOCATION '{folder}'")
+    found = cluster.query(f"SELECT * FROM padded_{kind} WHERE code = 'ab' AND loose = 'ab' AND note = code AND country = 'DE'")
+    assert found == [("ab  ", "ab ", "ab ", "DE ")]
+    cluster.query(f"DROP TABLE padded_{kind}")

@@ -2,6 +2,7 @@
 
 What their operators and functions give is held by the files in crates/sql/tests/logic.
 """
+import json
 import uuid
 
 import psycopg
@@ -11,6 +12,7 @@ import pytest
 from psycopg.types.json import Jsonb
 
 from harness import Reference, check_answer
+from harness.clients import flight
 from lake.files import catalog_of
 
 KEY = uuid.UUID("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11")
@@ -187,6 +189,20 @@ def test_padding_that_another_program_stored_counts_for_nothing(cluster):
     assert cluster.query("SELECT code || '|' FROM shared_codes") == [("FR|",)]
 
 
+@pytest.mark.parametrize("kind", ["TABLE", "MATERIALIZED VIEW"])
+def test_a_copy_keeps_the_chars_in_arrays_and_rows(cluster, kind):
+    name = f"nested_chars_{len(kind)}"
+    cluster.query(f"CREATE {kind} {name} AS SELECT '{{a}}'::char(2)[] AS codes, ROW('b'::char(2), 1) AS pair")
+    assert cluster.query(f"SELECT codes, codes[1] = 'a  ', pair::text FROM {name}") == [(["a "], True, '("b ",1)')]
+    assert catalog_of(cluster).load_table(f"public.{name}").scan().to_arrow()["codes"].to_pylist() == [["a"]]
+
+
+def test_a_bpchar_column_does_not_become_text_with_its_padding(cluster):
+    cluster.query("CREATE TABLE blank_padded AS SELECT 'a '::bpchar AS code")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="cannot be changed"):
+        cluster.query("ALTER TABLE blank_padded ALTER code TYPE text")
+
+
 def test_a_char_column_is_planned_as_text_is(cluster):
     def plan(name, kind):
         cluster.query(f"CREATE TABLE {name} (code {kind}, flag {kind})")
@@ -202,3 +218,51 @@ def test_a_stored_struct_whose_members_are_numbered_is_not_taken_for_a_row(clust
     pq.write_table(pa.table({"pair": [{"c0": 1, "c1": 2}]}), tmp_path / "pairs.parquet")
     cluster.load("pairs_named_as_rows", tmp_path)
     assert cluster.query("SELECT to_json(pair)::text, (pair).c1, pair = (1, 2) FROM pairs_named_as_rows") == [('{"c0":1,"c1":2}', 2, True)]
+
+
+def test_a_numbered_struct_is_no_row_however_its_column_was_made(cluster):
+    pair, catalog = pa.struct({"c0": pa.int32(), "c1": pa.int32()}), catalog_of(cluster)
+    table = catalog.create_table("public.numbered", pa.schema({"created": pair}))
+    table.update_schema().union_by_name(pa.schema({"evolved": pair})).commit()
+    cluster.query("INSERT INTO numbered VALUES ((1, 2), (3, 4))")
+    assert cluster.query("SELECT (created).c0, (evolved).c0 FROM numbered") == [(1, 3)]
+
+
+def test_a_row_that_an_earlier_version_stored_is_still_a_row(start_cluster):
+    """It named the members `c0` and `c1`, and marked no struct as being more than that."""
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS id, {'c0': 1, 'c1': 'a'} AS pair, ARRAY[{'c0': {'c0': 2}}] AS nested")
+    cluster.coordinator.kill()
+    for path in (cluster.stores[0].dir / "objects/tables").rglob("*.json"):
+        metadata = json.loads(path.read_text())
+        del metadata["crossdock-crc32"]
+        metadata["properties"] = {key: value for key, value in metadata["properties"].items() if "numbered-struct" not in key}
+        path.write_text(json.dumps(metadata))
+    table = catalog_of(cluster.restore()).load_table("public.t")
+    table.update_schema().union_by_name(pa.schema({"new": pa.struct({"c0": pa.int32()})})).commit()
+    cluster.query("ALTER TABLE t RENAME pair TO renamed; ALTER TABLE t RENAME renamed TO pair")
+    cluster.query("INSERT INTO t VALUES (2, (3, 'b'), NULL, ROW(4)); UPDATE t SET id = id + 1")
+    assert cluster.query("SELECT pair::text, (pair).f1, nested::text, (new).c0 FROM t ORDER BY id") == [
+        ("(1,a)", 1, '{"(\\"(2)\\")"}', None), ("(3,b)", 3, None, 4)]
+
+
+def test_flight_numbers_the_members_of_a_row(cluster):
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT ROW(1, ROW('a')) AS pair")
+        assert cursor.fetch_arrow_table()["pair"].to_pylist() == [{"c0": 1, "c1": {"c0": "a"}}]
+
+
+@pytest.mark.parametrize("zone, shown, formatted", [
+    ("'gmt'", "GMT", "GMT +00"), ("'Etc/UTC'", "Etc/UTC", "UTC +00"), ("'utc+3'", "UTC+3", "UTC -03"), ("'+03:30'", "+03:30", " -03:30"),
+    ("0", "<+00>-00", "+00 +00"), ("-3.5", "<-03:30>+03:30", "-03:30 -03:30"), ("'<+03>-3'", "<+03>-3", "+03 +03")])
+def test_a_fixed_zone_keeps_its_name(cluster, zone, shown, formatted):
+    with cluster.connect() as connection:
+        connection.execute(f"SET TIME ZONE {zone}")
+        assert connection.execute("SELECT current_setting('TimeZone'), to_char(now(), 'TZ OF')").fetchone() == (shown, formatted)
+
+
+def test_a_cast_to_name_cuts_unless_the_catalog_is_searched(cluster):
+    name = "long_" * 15
+    cluster.query(f"CREATE TABLE {name} AS SELECT 1 AS id")
+    assert cluster.query(f"SELECT '{name}'::name, (-1)::oid") == [(name[:63], 2**32 - 1)]
+    assert cluster.value(f"SELECT count(*) FROM pg_class WHERE relname = '{name}'::name AND relname = ANY('{{{name}}}'::name[])") == 1

@@ -9,7 +9,6 @@ Wrong answer. Fixed.
 **Fix.** A row's members are named like `c0:f1`, as those of a table's row already were. Asking that all members be named for their
 places was not enough, since files have such structs.
 
-**Cost.** Flight SQL and exported files show the new names. A row value that an earlier version stored is now the struct that its
-table's schema says it is, with the members `c0`, `c1` and so on.
+**Cost.** Tables and exported files have the new names. [Rows that earlier versions stored](stored-row-becomes-a-struct.md) keep the old ones.
 
 **Test.** `tests/test_types.py::test_a_stored_struct_whose_members_are_numbered_is_not_taken_for_a_row`, and `crates/sql/tests/logic/extensions.slt`

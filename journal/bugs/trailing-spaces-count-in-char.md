@@ -13,11 +13,10 @@ those of `text`. A mix of lengths is PostgreSQL's `bpchar`. It keeps its type an
 The first fix left the values as text, and guessed from the finished plan which of them had been a `char(n)`. It lost the type in one
 construct after another, could not tell `text` from `varchar`, and made `name` and `name::text` two grouping keys.
 
-Other programs may store the padding. Once one has added rows, and in an attached catalog, the column is trimmed as it is read.
+Other programs may store the padding, which [a scan drops](other-tools-write-jsonb-and-char-as-given.md).
 Columns that earlier versions made are text, since nothing recorded how they were declared.
 
 **Cost.** A `char(n)` now comes to clients padded. A table property for each column of `char(n)` (`crossdock.char-length.ID`), and of `varchar`
 or `bpchar` (`crossdock.type.ID`). A statement that has both a `char` and a `varchar` is bound twice. A `bpchar` is slower to group than text.
-No file is skipped by a column that is trimmed as it is read. The property `crossdock.chars-may-be-padded` marks such a table.
 
 **Test.** `tests/test_types.py::test_trailing_spaces_do_not_count_in_a_char_column` and the five after it, and `crates/sql/tests/logic/text.slt`

@@ -11,7 +11,7 @@ use iceberg::spec::{NestedField, NestedFieldRef, TableMetadata, UnboundPartition
 use crate::fit::widens;
 use crate::layout::{
     NewColumn, built, changing, children_of, extension_of, name_mapping, schema_of, type_property_names,
-    varchar_property, with_name_mapping,
+    varchar_property, with_name_mapping, with_structs_marked,
 };
 use crate::types::{from_iceberg, to_iceberg};
 
@@ -100,10 +100,11 @@ impl TableChange {
         }
         let known = name_mapping(&metadata)?;
         let schema = schema_of(fields, metadata.current_schema().identifier_field_ids().collect())?;
-        let builder = changing(metadata, None)?.add_current_schema(schema);
+        let builder = changing(metadata.clone(), None)?.add_current_schema(schema);
         let changed = built(
             builder.and_then(|builder| builder.remove_properties(&removed)?.set_properties(properties)),
         )?;
+        let changed = with_structs_marked(Some(&metadata), changed)?;
         if known.is_some() { with_name_mapping(changed, known) } else { Ok(changed) }
     }
 }
@@ -141,9 +142,7 @@ fn widen(field: &mut NestedField, wider: &DataType, metadata: &TableMetadata) ->
     let stored = to_iceberg(wider, &mut 0)?;
     let new_type = from_iceberg(&stored)?;
     let old_type = match extension_of(field, metadata) {
-        Some(Extension::Json | Extension::Jsonb | Extension::Char(_)) if new_type == DataType::Utf8View => {
-            DataType::Utf8View
-        }
+        Some(Extension::Json | Extension::Jsonb) if new_type == DataType::Utf8View => DataType::Utf8View,
         Some(extension) => extension.data_type(),
         None => from_iceberg(&field.field_type)?,
     };

@@ -18,7 +18,7 @@ use serde_json::Value;
 use crate::append::new_table_folder;
 use crate::files::{Files, LARGEST_METADATA_BYTES, loose_metadata_path};
 use crate::history::Update;
-use crate::layout::{MAY_BE_PADDED, built, columns_of, creating};
+use crate::layout::{built, creating, with_structs_marked};
 use crate::names::check_name;
 use crate::root::Root;
 use crate::sweep::Chore;
@@ -104,7 +104,8 @@ impl Catalog {
             let metadata = metadata::encode(&metadata, &Value::Null)?;
             return Ok(ForeignTable { metadata_location: None, metadata, is_stored_here: true });
         }
-        self.add_foreign(&name, &folder, &metadata, &Value::Null, Vec::new()).await
+        self.add_foreign(&name, &folder, &with_structs_marked(None, metadata)?, &Value::Null, Vec::new())
+            .await
     }
 
     /// Takes over a table whose metadata is at `url`, in some location. Its files stay where they are, and are
@@ -138,7 +139,8 @@ impl Catalog {
             return Err(ErrorKind::Unsupported
                 .with("a table whose files belong to another of the cluster's cannot be registered"));
         }
-        self.add_foreign(name, &new_table_folder(), &metadata, &json, Vec::new()).await
+        let marked = with_structs_marked(None, metadata.clone())?;
+        self.add_foreign(name, &new_table_folder(), &marked, &json, Vec::new()).await
     }
 
     /// The folder that is the table's location, if that is one which we could have given it.
@@ -199,6 +201,7 @@ impl Catalog {
         );
         let metadata =
             built(updates.into_iter().try_fold(creating(empty)?, |builder, update| update.apply(builder)))?;
+        let metadata = with_structs_marked(None, metadata)?;
         let folder = self
             .own_folder(&metadata)
             .ok_or_else(|| ErrorKind::Unsupported.with("a table cannot be given a location of its own"))?;
@@ -260,24 +263,18 @@ impl Catalog {
                 .check(Some(&update.before))
                 .map_err(|error| ErrorKind::Conflict.with(error.message()))?;
         }
-        let adds_rows = commit.updates.iter().any(|change| matches!(change, TableUpdate::AddSnapshot { .. }));
-        let mut changes = commit.updates;
-        let columns = columns_of(&update.before, update.before.current_schema());
-        if adds_rows && columns.is_ok_and(|columns| columns.iter().any(|column| column.char_length.is_some()))
-        {
-            changes.push(TableUpdate::SetProperties {
-                updates: [(MAY_BE_PADDED.to_owned(), "true".to_owned())].into(),
-            });
-        }
         let after = built(
-            changes.into_iter().try_fold(update.builder(self)?, |builder, change| change.apply(builder)),
+            commit
+                .updates
+                .into_iter()
+                .try_fold(update.builder(self)?, |builder, change| change.apply(builder)),
         )?;
         if after.location() != update.before.location() {
             return Err(ErrorKind::Unsupported.with("a table cannot be moved"));
         }
         check_own_properties(&update.before, &after)?;
         check_materialized_view_keeps_its_rows(&update.before, &after)?;
-        Ok(after)
+        with_structs_marked(Some(&update.before), after)
     }
 
     fn foreign_table(&self, path: &str, metadata: Value) -> ForeignTable {
@@ -353,9 +350,7 @@ fn check_own_properties(before: &TableMetadata, after: &TableMetadata) -> Result
     let (before, after) = (before.properties(), after.properties());
     let is_own =
         |key: &&String| key.starts_with(OWN_PROPERTIES) && *key != KEEP_VERSIONS && *key != KEEP_SECONDS;
-    // To add this one is harmless, and each commit of rows does so.
-    let keys = before.keys().chain(after.keys().filter(|&key| key != MAY_BE_PADDED));
-    match keys.filter(is_own).find(|&key| before.get(key) != after.get(key)) {
+    match before.keys().chain(after.keys()).filter(is_own).find(|&key| before.get(key) != after.get(key)) {
         Some(key) => Err(ErrorKind::Forbidden.with(format!("the property {key} can be changed only by SQL"))),
         None => Ok(()),
     }

@@ -6,7 +6,8 @@ use std::time::SystemTime;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{
-    Assignment, Extension, Literal, PartitionKey, TableColumn, Transform, has_plain_numeric,
+    Assignment, Extension, Literal, PartitionKey, TableColumn, Transform, has_part, has_plain_numeric,
+    is_numbered_struct,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::clock;
@@ -23,8 +24,6 @@ use crate::types::{from_iceberg, from_literal, to_iceberg};
 
 /// The property that gives field ids to the columns of files that have none.
 const NAME_MAPPING: &str = "schema.name-mapping.default";
-/// See [`TableColumn::may_be_padded`].
-pub(crate) const MAY_BE_PADDED: &str = "crossdock.chars-may-be-padded";
 /// The metadata names every version that is kept, and is written anew by every commit.
 const USUAL_VERSIONS_KEPT: usize = 100;
 
@@ -118,6 +117,32 @@ fn scale_property_name(field_id: i32) -> String {
     format!("crossdock.derived-scale.{field_id}")
 }
 
+fn struct_property_name(field_id: i32) -> String {
+    format!("crossdock.numbered-struct.{field_id}")
+}
+
+fn has_numbered_struct(field: &NestedField) -> bool {
+    from_iceberg(&field.field_type).is_ok_and(|data_type| has_part(&data_type, &is_numbered_struct))
+}
+
+/// Earlier versions stored a row value as a struct of `c0`, `c1` and so on. So each column that comes to hold such a
+/// struct now gets a property, which says that it is no row. `before` is `None` for a new table.
+pub(crate) fn with_structs_marked(
+    before: Option<&TableMetadata>,
+    after: TableMetadata,
+) -> Result<TableMetadata> {
+    let had_one = |id: i32| {
+        let mut schemas = before.into_iter().flat_map(TableMetadata::schemas_iter);
+        schemas.any(|schema| schema.field_by_id(id).is_some_and(|field| has_numbered_struct(field)))
+    };
+    let fields = after.current_schema().as_struct().fields().iter();
+    let marks: HashMap<_, _> = fields
+        .filter(|field| has_numbered_struct(field) && !had_one(field.id))
+        .map(|field| (struct_property_name(field.id), "true".to_owned()))
+        .collect();
+    if marks.is_empty() { Ok(after) } else { built(changing(after, None)?.set_properties(marks)) }
+}
+
 /// All that [`NewColumn::type_property`] may have set.
 pub(crate) fn type_property_names(field_id: i32) -> [String; 4] {
     [type_property_name, digits_property_name, length_property_name, scale_property_name]
@@ -172,7 +197,7 @@ impl TableDefinition {
         properties.entry(KEEP_VERSIONS.to_owned()).or_insert_with(|| USUAL_VERSIONS_KEPT.to_string());
         let builder =
             TableMetadataBuilder::new(schema, spec.build(), order, location, FormatVersion::V2, properties);
-        built(Ok(creating(builder)?))
+        with_structs_marked(None, built(Ok(creating(builder)?))?)
     }
 }
 
@@ -266,7 +291,8 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
                 char_length: (metadata.properties().get(&length_property_name(field.id)))
                     .filter(|_| is_of_text(&column.data_type))
                     .and_then(|length| length.parse().ok()),
-                may_be_padded: metadata.properties().contains_key(MAY_BE_PADDED),
+                has_numbered_rows: has_part(&column.data_type, &is_numbered_struct)
+                    && !metadata.properties().contains_key(&struct_property_name(field.id)),
                 is_varchar: is_of_text(&column.data_type)
                     && metadata.properties().get(&type_property_name(field.id))
                         == Some(&Extension::Varchar.label()),

@@ -59,6 +59,9 @@ pub struct FileSet {
     pub options: BTreeMap<String, String>,
     /// Empty if they are to be inferred.
     pub columns: Vec<(String, DataType)>,
+    /// By name, those of `columns` that are declared as a `char` or a `varchar`, or as an array of one.
+    #[serde(default)]
+    pub string_types: BTreeMap<String, Extension>,
 }
 
 /// Picks one version of a table.
@@ -88,9 +91,9 @@ pub struct TableColumn {
     /// The `n` of `char(n)`, or of an array of that. Trailing spaces count for nothing there, so they need not be stored.
     #[serde(default)]
     pub char_length: Option<u64>,
-    /// Whether another program has written to the table, and may have stored a `char(n)` with trailing spaces.
+    /// Whether the [numbered structs](crate::is_numbered_struct) in it are row values that an earlier version stored.
     #[serde(default)]
-    pub may_be_padded: bool,
+    pub has_numbered_rows: bool,
     /// See [`Extension::Varchar`].
     #[serde(default)]
     pub is_varchar: bool,
@@ -131,6 +134,15 @@ impl TableColumn {
         let kind = self.char_length.map(|length| Extension::Char(Some(length)));
         kind.or(self.is_varchar.then_some(Extension::Varchar))
             .or(self.extension.filter(|kind| kind.is_string()))
+    }
+
+    /// The inverse of [`Self::string_type`], for a column of text or of arrays of it.
+    pub fn with_string_type(self, kind: Option<Extension>) -> Self {
+        match kind {
+            Some(Extension::Char(char_length @ Some(_))) => Self { char_length, ..self },
+            Some(Extension::Varchar) => Self { is_varchar: true, ..self },
+            _ => Self { extension: kind, ..self },
+        }
     }
 
     pub fn assignment(&self) -> Assignment {
@@ -185,7 +197,7 @@ impl TableColumn {
             extension: None,
             second_digits: None,
             char_length: None,
-            may_be_padded: false,
+            has_numbered_rows: false,
             is_varchar: false,
             fixed_bytes: None,
             is_required: false,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Extension {
     /// Valid JSON, as it was written.
     Json,
@@ -92,6 +92,34 @@ pub fn is_row(data_type: &DataType) -> bool {
     let is_placed =
         |(place, member): (usize, &Arc<Field>)| member.name().starts_with(&row_member_name(place, ""));
     matches!(data_type, DataType::Struct(members) if !members.is_empty() && members.iter().enumerate().all(is_placed))
+}
+
+/// The name of a member of `ROW(..)`.
+pub fn unnamed_member_name(place: usize) -> String {
+    row_member_name(place, &format!("f{}", place + 1))
+}
+
+/// Whether its members are `c0`, `c1` and so on, which is how earlier versions stored a row value.
+pub fn is_numbered_struct(data_type: &DataType) -> bool {
+    let is_numbered = |(place, member): (usize, &Arc<Field>)| *member.name() == format!("c{place}");
+    matches!(data_type, DataType::Struct(members) if !members.is_empty() && members.iter().enumerate().all(is_numbered))
+}
+
+/// The same type, with a row value for each [numbered struct](is_numbered_struct) in it.
+pub fn with_numbered_structs_as_rows(data_type: &DataType) -> DataType {
+    let restated = |field: &Arc<Field>| {
+        Field::clone(field).with_data_type(with_numbered_structs_as_rows(field.data_type()))
+    };
+    match data_type {
+        DataType::Struct(members) if is_numbered_struct(data_type) => {
+            let renamed = |(place, member)| restated(member).with_name(unnamed_member_name(place));
+            DataType::Struct(members.iter().enumerate().map(renamed).collect())
+        }
+        DataType::Struct(members) => DataType::Struct(members.iter().map(restated).collect()),
+        DataType::List(element) => DataType::List(restated(element).into()),
+        DataType::Map(entries, sorted) => DataType::Map(restated(entries).into(), *sorted),
+        _ => data_type.clone(),
+    }
 }
 
 /// What SQL calls each member of a struct. A row's are `f1`, `f2` and so on, unless it is a table's.

@@ -324,6 +324,7 @@ impl Session {
             statement_time,
             user: self.user.name.to_string(),
             time_zone: self.time_zone(),
+            zone_abbreviation: self.settings.zone_abbreviation(),
             zone_of_literals: statement.zone_of_literals.clone(),
             defaults: statement.defaults.clone(),
             search_path: self.search_path(),

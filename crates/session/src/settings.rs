@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use crossdock_coordinator::Tuning;
-use crossdock_expression::zone_label;
+use crossdock_expression::{zone_abbreviation, zone_label, zone_spelling};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 
@@ -119,6 +119,10 @@ impl Settings {
     /// As a timestamp's type spells it.
     pub fn time_zone(&self) -> Option<String> {
         zone_label(self.get("TimeZone"))
+    }
+
+    pub fn zone_abbreviation(&self) -> Option<String> {
+        zone_abbreviation(self.get("TimeZone"))
     }
 
     pub fn tuning(&self) -> Tuning {
@@ -356,13 +360,16 @@ fn zone_name(value: &str) -> Option<String> {
         let (hours, minutes) = rest.split('\'').next()?.split_once(':')?;
         Some(hours.parse::<f64>().ok()? + (minutes.parse::<f64>().ok()? / 60.0).copysign(hours.parse().ok()?))
     });
-    let Some(hours) = interval.or_else(|| value.parse().ok()) else {
-        return zone_label(value)
-            .map(|label| if label.starts_with(['+', '-']) { value.to_uppercase() } else { label });
+    let Some(hours) = interval.or_else(|| value.parse().ok()) else { return zone_spelling(value) };
+    let offset = match (hours.abs() * 60.0).round() as u32 {
+        minutes if minutes % 60 == 0 => format!("{:02}", minutes / 60),
+        minutes => format!("{:02}:{:02}", minutes / 60, minutes % 60),
     };
-    let minutes = (hours.abs() * 60.0).round() as u32;
-    let name = format!("GMT{}{:02}:{:02}", if hours > 0.0 { '-' } else { '+' }, minutes / 60, minutes % 60);
-    zone_label(&name).map(|label| if minutes == 0 { label } else { name })
+    zone_spelling(&if hours < 0.0 {
+        format!("<-{offset}>+{offset}")
+    } else {
+        format!("<+{offset}>-{offset}")
+    })
 }
 
 /// The names in a search path, which may be quoted. `None` if it is malformed.

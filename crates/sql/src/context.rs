@@ -35,6 +35,8 @@ pub struct Context {
     pub search_path: Vec<String>,
     /// As `crossdock_expression::zone_label` spells it. `None` stands for UTC.
     pub time_zone: Option<String>,
+    /// See `crossdock_expression::zone_abbreviation`.
+    pub zone_abbreviation: Option<String>,
     /// For stored SQL, the zone in which its author's literals are read. `None` stands for `time_zone`.
     pub zone_of_literals: Option<String>,
     /// For `INSERT`: what the result's columns are converted to.

@@ -5,8 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
-use crossdock_plan::{FileSet, Origin, TableRef};
+use crossdock_plan::{Extension, FileSet, Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use sqlparser::ast::{self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, Value};
 
@@ -46,10 +45,10 @@ pub(crate) fn table_of_call(
     let patterns: Vec<_> = patterns.ok_or_else(usage)?;
     let mut options: BTreeMap<_, _> = options.iter().map(option).collect::<Option<_>>().ok_or_else(usage)?;
     options.extend(format.map(|format| ("format".to_owned(), format.to_owned())));
-    let columns =
-        options.remove("columns").map(|text| declared_columns(&text)).transpose()?.unwrap_or_default();
-    let name = patterns[0].clone();
-    let origin = Origin::Files(Arc::new(FileSet { patterns, options, columns }));
+    let (name, declared) = (patterns[0].clone(), options.remove("columns"));
+    let mut files = FileSet { patterns, options, columns: Vec::new(), string_types: BTreeMap::new() };
+    declared.map_or(Ok(()), |text| declare_columns(&mut files, &text))?;
+    let origin = Origin::Files(Arc::new(files));
     Ok(Some(TableRef { origin, schema: function, name, version: None }))
 }
 
@@ -82,7 +81,7 @@ pub(crate) fn literal(expression: &Expr) -> Option<String> {
     }
 }
 
-fn declared_columns(text: &str) -> Result<Vec<(String, DataType)>> {
+fn declare_columns(files: &mut FileSet, text: &str) -> Result<()> {
     let invalid = || {
         ErrorKind::InvalidArgument
             .with("columns must be names with their types, as in 'id bigint, note text'")
@@ -92,15 +91,21 @@ fn declared_columns(text: &str) -> Result<Vec<(String, DataType)>> {
         return Err(invalid());
     };
     let ast::Statement::CreateTable(table) = &**statement else { return Err(invalid()) };
-    let mut columns = Vec::new();
     for column in &table.columns {
         let name = identifier(&column.name);
-        if !column.options.is_empty() || columns.iter().any(|(other, _)| *other == name) {
+        if !column.options.is_empty() || files.columns.iter().any(|(other, _)| *other == name) {
             return Err(invalid());
         }
         // The types are part of the table's name, which must be the same in any session's time zone.
         let declared = crate::typing::zone::within(None, || data_type(&column.data_type));
-        columns.push((name, declared.map_err(|error| Error { position: None, ..error })?));
+        let declared = declared.map_err(|error| Error { position: None, ..error })?;
+        match crate::string_type(&column.data_type) {
+            Some(Extension::Char(None)) if !declared.is_string() => {
+                return Err(ErrorKind::Unsupported.with("an array of bpchar in a file is not supported"));
+            }
+            kind => files.string_types.extend(kind.map(|kind| (name.clone(), kind))),
+        }
+        files.columns.push((name, declared));
     }
-    Ok(columns)
+    Ok(())
 }

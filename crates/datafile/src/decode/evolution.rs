@@ -12,6 +12,8 @@ use crossdock_plan::TableColumn;
 use crossdock_protocol::Result;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
+use crate::write::without_padding;
+
 use super::converted;
 use crate::calendar::LegacyCalendar;
 
@@ -146,6 +148,7 @@ pub fn widens(from: &DataType, to: &DataType) -> bool {
 /// The values of a column that the file does not have.
 pub(crate) fn defaults(column: &TableColumn, rows: usize) -> Result<ArrayRef> {
     match &column.initial_default {
+        Some(value) if column.drops_padding() => Ok(without_padding(&value.0.to_array_of_size(rows)?)),
         Some(value) => Ok(value.0.to_array_of_size(rows)?),
         None => Ok(new_null_array(&column.data_type, rows)),
     }

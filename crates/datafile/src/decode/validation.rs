@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryViewArray, StringViewArray};
+use arrow::array::{ArrayRef, AsArray, BinaryViewArray, Scalar, StringViewArray};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::DataType;
 use crossdock_expression::{cast, shown};
@@ -25,18 +25,21 @@ impl Footer {
     /// Whether the values of `field` must go through [`validated`] to become those of `column`.
     pub(crate) fn needs_validation(&self, field: usize, column: &TableColumn) -> bool {
         // Statements write checksums and field ids. Other tools leave out the first, and earlier loads the second.
-        let is_unchecked = || self.checksums.is_none() || self.field_id(field).is_none();
+        // A column without an id may be declared as anything, whoever wrote the file.
+        let is_unchecked =
+            || self.checksums.is_none() || self.field_id(field).is_none() || column.field_id < 0;
         match column.extension {
             Some(Extension::Uuid) => *self.fields()[field].data_type() == DataType::BinaryView,
             Some(Extension::Json | Extension::Jsonb) => is_unchecked(),
-            Some(Extension::Char(_) | Extension::Varchar) => false,
-            None => column.folder_value().is_some() || column.drops_padding() && is_unchecked(),
+            Some(Extension::Char(_) | Extension::Varchar) | None => {
+                column.folder_value().is_some() || column.drops_padding() && is_unchecked()
+            }
         }
     }
 }
 
 pub(super) fn validated(values: ArrayRef, column: &TableColumn) -> Result<ArrayRef> {
-    let Some(extension) = column.extension else {
+    let Some(extension) = column.extension.filter(|extension| !extension.is_string()) else {
         let values = if column.drops_padding() { without_padding(&values) } else { values };
         return check_against_folder(&values, column).map(|()| values);
     };
@@ -69,8 +72,11 @@ fn parsed_uuids(values: &ArrayRef) -> Result<ArrayRef> {
 
 /// Filters skip a file by its folder's value. If a query showed another value, a filter for that would miss its row.
 pub(crate) fn check_against_folder(values: &ArrayRef, column: &TableColumn) -> Result<()> {
-    let Some(expected) = column.folder_value() else { return Ok(()) };
-    let differences = distinct(values, &expected.to_scalar()?)?;
+    if column.folder_value().is_none() {
+        return Ok(());
+    }
+    let expected = super::defaults(column, 1)?;
+    let differences = distinct(values, &Scalar::new(&expected))?;
     let Some(row) = differences.values().set_indices().next() else { return Ok(()) };
     let text = |value: &ArrayRef| -> Result<_> {
         Ok(shown(value)?.iter().flatten().next().unwrap_or("null").to_owned())
@@ -79,7 +85,7 @@ pub(crate) fn check_against_folder(values: &ArrayRef, column: &TableColumn) -> R
         "column \"{}\" is {:.200} in the file, and {} by its folder",
         column.name,
         text(&values.slice(row, 1))?,
-        text(&expected.to_array()?)?
+        text(&expected)?
     );
     Err(ErrorKind::BadFile.with(message).with_hint("To ignore the folders, give hive_partitioning => false."))
 }

@@ -135,10 +135,10 @@ impl Scanner {
             let conversion =
                 if column.is_inferred { Conversion::Inferred } else { Conversion::Declared { zone } };
             let values = match self.format.csv {
-                Some(_) => conversion.of_text(&texts, &column.data_type),
+                Some(_) => conversion.of_text(&texts, &column.sql_type()),
                 None => conversion.of_json(&texts, &column),
             };
-            let mut values = values.map_err(|error| {
+            let mut values = values.and_then(|values| crate::write::as_stored(&values, &column)).map_err(|error| {
                 let hint = "Types are inferred from the first rows. To choose them, give columns => 'name type, ...'.";
                 error.context(format_args!("column \"{}\"", column.name)).with_hint(hint)
             })?;

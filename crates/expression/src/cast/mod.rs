@@ -31,8 +31,8 @@ pub use growth::{cast_bytes, parsing_bytes};
 pub use moment_text::{write_date, write_timestamp};
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
 pub use text::shown;
-pub use zone::zone_label;
 pub(crate) use zone::{Zone, offset_text};
+pub use zone::{zone_abbreviation, zone_label, zone_spelling};
 
 use crate::kernels::out_of_range;
 use crate::kernels::temporal::{DAY_MICROSECONDS, interval_of_microseconds};

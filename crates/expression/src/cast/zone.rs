@@ -67,6 +67,30 @@ pub fn zone_label(name: &str) -> Option<String> {
     })
 }
 
+/// How `SHOW` spells a session's zone. `None` if there is no such zone.
+pub fn zone_spelling(name: &str) -> Option<String> {
+    zone_label(name)?;
+    Some(match Zone::place_or_offset(name)? {
+        Zone::Place(place) => place.name().to_owned(),
+        Zone::Fixed(_) => name.to_uppercase(),
+    })
+}
+
+/// What `TZ` gives in a session's zone, if its [label](zone_label) does not tell.
+pub fn zone_abbreviation(name: &str) -> Option<String> {
+    match Zone::place_or_offset(name)? {
+        Zone::Place(Tz::GMT | Tz::Etc__GMT) => Some("GMT".to_owned()),
+        Zone::Place(_) => None,
+        Zone::Fixed(_) => Some(abbreviation_and_offset(name).0.to_uppercase()),
+    }
+}
+
+/// The two parts of a POSIX zone, such as `UTC+2` or `<+03>-03`.
+fn abbreviation_and_offset(name: &str) -> (&str, &str) {
+    let letters = name.bytes().take_while(u8::is_ascii_alphabetic).count();
+    name.strip_prefix('<').and_then(|rest| rest.split_once('>')).unwrap_or(name.split_at(letters))
+}
+
 impl Zone {
     pub const UTC: Self = Self::Fixed(0);
 
@@ -129,7 +153,7 @@ impl Zone {
         if let Some(place) = name.parse().ok().or_else(in_any_case) {
             return Some(Self::Place(place));
         }
-        let offset = name.trim_start_matches(|letter: char| letter.is_ascii_alphabetic());
+        let (_, offset) = abbreviation_and_offset(name);
         let (hours, minutes) = offset.split_once(':').unwrap_or((offset, "0"));
         let minutes = minutes.parse::<u8>().ok().filter(|&minutes| minutes < 60)?;
         let minutes = i64::from(hours.parse::<i8>().ok()?).abs() * 60 + i64::from(minutes);

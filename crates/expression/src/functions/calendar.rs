@@ -208,8 +208,11 @@ pub(super) fn named_zone(name: &str) -> Result<Zone> {
 
 fn age(arguments: &Arguments) -> Result<ArrayRef> {
     let [end, start] = [0, 1].map(|index| local_times(arguments, index));
+    let [last, first] = [0, 1].map(|index| arguments.read::<TimestampMicrosecondType>(index));
     arguments.map::<IntervalMonthDayNanoType>(|row| {
-        let (earlier, later) = (start(row).min(end(row)), start(row).max(end(row)));
+        // In an hour that clocks repeat, the later instant may show the earlier time.
+        let is_negative = last(row) < first(row);
+        let (earlier, later) = if is_negative { (end(row), start(row)) } else { (start(row), end(row)) };
         let (from, to) = (date_of(earlier)?, date_of(later)?);
         let mut months = (to.year() - from.year()) * 12 + to.month() as i32 - from.month() as i32;
         let mut rest = (i64::from(to.day()) - i64::from(from.day())) * DAY_MICROSECONDS
@@ -220,7 +223,7 @@ fn age(arguments: &Arguments) -> Result<ArrayRef> {
             rest += i64::from(from.num_days_in_month()) * DAY_MICROSECONDS;
         }
         let age = IntervalMonthDayNano { months, ..interval_of_microseconds(rest) };
-        Ok(if end(row) < start(row) { age.wrapping_neg() } else { age })
+        Ok(if is_negative { age.wrapping_neg() } else { age })
     })
 }
 

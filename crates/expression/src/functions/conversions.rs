@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::Arguments;
 use super::calendar::with_second_digits;
@@ -18,6 +18,10 @@ use crate::kernels::decimal::has_enough_digits;
 pub const AS_VARCHAR: &str = "cast.varchar";
 /// The same for `char(length)`, as text without its padding.
 pub const AS_CHAR: &str = "cast.char";
+/// `(value)`: a cast of text to `name`, or to an array of that.
+pub const AS_NAME: &str = "cast.name";
+/// `(value)`: a cast of a `bigint` to `oid`, or to an array of that.
+pub const AS_OID: &str = "cast.oid";
 /// `(value)`: the same with text for each `char` and `varchar` in it, which keeps its trailing spaces.
 pub const WITH_PADDING: &str = "cast.with_padding";
 /// `(value, digits)`: rounds the seconds of the times in an array.
@@ -27,6 +31,7 @@ pub const AS_NUMERIC: &str = "cast.numeric";
 
 /// A number with more digits than this is not a printed double, so all of them are meant.
 const MAX_DOUBLE_DIGITS: usize = 17;
+const MAX_NAME_BYTES: usize = 63;
 
 pub(super) fn all() -> Vec<Function> {
     const SAME: Returns = Returns::SameAs(0);
@@ -39,6 +44,8 @@ pub(super) fn all() -> Vec<Function> {
             AS_CHAR,
             [overload(&[Any, Integer], SAME, |texts| modify(texts, |texts, most| cut(texts, most, &[' '])))],
         ),
+        builtin(AS_NAME, [overload(&[Any], SAME, |texts| for_elements(texts, &names))]),
+        builtin(AS_OID, [overload(&[Any], SAME, |numbers| for_elements(numbers, &oids))]),
         builtin(
             WITH_SECOND_DIGITS,
             [overload(&[Any, Integer], SAME, |times| {
@@ -57,13 +64,32 @@ pub(super) fn all() -> Vec<Function> {
 
 /// Applies a type's modifier to values, or to the elements of arrays.
 fn modify(arguments: &Arguments, apply: fn(&ArrayRef, usize) -> Result<ArrayRef>) -> Result<ArrayRef> {
+    let modifier = arguments.read::<Int64Type>(1)(0) as usize;
+    for_elements(arguments, &|values| apply(values, modifier))
+}
+
+fn for_elements(arguments: &Arguments, apply: &dyn Fn(&ArrayRef) -> Result<ArrayRef>) -> Result<ArrayRef> {
     fn elements(values: &ArrayRef, apply: &dyn Fn(&ArrayRef) -> Result<ArrayRef>) -> Result<ArrayRef> {
         let Some(lists) = values.as_list_opt::<i32>() else { return apply(values) };
         let (field, offsets, values, nulls) = lists.clone().into_parts();
         Ok(Arc::new(ListArray::try_new(field, offsets, elements(&values, apply)?, nulls)?))
     }
-    let modifier = arguments.read::<Int64Type>(1)(0) as usize;
-    elements(&arguments.values[0].clone().into_array(arguments.rows)?, &|values| apply(values, modifier))
+    elements(&arguments.values[0].clone().into_array(arguments.rows)?, apply)
+}
+
+fn names(texts: &ArrayRef) -> Result<ArrayRef> {
+    let texts = texts.as_string_view().iter();
+    let kept = texts.map(|text| text.map(|text| &text[..text.floor_char_boundary(MAX_NAME_BYTES)]));
+    Ok(Arc::new(kept.collect::<StringViewArray>()))
+}
+
+/// An `oid` has 32 bits and no sign, and takes those of a negative `integer` as they are.
+fn oids(numbers: &ArrayRef) -> Result<ArrayRef> {
+    let oid = |number: i64| match u32::try_from(number).or(i32::try_from(number).map(i32::cast_unsigned)) {
+        Ok(oid) => Ok(i64::from(oid)),
+        Err(_) => Err(ErrorKind::OutOfRange.with("OID out of range")),
+    };
+    Ok(Arc::new(numbers.as_primitive::<Int64Type>().try_unary::<_, Int64Type, _>(oid)?))
 }
 
 fn cut(texts: &ArrayRef, characters: usize, padding: &[char]) -> Result<ArrayRef> {

@@ -19,6 +19,9 @@ use crate::cast::cast;
 use crate::cast::{Zone, offset_text};
 use crate::kernels::temporal::{DAY_MICROSECONDS, INTERVAL};
 
+/// `(moment, template, abbreviation)`: `to_char`, in a zone whose abbreviation the moment's type does not tell.
+pub const TO_CHAR_IN_FIXED_ZONE: &str = "to_char.in_fixed_zone";
+
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
 
 pub(super) const MONTHS: [&str; 12] = [
@@ -65,6 +68,7 @@ pub(super) fn all() -> Vec<Function> {
                 overload(&[Float, Text], TEXT, number_format::format),
             ],
         ),
+        builtin(TO_CHAR_IN_FIXED_ZONE, [overload(&[Timestamp, Text, Text], TEXT, format_timestamps)]),
         builtin(
             "to_number",
             [overload(&[Text, Text], Returns::Computed(number_format::parsed_type), number_format::parse)],
@@ -103,6 +107,8 @@ pub(super) fn all() -> Vec<Function> {
 
 pub(super) enum Token<'a> {
     Letter(char),
+    /// `FX`, which asks for a stricter reading.
+    Exact,
     /// `spelling` shows the case wanted for a word, and `ordinal` that for a suffix such as "nd".
     Code {
         code: &'static str,
@@ -148,8 +154,10 @@ pub(super) fn tokens(mut template: &str) -> Result<Vec<Token<'_>>> {
                 tokens.push(Token::Letter(escaped));
                 template = &template[escaped.len_utf8()..];
             }
-            // It asks for a stricter reading, which changes the meaning of no text that passes.
-            ('F', Some('X')) | ('f', Some('x')) if !quoted => template = &template[1..],
+            ('F', Some('X')) | ('f', Some('x')) if !quoted => {
+                tokens.push(Token::Exact);
+                template = &template[1..];
+            }
             _ => tokens.push(Token::Letter(letter)),
         }
     }
@@ -157,7 +165,7 @@ pub(super) fn tokens(mut template: &str) -> Result<Vec<Token<'_>>> {
 }
 
 /// A moment, or an interval, which has no `date` and may have any number of hours.
-struct Parts {
+struct Parts<'a> {
     date: Option<NaiveDate>,
     year: i64,
     month: i64,
@@ -165,9 +173,11 @@ struct Parts {
     microseconds: i64,
     /// With the instant, for a timestamp that has one.
     zone: Option<(Zone, i64)>,
+    /// Overrules that of `zone`.
+    abbreviation: Option<&'a str>,
 }
 
-impl Parts {
+impl Parts<'_> {
     fn offset_seconds(&self) -> i64 {
         self.zone.map_or(0, |(zone, instant)| (zone.local(instant) - instant) / 1_000_000)
     }
@@ -229,6 +239,7 @@ impl Parts {
             _ if self.date.is_none() => return None,
             "OF" => return Some(offset_text(self.offset_seconds() / 60 * 60)),
             "TZH" => return Some(offset_text(self.offset_seconds())[..3].to_owned()),
+            _ if let Some(abbreviation) = self.abbreviation => abbreviation,
             _ => {
                 return Some(
                     self.zone.map_or_else(String::new, |(zone, instant)| zone.abbreviation(instant)),
@@ -241,6 +252,7 @@ impl Parts {
         for token in tokens {
             match *token {
                 Token::Letter(letter) => text.push(letter),
+                Token::Exact => {}
                 Token::Code { code: "OF", padded: false, .. } => {
                     let offset = self.word("OF")?;
                     text.extend([&offset[..1], offset[1..].strip_prefix('0').unwrap_or(&offset[1..])]);
@@ -294,7 +306,7 @@ pub(super) fn ordinal_suffix(number: i64) -> &'static str {
     }
 }
 
-fn format(arguments: &Arguments, parts: impl Fn(usize) -> Result<Parts>) -> Result<ArrayRef> {
+fn format<'a>(arguments: &Arguments, parts: impl Fn(usize) -> Result<Parts<'a>>) -> Result<ArrayRef> {
     let (template, mut templates) = (arguments.text(1), Compiled::new());
 
     arguments.map_text(|row, text| {
@@ -311,6 +323,7 @@ fn format_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
     let value = arguments.read::<TimestampMicrosecondType>(0);
     let data_type = arguments.values[0].data_type();
     let zone = matches!(data_type, DataType::Timestamp(_, Some(_))).then(|| Zone::of(data_type));
+    let abbreviation = (arguments.values.len() > 2).then(|| arguments.text(2));
     format(arguments, |row| {
         let local = zone.map_or(value(row), |zone| zone.local(value(row)));
         let date = date_of(local)?;
@@ -322,6 +335,7 @@ fn format_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
             day,
             microseconds: local - midnight(date),
             zone: zone.map(|zone| (zone, value(row))),
+            abbreviation: abbreviation.as_ref().map(|text| text(row)),
         })
     })
 }
@@ -336,6 +350,7 @@ fn format_intervals(arguments: &Arguments) -> Result<ArrayRef> {
         Ok(Parts {
             date: None,
             zone: None,
+            abbreviation: None,
             year: months / 12,
             month: months % 12,
             day: interval.days.into(),

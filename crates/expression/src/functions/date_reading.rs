@@ -39,8 +39,7 @@ fn readable_tokens(template: &str) -> Result<Vec<Token<'_>>> {
             return Err(ErrorKind::Unsupported.with(format!("reading the field \"{code}\" is not supported")));
         }
     }
-    if template.match_indices(['F', 'f']).any(|(at, _)| at > 0 && template[at + 1..].starts_with(['X', 'x']))
-    {
+    if tokens.iter().skip(1).any(|token| matches!(token, Token::Exact)) {
         return Err(ErrorKind::Unsupported.with("FX is supported only at the start of a template"));
     }
     if has(&tokens, &["IYYY", "IYY", "IY", "I", "IW", "ID"])
@@ -85,6 +84,8 @@ impl Reading {
         for (position, token) in tokens.iter().enumerate() {
             let Some(next) = text.chars().next() else { break };
             match *token {
+                // It changes the meaning of no text that passes.
+                Token::Exact => {}
                 Token::Letter(letter) if is_separator(letter) && is_separator(next) => text = &text[1..],
                 Token::Letter(letter) if is_separator(letter) || spare > 0 => spare -= 1,
                 Token::Letter(_) => text = &text[next.len_utf8()..],

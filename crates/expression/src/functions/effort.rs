@@ -40,7 +40,10 @@ fn comparisons(function: &str, arguments: &[Value], rows: usize) -> usize {
     let count = match (function, arguments) {
         ("levenshtein", [left, right]) => pairs(left, right),
         ("btrim" | "ltrim" | "rtrim", [text, set]) => pairs(text, set) / TRIMMED_AT_ONCE,
-        ("to_char" | "to_date" | "to_timestamp" | "to_number", [_, template]) => {
+        (
+            "to_char" | super::TO_CHAR_IN_FIXED_ZONE | "to_date" | "to_timestamp" | "to_number",
+            [_, template, ..],
+        ) => {
             total(if template.constant { 1 } else { rows }, &|row| length(template, row))
                 * TEMPLATE_BYTE_STEPS
         }

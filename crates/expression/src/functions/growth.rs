@@ -86,7 +86,15 @@ pub(super) fn result_bytes(
         ("json.elements" | "json.keys" | "json.values", _) => all_arguments() * ELEMENT_BYTES,
         ("translate" | "similar_to_escape" | "quote_literal" | "quote_ident", _) => all_arguments() * 2,
         (
-            "concat" | "to_char" | "overlay" | "make_array" | "struct" | "map" | "json.concat" | "json.set",
+            "concat"
+            | "to_char"
+            | super::TO_CHAR_IN_FIXED_ZONE
+            | "overlay"
+            | "make_array"
+            | "struct"
+            | "map"
+            | "json.concat"
+            | "json.set",
             _,
         ) => all_arguments(),
         ("extension", _) if !matches!(Extension::of(result), Some(Extension::Char(_))) => 0,

@@ -7,7 +7,7 @@ use arrow::buffer::OffsetBuffer;
 use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field};
 use arrow::row::{RowConverter, SortField};
-use crossdock_plan::{Extension, map_of, map_parts, row_member_name};
+use crossdock_plan::{Extension, map_of, map_parts, unnamed_member_name};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -41,7 +41,7 @@ pub(super) fn all() -> Vec<Function> {
 /// A row's members are named for their places. The binder gives a struct's members their own names.
 fn row_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
     let member = |(place, data_type): (usize, &DataType)| {
-        Field::new(row_member_name(place, &format!("f{}", place + 1)), data_type.clone(), true)
+        Field::new(unnamed_member_name(place), data_type.clone(), true)
     };
     DataType::Struct(types.iter().enumerate().map(member).collect())
 }

@@ -10,7 +10,7 @@ use arrow_flight::{FlightData, SchemaAsIpc};
 use arrow_ipc::CompressionType;
 use arrow_ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, IpcWriteOptions};
 use crossdock_coordinator::Allowance;
-use crossdock_plan::{Extension, batch_of};
+use crossdock_plan::{Extension, batch_of, is_row, unnamed_member_name};
 use crossdock_protocol::Result;
 use crossdock_session::{Column, Rows, blocking};
 use futures::stream::{self, BoxStream};
@@ -135,7 +135,16 @@ fn portable(data_type: &DataType) -> DataType {
         DataType::Dictionary(_, values) => portable(values),
         DataType::List(element) => DataType::List(field(element)),
         DataType::Map(entries, sorted) => DataType::Map(field(entries), *sorted),
-        DataType::Struct(fields) => DataType::Struct(fields.iter().map(field).collect()),
+        DataType::Struct(members) => {
+            // Clients know the members of `ROW(..)` as `c0`, `c1` and so on.
+            let member = |(place, member): (usize, &FieldRef)| match field(member) {
+                unnamed if is_row(data_type) && *unnamed.name() == unnamed_member_name(place) => {
+                    Arc::new(Field::clone(&unnamed).with_name(format!("c{place}")))
+                }
+                named => named,
+            };
+            DataType::Struct(members.iter().enumerate().map(member).collect())
+        }
         other => other.clone(),
     }
 }

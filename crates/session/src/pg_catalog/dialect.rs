@@ -136,11 +136,12 @@ fn catalog_type(data_type: &DataType) -> Option<CatalogType> {
     Some(match name.as_str() {
         "regclass" | "regnamespace" | "regtype" => CatalogType::Reference(name),
         "regproc" => CatalogType::Function,
-        "oid" | "int8" => CatalogType::Plain(DataType::BigInt(None)),
+        "oid" | "name" => CatalogType::Plain(data_type.clone()),
+        "int8" => CatalogType::Plain(DataType::BigInt(None)),
         "int4" => CatalogType::Plain(DataType::Integer(None)),
         "int2" => CatalogType::Plain(DataType::SmallInt(None)),
         "bool" => CatalogType::Plain(DataType::Boolean),
-        "char" | "name" | "text" => CatalogType::Plain(DataType::Text),
+        "char" | "text" => CatalogType::Plain(DataType::Text),
         "varchar" => CatalogType::Plain(DataType::Varchar(None)),
         _ => return None,
     })
@@ -149,10 +150,16 @@ fn catalog_type(data_type: &DataType) -> Option<CatalogType> {
 fn is_text(expression: &Expr) -> bool {
     match expression {
         Expr::Value(literal) => !matches!(literal.value, Value::Number(..)),
-        Expr::Cast { data_type, .. } => matches!(data_type, DataType::Text | DataType::Varchar(_)),
+        Expr::Cast { data_type, .. } => {
+            matches!(data_type, DataType::Text | DataType::Varchar(_)) || is_name(data_type)
+        }
         Expr::Nested(inner) => is_text(inner),
         _ => false,
     }
+}
+
+fn is_name(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Custom(name, _) if local_name(name).as_deref() == Some("name"))
 }
 
 #[derive(Default)]
@@ -191,6 +198,15 @@ impl Expander {
                 return self
                     .substitute(&functions::expression("unnest($1)"), &arguments(&call.args))
                     .map(Some);
+            }
+            // The catalog's names may be longer than PostgreSQL's, so none that may be compared with them is cut.
+            Expr::Cast { data_type, .. } if self.sees_catalog_columns && is_name(data_type) => {
+                *data_type = DataType::Text;
+            }
+            Expr::Cast {
+                data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)), ..
+            } if self.sees_catalog_columns && is_name(element) => {
+                **element = DataType::Text;
             }
             Expr::Cast { expr, data_type, .. } => match catalog_type(data_type) {
                 Some(CatalogType::Plain(plain)) => *data_type = plain,

@@ -160,7 +160,7 @@ impl Session {
         let columns = found.column_names.into_iter().zip(found.column_types).zip(found.declarations);
         let columns = columns.map(|((name, data_type), declared)| NewColumn {
             has_derived_scale: has_part(&data_type, &DataType::is_decimal),
-            ..new_column(name, data_type, declared.string_type)
+            ..new_column(name, declared.type_with_chars.unwrap_or(data_type), declared.string_type)
         });
         Ok(TableDefinition { columns: columns.collect(), ..TableDefinition::default() })
     }

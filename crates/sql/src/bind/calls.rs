@@ -234,12 +234,23 @@ impl Binder<'_> {
                     scalar::null(&typing::TEXT),
                 ))
             }
+            ("to_char", [_, template])
+                if let Some(abbreviation) = &self.context.zone_abbreviation
+                    && typing::untyped_text(template)
+                        .is_none_or(|text| text.to_lowercase().contains("tz")) =>
+            {
+                let call = scalar_call(name, arguments)?;
+                let DataType::Timestamp(_, Some(_)) = call.operands[0].data_type else { return Ok(call) };
+                let operands = call.operands.into_iter().chain([scalar::text(abbreviation)]).collect();
+                Ok(scalar::call(crossdock_expression::TO_CHAR_IN_FIXED_ZONE, operands, call.data_type))
+            }
             ("age", [since]) => {
                 let midnight = scalar::cast(scalar::cast(self.now(), &DataType::Date32), &typing::TIMESTAMP);
                 scalar_call(name, vec![midnight, since.clone()])
             }
             (_, [value]) if let Some(data_type) = typing::names::by_internal_name(name) => {
-                typing::convert(value.clone(), &data_type).map(typing::settled)
+                let converted = typing::settled(typing::convert(value.clone(), &data_type)?);
+                Ok(super::casts::within_range(converted, name))
             }
             ("timestamptz", [day, time]) if day.data_type == DataType::Date32 => typing::convert(
                 operators::binary(day.clone(), BinaryOperator::Add, time.clone())?,

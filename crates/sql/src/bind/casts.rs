@@ -1,13 +1,14 @@
 //! Casts, and the literals that are written with a type.
 
 use arrow::datatypes::DataType;
-use crossdock_expression::{AS_CHAR, AS_NUMERIC, AS_VARCHAR, WITH_SECOND_DIGITS};
+use crossdock_expression::{AS_CHAR, AS_NAME, AS_NUMERIC, AS_OID, AS_VARCHAR, WITH_SECOND_DIGITS};
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension};
 use crossdock_protocol::Result;
 use sqlparser::ast::{self, ArrayElemTypeDef, DateTimeField, ExactNumberInfo};
 
 use super::{Binder, unsupported};
 use crate::exact::PLAIN_SCALE;
+use crate::references::name_parts;
 use crate::tree::{Scalar, scalar};
 use crate::typing::calls::scalar_call;
 use crate::typing::{self, INTERVAL, arrays, literals, names, operators, strings};
@@ -181,6 +182,9 @@ fn with_modifier(value: Expression, name: &ast::DataType) -> Result<Expression> 
         Array(ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _)) => {
             with_modifier(value, element)
         }
+        ast::DataType::Custom(name, _) => {
+            Ok(within_range(value, &name_parts(name).pop().unwrap_or_default()))
+        }
         _ if let Some(length) = names::varchar_length(name) => modified(AS_VARCHAR, length),
         _ if let Some(length) = names::char_length(name) => modified(AS_CHAR, length),
         Timestamp(digits, _) | Time(digits, _) | Interval { precision: digits, fields: None }
@@ -192,6 +196,17 @@ fn with_modifier(value: Expression, name: &ast::DataType) -> Result<Expression> 
         _ if has_modifier(name) => Err(unsupported(format!("a cast to {name} here"))),
         _ => Ok(value),
     }
+}
+
+/// `name` and `oid` hold less than the types that stand for them. `type_name` is as in PostgreSQL's catalog.
+pub fn within_range(value: Expression, type_name: &str) -> Expression {
+    let function = match type_name {
+        "name" => AS_NAME,
+        "oid" => AS_OID,
+        _ => return value,
+    };
+    let data_type = value.data_type.clone();
+    scalar::call(function, vec![value], data_type)
 }
 
 fn has_modifier(name: &ast::DataType) -> bool {

@@ -123,7 +123,6 @@ impl Binder<'_> {
         let label = known_as.map_or_else(|| name_parts(name).pop(), |table| Some(table.name.clone()));
         let TableRef { origin, schema, .. } = known_as.unwrap_or(&reference);
         let database = if let Origin::Catalog(name) = origin { name } else { DATABASE_NAME };
-        let is_attached = matches!(origin, Origin::Catalog(_));
         let schema: Arc<[String]> = [database.to_owned(), schema.clone()].into();
         let missing = || {
             ErrorKind::UndefinedTable
@@ -143,8 +142,7 @@ impl Binder<'_> {
                     statistics: statistics.clone(),
                     files: files.clone(),
                 };
-                let types: Vec<_> =
-                    columns.iter().map(|column| self.type_as_read(column, is_attached)).collect();
+                let types: Vec<_> = columns.iter().map(|column| self.type_as_read(column)).collect();
                 let output = self.tree.columns.read(Source::Table(Arc::new(table)), types);
                 let stored = self.tree.columns.values(&output.columns).into_iter().zip(columns);
                 let seen =

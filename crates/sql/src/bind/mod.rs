@@ -49,12 +49,14 @@ use scope::Level;
 const MAX_PARAMETERS: usize = u16::MAX as usize;
 
 /// What a column's type does not show, and a table that copies the column must keep.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Declaration {
     /// Whether it has decimals whose scale was not declared.
     pub has_derived_scale: bool,
-    /// The kind of `char` or `varchar` that it is.
+    /// The kind of `char` or `varchar` that it is, or that its elements are.
     pub string_type: Option<Extension>,
+    /// The type to store it as, if that has a `char` in it, where clients see text.
+    pub type_with_chars: Option<DataType>,
 }
 
 /// The tree, the names and declarations of its result's columns, and the choices made.
@@ -204,9 +206,14 @@ impl<'a> Binder<'a> {
         if wanted.is_some_and(|types| types.len() != values.len()) {
             return Err(ErrorKind::Syntax.with("INSERT must have as many expressions as target columns"));
         }
-        let declared = |&column: &Column| Declaration {
-            has_derived_scale: self.has_derived_scale(column),
-            string_type: typing::strings::kind_of(self.tree.columns.type_of(column)),
+        let declared = |&column: &Column| {
+            let data_type = self.tree.columns.type_of(column);
+            Declaration {
+                has_derived_scale: self.has_derived_scale(column),
+                string_type: strings::kind_of_elements(data_type),
+                type_with_chars: Some(strings::stored_type(data_type))
+                    .filter(|stored| crossdock_plan::has_part(stored, &typing::strings::is_char)),
+            }
         };
         let declarations = output.columns.iter().map(declared).collect();
         self.tree.root = self.tree.columns.project(output.node, values);

@@ -246,6 +246,7 @@ impl Binder<'_> {
     pub(super) fn as_from_item(&mut self, Named { output, names }: Named, table: Option<String>) -> FromItem {
         let mut node = output.node;
         let columns = self.tree.columns.separate(&mut node, output.columns);
+        self.tree.columns.from_items.extend(&columns);
         let field = |(name, value)| Field { table: table.clone(), ..Field::new(name, value) };
         FromItem {
             node,

@@ -9,7 +9,7 @@ use arrow::datatypes::DataType;
 use crossdock_plan::Extension::{self, Char, Varchar};
 use crossdock_plan::{
     Expression, ExpressionKind, TableColumn, UnaryOperator, WindowFunction, batch_of, has_part, schema_of,
-    with_strings_as,
+    with_numbered_structs_as_rows, with_strings_as,
 };
 use crossdock_protocol::Result;
 
@@ -59,12 +59,11 @@ impl Binder<'_> {
     }
 
     /// A column that is held as text is read with its type at once, which leaves nothing to remove from the plan.
-    /// That does not go for a `char(n)` that other programs may have stored with its padding.
-    pub(super) fn type_as_read(&mut self, column: &TableColumn, is_attached: bool) -> DataType {
+    pub(super) fn type_as_read(&mut self, column: &TableColumn) -> DataType {
         self.strings.shows_varchars |= has_part(&column.data_type, &is_char);
-        let is_bare = |kind: &Extension| *kind == Varchar || !(column.may_be_padded || is_attached);
-        let kind = column.string_type().filter(is_bare);
-        let kind = kind.filter(|kind| column.data_type == TEXT && is_held_as_text(&kind.data_type()));
+        let kind = column
+            .string_type()
+            .filter(|kind| column.data_type == TEXT && is_held_as_text(&kind.data_type()));
         kind.filter(|&kind| self.meets_string(kind))
             .map_or_else(|| column.data_type.clone(), Extension::data_type)
     }
@@ -73,8 +72,10 @@ impl Binder<'_> {
     pub(super) fn typed_column(&mut self, stored: Expression, column: &TableColumn) -> Expression {
         match (column.string_type(), column.extension) {
             _ if is_held_as_text(&stored.data_type) => stored,
+            _ if column.has_numbered_rows => {
+                scalar::cast(stored, &with_numbered_structs_as_rows(&column.data_type))
+            }
             (None, Some(extension)) => extensions::wrap(stored, extension),
-            (Some(kind @ Char(_)), _) => self.cast_to_string(stored, kind),
             (kind, _) => self.with_string_type(stored, kind),
         }
     }
@@ -85,9 +86,24 @@ pub fn as_stored(value: Expression) -> Expression {
     if is_held_as_text(&value.data_type) {
         return as_text(value);
     }
-    let stored =
-        with_strings_as(&value.data_type, &|kind| if kind == Varchar { TEXT } else { kind.data_type() });
+    let stored = stored_type(&value.data_type);
     scalar::cast(value, &stored)
+}
+
+/// A column can declare the length of its values or of their elements. Inside a struct, a `char` keeps its type.
+pub fn stored_type(data_type: &DataType) -> DataType {
+    match kind_of_elements(data_type) {
+        Some(Char(Some(_))) => plain_type(data_type),
+        _ => with_strings_as(data_type, &|kind| if kind == Varchar { TEXT } else { kind.data_type() }),
+    }
+}
+
+/// The kind of `char` or `varchar` that a type is, or is an array of.
+pub fn kind_of_elements(data_type: &DataType) -> Option<Extension> {
+    match data_type {
+        DataType::List(element) => kind_of_elements(element.data_type()),
+        _ => kind_of(data_type),
+    }
 }
 
 /// What a grouping key tells besides itself: the text of a `varchar`, or the `varchar` of a text. `result` is its column.

@@ -24,9 +24,13 @@ pub fn align(columns: &mut Columns, inputs: Vec<Output>, construct: &str) -> Res
     }
     let mut values = vec![Vec::new(); inputs.len()];
     for position in 0..width {
-        let unaligned = inputs
-            .iter()
-            .map(|input| literal_behind(input, position).unwrap_or(columns.value(input.columns[position])));
+        let has_char =
+            inputs.iter().any(|input| typing::strings::is_char(columns.type_of(input.columns[position])));
+        let unaligned = inputs.iter().map(|input| {
+            let column = input.columns[position];
+            let is_text = has_char && columns.from_items.contains(&column);
+            literal_behind(input, position).filter(|_| !is_text).unwrap_or(columns.value(column))
+        });
         for (row, value) in values.iter_mut().zip(typing::unify(unaligned.collect(), construct)?) {
             row.push(value);
         }

@@ -20,6 +20,8 @@ pub struct Columns {
     ordinals: ColumnSet,
     /// Those that are defined behind a barrier.
     guarded: ColumnSet,
+    /// Those that an item of `FROM` gives. PostgreSQL has taken a literal in one for `text`.
+    pub from_items: ColumnSet,
 }
 
 impl Columns {

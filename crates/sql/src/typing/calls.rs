@@ -95,6 +95,7 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
 
 /// The result has the type that it was compared as, and integers of any two widths compare as they are.
 fn null_if(value: Expression, other: &Expression) -> Result<Expression> {
+    let other = &strings::beside(&value.data_type, other.clone());
     let is_same = operators::binary(value.clone(), BinaryOperator::Equal, other.clone())?;
     let value = match (digits(&value.data_type), strings::kind_of(&value.data_type)) {
         (Some((precision, scale)), _) if other.data_type.is_decimal() => {

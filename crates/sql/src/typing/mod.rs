@@ -192,6 +192,9 @@ pub fn unify(mut values: Vec<Expression>, construct: &str) -> Result<Vec<Express
     if values.iter().any(|value| arrays::element_type(value).is_decimal()) {
         values.iter_mut().try_for_each(literals::read_as_numbers)?;
     }
+    if let Some(kind) = values.iter().find_map(|value| strings::kind_of(&value.data_type)) {
+        values = values.into_iter().map(|value| strings::beside(&kind.data_type(), value)).collect();
+    }
     let mut common = DataType::Null;
     for value in values.iter().filter(|value| !is_untyped(value)) {
         common = common_type(&common, &value.data_type).ok_or_else(|| {

@@ -10,7 +10,7 @@ use crossdock_plan::{Expression, with_strings_as};
 use crossdock_protocol::Result;
 
 use super::{TEXT, convert, extensions, is_constant, is_untyped, unify, untyped_text};
-use crate::tree::scalar;
+use crate::tree::{Scalar, scalar};
 
 /// `None` for any other type, and for `text` too.
 pub fn kind_of(data_type: &DataType) -> Option<Extension> {
@@ -39,6 +39,15 @@ pub fn without_lengths(data_type: &DataType) -> DataType {
 /// A `char` or a `varchar` as `text`. Any other value is handed back as it is.
 pub fn as_text(value: Expression) -> Expression {
     if kind_of(&value.data_type).is_some() { extensions::unwrap(value) } else { value }
+}
+
+/// A `NULL` that has come out of a subquery is `text`, which makes a difference only beside a `char` or a `varchar`.
+pub fn beside(other: &DataType, value: Expression) -> Expression {
+    if kind_of(other).is_some() && value.data_type.is_null() && !value.is_null_literal() {
+        scalar::cast(value, &TEXT)
+    } else {
+        value
+    }
 }
 
 /// A value as it is shown, with `text` for each `char` and `varchar` in it.

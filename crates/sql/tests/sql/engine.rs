@@ -41,7 +41,9 @@ impl Engine {
             ast::Statement::Query(_) => return self.answer(statement),
             ast::Statement::CreateSchema { .. } => return Ok(Answer::default()),
             ast::Statement::Set(ast::Set::SetTimeZone { value, .. }) => {
-                self.context.time_zone = zone_label(value.to_string().trim_matches('\''));
+                let name = value.to_string().replace('\'', "");
+                self.context.time_zone = zone_label(&name);
+                self.context.zone_abbreviation = crossdock_expression::zone_abbreviation(&name);
                 return Ok(Answer::default());
             }
             ast::Statement::CreateView(view) => {

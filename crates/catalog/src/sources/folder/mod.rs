@@ -185,7 +185,8 @@ impl Folder {
         let mut columns = Vec::new();
         for (name, data_type) in &named {
             let place = if is_field(name) { field_places.next() } else { other_places.next() };
-            let mut column = TableColumn::by_name(place.unwrap_or_default(), name, data_type);
+            let mut column = TableColumn::by_name(place.unwrap_or_default(), name, data_type)
+                .with_string_type(self.set.string_types.get(name).copied());
             if is_by_place && !is_field(name) {
                 column.stored_names.clear();
             }

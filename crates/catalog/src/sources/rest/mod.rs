@@ -65,7 +65,10 @@ impl AttachedCatalog {
             let (files, renewal) = self.files_of(name, &mut loaded).await?;
             let load = async {
                 let metadata = metadata::parse(&loaded.metadata)?;
-                Version::load(&files, &metadata, name.version.as_ref()).await.map(Arc::new)
+                let mut version = Version::load(&files, &metadata, name.version.as_ref()).await?;
+                // Other catalogs do not mark their structs.
+                version.columns.iter_mut().for_each(|column| column.has_numbered_rows = false);
+                Ok(Arc::new(version))
             };
             // The metadata's location would not do as a key: a table that is made again may use the same one.
             let content = xxh3_128(loaded.metadata.to_string().as_bytes());
