@@ -2,6 +2,7 @@
 import json
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -155,6 +156,29 @@ def test_a_worker_knows_of_each_commit_on_a_single_store_before_it_is_acknowledg
             cluster.coordinator.pause()
             wait_until(lambda: remembered_by(worker) >= acknowledged, "the worker to write down what it knows", timeout_s=20)
             cluster.coordinator.resume()
+
+
+def test_the_start_of_a_write_waits_for_no_witness(start_cluster):
+    """If it did, the paused worker would always count as silent by the time that the write had a task for it."""
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    [worker], sql = cluster.workers, "INSERT INTO t SELECT n FROM t LIMIT 1"
+    state = lambda: cluster.query("SELECT state FROM system.queries WHERE sql = %s AND state IN ('queued', 'running')", [sql])
+
+    def write_reaches_the_worker():
+        cluster.restore().query("INSERT INTO t VALUES (1)")
+        with cluster.connect() as connection, ThreadPoolExecutor(1) as pool:
+            worker.pause()
+            try:
+                writing = pool.submit(connection.execute, sql)
+                wait_until(state, "the write to be planned")
+                found = state()
+            finally:
+                worker.resume()
+            writing.result()
+        return found == [("running",)]
+
+    wait_until(write_reaches_the_worker, "a write to reach the paused worker")
 
 
 def emptied_but_for_an_absent_worker(start_cluster, witness_seconds, workers=1, empty_stores="wait"):

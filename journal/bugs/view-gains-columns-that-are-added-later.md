@@ -11,5 +11,6 @@ gave another number. `REFRESH` of a `SELECT *` failed. In PostgreSQL none of the
 by capturing a name, either. A table that is replaced as a whole is a new one, and all its columns are seen.
 
 **Cost.** A view's environment has a new member, `last_field_ids`. A view that has an environment without it behaves as before until it is created again.
+One that was stored as bare text keeps the columns that it has when its table is next altered.
 
 **Test.** `tests/test_stored_sql.py::test_a_view_does_not_see_a_column_that_is_added_later`

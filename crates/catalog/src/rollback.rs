@@ -61,14 +61,16 @@ impl Witnesses {
         }
     }
 
-    /// Call it once a commit is durable, and before it is acknowledged or shown to anyone.
-    pub async fn record(&self, checkpoint: Checkpoint) {
+    /// Call it once a commit is durable, and before it is acknowledged or shown to anyone. One that changes
+    /// nothing that a client can see, such as the start of a write, waits for no worker.
+    pub async fn record(&self, checkpoint: Checkpoint, is_visible: bool) {
         self.file.lock().as_ref().inspect(|file| file.write(checkpoint));
         self.latest.send_replace(checkpoint);
         let mut witnessed = self.witnessed.subscribe();
         let is_settled =
             |witnessed: &Option<u64>| witnessed.is_none_or(|revision| revision >= checkpoint.revision);
         if self.are_awaited
+            && is_visible
             && tokio::time::timeout(WITNESS_PATIENCE, witnessed.wait_for(is_settled)).await.is_err()
         {
             self.witnessed.send_replace(None);

@@ -644,7 +644,8 @@ impl Ledger {
     }
 
     async fn install(&self, root: Root) {
-        self.witnesses.record(root.checkpoint()).await;
+        let is_visible = !root.looks_like(&self.root());
+        self.witnesses.record(root.checkpoint(), is_visible).await;
         let seen = &mut *self.seen.lock();
         let kept: HashSet<_> = root.pointers().map(Arc::as_ptr).collect();
         seen.retired.retain(|pointer| pointer.strong_count() > 0);
