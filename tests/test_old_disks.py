@@ -3,6 +3,7 @@ import json
 import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -179,6 +180,37 @@ def test_the_start_of_a_write_waits_for_no_witness(start_cluster):
         return found == [("running",)]
 
     wait_until(write_reaches_the_worker, "a write to reach the paused worker")
+
+
+def test_a_write_that_finds_its_own_new_file_gone_reports_no_damage(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (n int)")
+    [worker], sql = cluster.workers, "INSERT INTO t SELECT * FROM generate_series(1, 3)"
+    state = lambda: cluster.query("SELECT state FROM system.queries WHERE sql = %s AND state IN ('queued', 'running')", [sql])
+
+    def error_of_a_write():
+        """None if the machine was so slow that the worker did not get the task, or did it again."""
+        earlier = set(cluster.restore().table_files())
+        new_files = lambda: [path for path in cluster.table_files() if path not in earlier and path.suffix == ".parquet"]
+        with cluster.connect() as connection, ThreadPoolExecutor(1) as pool:
+            worker.pause()
+            writing = pool.submit(connection.execute, sql)
+            try:
+                wait_until(state, "the write to be planned")
+                cluster.coordinator.pause()
+                worker.resume()
+                with suppress(AssertionError):
+                    wait_until(new_files, "the worker's file", timeout_s=2)
+                for path in new_files():
+                    path.unlink()
+            finally:
+                worker.resume()
+                cluster.coordinator.resume()
+            return writing.exception()
+
+    errors = []
+    wait_until(lambda: errors.append(error_of_a_write()) or errors[-1], "a write to lose its file")
+    assert errors[-1].sqlstate == "58030" and "has lost" in str(errors[-1])
 
 
 def emptied_but_for_an_absent_worker(start_cluster, witness_seconds, workers=1, empty_stores="wait"):

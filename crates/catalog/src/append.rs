@@ -231,8 +231,13 @@ impl Append {
 
     pub async fn add_written_files(&mut self, written: Vec<WrittenFile>) -> Result<()> {
         let Layout { metadata, columns, .. } = self.layout.as_ref().ok_or_else(undefined)?;
-        self.files
-            .extend(fit::describe_written(&self.catalog.shared.files, written, metadata, columns).await?);
+        let shared = &self.catalog.shared;
+        let paths = written.iter().filter_map(|file| shared.files.own_path(&file.url));
+        let paths: Vec<_> = paths.map(str::to_owned).collect();
+        match fit::describe_written(&shared.files, written, metadata, columns).await {
+            Ok(described) => self.files.extend(described),
+            Err(error) => return Err(shared.ledger.explain_by_loss(error, &paths).await),
+        }
         Ok(())
     }
 

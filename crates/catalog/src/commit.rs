@@ -124,11 +124,14 @@ impl Catalog {
         let may_expire =
             root.chores.values().filter_map(|chore| chore.expiry_in(&folder)).count() < MAX_PENDING_EXPIRIES;
         let files = &self.shared.files.noting_writes();
-        let applied = draft.apply(files, base.as_deref(), &name, writers[0].folder(), may_expire).await?;
+        let applied = draft.apply(files, base.as_deref(), &name, writers[0].folder(), may_expire).await;
         let data = draft.batches.iter().flat_map(|batch| &batch.files);
         let mut new_files = files.written_paths();
         new_files.extend(data.filter_map(|file| files.own_path(file.file_path())).map(str::to_owned));
-        Ok(Prepared { name, folder, base, applied, writers, new_files })
+        match applied {
+            Ok(applied) => Ok(Prepared { name, folder, base, applied, writers, new_files }),
+            Err(error) => Err(self.shared.ledger.explain_by_loss(error, &new_files).await),
+        }
     }
 }
 

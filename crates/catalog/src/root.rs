@@ -457,6 +457,19 @@ impl Ledger {
         Err(ErrorKind::StoreUnavailable.with("the first store keeps restarting"))
     }
 
+    /// A write reads some of its new files, at `paths`, before it commits. If that fails because a store has lost
+    /// one, nothing that was saved is damaged, and this gives the error that the commit would have given.
+    pub async fn explain_by_loss(&self, error: Error, paths: &[String]) -> Error {
+        if error.kind != ErrorKind::Corrupt || !self.may_lose_files {
+            return error;
+        }
+        match self.stores.find_loss(paths, self.root().checkpoint()).await {
+            // A successor deletes its predecessor's unfinished writes.
+            Ok(Some(loss)) => self.confirm_current().await.err().unwrap_or(loss),
+            _ => error,
+        }
+    }
+
     /// Commits a `change` after which nobody looks again for some files that have just been deleted. A disk that
     /// comes back with them then counts as behind, and loses them as it catches up.
     pub async fn commit_deletions<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {

@@ -1,0 +1,12 @@
+# A write whose new file a store has lost fails as if a table were damaged
+
+Broken promise. Fixed.
+
+**How it showed.** In the random test of a single disk that goes back, an `INSERT` once failed with XX001, "manifest ... is missing from the store".
+Nothing that had been saved was lost, and the documents promise 58030.
+
+**Cause.** Only the commit looked for lost files. Before that, a write reads its data files' footers, and sometimes its own new manifest.
+
+**Fix.** If one of those reads fails, the same look is taken.
+
+**Test.** `tests/test_old_disks.py::test_a_write_that_finds_its_own_new_file_gone_reports_no_damage`. The manifest has only the random test.
