@@ -19,8 +19,10 @@ and found more of the kind, all mended:
 - Two tasks that each needed a whole worker preempted each other for ever, if their users had older attempts elsewhere.
 
 **Cost.** On a full cluster, a user's long task can lose its work to that user's next query. The user's oldest attempt is spared if
-there is another. Large queries whose tasks take over 30 s are admitted beyond the usual four.
+there is another. In a model, eight tasks of five minutes that filled a small cluster took two to three times as long while their user
+kept sending heavy queries, and sixty took six times as long. Before, those queries had waited for them. Large queries whose tasks take over 30 s are admitted beyond the usual four.
 
 **Test.** `tests/test_worker_faults.py::test_a_users_heavy_query_gets_a_slot_beside_their_own_endless_ones`, the scripts
-`own_runaways_make_room`, `runaways_give_up_their_places` and `large_tasks_take_ever_longer_turns`, and the simulation's
+`own_runaways_make_room`, `runaways_give_up_their_places` and `large_tasks_take_ever_longer_turns`,
+`long_tasks_end_while_their_user_keeps_sending_heavy_queries`, and the simulation's
 `queries_end_beside_their_users_endless_ones_and_without_the_large_worker`.

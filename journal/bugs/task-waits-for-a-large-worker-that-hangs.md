@@ -9,4 +9,7 @@ Hang. Fixed.
 **Fix.** Once a task has stalled on a worker for longer than it would wait for a store, that worker counts as gone for it. The task runs
 alone on the largest of the others, and fails with 53200 if that is too small.
 
-**Test.** The script `only_large_worker_hangs`, and the simulation's `queries_end_beside_their_users_endless_ones_and_without_the_large_worker`.
+At first that refused a query whose store had only throttled it for that long. So if the attempt on the smaller worker stalls too and
+gets over it, the earlier stalls are forgotten.
+
+**Test.** The scripts `only_large_worker_hangs` and `only_large_worker_waits_for_a_slow_store`, and the simulation's `queries_end_beside_their_users_endless_ones_and_without_the_large_worker`.

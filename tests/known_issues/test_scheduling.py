@@ -20,8 +20,8 @@ def test_a_partly_sent_task_is_computed_again_by_a_worker_on_which_it_spills(sta
     assert error is None and sorted(numbers) == list(range(1, ROWS + 1))
 
 
-@pytest.mark.xfail(strict=True, reason="a worker that hangs keeps getting new tasks, and each then waits for a turn among endless queries")
-def test_a_query_ends_in_time_beside_endless_ones_and_a_worker_that_hangs():
+@pytest.mark.xfail(strict=True, reason="each retry waits for a turn among endless queries, so the outage never seems long")
+def test_a_query_that_needs_a_lost_store_fails_in_time_beside_endless_ones():
     command = [ROOT / "scripts/run-rust-tests", "queries_end_beside_their_users_endless_ones"]
-    replay = subprocess.run(command, env=os.environ | {"SEED": "39131"}, capture_output=True, text=True)
+    replay = subprocess.run(command, env=os.environ | {"SEED": "72029"}, capture_output=True, text=True)
     assert "no progress" not in replay.stdout

@@ -89,7 +89,7 @@ fn status_of(worker: &WorkerLoad) -> PeerStatus {
     match worker.state {
         WorkerState::Silent => PeerStatus::Silent,
         _ if !worker.health.reaches_peers => PeerStatus::Isolated,
-        WorkerState::Draining | WorkerState::CutOff => PeerStatus::Retiring,
+        WorkerState::Draining | WorkerState::CutOff | WorkerState::Hanging => PeerStatus::Retiring,
         WorkerState::Active => PeerStatus::Well,
     }
 }

@@ -34,7 +34,7 @@ const tile = worker => h("span.tile", {
 }, gauge(worker, "height"));
 
 const MEMORY_KEYS = [["resident", "Resident"], ["granted", "Granted to attempts"], ["tight", "Over 90% of its budget"]];
-const TILE_KEYS = [...MEMORY_KEYS, ["unwell", "Silent or cut off"], ["draining", "Draining"]];
+const TILE_KEYS = [...MEMORY_KEYS, ["unwell", "Silent, cut off or hanging"], ["draining", "Draining"]];
 const legend = keys => h("div.legend", keys.map(([kind, label]) => h("span", h("i", { class: kind }), label)));
 
 function byConcern(a, b) {

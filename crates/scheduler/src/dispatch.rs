@@ -167,6 +167,7 @@ impl Scheduler {
                 grant,
                 started: self.now,
                 prepaid,
+                stopped: None,
                 preempted: false,
                 warmth,
             });

@@ -236,6 +236,8 @@ named! {
         Silent = "silent",
         /// It answers, but cannot reach the stores, or the other workers.
         CutOff = "cut off",
+        /// It has had to restart again and again because attempts hung, and gets no work for a while.
+        Hanging = "hanging",
         /// It is finishing what it has.
         Draining = "draining",
     }

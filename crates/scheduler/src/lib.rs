@@ -18,8 +18,8 @@
 //! `dispatch` places the tasks of the queries that `admission` lets run, in the order that
 //! `fairness` chooses, where `pool` has room and `homes` or `affinity` has their input. `claims` places
 //! those that have had trouble. `outcomes` decides what follows an attempt, and `timers`, `stragglers`,
-//! `preemption` and `starvation` what follows from time passing. `durability` gets
-//! outputs into the store, and `recovery` has those that were lost computed again.
+//! `preemption` and `starvation` what follows from time passing. `hangs` keeps tasks from machines that keep
+//! hanging. `durability` gets outputs into the store, and `recovery` has those that were lost computed again.
 
 mod admission;
 mod affinity;
@@ -27,6 +27,7 @@ mod claims;
 mod dispatch;
 mod durability;
 mod fairness;
+mod hangs;
 mod homes;
 mod interface;
 mod outcomes;
@@ -47,8 +48,9 @@ use std::time::Instant;
 
 use admission::{Admission, Standing};
 use affinity::Affinities;
-use crossdock_protocol::{Error, QueryId, StageId, TaskId, WorkerId};
+use crossdock_protocol::{AttemptId, Error, QueryId, StageId, TaskId, WorkerId};
 use fairness::{Lane, Turns};
+use hangs::Hangs;
 use homes::{Homes, Locality};
 pub use interface::{
     AttemptCause, AttemptState, Capacity, Command, Copies, Event, Failure, Health, Output, StageSpec,
@@ -67,6 +69,7 @@ pub struct Scheduler {
     queries: BTreeMap<QueryId, Query>,
     admission: Admission,
     affinities: Affinities,
+    hangs: Hangs,
     /// Whose turn it is, in each lane.
     turns: [Turns; 2],
     /// Tasks that wait out a pause before their next attempt.
@@ -95,6 +98,7 @@ impl Scheduler {
             queries: BTreeMap::new(),
             admission: Admission::default(),
             affinities: Affinities::new(),
+            hangs: Hangs::default(),
             turns: Default::default(),
             delayed: BTreeSet::new(),
             last_staffed: now,
@@ -114,10 +118,7 @@ impl Scheduler {
         self.now = now;
         match event {
             Event::Tick => self.tick(),
-            Event::WorkerJoined(spec) => {
-                self.largest_worker = self.largest_worker.max((spec.grantable_bytes, now));
-                self.pool.add(spec, now);
-            }
+            Event::WorkerJoined(spec) => self.join(spec),
             Event::WorkerLeft(worker) => self.lose_worker(worker),
             Event::Heartbeat { worker, health } => {
                 let has_changed = self.hear(worker, health);
@@ -228,8 +229,15 @@ impl Scheduler {
     }
 
     fn stop_attempts(&mut self, task: Task) {
-        let stops = task.running.into_iter().map(|(attempt, worker)| Command::Stop { worker, attempt });
-        self.commands.extend(stops);
+        task.running.into_iter().for_each(|(attempt, worker)| self.stop(attempt, worker));
+    }
+
+    fn stop(&mut self, attempt: AttemptId, worker: WorkerId) {
+        self.pool.change(worker, |host| {
+            let running = host.attempts.iter_mut().find(|running| running.id == attempt);
+            running.map(|running| *running.stopped.get_or_insert(self.now))
+        });
+        self.commands.push(Command::Stop { worker, attempt });
     }
 
     fn fail_query(&mut self, query: QueryId, error: Error) {

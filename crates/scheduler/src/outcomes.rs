@@ -147,6 +147,7 @@ impl Scheduler {
         let task = stage.commit(winner, cpu, elapsed);
         self.stop_attempts(task);
         self.admission.note_progress(id.stage.query, self.now);
+        self.hangs.forget(&self.pool.get(worker).expect("it has just reported").spec);
         if let Some(copies) = output.copies {
             self.follow_output(id, worker, copies);
         }
@@ -159,7 +160,7 @@ impl Scheduler {
         let id = attempt.id.task;
         let task = self.queries.get_mut(&id.stage.query).and_then(|query| query.task(id));
         if let (Some(task), Some(host)) = (task, self.pool.get(worker)) {
-            task.forget_stalls_on(&host.spec);
+            task.forget_stalls_on(&host.spec, attempt.id);
         }
         if error.kind == ErrorKind::StoreUnavailable {
             if self.now - attempt.started > KNOWN_OUTAGE_FAILS_WITHIN {

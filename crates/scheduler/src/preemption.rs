@@ -16,7 +16,7 @@ use crossdock_protocol::{AttemptId, QueryId, UserId, WorkerId};
 
 use crate::fairness::Lane;
 use crate::worker::{Attempt, Claim, Grant, Need, Worker};
-use crate::{Command, Scheduler, WorkerState};
+use crate::{Scheduler, WorkerState};
 
 /// An attempt that has run this long since it was last billed is billed again. If it is in the
 /// express lane it was misjudged, and gives its slot back.
@@ -270,7 +270,7 @@ impl Scheduler {
         if let Some(task) = self.task(attempt.task) {
             task.note_preemption(attempt, now - started, now);
         }
-        self.commands.push(Command::Stop { worker, attempt });
+        self.stop(attempt, worker);
     }
 
     pub(crate) fn active_workers(&self) -> impl Iterator<Item = &Worker> {

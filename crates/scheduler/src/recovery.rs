@@ -127,8 +127,11 @@ impl Scheduler {
             return true;
         }
         // New output may contradict rows that were sent, so then it is the last resort.
-        let is_due =
-            if has_sent_rows { outage.exhausts_patience() } else { outage.length() >= LOST_STORE_PATIENCE };
+        let is_due = match has_sent_rows {
+            true => outage.exhausts_patience(),
+            // A reader that waits long for each slot finds every outage new.
+            false => outage.length() >= LOST_STORE_PATIENCE || outage.earlier_outages > 0,
+        };
         if !is_due || stage.history(task.number).lost_stores == MAX_DAMAGES {
             return false;
         }

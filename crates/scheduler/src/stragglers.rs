@@ -72,6 +72,7 @@ impl Scheduler {
     }
 
     pub(crate) fn note_stall(&mut self, worker: WorkerId, id: AttemptId) {
+        self.pool.change(worker, |host| host.has_stalled = true);
         let Some(host) = self.pool.get(worker) else { return };
         let Some(attempt) = host.attempts.iter().find(|attempt| attempt.id == id) else { return };
         let query = self.queries.get_mut(&id.query()).expect("a query outlasts its attempts");

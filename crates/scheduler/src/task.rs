@@ -121,9 +121,13 @@ impl Task {
         }
     }
 
-    /// An attempt there has come to an end by itself.
-    pub(crate) fn forget_stalls_on(&mut self, worker: &WorkerSpec) {
-        self.stalls.remove(&(worker.home, worker.grantable_bytes));
+    /// `attempt` has come to an end there by itself. If it had stalled first, it was a store that held it up, and
+    /// probably the others too.
+    pub(crate) fn forget_stalls_on(&mut self, worker: &WorkerSpec, attempt: AttemptId) {
+        let stall = self.stalls.remove(&(worker.home, worker.grantable_bytes));
+        if stall.is_some_and(|stall| stall.attempt == attempt) {
+            self.stalls.clear();
+        }
     }
 
     pub(crate) fn hangs_on(&self, worker: &WorkerSpec, now: Instant) -> bool {
@@ -163,7 +167,7 @@ pub(crate) struct Outage {
     first_failure: Instant,
     last_failure: Instant,
     pub(crate) failures: u32,
-    earlier_outages: u32,
+    pub(crate) earlier_outages: u32,
 }
 
 impl Outage {

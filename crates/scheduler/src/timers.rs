@@ -51,6 +51,8 @@ impl Scheduler {
             Health { draining: true, .. } => (WorkerState::Draining, Reach::Leaving),
             Health { .. } => (WorkerState::Active, Reach::Full),
         };
+        let sits_out = state == WorkerState::Active && self.pool.get(id).is_some_and(|it| self.sits_out(it));
+        let state = if sits_out { WorkerState::Hanging } else { state };
         self.set_reach(id, reach);
         self.set_state(id, state);
         before != (state, health)
@@ -61,7 +63,8 @@ impl Scheduler {
     fn are_half_isolated(&self) -> bool {
         let useful = || {
             let heard = self.pool.iter().filter(|worker| self.now - worker.last_heard <= SILENT_AFTER);
-            heard.filter(|worker| worker.health.reaches_stores && !worker.health.draining)
+            let able = heard.filter(|worker| worker.health.reaches_stores && !worker.health.draining);
+            able.filter(|worker| worker.state != WorkerState::Hanging)
         };
         2 * useful().filter(|worker| !worker.health.reaches_peers).count() >= useful().count()
     }
@@ -89,6 +92,7 @@ impl Scheduler {
             }
             self.pool.change(id, Worker::gauge_pressure);
             self.check_silence(id);
+            self.check_for_hang(id);
             self.press_claim(id);
         }
         while let Some(&(_, task)) = self.delayed.first().filter(|(due, _)| *due <= self.now) {
@@ -132,7 +136,7 @@ impl Scheduler {
         self.pool.change(id, |worker| worker.state = state);
         self.review_claim(id);
         let cause = match state {
-            WorkerState::Active | WorkerState::Draining => return,
+            WorkerState::Active | WorkerState::Draining | WorkerState::Hanging => return,
             WorkerState::Silent => AttemptCause::WorkerSilent,
             WorkerState::CutOff if reaches_stores => AttemptCause::PeersUnreachable,
             WorkerState::CutOff => AttemptCause::StoreUnreachable,

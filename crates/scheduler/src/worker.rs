@@ -29,6 +29,12 @@ pub(crate) struct Worker {
     pub(crate) health: Health,
     pub(crate) reach: Reach,
     pub(crate) last_heard: Instant,
+    /// Whether any of its attempts has been reported as stalled.
+    pub(crate) has_stalled: bool,
+    /// Whether one has also ignored a stop.
+    pub(crate) has_hung: bool,
+    /// In the future if workers have kept hanging on its machine.
+    pub(crate) sits_out_until: Instant,
     /// The outputs that it is uploading, and the tasks whose outputs it is to upload next.
     pub(crate) uploads: Vec<(AttemptId, UploadScope)>,
     pub(crate) queued_uploads: VecDeque<TaskId>,
@@ -60,6 +66,8 @@ pub(crate) struct Attempt {
     pub(crate) started: Instant,
     /// What its query has been billed for it so far.
     pub(crate) prepaid: Duration,
+    /// When it was first told to stop.
+    pub(crate) stopped: Option<Instant>,
     /// It was stopped to make room, so its task still needs running.
     pub(crate) preempted: bool,
     /// `None` unless it reads a table.
@@ -132,6 +140,9 @@ impl Worker {
             health: Health::WELL,
             reach: Reach::Full,
             last_heard: now,
+            has_stalled: false,
+            has_hung: false,
+            sits_out_until: now,
             uploads: Vec::new(),
             queued_uploads: VecDeque::new(),
             upload_progress: now,
@@ -159,7 +170,7 @@ impl Worker {
 
     /// A short silence does not count, since homes last for a whole query.
     pub(crate) fn can_be_home(&self) -> bool {
-        self.reach == Reach::Full && self.health.reaches_stores
+        self.reach == Reach::Full && self.health.reaches_stores && self.state != WorkerState::Hanging
     }
 
     pub(crate) fn can_upload(&self) -> bool {

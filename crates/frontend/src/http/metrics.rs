@@ -106,7 +106,13 @@ impl Page {
 
     fn workers(&mut self, workers: &[WorkerStatus]) {
         self.family("workers", "gauge", "Connected workers. Only active ones take tasks.");
-        for state in [WorkerState::Active, WorkerState::Silent, WorkerState::CutOff, WorkerState::Draining] {
+        for state in [
+            WorkerState::Active,
+            WorkerState::Silent,
+            WorkerState::CutOff,
+            WorkerState::Hanging,
+            WorkerState::Draining,
+        ] {
             self.by_state(state.name(), workers.iter().filter(|worker| worker.state == state).count());
         }
         self.family("worker_cpu_seconds_total", "counter", "A worker's CPU time, running attempts included.");

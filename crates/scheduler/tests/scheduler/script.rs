@@ -90,6 +90,8 @@ scripts! {
     runaways_give_up_their_places
     large_tasks_take_ever_longer_turns
     only_large_worker_hangs
+    only_large_worker_waits_for_a_slow_store
+    machine_that_keeps_hanging_sits_out
     damaged_result_keeps_its_input
     partly_sent_task_gets_the_same_memory
 }
@@ -190,7 +192,12 @@ impl Player {
                 let (id, cores) = (worker(name), number("cores").unwrap_or(1) as u32);
                 self.workers.insert(id, Health::Well);
                 let grantable_bytes = number("mib").unwrap_or(1000) << 20;
-                Event::WorkerJoined(WorkerSpec { id, home: id.0, cores, grantable_bytes })
+                Event::WorkerJoined(WorkerSpec {
+                    id,
+                    home: number("machine").unwrap_or(id.0),
+                    cores,
+                    grantable_bytes,
+                })
             }
             ["kill", name] => Event::WorkerLeft(worker(name)),
             ["mute", name] => return self.set_health(worker(name), Health::Mute),

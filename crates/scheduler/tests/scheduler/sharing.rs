@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::messages::Priority;
-use crossdock_protocol::{AttemptId, Epoch, QueryId, UserId, WorkerId};
-use crossdock_scheduler::{Command, Event, Health, Output, Scheduler, StageSpec, TICK, WorkerSpec};
+use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, UserId, WorkerId};
+use crossdock_scheduler::{Command, Event, Failure, Health, Output, Scheduler, StageSpec, TICK, WorkerSpec};
 
 struct Cluster {
     scheduler: Scheduler,
@@ -21,6 +21,9 @@ struct Cluster {
     /// The files that each worker has read, and how much longer a task takes that reads another.
     cached: BTreeSet<(WorkerId, u64)>,
     miss_time: Duration,
+    /// Otherwise a stopped attempt runs to its end.
+    obeys_stops: bool,
+    finished: BTreeSet<QueryId>,
 }
 
 impl Cluster {
@@ -37,6 +40,8 @@ impl Cluster {
             affinity: BTreeMap::new(),
             cached: BTreeSet::new(),
             miss_time: Duration::ZERO,
+            obeys_stops: false,
+            finished: BTreeSet::new(),
         };
         for id in 0..workers {
             let spec = WorkerSpec { id: WorkerId(id), home: id, cores, grantable_bytes: grantable_mib << 20 };
@@ -64,7 +69,21 @@ impl Cluster {
                     served.0 += time;
                     served.1.push(worker);
                 }
-                Command::StageComplete { stage, .. } => self.handle(Event::QueryEnded(stage.query)),
+                Command::Stop { worker, attempt } if self.obeys_stops => {
+                    self.running.retain(|&(_, running, _)| running != attempt);
+                    let failure =
+                        Failure { error: ErrorKind::Cancelled.with("stopped"), unreadable_input: None };
+                    self.handle(Event::Finished {
+                        worker,
+                        attempt,
+                        outcome: Err(failure),
+                        cpu: Duration::ZERO,
+                    });
+                }
+                Command::StageComplete { stage, .. } => {
+                    self.finished.insert(stage.query);
+                    self.handle(Event::QueryEnded(stage.query));
+                }
                 _ => {}
             }
         }
@@ -331,4 +350,24 @@ fn a_floor_holds_against_many_users_and_leaves_them_the_rest() {
     cluster.tick_for(60_000);
     let share = cluster.share(nightly, &others);
     assert!((0.38..0.45).contains(&share), "{share}");
+}
+
+#[test]
+fn long_tasks_end_while_their_user_keeps_sending_heavy_queries() {
+    let (count, task_ms) = (8, 300_000);
+    for (workers, cores) in [(1, 1), (2, 2)] {
+        let mut cluster = Cluster::new(workers, cores, 1000);
+        cluster.obeys_stops = true;
+        cluster.guessed_task_ms = 500;
+        let long: Vec<_> = (0..count).map(|_| cluster.submit(1, 1, task_ms, Vec::new())).collect();
+        // For a little longer than they would take in a single slot.
+        let rounds = (count + 1) * task_ms / 10_000;
+        let mut others = Vec::new();
+        for _ in 0..rounds {
+            others.push(cluster.submit(1, 8, 500, Vec::new()));
+            cluster.tick_for(10_000);
+        }
+        assert!(long.iter().all(|query| cluster.finished.contains(query)));
+        assert!(others[..others.len() / 2].iter().all(|query| cluster.finished.contains(query)));
+    }
 }

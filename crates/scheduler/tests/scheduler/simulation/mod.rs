@@ -119,6 +119,20 @@ fn queries_end_beside_their_users_endless_ones_and_without_the_large_worker() {
     run_seeds(Scenario::sparing_nobody, &checker::MUST_HAPPEN_WITH_PARTIAL_FAULTS);
 }
 
+/// In these runs one of two workers hangs again after each restart, and endless queries fill the other.
+#[test]
+fn queries_end_in_time_beside_endless_ones_and_a_worker_that_hangs() {
+    for seed in [18_780, 39_131, 47_233] {
+        World::new(Scenario::sparing_nobody(seed), false).run();
+    }
+}
+
+/// In this run each reader of a lost store waits over a minute for its next slot.
+#[test]
+fn what_a_lost_store_held_is_computed_again_though_its_readers_seldom_get_a_slot() {
+    World::new(Scenario::sparing_nobody(99_486), false).run();
+}
+
 /// In these runs a lost store had many outputs of one stage, and each is missed only when it is read.
 #[test]
 fn inputs_are_not_computed_again_for_each_lost_output() {
