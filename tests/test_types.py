@@ -203,6 +203,12 @@ def test_a_bpchar_column_does_not_become_text_with_its_padding(cluster):
         cluster.query("ALTER TABLE blank_padded ALTER code TYPE text")
 
 
+@pytest.mark.parametrize("condition, oid", [("'ab'::char(4) = ANY(ARRAY[$1])", 1043), ("'ab'::varchar = $1", 1042), ("'ab'::text = $1", 1042)])
+def test_padding_does_not_count_in_a_parameter_that_is_a_char_or_meets_one(cluster, condition, oid):
+    with cluster.connect() as connection:
+        assert connection.pgconn.exec_params(f"SELECT {condition}".encode(), [b"ab "], [oid]).get_value(0, 0) == b"t"
+
+
 def test_a_char_column_is_planned_as_text_is(cluster):
     def plan(name, kind):
         cluster.query(f"CREATE TABLE {name} (code {kind}, flag {kind})")

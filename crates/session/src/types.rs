@@ -77,7 +77,7 @@ const DEFINITIONS: &[Definition] = &[
     define(ScalarType::Oid, [26, 1028], ["oid", "oid"], 4, "N"),
     define(ScalarType::Char, [18, 1002], ["char", "\"char\""], 1, "Z"),
     define(ScalarType::Text, [19, 1003], ["name", "name"], 64, "S"),
-    define(ScalarType::Text, [1042, 1014], ["bpchar", "character"], -1, "S"),
+    define(ScalarType::Text, [PostgresType::BPCHAR_OID, 1014], ["bpchar", "character"], -1, "S"),
     define(ScalarType::Text, [1043, 1015], ["varchar", "character varying"], -1, "S"),
 ];
 
@@ -95,6 +95,8 @@ fn definition_of(oid: u32) -> Option<&'static Definition> {
 impl PostgresType {
     /// A parameter of this type is taken as its text, so it can be compared with a column of `uuid` or of `text`.
     pub const UUID_OID: u32 = 2950;
+    /// A parameter of this type is a `char`, whose trailing spaces count for nothing. Other strings are taken as quoted literals.
+    pub const BPCHAR_OID: u32 = 1042;
     pub const TEXT: Self = Self { scalar: ScalarType::Text, is_array: false };
 
     /// What PostgreSQL has no match for, such as a struct or a list of lists, is text.

@@ -11,6 +11,7 @@ use arrow::datatypes::{DataType, Decimal128Type, Field, IntervalMonthDayNano};
 use bytes::{Buf, Bytes};
 use crossdock_coordinator::Allowance;
 use crossdock_expression::{cast, parsing_bytes};
+use crossdock_plan::Extension;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::blocking;
 use crossdock_session::{PostgresType, ScalarType};
@@ -84,6 +85,10 @@ pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format, zone: Option<&str>
                 if format == Format::Text { Uuid::try_parse_ascii(bytes) } else { Uuid::from_slice(bytes) };
             Ok(ScalarValue::Utf8View(Some(uuid.map_err(|_| invalid("uuid"))?.to_string())))
         }
+        _ if oid == PostgresType::BPCHAR_OID => {
+            let text: ArrayRef = Arc::new(StringViewArray::from(vec![utf8(bytes)?]));
+            Ok(ScalarValue::try_from_array(&cast(&text, &Extension::Char(None).data_type())?, 0)?)
+        }
         (Format::Text, _) => from_text(utf8(bytes)?, postgres_type, zone),
         _ if !PostgresType::is_known(oid) && !UNKNOWN_OIDS.contains(&oid) => Err(ErrorKind::InvalidText
             .with(format!("a binary value of the type with OID {oid} is not supported"))),
@@ -93,7 +98,17 @@ pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format, zone: Option<&str>
             if PostgresType::from_oid(element_oid) != element {
                 return Err(invalid("array"));
             }
-            list(items.into_iter().map(|item| decode(item, element_oid, format, zone)), element)
+            list(
+                items.into_iter().map(|item| {
+                    decode(
+                        item,
+                        if element_oid == PostgresType::BPCHAR_OID { element.oid() } else { element_oid },
+                        format,
+                        zone,
+                    )
+                }),
+                element,
+            )
         }
     }
 }

@@ -209,9 +209,7 @@ impl Binder<'_> {
             typing::literals::read_as_numbers(&mut list)?;
         }
         // A client's array of text may have been sent without a type, or as one of `varchar`.
-        let is_parameter =
-            matches!(right, Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(_), .. }));
-        if typing::is_untyped(&list) || is_parameter && strings::is_char(&value.data_type) {
+        if typing::is_untyped(&list) || is_of_parameters(right) && strings::is_char(&value.data_type) {
             list = typing::convert(
                 list,
                 &typing::list_of(if typing::is_untyped(&value) {
@@ -227,6 +225,14 @@ impl Binder<'_> {
         let (tree, pending) = self.tree_and_pending();
         let value = pending.once(&mut tree.columns, value);
         subqueries::any_element(tree, pending, value, operator, list)
+    }
+}
+
+/// Whether it is a parameter, or an array of nothing else.
+fn is_of_parameters(value: &Expr) -> bool {
+    match value {
+        Expr::Array(array) => array.elem.iter().all(is_of_parameters),
+        _ => matches!(value, Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(_), .. })),
     }
 }
 
