@@ -22,3 +22,12 @@ def tens(cluster):
     ("SELECT at::text FROM generate_series(timestamp '2000-01-01', '9999-01-01', '1 second') at LIMIT 1", [("2000-01-01 00:00:00",)])])
 def test_a_limit_ends_a_huge_series(tens, sql, expected):
     assert tens.query(sql) == expected
+
+
+@pytest.mark.parametrize("pairs", ["generate_series(1, 900000) a(a) CROSS JOIN generate_series(1, 900000) b(b)", "pairs"])
+def test_conditions_reach_a_join_that_is_made_for_each_block(cluster, pairs):
+    """Without its condition, the join would have nearly a trillion rows."""
+    sql = f"""WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 40),
+                  pairs AS (SELECT * FROM generate_series(1, 900000) a(a), generate_series(1, 900000) b(b))
+              SELECT n FROM r, {pairs} WHERE a = b AND a = n AND n NOT IN (SELECT 3) LIMIT 50"""
+    assert sorted(cluster.query(sql)) == [(n,) for n in range(1, 41) if n != 3]

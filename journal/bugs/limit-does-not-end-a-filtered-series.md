@@ -11,6 +11,10 @@ its order held only by luck.
 (`optimize/long_inputs.rs`). If no row can be dropped on the way, the limit is repeated below the joins instead. A join that keeps its order
 would not have been enough, since a correlated subquery may first collect the values of all outer rows.
 
-**Cost.** One task runs the blocks, so a limit that needs most of a series of millions of rows is slower than it was. Plans have a new operator.
+At first, all that was joined to the blocks was computed beforehand. Conditions had not yet moved into it, so `FROM r, a CROSS JOIN b WHERE a.id = b.id`
+made the whole product and never ended. Now only the parts that could differ between two runs are.
+
+**Cost.** One task runs the blocks, and reads again for each the tables that are joined to them. So a limit that needs most of a series of
+millions of rows, or that joins a recursion to a large table and a subquery, is slower than it was. Plans have a new operator.
 
 **Test.** `tests/test_long_inputs.py`

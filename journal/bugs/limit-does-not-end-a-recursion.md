@@ -11,7 +11,14 @@ the recursion waited for all of it.
 would have broken the many such queries that do end. A window that looks a known way ahead answers as rows arrive. Subqueries are
 [run in blocks](limit-does-not-end-a-filtered-series.md). A recursion that plainly has no end is copied for each of its readers.
 
-Still endless, and not attempted: a limit whose count is a subquery; a correlated limit with a window or a filtering subquery between it
-and the recursion; and a recursion that joins or filters and has two readers, since it is computed in full before either reads it.
+So is any other whose readers all have uncorrelated limits, once its ties are settled. The count in a correlated step also runs the
+subqueries that filter the rows. A count that is itself a subquery was a join with numbered rows, and is now an operator, `LimitBy`.
+
+Still endless, all in correlated subqueries: a limit with a window or a join between it and the recursion; a limit whose count is computed;
+and a recursion that filters or joins but is not itself correlated. The last could be run for each outer row, but every finite
+recursion that an `EXISTS` searches would then be too. The other two were not attempted.
+
+**Cost.** A recursion with several readers that all have limits runs once for each. Below a correlated limit, a subquery that filters a
+recursion also runs in each round. Plans have a new operator.
 
 **Test.** `crates/sql/tests/logic/subqueries.slt` and `first_rows.slt`, and for what is left, `tests/known_issues/test_queries.py`

@@ -10,8 +10,10 @@ branches of a `UNION ALL`. SQL promises no order there, but PostgreSQL keeps it,
 
 **Fix.** Both state their order. A recursion numbers its rows, and a union sorts by its branch and then by that branch's keys.
 The sort is dropped where rows arrive so anyway. It is not stated for an uncorrelated union with a large unsorted branch, which PostgreSQL
-too reads side by side with the others.
+too reads side by side with the others: with its default settings, PostgreSQL 15 mixed the rows of two scans of 600,000 rows in an `array_agg`.
+Our documents have never promised that order.
 
-**Cost.** A sort after such a subquery, and in each round if the step has one. The plan of a task has a new field, so all nodes must be upgraded together.
+**Cost.** A sort after such a subquery, and in each round if the step has one. A `string_agg` over a union holds the keys of all its
+branches, and so needs more memory. The plan of a task has a new field, so all nodes must be upgraded together.
 
 **Test.** `crates/sql/tests/logic/first_rows.slt`

@@ -1,9 +1,26 @@
 //! Skips some rows, and pulls no more than it needs after them.
 
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
 use crossdock_plan::Batches;
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 
 use crate::pipeline::stream;
+
+/// `counts` has one row: how many rows to skip, and how many to keep.
+pub(crate) fn open_by(input: Batches, counts: Batches) -> Result<Batches> {
+    let mut unread = Some((input, counts));
+    let mut output: Batches = Box::new(std::iter::empty());
+    Ok(stream(move || {
+        if let Some((input, counts)) = unread.take() {
+            let row = counts.collect::<Result<Vec<_>>>()?.into_iter().find(|batch| batch.num_rows() > 0);
+            let row = row.ok_or_else(|| ErrorKind::Internal.with("a limit has no counts"))?;
+            let count = |column| row.column(column).as_primitive::<Int64Type>().iter().next().flatten();
+            output = open(input, count(0).unwrap_or(0) as u64, count(1).map(|fetch| fetch as u64))?;
+        }
+        output.next().transpose()
+    }))
+}
 
 pub(crate) fn open(mut input: Batches, mut skip: u64, fetch: Option<u64>) -> Result<Batches> {
     let mut wanted = fetch.unwrap_or(u64::MAX);

@@ -113,6 +113,9 @@ impl Pipeline {
                 sort::open(below.open(input)?, keys, *limit, schema, resources)
             }
             Relation::Limit { input, skip, fetch } => limit::open(below.open(input)?, *skip, *fetch),
+            Relation::LimitBy { input, counts } => {
+                limit::open_by(below.open(input)?, below.after(input).open(counts)?)
+            }
             Relation::Union(inputs) => {
                 let mut pipeline = below;
                 let mut branches = Vec::new();
@@ -172,7 +175,7 @@ fn name_of(relation: &Relation) -> &'static str {
         Relation::Aggregate(_) => "an aggregation",
         Relation::Window(_) | Relation::Shortlist(_) => "a window",
         Relation::Sort { .. } => "a sort",
-        Relation::Limit { .. } => "a limit",
+        Relation::Limit { .. } | Relation::LimitBy { .. } => "a limit",
         Relation::Union(_) => "a union",
         Relation::Recursion(_) | Relation::PreviousRound { .. } => "a recursion",
         Relation::InBlocks { .. } => "a subquery",

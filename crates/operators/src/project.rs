@@ -45,6 +45,17 @@ impl Computation {
         Ok(Self { projection, resources, unread: None, slice_rows: usize::MAX, most_rows, large_row: None })
     }
 
+    /// Goes on with other expressions, from the rows that the last ones failed on.
+    pub fn retry_with(&mut self, expressions: &[Expression]) -> Result<()> {
+        self.projection = Projection::new(expressions)?;
+        Ok(())
+    }
+
+    /// Whether [`Self::next`] failed in an expression, and not in reading its input.
+    pub fn has_unread_rows(&self) -> bool {
+        self.unread.is_some()
+    }
+
     /// The next few rows of `input`, and the expressions' values for them.
     pub fn next(
         &mut self,
@@ -65,7 +76,7 @@ impl Computation {
                     continue;
                 }
                 Err(error) if error.kind == ErrorKind::OutOfMemory => self.evaluate_large_row(&slice)?,
-                outcome => outcome?,
+                outcome => outcome.inspect_err(|_| self.unread = Some(batch.clone()))?,
             };
             self.slice_rows = self.slice_rows.saturating_add(self.slice_rows.div_ceil(16));
             self.unread = (rows < all_rows).then(|| batch.slice(rows, all_rows - rows));

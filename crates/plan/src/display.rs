@@ -107,6 +107,7 @@ fn describe(
             format!("Limit:{}{}", clause(" ", *fetch), clause(" offset ", (*skip > 0).then_some(skip))),
             names,
         ),
+        Relation::LimitBy { .. } => ("Limit by computed counts".to_owned(), names),
         Relation::Union(_) => ("Union all".to_owned(), names),
         Relation::Recursion(recursion) => {
             (format!("Recursion{}", if recursion.distinct { " (distinct)" } else { "" }), names)

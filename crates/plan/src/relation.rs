@@ -30,7 +30,7 @@ pub struct SharedId(pub usize);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SourceId(pub u32);
 
-/// Only `Sort` creates an order, and `Filter`, `Project`, `Limit`, `Window`, `Unnest` and `Barrier` keep one.
+/// Only `Sort` creates an order, and `Filter`, `Project`, the limits, `Window`, `Unnest` and `Barrier` keep one.
 /// `Union`, `Recursion` and `InBlocks` give their parts one after another, each in its own order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Relation {
@@ -92,6 +92,11 @@ pub enum Relation {
         input: Box<Relation>,
         skip: u64,
         fetch: Option<u64>,
+    },
+    /// A `Limit` whose `skip` and `fetch` are the two `Int64` columns of the one row of `counts`. Either may be null.
+    LimitBy {
+        input: Box<Relation>,
+        counts: Box<Relation>,
     },
     /// `UNION ALL` of one or more inputs of the same types.
     Union(Vec<Relation>),
@@ -183,6 +188,7 @@ macro_rules! inputs {
             Self::Shortlist(shortlist) => vec![& $($mutable)? shortlist.input],
             Self::Union(inputs) => inputs.$iterate().collect(),
             Self::Recursion(recursion) => vec![& $($mutable)? recursion.seed, & $($mutable)? recursion.step],
+            Self::LimitBy { input, counts } => vec![& $($mutable)? **input, & $($mutable)? **counts],
             Self::InBlocks { input, body } => vec![& $($mutable)? **input, & $($mutable)? **body],
         }
     };
@@ -233,6 +239,7 @@ impl Relation {
             Self::Filter { input, .. }
             | Self::Sort { input, .. }
             | Self::Limit { input, .. }
+            | Self::LimitBy { input, .. }
             | Self::Barrier { input } => input.types(),
             Self::Project { columns, .. } => types_of(columns),
             Self::Expand { projections, .. } => types_of(&projections[0]),

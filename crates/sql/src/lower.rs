@@ -136,6 +136,7 @@ impl Lowering {
             Operator::Union(_) | Operator::Recursion { .. } => self.union(node),
             Operator::Window { .. } => self.window(node, &below),
             Operator::InBlocks(_) => self.in_blocks(node, needed),
+            Operator::LimitBy(_) => self.limit_by(node, needed),
             _ => {
                 let (operator, [input]) = node.into_parts();
                 let input = self.node(input, &below)?;
@@ -303,6 +304,15 @@ impl Lowering {
             _ => Relation::Union(inputs),
         };
         Ok(Lowered { relation, layout })
+    }
+
+    fn limit_by(&mut self, node: Node, needed: &ColumnSet) -> Result<Lowered> {
+        let (Operator::LimitBy(columns), [input, counts]) = node.into_parts() else {
+            unreachable!("only limits come here");
+        };
+        let Lowered { relation, layout } = self.node(input, needed)?;
+        let counts = Box::new(self.output(Output { node: counts, columns: columns.into() })?);
+        Ok(Lowered { relation: Relation::LimitBy { input: Box::new(relation), counts }, layout })
     }
 
     fn in_blocks(&mut self, node: Node, needed: &ColumnSet) -> Result<Lowered> {

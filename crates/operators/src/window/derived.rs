@@ -1,21 +1,26 @@
 //! The columns that are added to each batch as it arrives, and where its partitions start.
 //!
-//! Arguments are evaluated once, however often a row is read afterwards. The other derived
-//! columns never decrease within a partition, so that a row can be found by searching for its value.
+//! Arguments are evaluated once, however often a row is read afterwards, unless they have been deferred.
+//! The other derived columns never decrease within a partition, so that a row can be found by searching for its value.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, Decimal128Array, RecordBatch, make_comparator};
+use arrow::array::{
+    Array, ArrayRef, BooleanBufferBuilder, Decimal128Array, RecordBatch, UInt32Array, make_comparator,
+    new_null_array,
+};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use arrow::compute::SortOptions;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::{DataType, Decimal128Type, DecimalType, SchemaRef};
 use crossdock_exchange::block::own_strings;
+use crossdock_expression::{Evaluator, take};
 use crossdock_keys::normalize;
 use crossdock_plan::{Expression, SortKey, Window, batch_of, schema_of};
 use crossdock_protocol::Result;
 
 use super::coordinates::coordinates;
+use super::tape::Tape;
 use crate::batch;
 
 /// Only a container for 128-bit integers.
@@ -24,6 +29,8 @@ const COORDINATE_TYPE: DataType = Decimal128Type::DEFAULT_TYPE;
 #[derive(PartialEq)]
 pub(super) enum Column {
     Value(Expression),
+    /// A value that is wanted only of some rows, as that of `lag` is not of the last. It must not fail for the others.
+    Optional(Expression),
     /// Goes up by one wherever the partition or the order keys change.
     PeerGroup,
     /// The one order key, as [`coordinates`] gives it.
@@ -36,6 +43,8 @@ pub(super) enum Column {
 pub(super) struct Derived {
     pub input_types: Vec<DataType>,
     pub order: Vec<SortKey>,
+    /// Set once an argument has failed. From then on, optional values are left null, and computed when they are read.
+    pub is_deferring: bool,
     columns: Vec<Slot>,
     partition_changes: Changes,
     order_changes: Changes,
@@ -52,6 +61,7 @@ impl Derived {
         Self {
             input_types: plan.input.types(),
             order: plan.order.clone(),
+            is_deferring: false,
             columns: Vec::new(),
             partition_changes: Changes { columns: plan.partition.clone(), last: None },
             order_changes: Changes { columns: plan.order.iter().map(|key| key.column).collect(), last: None },
@@ -65,7 +75,7 @@ impl Derived {
         {
             return self.input_types.len() + index;
         }
-        if let Column::Value(expression) = &column
+        if let Column::Value(expression) | Column::Optional(expression) = &column
             && let Some(index) = expression.as_column()
         {
             return index;
@@ -77,15 +87,33 @@ impl Derived {
     /// What the caller of [`Self::extend`] must compute.
     pub fn arguments(&self) -> Vec<Expression> {
         let argument = |slot: &Slot| match &slot.column {
-            Column::Value(expression) => Some(expression.clone()),
+            Column::Optional(_) if self.is_deferring => None,
+            Column::Value(value) | Column::Optional(value) => Some(value.clone()),
             _ => None,
         };
         self.columns.iter().filter_map(argument).collect()
     }
 
+    /// One column's value in each of `rows`, and null for `None`.
+    pub fn gather(&self, column: usize, rows: &[Option<usize>], tape: &mut Tape) -> Result<ArrayRef> {
+        let slot = column.checked_sub(self.input_types.len()).map(|index| &self.columns[index].column);
+        let Some(Column::Optional(value)) = slot.filter(|_| self.is_deferring) else {
+            return tape.gather(column, rows);
+        };
+        let wanted: Vec<_> = rows.iter().copied().filter(Option::is_some).collect();
+        let read: Vec<_> = value.columns().into_iter().collect();
+        let inputs = read.iter().map(|&column| tape.gather(column, &wanted)).collect::<Result<_>>()?;
+        let schema = schema_of(read.iter().map(|&column| self.input_types[column].clone()));
+        let value = value.with_columns_moved(&|column| read.partition_point(|&other| other < column));
+        let values = Evaluator::new(&value)?.evaluate(&batch_of(&schema, inputs, wanted.len())?)?;
+        let mut next = 0..;
+        let places: UInt32Array = rows.iter().map(|row| row.and_then(|_| next.next())).collect();
+        Ok(take(&values, &places)?)
+    }
+
     pub fn schema(&self) -> SchemaRef {
         let added = self.columns.iter().map(|slot| match &slot.column {
-            Column::Value(expression) => expression.data_type.clone(),
+            Column::Value(expression) | Column::Optional(expression) => expression.data_type.clone(),
             _ => COORDINATE_TYPE,
         });
         schema_of(self.input_types.iter().cloned().chain(added))
@@ -102,7 +130,11 @@ impl Derived {
         let mut columns = batch.columns().to_vec();
         for Slot { column, count } in &mut self.columns {
             let values = match &*column {
-                Column::Value(_) => {
+                Column::Optional(value) if self.is_deferring => {
+                    columns.push(new_null_array(&value.data_type, batch.num_rows()));
+                    continue;
+                }
+                Column::Value(_) | Column::Optional(_) => {
                     columns.extend(arguments.next().as_ref().map(batch::detach_column).transpose()?);
                     continue;
                 }
@@ -120,7 +152,7 @@ impl Derived {
 }
 
 fn is_volatile(column: &Column) -> bool {
-    matches!(column, Column::Value(expression) if expression.is_volatile())
+    matches!(column, Column::Value(expression) | Column::Optional(expression) if expression.is_volatile())
 }
 
 fn running_count(flags: &BooleanBuffer, count: &mut i128) -> ScalarBuffer<i128> {

@@ -130,10 +130,10 @@ impl Call {
         })
     }
 
-    fn evaluate(&mut self, current: &Current, tape: &mut Tape) -> Result<ArrayRef> {
+    fn evaluate(&mut self, current: &Current, derived: &Derived, tape: &mut Tape) -> Result<ArrayRef> {
         match self {
             Self::Aggregate(aggregate) => aggregate.evaluate(current, tape),
-            Self::Positional(positional) => positional.evaluate(current, tape),
+            Self::Positional(positional) => positional.evaluate(current, derived, tape),
         }
     }
 }
@@ -161,7 +161,7 @@ struct Windowing {
 impl Windowing {
     fn next(&mut self) -> Result<Option<RecordBatch>> {
         while !self.is_ready() {
-            let Some((batch, arguments)) = self.arguments.next(&mut self.input)? else {
+            let Some((batch, arguments)) = self.read()? else {
                 if self.next_row == self.tape.end() {
                     return Ok(None);
                 }
@@ -179,10 +179,22 @@ impl Windowing {
         let current = self.take_current()?;
         let mut columns = current.batch.columns()[..self.schema.fields().len() - self.calls.len()].to_vec();
         for call in &mut self.calls {
-            columns.push(call.evaluate(&current, &mut self.tape)?);
+            columns.push(call.evaluate(&current, &self.derived, &mut self.tape)?);
         }
         self.tape.forget_before(self.partition_starts[0])?;
         batch_of(&self.schema, columns, current.partitions.len()).map(Some)
+    }
+
+    /// The next rows, and their arguments.
+    fn read(&mut self) -> Result<Option<(RecordBatch, Vec<ArrayRef>)>> {
+        match self.arguments.next(&mut self.input) {
+            Err(_) if self.arguments.has_unread_rows() && !self.derived.is_deferring => {
+                self.derived.is_deferring = true;
+                self.arguments.retry_with(&self.derived.arguments())?;
+                self.arguments.next(&mut self.input)
+            }
+            outcome => outcome,
+        }
     }
 
     fn is_ready(&self) -> bool {

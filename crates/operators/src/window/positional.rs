@@ -54,8 +54,13 @@ impl Positional {
         frame: &Frame,
         derived: &mut Derived,
     ) -> Result<Self> {
-        let arguments = arguments.iter().map(|argument| derived.add(Column::Value(argument.clone())));
-        let arguments: Vec<usize> = arguments.collect();
+        let column = |(position, argument): (usize, &Expression)| match position {
+            0 if !ignore_nulls && name != "ntile" => Column::Optional(argument.clone()),
+            2 => Column::Optional(argument.clone()),
+            _ => Column::Value(argument.clone()),
+        };
+        let arguments: Vec<_> =
+            arguments.iter().enumerate().map(|argument| derived.add(column(argument))).collect();
         let counting = match arguments.first() {
             Some(&value) if ignore_nulls || name == "ntile" => {
                 let column = derived.add(Column::ValuesSoFar(value));
@@ -90,7 +95,7 @@ impl Positional {
         Ok(Self { function, arguments, data_type: data_type.clone() })
     }
 
-    pub fn evaluate(&mut self, current: &Current, tape: &mut Tape) -> Result<ArrayRef> {
+    pub fn evaluate(&mut self, current: &Current, derived: &Derived, tape: &mut Tape) -> Result<ArrayRef> {
         let argument =
             |position: usize| self.arguments.get(position).map(|&column| current.batch.column(column));
         let results = match &mut self.function {
@@ -125,11 +130,15 @@ impl Positional {
             Function::Neighbour { direction, counting } => {
                 let distances = integers(argument(1), current)?;
                 let rows = neighbours(&distances, *direction, counting, current, tape)?;
-                let values = cast(&tape.gather(self.arguments[0], &rows)?, &self.data_type)?;
-                let Some(defaults) = argument(2) else { return Ok(values) };
+                let values = cast(&derived.gather(self.arguments[0], &rows, tape)?, &self.data_type)?;
+                let Some(&default) = self.arguments.get(2) else { return Ok(values) };
                 let outside =
                     rows.iter().zip(&distances).map(|(row, distance)| row.is_none() && distance.is_some());
-                zip(&outside.collect::<BooleanArray>(), &cast(defaults, &self.data_type)?, &values)?
+                let own: Vec<_> =
+                    outside.zip(current.first_row..).map(|(is, row)| is.then_some(row)).collect();
+                let defaults = derived.gather(default, &own, tape)?;
+                let outside: BooleanArray = own.iter().map(Option::is_some).collect();
+                zip(&outside, &cast(&defaults, &self.data_type)?, &values)?
             }
             Function::Nth { frames, exclusion, from_end, counting } => {
                 let frames = frames.of(current, tape)?;
@@ -144,7 +153,7 @@ impl Positional {
                 }
                 let rows =
                     nths(&integers(argument(1), current)?, &parts, *from_end, counting, current, tape)?;
-                tape.gather(self.arguments[0], &rows)?
+                derived.gather(self.arguments[0], &rows, tape)?
             }
         };
         cast(&results, &self.data_type)

@@ -56,6 +56,7 @@ impl StageGraph {
             Relation::Window(window) => self.place_window(window),
             Relation::Sort { .. } => self.place_sort(relation),
             Relation::Limit { input, skip, fetch } => self.place_limit(input, *skip, *fetch),
+            Relation::LimitBy { input, counts } => self.place_limit_by(input, counts),
             Relation::Union(inputs) => self.place_union(inputs),
             Relation::Recursion(_) | Relation::InBlocks { .. } => self.place_in_one_task(relation),
         }

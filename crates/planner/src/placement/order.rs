@@ -5,7 +5,7 @@
 
 use crossdock_plan::{Partitioning, Relation};
 
-use super::{reads_series, take};
+use super::{reads_series, side_by_side, take};
 use crate::StageGraph;
 use crate::flow::{Flow, Spread};
 
@@ -35,6 +35,19 @@ impl StageGraph {
             return self.place(relation);
         }
         Some(Flow { spread: Spread::Ranged(source, output), ordered: true, ..flow })
+    }
+
+    pub(super) fn place_limit_by(&mut self, input: &mut Relation, counts: &mut Relation) -> Option<Flow> {
+        let mut gathered = |relation: &mut Relation| {
+            if reads_series(relation) {
+                return Some(Flow::single(0));
+            }
+            let flow = self.place(relation)?;
+            self.gather(relation, flow)
+        };
+        let (input, counts) = (gathered(input), gathered(counts));
+        let input = input?;
+        Some(Flow { ordered: input.ordered, ..side_by_side(&[input, counts?]) })
     }
 
     pub(super) fn place_limit(

@@ -9,7 +9,7 @@ use sqlparser::ast;
 use super::scope::{Clause, Level};
 use super::{Binder, refuse};
 use crate::sugar::sets;
-use crate::tree::{Node, Output, scalar};
+use crate::tree::{Node, Operator, Output, scalar};
 use crate::typing::{self, operators};
 
 impl Binder<'_> {
@@ -51,6 +51,10 @@ impl Binder<'_> {
 
     /// `counts` has one row: how many rows to skip, and how many to keep. Null means no bound.
     fn limited_by_row(&mut self, mut node: Node, counts: Output) -> Result<Node> {
+        if node.can_be_shared() && counts.node.can_be_shared() {
+            let operator = Operator::LimitBy([counts.columns[0], counts.columns[1]]);
+            return Ok(Node { operator, inputs: vec![node, counts.node] });
+        }
         let (columns, order) = (&mut self.tree.columns, node.order().to_vec());
         let number = columns.number_rows(&mut node, Vec::new(), order.clone());
         let skip = scalar::coalesce(columns.value(counts.columns[0]), scalar::bigint(0));

@@ -95,7 +95,7 @@ impl Estimator {
             Operator::Aggregate { keys, .. } => self.columns.aggregate(keys.iter().map(|key| key.0), input),
             Operator::Limit { fetch: Some(fetch), .. } => input.min(*fetch as f64),
             Operator::Union(columns) => self.union(columns, inputs.iter().sum()),
-            Operator::InBlocks(_) => input,
+            Operator::InBlocks(_) | Operator::LimitBy(_) => input,
             Operator::Recursion { .. } | Operator::Unnest(_) => inputs.iter().sum::<f64>() * UNKNOWN_COUNT,
             Operator::Window { .. }
             | Operator::Sort(_)

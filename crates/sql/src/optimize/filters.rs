@@ -297,7 +297,7 @@ fn without_padding(side: &Node, conditions: &[Expression], columns: &Columns) ->
 }
 
 /// Whether `right` has one row for each value of its join keys.
-fn matches_at_most_once(right: &Node, conditions: &[Expression]) -> bool {
+pub fn matches_at_most_once(right: &Node, conditions: &[Expression]) -> bool {
     match &right.operator {
         Operator::Aggregate { keys, .. } => {
             let own = right.defined();

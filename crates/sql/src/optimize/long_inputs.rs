@@ -19,6 +19,9 @@ use crate::typing::arrays::series_arguments;
 /// A shorter series is soon sorted.
 const MIN_SERIES_ROWS: u64 = 1_000_000;
 
+/// Copies of definitions that read copies could otherwise double the plan at each level.
+const MAX_COPIED_OPERATORS: usize = 100;
+
 pub fn read_only_as_needed(tree: &mut Tree) -> Result<()> {
     let mut long = HashSet::new();
     for id in sharing::readers_first(tree).into_iter().rev() {
@@ -27,15 +30,23 @@ pub fn read_only_as_needed(tree: &mut Tree) -> Result<()> {
         }
     }
     let has_draws = tree.outputs().any(|output| output.node.is_volatile());
-    let mut search = Search { long, has_draws, limited: HashSet::new(), is_found: false };
+    let mut search = Search { long, has_draws, ..Search::default() };
     search.visit(&tree.root.node, false);
     for id in sharing::readers_first(tree) {
-        search.visit(&tree.shared[id.0].output.node, search.limited.contains(&id));
+        search.visit(&tree.shared[id.0].output.node, search.is_always_limited(id));
     }
     if !search.is_found {
         return Ok(());
     }
-    sharing::inline(tree, |id, _| search.limited.contains(&id))?;
+    sharing::inline(tree, |id, Output { node, columns }, pays| {
+        if search.is_always_limited(id) {
+            // Computed once for all its readers, it would have to end first.
+            pays || (node.nodes().count() <= MAX_COPIED_OPERATORS && node.settle_ties(columns))
+        } else {
+            // It would count as read many times once it is joined to blocks.
+            pays && !node.is_unrepeatable()
+        }
+    })?;
     super::prune::prune(tree);
     for id in sharing::readers_first(tree) {
         let node = tree.shared[id.0].output.node.take();
@@ -46,25 +57,33 @@ pub fn read_only_as_needed(tree: &mut Tree) -> Result<()> {
 }
 
 /// Looks for a long source below a limit.
+#[derive(Default)]
 struct Search {
     /// The definitions that stream a long source, and those of them that are read below a limit.
     long: HashSet<SharedId>,
     limited: HashSet<SharedId>,
+    /// The definitions that some reader may need all of.
+    read_in_full: HashSet<SharedId>,
     has_draws: bool,
     is_found: bool,
 }
 
 impl Search {
     fn visit(&mut self, node: &Node, limited: bool) {
-        if limited && is_long_source(node, &self.long) {
-            self.is_found = true;
-            if let Operator::Read { source: Source::Shared(id), .. } = node.operator {
-                self.limited.insert(id);
-            }
+        let is_found = limited && is_long_source(node, &self.long);
+        self.is_found |= is_found;
+        if let Operator::Read { source: Source::Shared(id), .. } = node.operator {
+            if is_found { &mut self.limited } else { &mut self.read_in_full }.insert(id);
         }
-        for (index, input) in node.inputs[..searched_inputs(node, self.has_draws)].iter().enumerate() {
+        let (searched, skipped) = node.inputs.split_at(searched_inputs(node, self.has_draws));
+        for (index, input) in searched.iter().enumerate() {
             self.visit(input, is_limited(node, index, limited));
         }
+        self.read_in_full.extend(skipped.iter().flat_map(sharing::shared_reads));
+    }
+
+    fn is_always_limited(&self, id: SharedId) -> bool {
+        self.limited.contains(&id) && !self.read_in_full.contains(&id)
     }
 }
 
@@ -119,6 +138,7 @@ fn is_tableless(node: &Node) -> bool {
 fn is_limited(node: &Node, input: usize, is_node_limited: bool) -> bool {
     match &node.operator {
         Operator::Limit { fetch: Some(_), .. } => node.can_be_shared(),
+        Operator::LimitBy(_) => input == 0,
         Operator::Join { kind: JoinKind::Mark, conditions, .. } if input == 1 => {
             conditions.is_empty() && node.inputs[1].can_be_shared()
         }
@@ -140,7 +160,7 @@ fn rewrite(mut node: Node, limited: bool, has_draws: bool, tree: &mut Tree) -> N
         first_rows::limit_input(&mut node);
     }
     if limited && is_long(&node, &HashSet::new()) {
-        run_in_blocks(&mut node, tree);
+        run_in_blocks(&mut node, has_draws, tree);
     }
     for index in 0..searched_inputs(&node, has_draws) {
         let limited = is_limited(&node, index, limited);
@@ -150,7 +170,7 @@ fn rewrite(mut node: Node, limited: bool, has_draws: bool, tree: &mut Tree) -> N
 }
 
 /// Does so if `node` tops some joins, and is either the sort that restores the order of their rows, or needs none.
-fn run_in_blocks(node: &mut Node, tree: &mut Tree) -> Option<()> {
+fn run_in_blocks(node: &mut Node, has_draws: bool, tree: &mut Tree) -> Option<()> {
     let depth = depth_of_body(node)?;
     let body = successors(Some(&*node), |node| node.inputs.first()).take(depth).collect_vec();
     let source = &body[depth - 1].inputs[0];
@@ -179,19 +199,28 @@ fn run_in_blocks(node: &mut Node, tree: &mut Tree) -> Option<()> {
     let input = Output { node: std::mem::replace(source, block).sort(order), columns: visible };
     let input = input.copy(&mut tree.columns);
     for level in 0..depth {
-        // An uncorrelated subquery is computed once, and has the same answer for every block.
-        if let [_, right] = &mut input_at(node, level).inputs[..]
-            && right.can_be_shared()
-        {
-            *right = tree.materialize(right.take());
+        if let [_, right] = &mut input_at(node, level).inputs[..] {
+            settle_for_all_blocks(right, has_draws, tree);
         }
     }
     *node = Node { operator: Operator::InBlocks(input.columns), inputs: vec![input.node, node.take()] };
     Some(())
 }
 
-fn joins_a_subquery(node: &Node) -> bool {
+/// Has the parts of `node` that could differ between two runs computed once. The rest stays where it is, since
+/// conditions have yet to move into it: without them, a join is the product of its tables.
+fn settle_for_all_blocks(node: &mut Node, has_draws: bool, tree: &mut Tree) {
+    if node.operator.is_unrepeatable() && node.can_be_shared() {
+        let rows = rewrite(node.take(), false, has_draws, tree);
+        *node = tree.materialize(rows);
+    } else {
+        node.inputs.iter_mut().for_each(|input| settle_for_all_blocks(input, has_draws, tree));
+    }
+}
+
+pub fn joins_a_subquery(node: &Node) -> bool {
     match node.operator {
+        Operator::Join { kind: JoinKind::Full, .. } => false,
         Operator::Join { kind: JoinKind::Mark | JoinKind::Single, .. } => true,
         Operator::Join { .. } => is_dependent(node) || node.inputs[1].has_exactly_one_row(),
         _ => false,

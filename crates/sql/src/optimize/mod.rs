@@ -26,7 +26,7 @@ mod two_passes;
 use crossdock_protocol::Result;
 
 use crate::limits;
-use crate::tree::{Columns, Node, Tree};
+use crate::tree::{Columns, Node, Output, Tree};
 pub use estimate::estimated_rows;
 
 pub fn optimize(tree: &mut Tree) -> Result<()> {
@@ -38,16 +38,16 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
         |node| recursion_limits::has_correlated_recursion(node) || recursion_limits::is_endless(node);
     if tree.outputs().map(|output| &output.node).any(may_not_end) {
         // It may never end for an outer row that is not wanted, so filters and limits must reach those rows first.
-        sharing::inline(tree, |_, node| {
+        sharing::inline(tree, |_, Output { node, .. }, pays| {
             recursion_limits::is_endless(node)
-                || (recursion_limits::has_correlated_recursion(node) && !node.is_unrepeatable())
+                || (pays && recursion_limits::has_correlated_recursion(node) && !node.is_unrepeatable())
         })?;
         each_output(tree, |node, _| first_rows::limit_inputs(node));
         each_output(tree, recursion_limits::stop_at_limits);
     }
     long_inputs::read_only_as_needed(tree)?;
     decorrelate::decorrelate(tree)?;
-    sharing::inline(tree, |_, _| true)?;
+    sharing::inline(tree, |_, _, pays| pays)?;
     // What a needless sort reads would keep filters from moving down.
     prune::prune(tree);
     each_output(tree, sorts::drop_needless_sorts);

@@ -47,7 +47,7 @@ impl Pruning<'_> {
         }
         self.needed.extend(node.operator.reads());
         let ordered = match node.operator {
-            Operator::Limit { .. } | Operator::InBlocks(_) => true,
+            Operator::Limit { .. } | Operator::LimitBy(_) | Operator::InBlocks(_) => true,
             Operator::Filter(_)
             | Operator::Map(_)
             | Operator::Unnest(_)

@@ -4,11 +4,14 @@
 //! once, and its limit is applied afterwards. So its step is made to count the rows that have been found, and
 //! to give no more when there are enough.
 
+use std::iter::successors;
+
 use arrow::datatypes::DataType::Int64;
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, JoinKind, SortKey};
 use itertools::Itertools;
 
-use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, scalar};
+use super::long_inputs::joins_a_subquery;
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Source, scalar};
 
 pub fn has_correlated_recursion(node: &Node) -> bool {
     node.nodes().any(|node| matches!(node.operator, Operator::Recursion { .. }) && !node.free().is_empty())
@@ -32,10 +35,10 @@ pub fn stop_at_limits(node: Node, columns: &mut Columns) -> Node {
     node.rewrite(&mut |mut node| {
         match &node.operator {
             &Operator::Limit { skip, fetch: Some(fetch @ 1..) } => {
-                stop_after(&mut node.inputs[0], skip.saturating_add(fetch), Vec::new(), columns)
+                stop_after(&mut node.inputs[0], skip.saturating_add(fetch), columns)
             }
             Operator::Join { kind: JoinKind::Mark, conditions, .. } if conditions.is_empty() => {
-                stop_after(&mut node.inputs[1], 1, Vec::new(), columns)
+                stop_after(&mut node.inputs[1], 1, columns)
             }
             _ => {}
         }
@@ -43,32 +46,56 @@ pub fn stop_at_limits(node: Node, columns: &mut Columns) -> Node {
     })
 }
 
-/// Only the first `rows` of `node` that pass `conditions` are wanted.
-fn stop_after(node: &mut Node, rows: u64, mut conditions: Vec<Expression>, columns: &mut Columns) {
-    match &node.operator {
-        Operator::Filter(own) => conditions = own.iter().cloned().chain(conditions).collect(),
-        Operator::Map(added) => {
-            let value_of =
-                |column| added.iter().find(|(added, _)| *added == column).map(|(_, value)| value.clone());
-            conditions = conditions.iter().map(|condition| condition.substituted(&value_of)).collect();
-        }
-        Operator::Sort(keys) if numbers_a_recursion(Column(keys[0].column), node) => {}
-        Operator::Recursion { .. }
-            if is_correlated(node, &conditions) && !conditions.iter().any(Expression::is_volatile) =>
-        {
-            return count_in_step(node, rows, scalar::all(conditions), columns);
-        }
-        _ => return,
+/// Only the first `rows` of `node` are wanted.
+fn stop_after(node: &mut Node, rows: u64, columns: &mut Columns) {
+    let path = successors(Some(&*node), |node| node.inputs.first().filter(|_| takes_rounds_singly(node)));
+    let path = path.collect_vec();
+    let (recursion, above) = path.split_last().expect("the path starts at the node");
+    if !matches!(recursion.operator, Operator::Recursion { .. }) {
+        return;
     }
-    // Substitution can double a condition at each level.
-    if conditions.iter().all(|condition| condition.size() <= crate::limits::MAX_EXPRESSION_SIZE) {
-        stop_after(&mut node.inputs[0], rows, conditions, columns);
+    let Some(selection) = selection(above) else { return };
+    let wanted_of = |round: Node| {
+        selection.iter().rev().fold(round, |input, step| {
+            let inputs = [input].into_iter().chain(step.inputs.iter().cloned()).collect();
+            Node { operator: step.operator.clone(), inputs }
+        })
+    };
+    if !wanted_of((*recursion).clone()).free().is_empty() {
+        let recursion = (0..above.len()).fold(node, |node, _| &mut node.inputs[0]);
+        count_in_step(recursion, rows, wanted_of, columns);
     }
 }
 
-fn is_correlated(recursion: &Node, conditions: &[Expression]) -> bool {
-    let own = recursion.defined();
-    !recursion.free().is_empty() || !conditions.iter().all(|condition| condition.reads_only(&own))
+/// The operators of `path` that decide how many rows reach its top, from there down, each without its first input.
+/// `None` if a second run of them could decide otherwise.
+fn selection(path: &[&Node]) -> Option<Vec<Node>> {
+    let (mut steps, mut needed) = (Vec::new(), ColumnSet::new());
+    for node in path {
+        let mut step = Node { operator: node.operator.clone(), inputs: node.inputs[1..].to_vec() };
+        let is_unread = step.defined().is_disjoint(&needed);
+        match &mut step.operator {
+            Operator::Sort(_) => continue,
+            Operator::Map(added) => added.retain(|(column, _)| needed.contains(column)),
+            Operator::Join { kind: JoinKind::Mark | JoinKind::Single, .. } if is_unread => continue,
+            _ => {}
+        }
+        if step.is_unrepeatable() || step.reads_a_round() {
+            return None;
+        }
+        needed.extend(step.free());
+        steps.push(step);
+    }
+    Some(steps)
+}
+
+/// Whether the rows that `node` makes from a round of a recursion below it are known when that round ends.
+fn takes_rounds_singly(node: &Node) -> bool {
+    match &node.operator {
+        Operator::Filter(_) | Operator::Map(_) => true,
+        Operator::Sort(keys) => numbers_a_recursion(Column(keys[0].column), node),
+        _ => joins_a_subquery(node),
+    }
 }
 
 fn numbers_a_recursion(key: Column, node: &Node) -> bool {
@@ -78,10 +105,17 @@ fn numbers_a_recursion(key: Column, node: &Node) -> bool {
 
 /// Besides its rows, each round hands the next a *tally*: how many rows have been found, and in how many rounds.
 /// That is a row of its own, since `UNION` would take a count in every row for a difference between them.
-fn count_in_step(recursion: &mut Node, rows: u64, is_wanted: Expression, columns: &mut Columns) {
+///
+/// `wanted_of` makes the rows that count from some of the recursion's.
+fn count_in_step(
+    recursion: &mut Node,
+    rows: u64,
+    wanted_of: impl FnOnce(Node) -> Node,
+    columns: &mut Columns,
+) {
     let Node { operator: Operator::Recursion { columns: sources, .. }, inputs } = recursion else { return };
     let own = sources.iter().map(|(column, _)| *column).collect_vec();
-    let tally = next_tally(&own, rows, is_wanted, columns);
+    let tally = next_tally(&own, rows, wanted_of, columns);
     let no_tally = [scalar::null(&Int64), scalar::null(&Int64)];
     hide_tallies(&mut inputs[1], columns);
     let order = inputs[1].order().to_vec();
@@ -110,18 +144,37 @@ fn count_in_step(recursion: &mut Node, rows: u64, is_wanted: Expression, columns
 }
 
 /// The tally after the previous round, whose columns are `own`. It has no row once the recursion should end.
-fn next_tally(own: &[Column], rows: u64, mut is_wanted: Expression, columns: &mut Columns) -> Output {
-    let mut round = columns.read(Source::PreviousRound, [columns.types_of(own), vec![Int64; 2]].concat());
-    is_wanted.rename(&own.iter().copied().zip(round.columns.iter().copied()).collect());
-    let old = columns.values(&round.columns[own.len()..]);
-    let is_row = scalar::is_null(old[0].clone());
+fn next_tally(
+    own: &[Column],
+    rows: u64,
+    wanted_of: impl FnOnce(Node) -> Node,
+    columns: &mut Columns,
+) -> Output {
+    let read =
+        Operator::Read { source: Source::PreviousRound, columns: own.iter().copied().zip(0..).collect() };
+    let mut found = Node { operator: read, inputs: Vec::new() };
+    hide_tallies(&mut found, columns);
+    let (found, _) = wanted_of(found).copy(columns);
+    let all = columns.read(Source::PreviousRound, [columns.types_of(own), vec![Int64; 2]].concat());
+    let tally = columns.values(&all.columns[own.len()..]);
+    let is_row = scalar::is_null(tally[0].clone());
+    // Each row has a tally or nulls, then whether it is one that was found, then whether it is one of the round's.
+    let parts = vec![
+        columns.project(all.node, tally.into_iter().chain([scalar::boolean(false), is_row]).collect_vec()),
+        columns.project(
+            found,
+            [scalar::null(&Int64), scalar::null(&Int64), scalar::boolean(true), scalar::boolean(false)],
+        ),
+    ];
+    let mut round = columns.union(parts);
+    let old = columns.values(&round.columns);
     let count =
         |filter| AggregateCall { filter: Some(filter), ..scalar::aggregate("count", Vec::new(), Int64) };
     let calls = [
         scalar::aggregate("max", vec![old[0].clone()], Int64),
         scalar::aggregate("max", vec![old[1].clone()], Int64),
-        count(scalar::when(is_row.clone(), is_wanted, scalar::boolean(false))),
-        count(is_row),
+        count(old[2].clone()),
+        count(old[3].clone()),
     ]
     .map(|call| (columns.add(Int64), call));
     let [found, rounds, wanted, all] = calls.each_ref().map(|(column, _)| columns.value(*column));

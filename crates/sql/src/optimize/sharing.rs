@@ -8,11 +8,10 @@ use std::collections::HashMap;
 use crossdock_plan::SharedId;
 use crossdock_protocol::Result;
 
-use super::recursion_limits::is_endless;
 use crate::limits;
 use crate::tree::{Column, Node, Operator, Output, Source, Tree};
 
-fn shared_reads(node: &Node) -> impl Iterator<Item = SharedId> {
+pub fn shared_reads(node: &Node) -> impl Iterator<Item = SharedId> {
     node.nodes().filter_map(|node| match node.operator {
         Operator::Read { source: Source::Shared(id), .. } => Some(id),
         _ => None,
@@ -35,8 +34,8 @@ pub fn readers_first(tree: &Tree) -> Vec<SharedId> {
     finished
 }
 
-/// Only a definition that `may_copy` allows is considered.
-pub fn inline(tree: &mut Tree, may_copy: impl Fn(SharedId, &Node) -> bool) -> Result<()> {
+/// `is_copied` decides for each definition, and is told whether copies are as good as computing it once.
+pub fn inline(tree: &mut Tree, is_copied: impl Fn(SharedId, &mut Output, bool) -> bool) -> Result<()> {
     let live = readers_first(tree);
     let nodes = live.iter().map(|id| &tree.shared[id.0].output.node).chain([&tree.root.node]);
     let mut readers: HashMap<SharedId, usize> = HashMap::new();
@@ -52,8 +51,8 @@ pub fn inline(tree: &mut Tree, may_copy: impl Fn(SharedId, &Node) -> bool) -> Re
     for &id in live.iter().rev() {
         let mut output = std::mem::take(&mut tree.shared[id.0].output);
         copy_in(&mut output, &copied, tree)?;
-        let pays = readers[&id] == 1 || is_cheap(&output.node) || is_endless(&output.node);
-        if pays && !tree.shared[id.0].materialized && may_copy(id, &output.node) {
+        let pays = readers[&id] == 1 || is_cheap(&output.node);
+        if !tree.shared[id.0].materialized && is_copied(id, &mut output, pays) {
             copied.insert(id, output);
         } else {
             tree.shared[id.0].output = output;

@@ -69,7 +69,9 @@ pub fn arrives_sorted(node: &Node, keys: &[SortKey], columns: &Columns) -> bool 
             _ => false,
         },
         Operator::Sort(own) => own.starts_with(keys),
-        Operator::Filter(_) | Operator::Barrier { .. } | Operator::Limit { .. } => input_is_sorted(keys),
+        Operator::Filter(_) | Operator::Barrier { .. } | Operator::Limit { .. } | Operator::LimitBy(_) => {
+            input_is_sorted(keys)
+        }
         Operator::Map(added) => {
             let original = |key: &SortKey| match added.iter().find(|(column, _)| column.0 == key.column) {
                 Some((_, value)) if value.as_literal().is_some() => None,

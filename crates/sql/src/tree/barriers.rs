@@ -85,6 +85,7 @@ fn shows_every_row(operator: &Operator) -> bool {
         | Operator::Unnest(_)
         | Operator::Join { .. }
         | Operator::Limit { .. }
+        | Operator::LimitBy(_)
         | Operator::Recursion { .. }
         | Operator::InBlocks(_) => false,
     }

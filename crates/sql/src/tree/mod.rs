@@ -107,6 +107,9 @@ pub enum Operator {
         skip: u64,
         fetch: Option<u64>,
     },
+    /// Limits its first input by the one row of its second, which has in these columns how many rows to skip and
+    /// to keep. Neither input reads an enclosing query.
+    LimitBy([Column; 2]),
     /// Each column comes with the column of each input that it is made from.
     Union(Vec<(Column, Vec<Column>)>),
     /// Like a union of its two inputs, the seed and the step.
@@ -156,6 +159,7 @@ impl Operator {
             | Self::Sort(_)
             | Self::Barrier { .. }
             | Self::Limit { .. }
+            | Self::LimitBy(_)
             | Self::InBlocks(_) => Vec::new(),
         }
     }
@@ -180,12 +184,22 @@ impl Operator {
             }
             Self::Sort(keys) => read.extend(sorted(keys)),
             Self::InBlocks(columns) => read.extend(columns),
+            Self::LimitBy(counts) => read.extend(counts),
             Self::Union(columns) | Self::Recursion { columns, .. } => {
                 read.extend(columns.iter().flat_map(|(_, sources)| sources));
             }
             _ => {}
         }
         read
+    }
+
+    /// Whether two runs on the same rows may differ: by a volatile function, or by a choice among ties.
+    pub fn is_unrepeatable(&self) -> bool {
+        match self {
+            Self::Limit { .. } | Self::LimitBy(_) | Self::Window { .. } => true,
+            Self::Aggregate { calls, .. } if calls.iter().any(|(_, call)| depends_on_order(call)) => true,
+            _ => self.expressions().into_iter().any(Expression::is_volatile),
+        }
     }
 
     /// Gives a new identity to the columns in `renamed`, where this defines or reads them.
@@ -199,6 +213,7 @@ impl Operator {
         }
         match self {
             Self::InBlocks(columns) => columns.iter_mut().for_each(rename),
+            Self::LimitBy(counts) => counts.iter_mut().for_each(rename),
             Self::Read { columns, .. } => columns.iter_mut().for_each(|(column, _)| rename(column)),
             Self::Map(columns) | Self::Unnest(columns) => {
                 columns.iter_mut().for_each(|(column, _)| rename(column))
@@ -246,7 +261,7 @@ macro_rules! expressions {
                     WindowFunction::Positional { arguments, .. } => arguments.$iterate().chain(None),
                 })
                 .collect(),
-            Self::Read { .. } | Self::Barrier { .. } | Self::Sort(_) | Self::Limit { .. } | Self::Union(_) | Self::Recursion { .. } | Self::InBlocks(_) => vec![],
+            Self::Read { .. } | Self::Barrier { .. } | Self::Sort(_) | Self::Limit { .. } | Self::LimitBy(_) | Self::Union(_) | Self::Recursion { .. } | Self::InBlocks(_) => vec![],
         }
     };
 }
@@ -298,9 +313,8 @@ impl Node {
             Operator::Aggregate { keys, .. } => keys.clone(),
             Operator::Union(_) | Operator::Recursion { .. } => Vec::new(),
             Operator::InBlocks(_) => self.inputs[1].visible(),
-            Operator::Join { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark, .. } => {
-                self.inputs[0].visible()
-            }
+            Operator::Join { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark, .. }
+            | Operator::LimitBy(_) => self.inputs[0].visible(),
             _ => self.inputs.iter().flat_map(Node::visible).collect(),
         };
         visible.extend(self.operator.defines());
@@ -312,9 +326,11 @@ impl Node {
     pub fn order(&self) -> &[SortKey] {
         match &self.operator {
             Operator::Sort(keys) => keys,
-            Operator::Map(_) | Operator::Filter(_) | Operator::Barrier { .. } | Operator::Limit { .. } => {
-                self.inputs[0].order()
-            }
+            Operator::Map(_)
+            | Operator::Filter(_)
+            | Operator::Barrier { .. }
+            | Operator::Limit { .. }
+            | Operator::LimitBy(_) => self.inputs[0].order(),
             _ => &[],
         }
     }
@@ -341,13 +357,9 @@ impl Node {
         self.nodes().any(|node| node.operator.expressions().into_iter().any(Expression::is_volatile))
     }
 
-    /// Whether two runs may give different rows: by a volatile function, or by a choice among ties.
+    /// Whether two runs may give different rows.
     pub fn is_unrepeatable(&self) -> bool {
-        self.nodes().any(|node| match &node.operator {
-            Operator::Limit { .. } | Operator::Window { .. } => true,
-            Operator::Aggregate { calls, .. } if calls.iter().any(|(_, call)| depends_on_order(call)) => true,
-            operator => operator.expressions().into_iter().any(Expression::is_volatile),
-        })
+        self.nodes().any(|node| node.operator.is_unrepeatable())
     }
 
     pub fn has_exactly_one_row(&self) -> bool {

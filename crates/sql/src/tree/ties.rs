@@ -90,7 +90,10 @@ fn settled(mut node: Node, read: &ColumnSet) -> Node {
         let order = total(input.order(), input);
         *input = input.take().sort(order);
     };
-    if matches!(node.operator, Operator::Limit { .. } | Operator::Recursion { ordinal: Some(_), .. }) {
+    if matches!(
+        node.operator,
+        Operator::Limit { .. } | Operator::LimitBy(_) | Operator::Recursion { ordinal: Some(_), .. }
+    ) {
         node.inputs.iter_mut().for_each(settle);
     }
     let [input] = node.inputs.as_mut_slice() else { return node };

@@ -12,6 +12,8 @@ mod search;
 use crossdock_plan::{Expression, JoinKind, Side};
 
 use super::estimate::Estimator;
+use super::filters::matches_at_most_once;
+use crate::tree::safety::cannot_fail;
 use crate::tree::{Columns, Node, Operator, Tree};
 use graph::{Attachment, Graph, Input, MAX_INPUTS};
 
@@ -37,8 +39,19 @@ fn is_movable(node: &Node) -> bool {
     let is_steady = !node.operator.expressions().into_iter().any(Expression::is_volatile);
     match node.operator {
         Operator::Filter(_) => is_steady && is_movable(&node.inputs[0]),
-        // Moved earlier, a `Single` join could complain of a row that the query does not keep.
-        Operator::Join { kind, .. } => is_steady && !matches!(kind, JoinKind::Full | JoinKind::Single),
+        Operator::Join { kind, .. } => is_steady && kind != JoinKind::Full && !is_value_that_can_fail(node),
+        _ => false,
+    }
+}
+
+/// Whether `node` adds a subquery's value to each row and, moved earlier, could fail on a row that another join drops.
+fn is_value_that_can_fail(node: &Node) -> bool {
+    let Operator::Join { kind, conditions, .. } = &node.operator else { return false };
+    let can_fail = !conditions.iter().all(cannot_fail);
+    match kind {
+        JoinKind::Single => true,
+        JoinKind::Mark => can_fail,
+        JoinKind::Left => can_fail && matches_at_most_once(&node.inputs[1], conditions),
         _ => false,
     }
 }
