@@ -162,6 +162,31 @@ def test_large_footers_cannot_fill_the_coordinator(watched, tmp_path):
     assert isinstance(result, list)
 
 
+def write_footer(path, columns, groups, histogram_items=0):
+    """A Parquet file without rows, whose column chunks say as little as they can."""
+    def varint(number):
+        return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+    structs = lambda items: b"\x19\xfc" + varint(len(items)) + b"".join(item + b"\0" for item in items)
+    names = [b"\x05c%04d" % number for number in range(columns)]
+    schema = structs([b"\x48\x01r\x15" + varint(2 * columns)] + [b"\x15\x02\x25\x00\x18" + name for name in names])
+    sizes = b"\x7c\x29\xf6" + varint(histogram_items) + bytes(histogram_items) + b"\0" if histogram_items else b""
+    chunk = lambda name: b"\x26\x08\x1c\x15\x02\x19\x15\0\x19\x18" + name + b"\x15\0\x16\0\x16\0\x16\0\x26\x08" + sizes + b"\0"
+    group = structs([*map(chunk, names)]) + b"\x16\0\x16\0"
+    footer = b"\x15\x02" + schema + b"\x16\0" + structs([group] * groups) + b"\0"
+    path.write_bytes(b"PAR1" + bytes(16) + footer + len(footer).to_bytes(4, "little") + b"PAR1")
+
+
+def test_a_footer_that_is_too_large_to_decode_is_refused_before_that_begins(watched, tmp_path):
+    cluster = watched()
+    for name, shape in {"small": (10, 10, 10), "chunks": (1000, 700), "histogram": (1, 1, 66_000_000)}.items():
+        write_footer(tmp_path / f"{name}.parquet", *shape)
+        result = outcome(cluster, f"EXPLAIN SELECT * FROM '{tmp_path}/{name}.parquet'")
+        (tmp_path / f"{name}.parquet").unlink()
+        assert isinstance(result, list) if name == "small" else is_refusal(result), result
+        check_coordinator_stayed_small(cluster)
+
+
 def test_others_are_served_while_a_plan_is_cut_into_stages_and_a_cancel_stops_that(watched):
     cluster = watched(memory_mib=1900, coordinator_options=["--client-memory", "16GiB"])
     cluster.coordinator.environment["TOKIO_WORKER_THREADS"] = "1"

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use crossdock_expression::{canonical_type, cast};
 use crossdock_plan::{FileSplit, TableColumn};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
-use crossdock_resources::{blocking, blocking_with_permit};
+use crossdock_resources::{blocking, blocking_with_permit, check_blocking_room};
 use crossdock_storage::Storage;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
@@ -110,6 +110,8 @@ impl Footer {
         let fetching = FETCHING.acquire_many(permits((range.end - range.start) as usize)).await;
         let (tail, file) = (storage.read_file(file, range).await?, file.clone());
         let encoded = blocking(move || EncodedFooter::in_tail(&file, &tail)).await?;
+        // The estimate leaves out the smaller parts.
+        check_blocking_room(encoded.decoded_bytes / 2 * 3)?;
         let decoding = DECODING.acquire_many(permits(encoded.decoded_bytes)).await;
         blocking_with_permit(Box::new((fetching, decoding)), move || encoded.decode()).await
     }

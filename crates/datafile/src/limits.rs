@@ -33,6 +33,7 @@ const STRUCT: u8 = 12;
 
 // Field ids in `parquet.thrift`.
 const FILE_SCHEMA: i64 = 2;
+const FILE_ROWS: i64 = 3;
 const FILE_ROW_GROUPS: i64 = 4;
 const GROUP_COLUMNS: i64 = 1;
 const CHUNK_METADATA: i64 = 3;
@@ -51,19 +52,22 @@ pub fn check_column_count(count: usize) -> Result<()> {
 
 /// `footer` is an encoded `FileMetaData`. Returns about how much memory decoding it will take.
 pub fn check_footer_limits(footer: &[u8]) -> Result<usize> {
-    let mut input = Input { bytes: footer, structs: 0 };
+    let mut input = Input::new(footer);
     // Names and bounds are copied out, but they are seldom more than half of a footer.
     let mut decoded_bytes = footer.len() / 2;
+    // To correct a count of zero rows, the row groups are copied.
+    let mut copies = 1;
     input.fields(|input, id, kind| {
         match (id, kind) {
             (FILE_SCHEMA, LIST) => decoded_bytes += check_schema(input)?,
+            (FILE_ROWS, I64) => copies = if input.signed()? == 0 { 2 } else { copies },
             (FILE_ROW_GROUPS, LIST) => decoded_bytes += check_row_groups(input)?,
             (FILE_SCHEMA | FILE_ROW_GROUPS, _) => return Err(malformed()),
             _ => input.skip(kind, 0)?,
         }
         Ok(())
     })?;
-    Ok(decoded_bytes)
+    Ok(copies * (decoded_bytes + input.listed_numbers * size_of::<i64>()))
 }
 
 /// Returns what the row groups and their column chunks take once decoded.
@@ -86,7 +90,7 @@ fn check_row_groups(input: &mut Input) -> Result<usize> {
 /// A footer names each of its `leaves` in its schema, and again in each column chunk, where the `parquet` crate does
 /// not look. If the name in the schema were damaged, the column would seem to be missing.
 pub(crate) fn check_chunk_paths(footer: &[u8], leaves: &[ColumnDescPtr]) -> Result<()> {
-    Input { bytes: footer, structs: 0 }.field(FILE_ROW_GROUPS, LIST, |input| {
+    Input::new(footer).field(FILE_ROW_GROUPS, LIST, |input| {
         (0..input.list_header()?.0).try_for_each(|_| {
             input.field(GROUP_COLUMNS, LIST, |input| {
                 let (count, _) = input.list_header()?;
@@ -157,9 +161,15 @@ struct Input<'a> {
     bytes: &'a [u8],
     /// How many have been read so far.
     structs: usize,
+    /// The same for the items of histograms, which may be stored in one byte each.
+    listed_numbers: usize,
 }
 
 impl<'a> Input<'a> {
+    fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, structs: 0, listed_numbers: 0 }
+    }
+
     /// Reads a struct. `read` is given each field's id and kind, and must consume its value.
     fn fields(&mut self, mut read: impl FnMut(&mut Self, i64, u8) -> Result<()>) -> Result<()> {
         self.structs += 1;
@@ -196,7 +206,10 @@ impl<'a> Input<'a> {
             BINARY => self.binary().map(drop),
             LIST | SET => match self.list_header()? {
                 (count, TRUE | FALSE) => self.take(count).map(drop),
-                (count, item) => (0..count).try_for_each(|_| self.skip(item, depth + 1)),
+                (count, item) => {
+                    self.listed_numbers += if item == I64 { count } else { 0 };
+                    (0..count).try_for_each(|_| self.skip(item, depth + 1))
+                }
             },
             STRUCT => self.fields(|input, _, kind| input.skip(kind, depth + 1)),
             _ => Err(malformed()),

@@ -61,6 +61,15 @@ pub fn limit_blocking_work(bytes: usize) {
     LIMIT_BYTES.store(bytes, SeqCst);
 }
 
+/// Refuses work that would be abandoned for needing so much, while that still costs nothing.
+pub fn check_blocking_room(needed_bytes: usize) -> Result<()> {
+    if needed_bytes > limit_bytes() { Err(out_of_memory(needed_bytes)) } else { Ok(()) }
+}
+
+fn limit_bytes() -> usize {
+    LIMIT_BYTES.load(SeqCst).saturating_sub(LOST_BYTES.load(SeqCst) / 2)
+}
+
 /// Resolves once abandoned work holds more memory than the limit, or many threads.
 pub async fn too_much_abandoned() {
     TOO_MUCH_ABANDONED.wait().await;
@@ -113,6 +122,11 @@ fn report_abandoned(needed_bytes: usize) -> Error {
         lost_mib,
         "abandoned a statement's work, whose memory is lost until a restart"
     );
+    out_of_memory(needed_bytes)
+}
+
+fn out_of_memory(needed_bytes: usize) -> Error {
+    let needed_mib = needed_bytes >> 20;
     let message = format!("out of memory: the statement needs {needed_mib} MiB or more on the coordinator");
     ErrorKind::OutOfMemory
         .with(message)
@@ -133,7 +147,7 @@ impl Work {
     fn admit(&mut self, bytes: usize, balance: i64) {
         let held_bytes = usize::try_from(balance - *self.first_balance.get_or_insert(balance)).unwrap_or(0);
         let needed_bytes = held_bytes.saturating_add(bytes);
-        let limit_bytes = LIMIT_BYTES.load(SeqCst).saturating_sub(LOST_BYTES.load(SeqCst) / 2);
+        let limit_bytes = limit_bytes();
         if needed_bytes > limit_bytes.max(SMALL_WORK_BYTES) {
             self.abandon(held_bytes, needed_bytes);
         }

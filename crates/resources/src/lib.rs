@@ -21,7 +21,10 @@ pub use checkpoint_file::CheckpointFile;
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Profile, Result, messages::Usage};
 pub use essential::{EssentialMutex, abort_on_panic, essential};
 pub use folder::mark_folder;
-pub use gate::{admit_allocation, blocking, blocking_with_permit, limit_blocking_work, too_much_abandoned};
+pub use gate::{
+    admit_allocation, blocking, blocking_with_permit, check_blocking_room, limit_blocking_work,
+    too_much_abandoned,
+};
 pub use memory::Reservation;
 use memory::Share;
 use parking_lot::Mutex;
