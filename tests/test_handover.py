@@ -1,8 +1,10 @@
 """Clients that connect while a coordinator is draining. They can watch and cancel queries, and are passed on for all else."""
+import select
 import socket
 import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -128,3 +130,22 @@ def test_a_stranger_cannot_pose_as_a_predecessor(cluster):
     with socket.create_connection((cluster.host, cluster.postgres_port)) as link, pytest.raises(ssl.SSLError):
         link.sendall(b"\xff")
         ssl._create_unverified_context().wrap_socket(link).recv(1)
+
+
+def test_whoever_listens_at_the_successors_address_cannot_lead_a_latecomer_to_another_node(start_cluster, tmp_path):
+    """A latecomer chooses the bytes that its coordinator passes on, and need not have logged in."""
+    handover = Handover(start_cluster, tmp_path)
+    cluster, handover.standby.should_run = handover.cluster, False
+    with socket.create_server((handover.standby.host, cluster.http_port)) as impostor:
+        stranger = handover.tls.wrap_socket(socket.create_connection((cluster.host, cluster.http_port)))
+        stranger.sendall(b"GET /crossdock/catalog/root.json HTTP/1.1\r\nHost: store\r\nConnection: close\r\n\r\n")
+        handover.job.cancel()
+        while (passed_on := impostor.accept()[0]).recv(1) != b"\xff":
+            passed_on.close()
+        store = socket.create_connection((cluster.stores[0].host, cluster.store_port))
+        with passed_on, store, suppress(OSError):
+            other_end = {passed_on: store, store: passed_on}
+            while data := (source := select.select(list(other_end), [], [])[0][0]).recv(1 << 16):
+                other_end[source].sendall(data)
+    with stranger, suppress(OSError):
+        assert stranger.recv(100) == b""

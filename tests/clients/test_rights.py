@@ -285,6 +285,18 @@ def test_a_views_own_error_quotes_no_hidden_row(scene, view):
         scene.sql("SELECT note::int FROM {s}.safe")
 
 
+def test_a_line_that_does_not_parse_is_not_quoted_through_a_view(scene):
+    (scene.folder / "pay.csv").write_text("n\n1\n")
+    scene.admin(f"CREATE LOCATION {{s}} '{scene.folder}'", f"CREATE EXTERNAL TABLE {{s}}.pay (n int) LOCATION '{scene.folder}/pay.csv'",
+                "CREATE VIEW {s}.v AS SELECT n FROM {s}.pay WHERE n = 1", "GRANT SELECT ON {s}.v TO {user}")
+    (scene.folder / "pay.csv").write_text(f"n\n1\n{SECRET}\n")
+    for run, is_told in (scene.sql, False), (scene.admin, True):
+        with pytest.raises(errors.DataError) as failure:
+            run("TABLE {s}.v")
+        assert (SECRET in str(failure.value)) == is_told
+    scene.admin("DROP LOCATION {s}")
+
+
 def test_a_refresh_sees_only_what_the_views_owner_would(scene):
     (scene.folder / "pay.csv").write_text(f"note\n{SECRET}\n")
     scene.admin("GRANT ALL ON SCHEMA {s} TO {user}", "ALTER USER {user} ROLE read", f"CREATE LOCATION {{s}} '{scene.folder}' WITH (administrators_only)",

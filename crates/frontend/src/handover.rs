@@ -6,7 +6,7 @@
 //!
 //! The drain may be waiting for a query that someone wants to cancel. So a PostgreSQL or HTTP client that comes
 //! during it, a latecomer, is decrypted and listened to. What only watches or cancels queries is served. For anything
-//! else the connection is passed on as it then stands, inside the TLS that nodes use between themselves.
+//! else the connection is passed on as it then stands, inside TLS whose key comes from the cluster's secret.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -78,10 +78,15 @@ pub(crate) struct Admission {
 
 impl Handover {
     pub fn new(secret: &Secret) -> Self {
-        let flight = Gate::new(secret);
+        let flight = Gate::new(secret, "flight");
         // One of its connections carries any kind of call.
         flight.leaving.cancel();
-        Self { postgres: Gate::new(secret), flight, http: Gate::new(secret), audit: Arc::default() }
+        Self {
+            postgres: Gate::new(secret, "postgres"),
+            flight,
+            http: Gate::new(secret, "http"),
+            audit: Arc::default(),
+        }
     }
 
     /// Returns once every connection that was being served has ended.
@@ -124,7 +129,10 @@ impl Handover {
 }
 
 impl Gate {
-    fn new(secret: &Secret) -> Self {
+    fn new(secret: &Secret, protocol: &str) -> Self {
+        // A stranger chooses the bytes that are passed on. So they travel under a key that only the same port of another
+        // coordinator accepts, or someone on the path could lead them to a port that takes them for a node's own.
+        let secret = &Secret::new(&format!("{protocol} clients that are passed on:{}", secret.reveal()));
         Self {
             draining: CancellationToken::new(),
             closing: CancellationToken::new(),

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use crossdock_plan::Origin;
+use crossdock_plan::FileFormat;
 
 use super::safety::cannot_fail;
 use super::{Node, Operator, Source, Tree};
@@ -47,7 +47,7 @@ impl Tree {
         below.iter().any(|node| match &node.operator {
             // A line of text may not parse.
             Operator::Read { source: Source::Table(table), .. } => {
-                matches!(table.name.origin, Origin::Files(_))
+                matches!(table.files.format, FileFormat::Text(_))
             }
             operator => !operator.expressions().into_iter().all(cannot_fail),
         })
