@@ -9,6 +9,6 @@ but not change its rows, replaced it and read everyone's.
 
 **Fix.** Everyone but an administrator is noted. One who could read every table counts only against those two, so dropping them refuses no other view.
 
-**Cost.** `placed_by` has a second form, and is kept for writers' objects too. Making a table in an attached catalog takes a commit of our own more often.
+**Cost.** `placed_by` is now a list, has a second form, and is kept for writers' objects too. Making a table in an attached catalog takes a commit of our own more often.
 
 **Test.** `tests/clients/test_rights.py::test_a_reader_of_all_tables_gains_no_row_of_the_audit_trail_by_replacing_a_list`

@@ -384,6 +384,21 @@ def test_replacing_a_list_by_a_detour_shows_no_hidden_row_even_once_its_maker_is
     scene.admin("DROP SCHEMA {s}_lists CASCADE")
 
 
+def test_a_trusted_users_work_does_not_cover_up_who_replaced_a_list(scene):
+    builder = new_user(scene.cluster, "none")
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n", f"ALTER TABLE {{s}}.allowed OWNER TO {builder[0]}",
+                "CREATE VIEW {s}.v AS SELECT note FROM {t} WHERE n IN (TABLE {s}.allowed)", "GRANT SELECT ON {s}.v TO {user}",
+                "CREATE SCHEMA {s}_built", "CREATE VIEW {s}_built.daily AS SELECT 1 AS n", "GRANT SELECT ON SCHEMA {s}_built TO {group}",
+                f"GRANT CREATE, ALTER ON SCHEMA {{s}}_built TO {builder[0]}", "GRANT CREATE, ALTER ON SCHEMA {s} TO {group}")
+    scene.sql("DROP TABLE {s}.allowed; CREATE MATERIALIZED VIEW {s}.allowed AS SELECT 2 AS n FROM {s}_built.daily")
+    with scene.cluster.connect(*builder) as connection:
+        connection.execute(scene.fill("CREATE OR REPLACE VIEW {s}_built.daily AS SELECT 3 AS n"))
+    scene.sql("REFRESH MATERIALIZED VIEW {s}.allowed")
+    with pytest.raises(errors.InsufficientPrivilege, match="has been replaced"):
+        scene.sql("TABLE {s}.v")
+    scene.admin("DROP SCHEMA {s}_built CASCADE")
+
+
 def test_a_reader_of_all_tables_gains_no_row_of_the_audit_trail_by_replacing_a_list(scene):
     scene.admin("CREATE TABLE {s}.allowed AS SELECT 'nobody' AS name", "ALTER USER {user} ROLE read", "GRANT CREATE, ALTER ON SCHEMA {s} TO {group}",
                 "CREATE VIEW {s}.trail AS SELECT action FROM system.audit WHERE user_name IN (TABLE {s}.allowed)",

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result, UserId};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::requester::Right;
 use crate::root::Root;
@@ -123,14 +123,28 @@ pub struct Acl {
     pub owner: Option<UserId>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub grants: BTreeSet<(UserId, Privilege)>,
-    /// Who made a schema, or gave a relation its name or its query, unless that was an administrator. A view that
-    /// was written for an earlier object of that name must not take their word for what to show.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub placed_by: Option<Placer>,
+    /// Who made a schema, or gave a relation its name or its query, and who has had a part in it since, latest last. A view
+    /// that was written for an earlier object of that name must not take their word for what to show.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "one_or_many")]
+    pub placed_by: Vec<Placer>,
 }
 
-/// See [`Acl::placed_by`]. The one who has more to gain comes first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// An earlier version kept only one.
+fn one_or_many<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Placer>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Placers {
+        Many(Vec<Placer>),
+        One(Placer),
+    }
+    Ok(match Placers::deserialize(deserializer)? {
+        Placers::Many(placers) => placers,
+        Placers::One(placer) => vec![placer],
+    })
+}
+
+/// See [`Acl::placed_by`]. An administrator is never one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum Placer {
     Restricted(UserId),
@@ -145,14 +159,6 @@ impl Placer {
         let (Self::Restricted(id) | Self::Reader { reader: id }) = self;
         id
     }
-
-    /// Who counts once `self` has had a part in an object that `earlier` placed.
-    fn after(self, earlier: Option<Self>) -> Self {
-        match (self, earlier) {
-            (Self::Reader { .. }, Some(earlier @ Self::Restricted(_))) => earlier,
-            _ => self,
-        }
-    }
 }
 
 impl Acl {
@@ -163,6 +169,13 @@ impl Acl {
     pub(crate) fn allows(&self, principal: &Principal, privilege: Privilege) -> bool {
         self.is_owned_by(principal)
             || principal.roles.iter().any(|&role| self.grants.contains(&(role, privilege)))
+    }
+
+    fn add_placers(&mut self, placers: Vec<Placer>) {
+        for placer in placers {
+            self.placed_by.retain(|earlier| *earlier != placer);
+            self.placed_by.push(placer);
+        }
     }
 
     /// What an object has until someone changes it.
@@ -375,12 +388,13 @@ impl Transaction {
             );
         }
         self.rely_on(Right::Membership(owner), object);
-        let acl = self.acl(object);
+        let mut acl = self.acl(object);
         // A schema's owner who takes over a view in it can go on to replace its query, as its owner.
         let takes_over = acl.owner.is_none_or(|before| !self.acts_for(before));
-        let placed_by =
-            self.placer().filter(|_| takes_over).map(|placer| placer.after(acl.placed_by)).or(acl.placed_by);
-        self.change_acl(object, Acl { owner: Some(owner), placed_by, ..acl })
+        if takes_over {
+            acl.add_placers(self.placer());
+        }
+        self.change_acl(object, Acl { owner: Some(owner), ..acl })
     }
 
     /// For an object that stays as it is. The new list is meant for that one, and not for whichever has its name at the commit.
@@ -397,24 +411,25 @@ impl Transaction {
         self.set_acl(object, Acl { owner: self.actor_id(), placed_by: self.placer(), ..Acl::default() })
     }
 
-    /// See [`Acl::placed_by`].
-    fn placer(&self) -> Option<Placer> {
-        let actor = self.actor.as_ref().filter(|actor| !actor.principal.is_administrator)?;
-        Some(match self.may(Privilege::Select, &Object::own_catalog()) {
-            true => Placer::Reader { reader: actor.principal.id },
-            false => Placer::Restricted(actor.principal.id),
-        })
+    /// The actor, as [`Acl::placed_by`] would list them.
+    fn placer(&self) -> Vec<Placer> {
+        let reads_all = self.may(Privilege::Select, &Object::own_catalog());
+        let user = self.actor.iter().map(|actor| &actor.principal).filter(|user| !user.is_administrator);
+        user.map(
+            |user| if reads_all { Placer::Reader { reader: user.id } } else { Placer::Restricted(user.id) },
+        )
+        .collect()
     }
 
-    /// For a materialized view that has been filled from what `placer` put in the place of one of its sources.
-    pub fn pass_on_placer(&mut self, name: &TableRef, placer: Placer) -> Result<()> {
+    /// For a materialized view that has been filled from what `placers` put in the place of its sources.
+    pub fn pass_on_placers(&mut self, name: &TableRef, placers: Vec<Placer>) -> Result<()> {
         let object = Object::relation(name);
-        let acl = self.acl(&object);
-        let placed_by = Some(placer.after(acl.placed_by));
-        if acl.placed_by == placed_by {
+        let mut acl = self.acl(&object);
+        if placers.iter().all(|placer| acl.placed_by.contains(placer)) {
             return Ok(());
         }
-        self.change_acl(&object, Acl { placed_by, ..acl })
+        acl.add_placers(placers);
+        self.change_acl(&object, acl)
     }
 
     /// For a table that is about to be made in an attached catalog. Like that, it commits by itself.
@@ -440,7 +455,7 @@ impl Transaction {
     pub(crate) fn take_ownership(&mut self, object: &Object) -> Result<()> {
         let acl = self.acl(object);
         let owner = acl.owner.filter(|&owner| self.acts_for(owner)).or(self.actor_id());
-        let placed_by = if owner == acl.owner { acl.placed_by } else { self.placer() };
+        let placed_by = if owner == acl.owner { acl.placed_by.clone() } else { self.placer() };
         // Set even if it is the same, so that the commit fails if the view has been given away meanwhile.
         self.set_acl(object, Acl { owner, placed_by, ..acl })?;
         owner.inspect(|&owner| self.rely_on(Right::Membership(owner), object));

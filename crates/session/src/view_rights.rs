@@ -34,12 +34,12 @@ impl Session {
             let acl = self.catalog.acl(&Object::relation(name));
             environment.trusted.insert(
                 name.to_string(),
-                acl.owner.into_iter().chain(acl.placed_by.map(Placer::id)).collect(),
+                acl.owner.into_iter().chain(acl.placed_by.into_iter().map(Placer::id)).collect(),
             );
             if pinned.get(name).is_none_or(|table| table.properties().contains_key(QUERY)) {
                 environment.views_read.insert(name.to_string());
             }
-            let placer = self.catalog.acl(&Object::relation(name).parent()).placed_by;
+            let placer = self.catalog.acl(&Object::relation(name).parent()).placed_by.pop();
             environment.schemas_placed_by.extend(placer.map(|placer| (name.schema.clone(), placer.id())));
         }
         environment
@@ -108,7 +108,7 @@ impl Session {
         let reads = reads_of(context);
         let mut replaced: HashMap<Placer, Vec<&TableRef>> = HashMap::new();
         for (view, name) in &reads {
-            if let Some(placer) = self.untrusted_placer(statement, view.as_ref(), name) {
+            for placer in self.untrusted_placers(statement, view.as_ref(), name) {
                 replaced.entry(placer).or_default().push(name);
             }
         }
@@ -140,44 +140,48 @@ impl Session {
     }
 
     /// Who put `name` in its place, if that let them choose rows which they could not when `view` was written.
-    fn untrusted_placer(
+    fn untrusted_placers(
         &self,
         statement: &Statement,
         view: Option<&TableRef>,
         name: &TableRef,
-    ) -> Option<Placer> {
-        let placed_by = self.catalog.acl(&Object::relation(name)).placed_by?;
-        let placer = self.placer_of_id(placed_by.id());
+    ) -> Vec<Placer> {
         let stored = view.and_then(|view| self.catalog.view(view));
         let then = match view {
-            Some(_) => &stored.as_ref()?.environment,
-            None => statement.environment.as_deref()?,
+            Some(_) => stored.as_ref().map(|view| &view.environment),
+            None => statement.environment.as_deref(),
         };
+        let Some(then) = then else { return Vec::new() };
+        let mut placers = self.catalog.acl(&Object::relation(name)).placed_by;
+        placers.retain(|placer| !self.could_choose_rows(&self.placer_of_id(placer.id()), name, then));
+        placers
+    }
+
+    /// Whether `user` could choose the rows of `name` when the view of the environment `then` was written.
+    fn could_choose_rows(&self, user: &Principal, name: &TableRef, then: &QueryEnvironment) -> bool {
         // A view that an earlier version wrote has no such list.
-        let is_trusted =
-            then.trusted.get(&name.to_string()).is_some_and(|users| !placer.roles.is_disjoint(users));
+        if then.trusted.get(&name.to_string()).is_some_and(|users| !user.roles.is_disjoint(users)) {
+            return true;
+        }
         // Whoever makes a schema again has every right on the new one, which says nothing of the old.
         let schema = Object::relation(name).parent();
-        let is_same_schema = self
-            .catalog
-            .acl(&schema)
-            .placed_by
-            .is_none_or(|maker| then.schemas_placed_by.get(&name.schema) == Some(&maker.id()));
+        let maker = self.catalog.acl(&schema).placed_by.pop();
+        let is_same_schema =
+            maker.is_none_or(|maker| then.schemas_placed_by.get(&name.schema) == Some(&maker.id()));
         let scope = if is_same_schema { schema } else { Object::own_catalog() };
-        let may_change_rows = !then.views_read.contains(&name.to_string())
+        !then.views_read.contains(&name.to_string())
             && [Privilege::Insert, Privilege::Delete]
                 .into_iter()
-                .all(|right| self.catalog.allows(&placer, right, &scope));
-        (!is_trusted && !may_change_rows).then_some(placed_by)
+                .all(|right| self.catalog.allows(user, right, &scope))
     }
 
     pub(crate) fn may_read_all(&self, reads: &[Read]) -> bool {
         self.reader_for(None).is_some_and(|user| reads.iter().all(|(_, name)| self.may_read(&user, name)))
     }
 
-    /// Someone who has replaced one of the sources of the materialized view whose query `statement` is.
-    pub(crate) fn untrusted_placer_among(&self, reads: &[Read], statement: &Statement) -> Option<Placer> {
-        reads.iter().filter_map(|(view, name)| self.untrusted_placer(statement, view.as_ref(), name)).min()
+    /// Those who have replaced sources of the materialized view whose query `statement` is.
+    pub(crate) fn untrusted_placers_among(&self, reads: &[Read], statement: &Statement) -> Vec<Placer> {
+        reads.iter().flat_map(|(view, name)| self.untrusted_placers(statement, view.as_ref(), name)).collect()
     }
 
     /// What someone has placed stays when they are dropped, and is no more to be trusted for that.

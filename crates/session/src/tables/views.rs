@@ -191,9 +191,9 @@ impl Session {
             check_columns_read(name, &environment, &pinned)?;
             let reads = reader.reads.lock().clone();
             let is_confidential = owner.is_some() && !self.may_read_all(&reads);
-            Ok((bound, pinned, reader.untrusted_placer_among(&reads, &source), is_confidential))
+            Ok((bound, pinned, reader.untrusted_placers_among(&reads, &source), is_confidential))
         });
-        let (bound, pinned, placer, is_confidential) = plan.await.map_err(without_position)?;
+        let (bound, pinned, placers, is_confidential) = plan.await.map_err(without_position)?;
         // From here on an error may quote rows that only the owner may read.
         if is_confidential {
             handle.withhold_error();
@@ -201,9 +201,7 @@ impl Session {
         let given = positions_of(&[], table.columns())?;
         let written = self.write(handle, name, &table, &given, bound.query, pinned).await;
         let append = written.map_err(|error| if is_confidential { error.withheld() } else { error })?;
-        if let Some(placer) = placer {
-            self.catalog.pass_on_placer(name, placer)?;
-        }
+        self.catalog.pass_on_placers(name, placers)?;
         self.catalog.replace(append, urls_of(&table.data_files(None).await?), Rewrite::Exclusive)
     }
 }
