@@ -1,6 +1,7 @@
 """Files that are queried where they lie, and exports, give each value whole and in its own column, or an error."""
 import json
 import os
+from datetime import datetime, timezone
 from decimal import Decimal
 
 import psycopg
@@ -81,6 +82,27 @@ def test_a_file_outside_the_sample_may_not_contradict_a_folder_that_filters_beli
 def test_a_time_in_a_folders_name_is_in_the_sessions_time_zone(lake, tmp_path):
     write(tmp_path / "in/at=2024-01-01 10%3A00/a.csv", "own\n2024-01-01 10:00\n")
     query = f"SELECT at = own FROM read_csv('{tmp_path}/in', columns => 'own timestamptz, at timestamptz') WHERE at = '2024-01-01 10:00'"
+    with lake.connect(options="-c TimeZone=Asia/Tokyo") as connection:
+        assert connection.execute(query).fetchall() == [(True,)]
+
+
+@pytest.mark.parametrize("kind, options, hour", [
+    (pa.timestamp("ns"), {}, 10), (pa.timestamp("us", "UTC"), {}, 19), (pa.timestamp("us"), {"use_deprecated_int96_timestamps": True}, 19),
+], ids=["local", "instant", "int96"])
+def test_a_local_time_in_parquet_is_in_the_sessions_time_zone(lake, tmp_path, kind, options, hour):
+    ten = datetime(2024, 1, 1, 10)
+    path = write(tmp_path / "a.parquet", {"at": pa.array([ten], kind), "ats": pa.array([[ten]], pa.list_(kind))}, **options)
+    files = f"read_parquet('{path}', columns => 'at timestamptz, ats timestamptz[]')"
+    with lake.connect() as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        for zone, expected in ("UTC", "2024-01-01 10:00"), ("Asia/Tokyo", f"2024-01-01 {hour}:00"):
+            connection.execute(f"SET TIME ZONE '{zone}'")
+            assert connection.execute(f"SELECT ats[1] = at FROM {files} WHERE at = '{expected}'").fetchall() == [(True,)]
+
+
+def test_a_struct_may_hold_a_local_time_beside_an_instant(lake, tmp_path):
+    path = write(tmp_path / "a.parquet", {"s": [{"here": datetime(2024, 1, 1, 9), "utc": datetime(2024, 1, 1, tzinfo=timezone.utc)}]})
+    query = f"SELECT s.here = s.utc FROM read_parquet('{path}', columns => 's STRUCT(here timestamptz, utc timestamptz)')"
     with lake.connect(options="-c TimeZone=Asia/Tokyo") as connection:
         assert connection.execute(query).fetchall() == [(True,)]
 

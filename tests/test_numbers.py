@@ -48,6 +48,15 @@ def test_arrow_clients_tables_and_exports_get_a_tiny_quotient_rounded_but_never_
         lake.query(f"COPY (SELECT 1 / x FROM (VALUES (3e20)) AS t(x)) TO '{tmp_path}/nothing.parquet'")
 
 
+def test_an_arrow_client_finds_a_row_by_the_value_that_it_was_given(lake):
+    costs = "SELECT n, n / 7.0 * price AS cost FROM (VALUES (1, 19.99), (2, 5.01), (3, 0.25)) AS t(n, price)"
+    with flight(lake) as connection, connection.cursor() as cursor:
+        cursor.execute(costs)
+        for n, cost in cursor.fetchall():
+            cursor.execute(f"SELECT n FROM ({costs}) AS t WHERE cost = $1", [cost])
+            assert cursor.fetchall() == [(n,)]
+
+
 def test_exact_sums_and_averages_are_merged_from_many_tasks(lake):
     """Each third has 20 places, and ends in a 3."""
     query = "SELECT sum(third), avg(third) FROM (SELECT n, 1 / (3.0 + n - n) AS third FROM generate_series(1, 3000000) AS s(n)) AS t"

@@ -15,7 +15,8 @@ import pytest
 from harness.clients import flight
 from lake.files import UUID, catalog_of, lake, table  # noqa: F401
 from psycopg import sql
-from psycopg.types.json import Jsonb
+from psycopg.types.json import Json, Jsonb
+from psycopg.types.string import TextBinaryLoader
 
 ZONE = "Australia/Lord_Howe"
 NEPAL = timezone(timedelta(hours=5, minutes=45))
@@ -41,6 +42,8 @@ COLUMNS = [
     ("k=v", "timestamptz", pa.timestamp("us", "UTC"), [moment.replace(tzinfo=NEPAL) for moment in MOMENTS]),
     ("key", "uuid", pa.binary(16), KEYS),
     ("doc", "jsonb", pa.string(), [{"b": [1, None], "a": 'x"\n'}, "a string", 18446744073709551615, []]),
+    ("raw", "json", pa.string(), ['{"b": 1.50,  "a": [ ], "b": "\\u00e9"}', '"a string"', "18446744073709551615.0", "[1,\t2]"]),
+    ("Code", "char(5)", pa.string(), ["ab", " a b", "00501", "é🚚", "NULL", "\\N", "tab\t"]),
     ("tags", "text[]", pa.list_(pa.string()), [TEXTS, ["", None], []]),
     ("weights", "double precision[]", pa.list_(pa.float64()), [DOUBLES]),
     ("stamps", "timestamptz[]", pa.list_(pa.timestamp("us", "UTC")), [[datetime(2024, 4, 6, 15, tzinfo=timezone.utc), None]]),
@@ -64,7 +67,7 @@ def converted(convert):
 
 
 def for_psycopg(value, kind):
-    return Jsonb(value) if kind == "jsonb" else value
+    return Jsonb(value) if kind == "jsonb" else Json(value, dumps=str) if kind == "json" else value
 
 
 def as_text(value, kind):
@@ -75,10 +78,12 @@ def as_text(value, kind):
 
 
 def as_json(value, kind):
+    if value is None:
+        return "null"
     if kind.endswith("[]"):
-        return [None if element is None else as_json(element, kind[:-2]) for element in value]
+        return "[%s]" % ",".join(as_json(element, kind[:-2]) for element in value)
     is_native = kind == "jsonb" or isinstance(value, int) or isinstance(value, float) and math.isfinite(value)
-    return value if is_native else as_text(value, kind)
+    return value if kind == "json" else json.dumps(value if is_native else as_text(value, kind))
 
 
 def arrow_table():
@@ -93,12 +98,13 @@ def write_file(path):
         with open(path, "w", newline="") as file:
             csv.writer(file).writerows([NAMES, *converted(as_text)])
     else:
-        path.write_text("".join(json.dumps(dict(zip(NAMES, row))) + "\n" for row in converted(as_json)))
+        member = lambda name, value, kind: f"{json.dumps(name)}: {as_json(value, kind)}"
+        path.write_text("".join("{%s}\n" % ", ".join(map(member, NAMES, row, TYPES)) for row in ROWS))
     return path
 
 
 def in_place(path):
-    """A query of the file that gives the table's types. Parquet has none for `jsonb` and `uuid`."""
+    """A query of the file that gives the table's types. Parquet has none for `json`, `jsonb`, `char` and `uuid`."""
     if path.suffix == ".parquet":
         casts = [sql.SQL("{}::" + kind).format(sql.Identifier(name)) for name, kind in zip(NAMES, TYPES)]
         return sql.SQL("SELECT {} FROM {}").format(sql.SQL(", ").join(casts), str(path))
@@ -116,7 +122,7 @@ def by_parameters(connection, table, placeholder):
 
 def by_copy(connection, table, format):
     with connection.cursor().copy(f"COPY {table} FROM STDIN (FORMAT {format})") as copy:
-        copy.set_types([kind.split("(")[0] for kind in TYPES])
+        copy.set_types([kind.replace("char", "varchar").split("(")[0] for kind in TYPES])
         for row in converted(for_psycopg):
             copy.write_row(row)
 
@@ -136,7 +142,7 @@ def send(way, lake, connection, table, folder):
             with flight(lake) as ingestion, ingestion.cursor() as cursor:
                 cursor.adbc_ingest(table, arrow_table(), mode="append")
         case ["flight", "parameters"]:
-            values = ", ".join(f"${place}::{kind}" if kind in ("uuid", "jsonb") else f"${place}" for place, kind in enumerate(TYPES, 1))
+            values = ", ".join(f"${place}::{kind}" if kind in ("uuid", "json", "jsonb") else f"${place}" for place, kind in enumerate(TYPES, 1))
             with flight(lake) as sender, sender.cursor() as cursor:
                 cursor.executemany(f"INSERT INTO {table} VALUES ({values})", arrow_table())
         case ["load", format]:
@@ -148,7 +154,8 @@ def send(way, lake, connection, table, folder):
 def check(connection, query):
     """In binary, since Python cannot read the text of an offset that has seconds."""
     rows = connection.execute(sql.SQL("SELECT * FROM ({}) AS t ORDER BY id").format(query), binary=True).fetchall()
-    for name, found, expected in zip(NAMES, zip(*rows), zip(*ROWS), strict=True):
+    padded = converted(lambda value, kind: value.ljust(5) if kind == "char(5)" else value)
+    for name, found, expected in zip(NAMES, zip(*rows), zip(*padded), strict=True):
         assert comparable(found) == comparable(expected), name
 
 
@@ -156,6 +163,8 @@ def check(connection, query):
 def connection(lake, table):
     with lake.connect(options=f"-c TimeZone={ZONE}") as connection:
         connection.execute(f"CREATE TABLE {table} ({DECLARATION})")
+        # A `json` value is its text.
+        connection.adapters.register_loader("json", TextBinaryLoader)
         yield connection
 
 

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 from adbc_driver_manager import Error as FlightError
 from harness.clients import Wire, flight, http, message
-from lake.files import table  # noqa: F401
+from lake.files import is_loaded, table, write  # noqa: F401
 from psycopg.errors import NumericValueOutOfRange
 
 
@@ -128,6 +128,27 @@ def test_an_ingested_instant_has_the_local_time_that_an_insert_gives_it(cluster,
     ingest(cluster, table, at=pa.array([0], tokyo), ats=pa.array([[0]], pa.list_(tokyo)))
     cluster.query(f"INSERT INTO {table} SELECT at, ARRAY[at] FROM (VALUES (timestamptz '1970-01-01 09:00+09')) AS t(at)")
     assert cluster.query(f"SELECT DISTINCT at::text, ats[1]::text FROM {table}") == [("1970-01-01 00:00:00",) * 2]
+
+
+def test_an_ingested_float_keeps_all_its_digits_as_a_decimal(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (id numeric, amount numeric(20, 4), cents numeric(5, 2), parts STRUCT(exact numeric[], rough float8))")
+    ingest(cluster, table, id=[1234567890123456.0], amount=[123456789012.3456], cents=[0.1 + 0.2], parts=[{"rough": 0.5, "exact": [1 / 3]}])
+    with pytest.raises(FlightError, match="0.30000000000000004"):
+        ingest(cluster, table, id=[0.1 + 0.2])
+    assert cluster.query(f"SELECT id, amount, cents, parts.exact FROM {table}") == [
+        (1234567890123456, Decimal("123456789012.3456"), Decimal("0.3"), [Decimal("0.3333333333333333")])]
+
+
+def test_no_map_is_stored_with_a_key_twice(cluster, table, tmp_path):
+    cluster.query(f"CREATE TABLE {table} (m MAP(bigint, bigint))")
+    twice = pa.array([[(1, 1), (1, 2)], [(1, 3)]], pa.map_(pa.int64(), pa.int64()))
+    with pytest.raises(FlightError, match="key 1 twice"):
+        ingest(cluster, table, m=twice)
+    with pytest.raises(psycopg.DataError, match="key 1 twice"):
+        cluster.query(f"INSERT INTO {table} VALUES (map(ARRAY[1.1, 1.2], ARRAY[1, 2])::MAP(bigint, bigint))")
+    assert not is_loaded(cluster, table, write(tmp_path / "twice.parquet", {"m": twice}))
+    ingest(cluster, table, m=twice.slice(1))
+    assert cluster.query(f"SELECT m[1] FROM {table}") == [(3,)]
 
 
 def test_the_members_of_a_struct_are_matched_by_name(cluster, table):

@@ -14,6 +14,9 @@ then an error, so no query shows the other value, but a filter for that value do
 find it, and `docs/lake.md` promises that they stay closed. `union_by_name => true` does open them. The same goes for an exported file
 that someone has moved to another folder.
 
+Opening every file was tried on 3,000 local ones. It finds the row, in 1.1 s for 0.3 s, but then one damaged file anywhere fails every query.
+A listing gives only names, sizes and times, so nothing short of opening a file shows that it holds the column.
+
 **Cost.** In another program's folder of over 128 files that hold their folders' column, a filter reads every footer.
 
 **Test.** `tests/test_file_values.py::test_a_filter_finds_a_file_outside_the_sample_that_contradicts_its_folder`, and for what is left,

@@ -21,6 +21,9 @@ equal `1 / 3.0`. Refusing to store it would refuse every `CREATE TABLE AS` with 
 does a comparison with a column that may hold a stored quotient. Recursions, percentiles, the keys of grouping sets, volatile values and most other
 functions have only the fixed form too. To give them the exact one was not attempted.
 
+So a tiny quotient keeps few digits in a table, which for a while was an error. And a plain `numeric` refuses the 20 places that a client was shown
+for a third, as it does any value that it would have to round.
+
 One difference is deliberate. PostgreSQL rounds an average beyond 10¹⁶ to a whole number, and so gives a variance of 0.75 for 0.25. We keep the fraction.
 
 **Cost.** Exact arithmetic is 7 to 20 times slower, which matters where it is done for every row that is read. On two million rows and a busy machine,
@@ -28,4 +31,4 @@ One difference is deliberate. PostgreSQL rounds an average beyond 10¹⁶ to a w
 `round(sum(a / b), 2)` and `a / b > 0.5` use the fixed form, and doubles are unaffected. A number is rounded at 400 places.
 
 **Test.** `crates/sql/tests/logic/numbers.slt`, `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py`, and for what is left,
-`tests/known_issues/test_values.py::test_a_quotient_keeps_postgresqls_digits`
+`tests/known_issues/test_values.py::test_a_quotient_keeps_postgresqls_digits` and `test_a_quotient_that_was_shown_can_be_stored`

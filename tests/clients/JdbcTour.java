@@ -11,6 +11,7 @@ public class JdbcTour {
             expect(connection.getSchema(), "public");
             expect(connection.getTransactionIsolation(), Connection.TRANSACTION_READ_COMMITTED);
             bindParameters(connection);
+            readQuotients(connection);
             timeOut(connection);
             fetchInParts(connection);
         }
@@ -53,6 +54,14 @@ public class JdbcTour {
             expect(result.getMetaData().getColumnType(8), Types.OTHER);
             expect(result.getMetaData().getColumnTypeName(8), "interval");
         }
+    }
+
+    /** `getObject` rounds a value to the scale that its column is described with. */
+    static void readQuotients(Connection connection) throws SQLException {
+        var result = connection.createStatement().executeQuery("SELECT id / 21.0, weight FROM browsed.parcels WHERE id = 7");
+        expect(result.next(), true);
+        expect(result.getObject(1), new BigDecimal("0.33333333333333333333"));
+        expect(result.getMetaData().getScale(2), 2);
     }
 
     static void timeOut(Connection connection) throws SQLException {

@@ -32,6 +32,19 @@ def test_a_quotient_keeps_postgresqls_digits(lake, table, query):
     assert lake.value(query.format(table=table)) == Decimal("0.33333333333333333333")
 
 
+@pytest.mark.xfail(strict=True, reason="a stored quotient has 16 places, and one that is computed or shown may have more")
+@pytest.mark.parametrize("condition", ["v::text = (a / b)::text", "v * b = a / b * b", "v = 0.33333333333333333333"], ids=["text", "product", "shown"])
+def test_a_stored_quotient_is_in_every_way_like_a_new_one(lake, table, condition):
+    lake.query(f"CREATE TABLE {table} AS SELECT a, b, a / b AS v FROM (VALUES (1.0, 3)) AS t(a, b)")
+    assert lake.value(f"SELECT {condition} FROM {table}")
+
+
+@pytest.mark.xfail(strict=True, reason="a plain numeric refuses a quotient that a client was shown with 20 places")
+def test_a_quotient_that_was_shown_can_be_stored(lake, table):
+    lake.query(f"CREATE TABLE {table} (v numeric)")
+    lake.query(f"INSERT INTO {table} VALUES (%s)", [lake.value("SELECT 1 / 3.0")])
+
+
 @pytest.mark.xfail(strict=True, reason="a filter skips a file by its folder, though it alone holds that column, with another value")
 def test_a_filter_finds_the_only_file_that_holds_its_folders_column(lake, tmp_path):
     for number in range(100, 300):

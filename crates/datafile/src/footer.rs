@@ -302,9 +302,12 @@ impl Footer {
     }
 
     pub(crate) fn legacy_calendar(&self, field: usize) -> Option<LegacyCalendar> {
+        LegacyCalendar::of(self.arrow.metadata().file_metadata(), self.has_int96(field))
+    }
+
+    pub(crate) fn has_int96(&self, field: usize) -> bool {
         let leaves = &self.arrow.parquet_schema().columns()[self.leaves[field].clone()];
-        let has_int96 = leaves.iter().any(|leaf| leaf.physical_type() == PhysicalType::INT96);
-        LegacyCalendar::of(self.arrow.metadata().file_metadata(), has_int96)
+        leaves.iter().any(|leaf| leaf.physical_type() == PhysicalType::INT96)
     }
 
     /// Brings values or bounds of `field` into our calendar, if the file is in another.

@@ -8,7 +8,9 @@ use crossdock_protocol::{Access, FileId, Result};
 use datafusion_common::ScalarValue;
 use serde::{Deserialize, Serialize};
 
-use crate::{Assignment, Expression, Extension, FileFormat, Literal, SourceId, has_plain_numeric};
+use crate::{
+    Assignment, Expression, Extension, FileFormat, Literal, SourceId, has_instants, has_plain_numeric,
+};
 
 /// A table, by the name under which the query pinned it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -115,6 +117,9 @@ pub struct TableColumn {
     /// Whether files are skipped by what their folders' names say of it. See [`Self::folder_value`].
     #[serde(default)]
     pub is_pruned_by_folders: bool,
+    /// The zone of those times that a Parquet file stores without one, where this column has a `timestamptz`. `None` stands for UTC.
+    #[serde(default)]
+    pub zone_of_local_times: Option<String>,
     /// The names to look for in a file that carries no ids. A rename adds one.
     pub stored_names: Vec<String>,
     /// The members of a struct, the element of a list, or the key and the value of a map.
@@ -204,6 +209,7 @@ impl TableColumn {
             ignores_case: false,
             is_inferred: false,
             is_pruned_by_folders: false,
+            zone_of_local_times: None,
             stored_names,
             children: Vec::new(),
             initial_default: None,
@@ -220,6 +226,12 @@ impl TableColumn {
         };
         let children = fields.iter().map(|field| Self::by_name(0, field.name(), field.data_type())).collect();
         Self { children, ..Self::new(-1 - place as i32, name, data_type.clone()) }
+    }
+
+    /// Sets [`Self::zone_of_local_times`], at every depth.
+    pub fn read_local_times_in(&mut self, zone: Option<&str>) {
+        self.zone_of_local_times = zone.filter(|_| has_instants(&self.data_type)).map(str::to_owned);
+        self.children.iter_mut().for_each(|child| child.read_local_times_in(zone));
     }
 
     pub fn inferred(self) -> Self {

@@ -150,8 +150,10 @@ pub fn matching_members(from: &DataType, to: &DataType) -> Option<Vec<usize>> {
     (places.iter().collect::<HashSet<_>>().len() == places.len()).then_some(places)
 }
 
+/// The places of a plain `numeric`, and the fewest that a quotient has.
+pub const PLAIN_SCALE: i8 = 16;
 /// Stands in for PostgreSQL's `numeric` without a precision, whose scale varies from value to value.
-pub const NUMERIC: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 16);
+pub const NUMERIC: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, PLAIN_SCALE);
 
 /// What a value is converted to when it is written to a column.
 #[derive(Clone, Debug, PartialEq)]
@@ -189,6 +191,24 @@ pub fn with_strings_as(data_type: &DataType, replacement: &dyn Fn(Extension) -> 
         (_, DataType::Map(entries, sorted)) => DataType::Map(replaced(entries), *sorted),
         _ => data_type.clone(),
     }
+}
+
+/// The same type, with `zone` as that of each timestamp in it that has one.
+pub fn with_zone(data_type: &DataType, zone: &str) -> DataType {
+    let part =
+        |field: &Arc<Field>| Arc::new(Field::clone(field).with_data_type(with_zone(field.data_type(), zone)));
+    match data_type {
+        DataType::Timestamp(unit, Some(_)) => DataType::Timestamp(*unit, Some(zone.into())),
+        DataType::List(element) => DataType::List(part(element)),
+        DataType::Map(entries, sorted) => DataType::Map(part(entries), *sorted),
+        DataType::Struct(members) => DataType::Struct(members.iter().map(part).collect()),
+        other => other.clone(),
+    }
+}
+
+/// Whether a type has a `timestamptz` anywhere in it.
+pub fn has_instants(data_type: &DataType) -> bool {
+    has_part(data_type, &|part| matches!(part, DataType::Timestamp(_, Some(_))))
 }
 
 pub fn map_of(key: DataType, value: DataType) -> DataType {

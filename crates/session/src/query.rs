@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::datatypes::DataType;
 use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle, planning};
-use crossdock_plan::{Assignment, FileFormat, Origin, TableColumn, TableFiles, TableRef};
+use crossdock_plan::{Assignment, FileFormat, Origin, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, blocking_with_permit, spawn};
 use crossdock_sql::{
@@ -434,8 +434,13 @@ impl Session {
             return Ok(None);
         };
         let mut found = stored(&table, table.columns());
-        if let Table::Stored { files: TableFiles { format: FileFormat::Text(text), .. }, .. } = &mut found {
-            text.time_zone = self.time_zone();
+        // Files in place may give a `timestamptz` as a local time.
+        if let (Origin::Files(_), Table::Stored { columns, files, .. }) = (&name.origin, &mut found) {
+            let zone = self.time_zone();
+            match &mut files.format {
+                FileFormat::Text(text) => text.time_zone = zone,
+                _ => columns.iter_mut().for_each(|column| column.read_local_times_in(zone.as_deref())),
+            }
         }
         pinned.insert(name.clone(), table);
         Ok(Some(found))

@@ -19,12 +19,13 @@ pub(crate) mod reopening;
 mod stream;
 mod validation;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array};
 use arrow::buffer::BooleanBuffer;
 use crossdock_expression::{cast, refuse_finer_times};
-use crossdock_plan::TableColumn;
+use crossdock_plan::{TableColumn, with_zone};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 pub use self::evolution::widens;
@@ -78,6 +79,11 @@ impl Column {
             );
             return Err(ErrorKind::TypeMismatch.with(message));
         }
+        let mut column = Cow::Borrowed(column);
+        if column.zone_of_local_times.is_some() && !fetcher.footer.has_local_times(field) {
+            column.to_mut().read_local_times_in(None);
+        }
+        let column = &*column;
         let decoder = match flat::Decoder::open(fetcher, field, column)? {
             Some(decoder) => Self::Flat(Box::new(decoder)),
             None => Self::Library(Box::new(library::Decoder::open(fetcher, field, column, piece_rows)?)),
@@ -121,6 +127,10 @@ fn converted(array: ArrayRef, column: &TableColumn, calendar: Option<LegacyCalen
     if column.is_inferred {
         refuse_finer_times(&array).map_err(|error| too_fine(error, &column.name))?;
     }
+    let array = match &column.zone_of_local_times {
+        Some(zone) => cast(&array, &with_zone(&column.data_type, zone))?,
+        None => array,
+    };
     let array = if *array.data_type() == column.data_type { array } else { cast(&array, &column.data_type)? };
     match calendar {
         Some(calendar) => calendar.rebase(array),

@@ -4,6 +4,7 @@
 //!   such files.
 //! - Other Iceberg tools take `json`, `jsonb` and `char(n)` for plain strings, and write whatever they are given.
 //! - A file in a folder such as `day=1` may hold a column `day` of its own, with other values.
+//! - A file in place may hold local times where its column is a `timestamptz`. The decoders convert those.
 //!
 //! The file's bounds and indexes describe what is stored, so they are not used for such a column.
 
@@ -13,7 +14,7 @@ use arrow::array::{ArrayRef, AsArray, BinaryViewArray, Scalar, StringViewArray};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::DataType;
 use crossdock_expression::{cast, shown};
-use crossdock_plan::{Extension, TableColumn};
+use crossdock_plan::{Extension, TableColumn, has_part};
 use crossdock_protocol::{ErrorKind, Result};
 
 use crate::Footer;
@@ -32,9 +33,17 @@ impl Footer {
             Some(Extension::Uuid) => *self.fields()[field].data_type() == DataType::BinaryView,
             Some(Extension::Json | Extension::Jsonb) => is_unchecked(),
             Some(Extension::Char(_) | Extension::Varchar) | None => {
-                column.folder_value().is_some() || column.drops_padding() && is_unchecked()
+                column.folder_value().is_some()
+                    || column.drops_padding() && is_unchecked()
+                    || column.zone_of_local_times.is_some() && self.has_local_times(field)
             }
         }
+    }
+
+    /// Timestamps of 96 bits name no zone either, but are instants.
+    pub(super) fn has_local_times(&self, field: usize) -> bool {
+        let is_local = |part: &DataType| matches!(part, DataType::Timestamp(_, None));
+        has_part(self.fields()[field].data_type(), &is_local) && !self.has_int96(field)
     }
 }
 

@@ -1,15 +1,14 @@
 //! Makes a column's values from the text of CSV fields or of JSON values, for loads and for files in place.
 
 use std::borrow::Cow;
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ListArray, MapArray, StringViewArray, StructArray};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
-use arrow::datatypes::{DataType, Field, FieldRef, Fields};
+use arrow::datatypes::{DataType, Fields};
 use crossdock_expression::json::{self, Kind};
-use crossdock_expression::{cast, cast_exactly, refuse_invalid_values, shown};
-use crossdock_plan::{Extension, TableColumn, type_name};
+use crossdock_expression::{cast, cast_exactly, check_map_keys, refuse_invalid_values};
+use crossdock_plan::{Extension, TableColumn, type_name, with_zone};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::infer::would_keep;
@@ -34,7 +33,7 @@ impl Conversion<'_> {
 
     pub fn of_text(self, texts: &StringViewArray, target: &DataType) -> Result<ArrayRef> {
         let parsed_as = match self {
-            Self::Declared { zone: Some(zone) } => in_zone(target, zone),
+            Self::Declared { zone: Some(zone) } => with_zone(target, zone),
             _ => target.clone(),
         };
         let may_round = self == Self::Stored { may_round: true };
@@ -83,7 +82,8 @@ impl Conversion<'_> {
             {
                 let offsets = OffsetBuffer::from_lengths(present().map(|map| json::members(map).count()));
                 let entries = self.of_entries(present(), pair, key, value)?;
-                check_keys(entries.column(0), &offsets)?;
+                // JSON may repeat a key, or spell one in two ways.
+                check_map_keys(entries.column(0), &offsets)?;
                 Arc::new(MapArray::try_new(field.clone(), offsets, entries, nulls(), *sorted)?)
             }
             _ => {
@@ -139,32 +139,6 @@ impl Conversion<'_> {
         };
         json::as_text(value).filter(|_| fits).ok_or_else(|| misfit(value, target))
     }
-}
-
-/// A timestamp's type names the zone in which its text is read.
-fn in_zone(data_type: &DataType, zone: &str) -> DataType {
-    let part =
-        |field: &FieldRef| Arc::new(Field::clone(field).with_data_type(in_zone(field.data_type(), zone)));
-    match data_type {
-        DataType::Timestamp(unit, Some(_)) => DataType::Timestamp(*unit, Some(zone.into())),
-        DataType::List(element) => DataType::List(part(element)),
-        DataType::Map(entries, sorted) => DataType::Map(part(entries), *sorted),
-        DataType::Struct(members) => DataType::Struct(members.iter().map(part).collect()),
-        other => other.clone(),
-    }
-}
-
-/// JSON may repeat a key, or spell one in two ways, and a map may not.
-fn check_keys(keys: &ArrayRef, offsets: &OffsetBuffer<i32>) -> Result<()> {
-    let keys = shown(keys)?;
-    for span in offsets.windows(2) {
-        let mut seen = HashSet::new();
-        let mut own = (span[0]..span[1]).map(|place| keys.value(place as usize));
-        if let Some(key) = own.find(|key| !seen.insert(*key)) {
-            return Err(ErrorKind::InvalidArgument.with(format!("a map has the key {key:.200} twice")));
-        }
-    }
-    Ok(())
 }
 
 fn misfit(text: &str, target: &DataType) -> Error {

@@ -5,7 +5,7 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
 use arrow::compute::kernels::cmp::distinct;
-use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use arrow::datatypes::{DataType, Field, Float64Type, Int64Type};
 use crossdock_plan::{Extension, matching_members, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
@@ -19,6 +19,28 @@ pub fn cast_exactly(array: &ArrayRef, target: &DataType, may_round: bool) -> Res
     let converted = cast(array, target)?;
     check(array, &converted, may_round)?;
     Ok(converted)
+}
+
+/// The type `given`, with text for each float whose place in `target` is a decimal. A float's text has all its digits,
+/// while its cast to a decimal keeps only 15, as in PostgreSQL.
+pub fn with_floats_as_text(given: &DataType, target: &DataType) -> DataType {
+    use DataType::{Decimal128, Float32, Float64, List, Map, Struct, Utf8View};
+    let part = |field: &Field, target: &Field| {
+        field.clone().with_data_type(with_floats_as_text(field.data_type(), target.data_type()))
+    };
+    match (given, target) {
+        (Float32 | Float64, Decimal128(..)) => Utf8View,
+        (List(element), List(wanted)) => List(part(element, wanted).into()),
+        (Map(entries, sorted), Map(wanted, _)) => Map(part(entries, wanted).into(), *sorted),
+        (Struct(members), Struct(wanted)) if let Some(places) = matching_members(given, target) => {
+            let mut members = members.to_vec();
+            for (place, wanted) in places.into_iter().zip(wanted) {
+                members[place] = part(&members[place], wanted).into();
+            }
+            Struct(members.into())
+        }
+        _ => given.clone(),
+    }
 }
 
 fn check(given: &ArrayRef, converted: &ArrayRef, may_round: bool) -> Result<()> {

@@ -23,10 +23,10 @@ use arrow::datatypes::{
 use crossdock_plan::{Extension, map_parts, matching_members, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 pub use escapes::check_escapes;
-pub use exact::{cast_exactly, has_digits, has_nanoseconds};
+pub use exact::{cast_exactly, has_digits, has_nanoseconds, with_floats_as_text};
 pub use extension::unwrapped;
 pub(crate) use extension::{with_padding, wrapped};
-pub use foreign::{finer_than_microseconds, refuse_finer_times, refuse_invalid_values};
+pub use foreign::{check_map_keys, finer_than_microseconds, refuse_finer_times, refuse_invalid_values};
 pub use growth::{cast_bytes, parsing_bytes};
 pub use moment_text::{write_date, write_timestamp};
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
@@ -152,7 +152,12 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
                 vec![convert(maps.keys(), key, on_failure)?, convert(maps.values(), value, on_failure)?];
             let entries = StructArray::try_new(pair.clone(), parts, None)?;
             let (offsets, nulls) = (maps.offsets().clone(), maps.nulls().cloned());
-            Arc::new(MapArray::try_new(field.clone(), offsets, entries, nulls, *sorted)?)
+            let converted = MapArray::try_new(field.clone(), offsets, entries, nulls, *sorted)?;
+            // Different keys may have become one, as '1' and '01' do.
+            if canonical_type(maps.key_type()) != canonical_type(key) {
+                foreign::check_keys_of(&converted)?;
+            }
+            Arc::new(converted)
         }
         _ if *source != canonical_type(source) => via(&canonical_type(source))?,
         _ if *target != canonical_type(target) => {

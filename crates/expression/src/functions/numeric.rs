@@ -34,6 +34,7 @@ pub(super) fn all() -> Vec<Function> {
         unary("numeric.trimmed", |values| trimmed(&whole(values)?, &values.result)),
         unary("numeric.fixed", fixed),
         unary("numeric.beside", beside),
+        builtin("numeric.zero_if", [overload(&[Any, Any, Any], GIVEN, zero_if)]),
         binary("numeric.add", |values| apply(values, |left, right| Ok(left.plus(right)))),
         binary("numeric.subtract", |values| apply(values, |left, right| Ok(left.minus(right)))),
         binary("numeric.multiply", |values| apply(values, |left, right| Ok(left.times(right)))),
@@ -64,10 +65,13 @@ fn whole(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.values[0].clone().into_array(arguments.rows)
 }
 
+fn numbers_of(arguments: &Arguments) -> Result<Vec<Vec<Option<Number>>>> {
+    arguments.values.iter().map(|value| Number::all_of(&value.array)).collect()
+}
+
 /// A function of one argument is given it twice.
 fn apply(arguments: &Arguments, kernel: impl Fn(&Number, &Number) -> Result<Number>) -> Result<ArrayRef> {
-    let numbers =
-        arguments.values.iter().map(|value| Number::all_of(&value.array)).collect::<Result<Vec<_>>>()?;
+    let numbers = numbers_of(arguments)?;
     let operand = |index: usize, row| numbers[index][arguments.values[index].index(row)].as_ref();
     each(arguments, |row| {
         operand(0, row)
@@ -91,6 +95,17 @@ fn each(arguments: &Arguments, kernel: impl Fn(usize) -> Result<Option<Number>>)
         Ok(write!(text, "{}", number.bounded()?).is_ok())
     })?;
     wrapped(texts, Extension::Jsonb)
+}
+
+/// The first argument, or a zero of its scale where the other two are equal.
+fn zero_if(arguments: &Arguments) -> Result<ArrayRef> {
+    let numbers = numbers_of(arguments)?;
+    each(arguments, |row| {
+        let [value, left, right] =
+            [0, 1, 2].map(|index| numbers[index][arguments.values[index].index(row)].as_ref());
+        let are_equal = left.zip(right).is_some_and(|(left, right)| left.minus(right).is_zero());
+        Ok(value.map(|value| if are_equal { value.minus(value) } else { value.clone() }))
+    })
 }
 
 /// Rounds to the scale of the result's type, but never to zero.

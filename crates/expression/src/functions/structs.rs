@@ -6,16 +6,14 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, ListArray, MapArray, 
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field};
-use arrow::row::{RowConverter, SortField};
 use crossdock_plan::{Extension, map_of, map_parts, unnamed_member_name};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
-use itertools::Itertools;
 
 use super::arguments::Arguments;
 use super::signature::Parameter::{Any, List, Map, Rest, Text};
 use super::signature::{Function, Returns, builtin, overload};
-use crate::cast::{cast, cast_exactly, wrapped};
+use crate::cast::{cast, cast_exactly, check_map_keys, wrapped};
 use crate::take;
 
 pub(super) fn all() -> Vec<Function> {
@@ -122,14 +120,8 @@ fn make_map(arguments: &Arguments) -> Result<ArrayRef> {
     };
     let keys = column(0)?;
     let offsets = OffsetBuffer::<i32>::from_lengths(spans(0).map(|span| span.len()));
-    let rows = RowConverter::new(vec![SortField::new(types[0].clone())])?
-        .convert_columns(&[crossdock_keys::normalize(&keys)])?;
-    let are_unique =
-        offsets.windows(2).all(|span| (span[0]..span[1]).map(|index| rows.row(index as usize)).all_unique());
+    check_map_keys(&keys, &offsets)?;
     let DataType::Struct(pair) = field.data_type() else { return Err(invalid("a map's entries are pairs")) };
-    if keys.null_count() > 0 || !are_unique {
-        return Err(invalid("a map's keys must be different, and not null"));
-    }
     let entries = StructArray::try_new(pair.clone(), vec![keys, column(1)?], None)?;
     Ok(Arc::new(MapArray::try_new(field.clone(), offsets, entries, arguments.nulls.clone(), false)?))
 }

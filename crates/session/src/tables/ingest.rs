@@ -13,10 +13,11 @@ use crossdock_coordinator::{Allowance, Charge, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::{
     Evaluator, canonical_type, cast, cast_bytes, cast_exactly, refuse_finer_times, refuse_invalid_values,
+    with_floats_as_text,
 };
 use crossdock_operators::detach_column;
 use crossdock_plan::{
-    Assignment, Extension, TableColumn, TableRef, WriteTarget, batch_of, has_part, map_parts,
+    Assignment, Extension, TableColumn, TableRef, WriteTarget, batch_of, has_instants, has_part, map_parts,
     matching_members, schema_of, type_name,
 };
 use crossdock_protocol::{AttemptId, Error, ErrorKind, QueryId, Result, StageId, TaskId};
@@ -146,8 +147,9 @@ impl LoadColumn {
         }
         let mut sent = sent.clone();
         let canonical = canonical_type(sent.data_type());
-        if has_part(&canonical, &|part| matches!(part, DataType::Timestamp(_, Some(_)))) {
-            sent = cast(&sent, &in_zone(&canonical, self.zone.as_deref()))?;
+        let readable = with_floats_as_text(&canonical, &self.data_type);
+        if readable != canonical || has_instants(&canonical) {
+            sent = cast(&sent, &in_zone(&readable, self.zone.as_deref()))?;
         }
         cast(&cast_exactly(&sent, &self.data_type, self.may_round)?, &in_zone(&self.data_type, None))
     }

@@ -2,12 +2,11 @@
 
 use arrow::datatypes::DataType;
 use crossdock_expression::{AS_CHAR, AS_NAME, AS_NUMERIC, AS_OID, AS_VARCHAR, WITH_SECOND_DIGITS};
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension, PLAIN_SCALE};
 use crossdock_protocol::Result;
 use sqlparser::ast::{self, ArrayElemTypeDef, DateTimeField, ExactNumberInfo};
 
 use super::{Binder, unsupported};
-use crate::exact::PLAIN_SCALE;
 use crate::references::name_parts;
 use crate::tree::{Scalar, scalar};
 use crate::typing::calls::scalar_call;

@@ -13,6 +13,7 @@ mod values;
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
+use crossdock_expression::ROUGH_AVERAGE;
 use crossdock_expression::aggregate::{NEVER_CARRIES_DIGITS, NUMERIC_SUM};
 use crossdock_plan::{
     AggregateCall, Expression, Extension, FrameBound, FrameUnits, SortKey, WindowCall, WindowFunction,
@@ -20,7 +21,7 @@ use crossdock_plan::{
 };
 use itertools::Itertools;
 use values::{Difference, Exact, Known, exact_type, exact_value, mend, numeric, sort_key};
-pub(super) use values::{PLAIN_SCALE, alone, fold};
+pub(super) use values::{alone, fold};
 
 use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
 use crate::typing::{calls, digits};
@@ -293,6 +294,9 @@ impl Forms<'_> {
                     total = numeric("shortest", vec![total]);
                 }
                 let value = numeric("divide", vec![total, add(self, count)]);
+                if difference.may_cancel && !call.distinct {
+                    call.function = ROUGH_AVERAGE.to_owned();
+                }
                 Some(Exact {
                     value,
                     difference: Difference { is_padded: false, ..difference.and(Difference::QUOTIENT) },

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use arrow::datatypes::{DataType, Field};
-use crossdock_expression::AS_NUMERIC;
+use crossdock_expression::{AS_NUMERIC, ROUGH_QUOTIENT};
 use crossdock_plan::BinaryOperator::{Add, Divide, Multiply, Remainder, Subtract};
 use crossdock_plan::{
-    BinaryOperator, Expression, ExpressionKind, Extension, UnaryOperator, has_part, has_plain_numeric,
+    BinaryOperator, Expression, ExpressionKind, Extension, PLAIN_SCALE, UnaryOperator, has_part,
+    has_plain_numeric,
 };
 use itertools::Itertools;
 
@@ -14,8 +15,6 @@ use crate::tree::{Column, Scalar, scalar};
 use crate::typing::literals::magnitude;
 use crate::typing::{TEXT, digits, extensions, is_constant, list_of};
 
-/// The places of a plain `numeric`, and the fewest that a rounded value has.
-pub const PLAIN_SCALE: i8 = 16;
 /// A constant factor up to this, as for a percentage, leaves an error far below the places that reports keep.
 const MAX_HARMLESS_FACTOR: f64 = 1000.0;
 /// A rounded value below this may have too few digits to be compared.
@@ -59,13 +58,25 @@ pub struct Difference {
     pub has_quotient: bool,
     /// Whether everyday data can make it so small that the fixed form has few digits.
     pub may_be_tiny: bool,
+    /// Whether it comes from a subtraction, whose result may be nothing but the difference of two roundings.
+    /// Its fixed form may then be rounded to zero, which for any other value is an error.
+    pub may_cancel: bool,
+    /// Whether it is computed from a value that has only a fixed form, such as a stored quotient.
+    pub has_stored_part: bool,
     /// Whether some of its rows have only a fixed form, which may have been rounded before it was stored.
     pub is_mixed: bool,
 }
 
 impl Difference {
-    const NONE: Self =
-        Self { loss: Loss::None, is_padded: false, has_quotient: false, may_be_tiny: false, is_mixed: false };
+    const NONE: Self = Self {
+        loss: Loss::None,
+        is_padded: false,
+        has_quotient: false,
+        may_be_tiny: false,
+        may_cancel: false,
+        has_stored_part: false,
+        is_mixed: false,
+    };
     pub const PADDED: Self = Self { is_padded: true, ..Self::NONE };
     pub const QUOTIENT: Self = Self { loss: Loss::LastPlaces, has_quotient: true, ..Self::NONE };
 
@@ -80,6 +91,8 @@ impl Difference {
             is_padded: self.is_padded || other.is_padded,
             has_quotient: self.has_quotient || other.has_quotient,
             may_be_tiny: self.may_be_tiny || other.may_be_tiny,
+            may_cancel: self.may_cancel || other.may_cancel,
+            has_stored_part: self.has_stored_part || other.has_stored_part,
             is_mixed: self.is_mixed || other.is_mixed,
         }
     }
@@ -98,7 +111,7 @@ impl Difference {
         let is_wide = |part: &DataType| matches!(part, DataType::Decimal128(_, PLAIN_SCALE..));
         (self.is_padded && has_part(&value.data_type, &is_wide)).then(|| Exact {
             value: scalar::call("numeric.trimmed", vec![value.clone()], exact_type(&value.data_type)),
-            difference: Self::PADDED,
+            difference: Self { has_stored_part: true, ..Self::PADDED },
         })
     }
 }
@@ -162,7 +175,14 @@ pub fn mend(value: &mut Expression, known: &Known) -> Option<Exact> {
         Some(Exact { value: exact, difference })
             if difference.loss == Loss::Any && difference.has_quotient && is_computed(value) =>
         {
-            *value = scalar::call("numeric.fixed", vec![exact.clone()], value.data_type.clone());
+            *value = if difference.may_cancel {
+                scalar::cast(exact.clone(), &value.data_type)
+            } else {
+                scalar::call("numeric.fixed", vec![exact.clone()], value.data_type.clone())
+            };
+        }
+        Some(form) if form.difference.may_cancel && value.kind == ExpressionKind::Binary(Divide) => {
+            value.kind = ExpressionKind::Call { function: ROUGH_QUOTIENT.to_owned(), volatile: false };
         }
         _ if forms.iter().any(Option::is_some) => use_forms(value, &forms),
         _ => {}
@@ -222,16 +242,36 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
         kind if *kind == ExpressionKind::Case || MOVING.contains(&function) => {
             let operands =
                 value.operands.iter().zip(forms).map(|(operand, form)| exact_value(operand, form.as_ref()));
-            derived(Expression {
-                kind: kind.clone(),
-                operands: operands.collect(),
-                data_type: exact_type(&value.data_type),
+            let data_type = exact_type(&value.data_type);
+            let is_mixed =
+                value.operands.iter().zip(forms).any(|(operand, form)| may_be_stored(operand, form));
+            Some(Exact {
+                value: Expression { kind: kind.clone(), operands: operands.collect(), data_type },
+                difference: Difference { is_mixed, ..difference },
             })
         }
         _ if value.operands.iter().any(|operand| operand.data_type.is_nested()) => {
             difference.without_digits(value)
         }
         _ => None,
+    }
+}
+
+/// Whether some rows of `value` may be quotients that have only their fixed form, as those in a table do.
+fn may_be_stored(value: &Expression, form: &Option<Exact>) -> bool {
+    let difference = Difference::of([form]);
+    let has_many_places = |part: &DataType| matches!(part, DataType::Decimal128(_, PLAIN_SCALE..));
+    difference.is_mixed
+        || !difference.is_rounded()
+            && !is_constant(value)
+            && has_part(&unwidened(value).data_type, &has_many_places)
+}
+
+/// `value` without the cast that only gives it the scale of another.
+fn unwidened(value: &Expression) -> &Expression {
+    match value.kind {
+        ExpressionKind::Cast { .. } if widens_to_plain(value) => unwidened(&value.operands[0]),
+        _ => value,
     }
 }
 
@@ -283,9 +323,40 @@ fn arithmetic(value: &Expression, operator: BinaryOperator, forms: &[Option<Exac
     difference.is_padded &= operator != Divide;
     difference.has_quotient |= operator == Divide;
     difference.may_be_tiny |= operator == Divide && !is_constant(right);
+    difference.may_cancel |=
+        matches!(operator, Subtract | Remainder) && (left_is_rounded || right_is_rounded);
     let operands =
         value.operands.iter().zip(forms).map(|(fixed, form)| form.as_ref().map_or(fixed, |form| &form.value));
-    Some(Exact { value: numeric(function, operands.cloned().collect()), difference })
+    let mut exact = numeric(function, operands.cloned().collect());
+    if operator == Subtract && difference.is_rounded() && is_beside_stored(&value.operands, forms) {
+        exact = zero_if_equal(exact, left, right);
+    }
+    Some(Exact { value: exact, difference })
+}
+
+/// Whether one of two operands may come from a quotient that was stored, and the other compute it again.
+fn is_beside_stored(operands: &[Expression], forms: &[Option<Exact>]) -> bool {
+    [(0, 1), (1, 0)].into_iter().any(|(old, new)| {
+        let [stored, computed] = [old, new].map(|side| Difference::of([&forms[side]]));
+        let is_derived = stored.is_rounded() && stored.has_stored_part && !stored.may_be_tiny;
+        computed.is_rounded()
+            && (may_be_stored(&operands[old], &forms[old]) || is_derived && !computed.has_stored_part)
+    })
+}
+
+/// A stored quotient equals the fixed form of a new one, so their `difference` must be zero.
+fn zero_if_equal(difference: Expression, left: &Expression, right: &Expression) -> Expression {
+    const ZERO_IF: &str = "numeric.zero_if";
+    fn has_one(value: &Expression) -> bool {
+        matches!(&value.kind, ExpressionKind::Call { function, .. } if function == ZERO_IF)
+            || value.operands.iter().any(has_one)
+    }
+    // Each repeats its operands, so one inside another would double the expression at every level.
+    if has_one(left) || has_one(right) {
+        return difference;
+    }
+    let data_type = difference.data_type.clone();
+    scalar::call(ZERO_IF, vec![difference, left.clone(), right.clone()], data_type)
 }
 
 /// Replaces the operands of `value` whose fixed forms would give it another result.
@@ -318,7 +389,7 @@ fn use_forms(value: &mut Expression, forms: &[Option<Exact>]) {
             "to_char" if loss == Loss::Any => {
                 value.operands[0] = scalar::cast(exact(0), &value.operands[0].data_type)
             }
-            "round" | "trunc" if loss == Loss::LastPlaces && scale_of(value) < Some(PLAIN_SCALE) => {}
+            "round" if loss == Loss::LastPlaces && scale_of(value) < Some(PLAIN_SCALE) => {}
             function @ ("round" | "trunc" | "floor" | "ceil") => {
                 let places = value.operands.get(1).cloned().unwrap_or(scalar::bigint(0));
                 *value = scalar::cast(numeric(function, vec![exact(0), places]), &value.data_type);
@@ -333,9 +404,9 @@ fn use_forms(value: &mut Expression, forms: &[Option<Exact>]) {
         {
             let needs_digits = |index: usize| {
                 Difference::of(&forms[index..=index]).is_rounded()
-                    || is_fine(&value.operands[index], forms[index].as_ref())
+                    || is_compared_with_exact_form(&value.operands[index], &value.operands[0], loss)
             };
-            if loss == Loss::Any || (1..forms.len()).any(needs_digits) {
+            if (1..forms.len()).any(needs_digits) {
                 value.operands = (0..forms.len()).map(|index| sort_key(exact(index))).collect();
             }
         }
@@ -352,10 +423,10 @@ fn compare(operands: &mut [Expression], forms: &[Option<Exact>]) {
     let differences = [0, 1].map(|side| Difference::of(&forms[side..=side]));
     let (side, other) = if differences[0].is_rounded() { (0, 1) } else { (1, 0) };
     let is_exact = if differences[other].is_rounded() {
-        differences.iter().all(|difference| difference.is_compared_exactly())
+        !is_beside_stored(operands, forms)
     } else {
         is_constant(&operands[other])
-            && (differences[side].loss == Loss::Any || is_fine(&operands[other], forms[other].as_ref()))
+            && is_compared_with_exact_form(&operands[other], &operands[side], differences[side].loss)
     };
     let has_few_places = forms[other]
         .as_ref()
@@ -372,14 +443,15 @@ fn compare(operands: &mut [Expression], forms: &[Option<Exact>]) {
     }
 }
 
-/// Whether the fixed form of a value has too few digits to be compared with `constant`. One with many digits may be a
-/// value that a client was shown, which was the exact form unless it has the 16 places of Arrow's.
-fn is_fine(constant: &Expression, form: Option<&Exact>) -> bool {
-    let written = form.map_or(constant, |form| &form.value);
-    let has_many_digits =
-        |size: f64| format!("{size:e}").len() > MANY_DIGITS && scale_of(written) != Some(PLAIN_SCALE);
-    scale_of(written) > Some(PLAIN_SCALE)
-        || magnitude(written).is_some_and(|size| size < TINY || has_many_digits(size))
+/// A constant with many digits may be one that a client was shown for the rounded `value`. That was the fixed form if
+/// it has the same places, as Arrow's numbers do, and otherwise the exact one.
+fn is_compared_with_exact_form(constant: &Expression, value: &Expression, loss: Loss) -> bool {
+    let [written, fixed] = [constant, value].map(|number| scale_of(unwidened(number)));
+    let size = magnitude(constant).unwrap_or_default();
+    if format!("{size:e}").len() > MANY_DIGITS {
+        return written != fixed;
+    }
+    loss == Loss::Any || written > Some(PLAIN_SCALE) || size < TINY
 }
 
 fn scale_of(value: &Expression) -> Option<i8> {
