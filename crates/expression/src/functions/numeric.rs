@@ -97,13 +97,14 @@ fn each(arguments: &Arguments, kernel: impl Fn(usize) -> Result<Option<Number>>)
     wrapped(texts, Extension::Jsonb)
 }
 
-/// The first argument, or a zero of its scale where the other two are equal.
+/// The first argument, or a zero of its scale where the other two are equal, and not zero.
 fn zero_if(arguments: &Arguments) -> Result<ArrayRef> {
     let numbers = numbers_of(arguments)?;
     each(arguments, |row| {
         let [value, left, right] =
             [0, 1, 2].map(|index| numbers[index][arguments.values[index].index(row)].as_ref());
-        let are_equal = left.zip(right).is_some_and(|(left, right)| left.minus(right).is_zero());
+        let are_equal =
+            left.zip(right).is_some_and(|(left, right)| !left.is_zero() && left.minus(right).is_zero());
         Ok(value.map(|value| if are_equal { value.minus(value) } else { value.clone() }))
     })
 }

@@ -21,7 +21,7 @@ use crossdock_plan::{
 };
 use itertools::Itertools;
 use values::{Difference, Exact, Known, exact_type, exact_value, mend, numeric, sort_key};
-pub(super) use values::{alone, fold};
+pub(super) use values::{ZERO_IF, alone, fold};
 
 use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
 use crate::typing::{calls, digits};

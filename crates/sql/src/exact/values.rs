@@ -22,6 +22,9 @@ const TINY: f64 = 1e-9;
 /// The length of a number's shortest text, with its exponent, beyond which it is no everyday threshold.
 const MANY_DIGITS: usize = 12;
 
+/// See [`zero_if_equal`].
+pub const ZERO_IF: &str = "numeric.zero_if";
+
 const POWERS: [&str; 5] = ["exp", "ln", "log", "power", "sqrt"];
 /// Functions that only move their operands, or choose among them.
 const MOVING: [&str; 7] =
@@ -328,7 +331,7 @@ fn arithmetic(value: &Expression, operator: BinaryOperator, forms: &[Option<Exac
     let operands =
         value.operands.iter().zip(forms).map(|(fixed, form)| form.as_ref().map_or(fixed, |form| &form.value));
     let mut exact = numeric(function, operands.cloned().collect());
-    if operator == Subtract && difference.is_rounded() && is_beside_stored(&value.operands, forms) {
+    if operator == Subtract && difference.has_quotient && is_beside_stored(&value.operands, forms) {
         exact = zero_if_equal(exact, left, right);
     }
     Some(Exact { value: exact, difference })
@@ -346,7 +349,6 @@ fn is_beside_stored(operands: &[Expression], forms: &[Option<Exact>]) -> bool {
 
 /// A stored quotient equals the fixed form of a new one, so their `difference` must be zero.
 fn zero_if_equal(difference: Expression, left: &Expression, right: &Expression) -> Expression {
-    const ZERO_IF: &str = "numeric.zero_if";
     fn has_one(value: &Expression) -> bool {
         matches!(&value.kind, ExpressionKind::Call { function, .. } if function == ZERO_IF)
             || value.operands.iter().any(has_one)

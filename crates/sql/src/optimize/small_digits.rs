@@ -14,6 +14,7 @@ use crossdock_plan::{
     AggregateCall, BinaryOperator, Expression, ExpressionKind, UnaryOperator, WindowFunction,
 };
 
+use crate::exact::ZERO_IF;
 use crate::tree::{Column, Node, Operator, Scalar, Source, Tree, safety, scalar};
 use crate::typing::literals::magnitude;
 use crate::typing::{digits, untyped_text, whole_digits};
@@ -177,6 +178,8 @@ fn wanted_of_operand(value: &Expression, index: usize, places: Places) -> Option
             ("to_char", [template]) => untyped_text(template)
                 .filter(|template| !template.contains(['E', 'e']))
                 .map(|template| rounded(template.matches(['0', '9']).count() as f64)),
+            // It ignores operands that are zero, so a tiny one may become that.
+            (ZERO_IF, _) => Some(rounded(0.0)),
             ("abs" | "coalesce" | "greatest" | "least", _) => Some(places),
             _ => None,
         },
