@@ -38,6 +38,21 @@ def paused_when(cluster, sql, condition):
     return job
 
 
+def paused_before_the_end_of(cluster, sql, stage):
+    """Some of the stage's tasks have started, and some have not. On a busy machine the pause may come too late for that."""
+    def catch():
+        job = paused_when(cluster, sql, f"stage = {stage}")
+        if tasks(cluster, f"stage = {stage}") < cluster.value(f"SELECT tasks FROM system.stages WHERE stage = {stage}"):
+            return job
+        kill_and_resume(cluster, [])
+        job.rows()
+        # The system tables then have only the next run.
+        cluster.coordinator.restart()
+        cluster.restore()
+
+    return wait_until(catch, f"a pause within stage {stage}", timeout_s=180)
+
+
 def paused_in_the_first_stage(cluster, sql):
     """Every worker has committed some output."""
     return paused_when(cluster, sql, f"""(SELECT count(DISTINCT worker_id) FROM system.tasks

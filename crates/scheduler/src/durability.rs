@@ -43,6 +43,10 @@ const UPLOAD_RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// The same if the store was full.
 const FULL_STORE_PAUSE: Duration = Duration::from_secs(5);
 
+/// For this long after a holder was silent, an uploader that misses a part may simply not have asked it.
+const SILENCE_MARGIN: Duration = Duration::from_secs(4);
+const MAX_TRIES_AFTER_SILENCE: usize = 20;
+
 /// A worker that has uploads, and has completed none for this long, has them ordered from others too.
 const UPLOADER_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -94,6 +98,10 @@ impl Unstored {
     /// Whether some part of it has no copy that could still be read or uploaded.
     fn is_lost(&self) -> bool {
         self.producer_reach == Reach::Gone && self.failing.values().any(|&reach| reach > Reach::Leaving)
+    }
+
+    fn is_held_by(&self, worker: WorkerId) -> bool {
+        worker == self.producer || self.replicas.binary_search(&worker).is_ok()
     }
 
     fn needs_upload(&self) -> bool {
@@ -349,13 +357,24 @@ impl Scheduler {
 
     fn fail_upload(&mut self, worker: WorkerId, task: TaskId, error: Error) {
         let now = self.now;
+        let was_silent = |holder: &&Worker| {
+            holder.reach <= Reach::Leaving
+                && holder.last_silent.is_some_and(|then| now - then < SILENCE_MARGIN)
+        };
+        let passed_over: Vec<_> = self.pool.iter().filter(was_silent).map(|holder| holder.spec.id).collect();
         let output = self.unstored(task).expect("the winner is not stored");
         if output.upload != Upload::Running(worker) {
             return;
         }
         output.upload = Upload::NotDue;
         output.tried.push(worker);
+        let may_be_whole = output.tried.len() < MAX_TRIES_AFTER_SILENCE
+            && passed_over.iter().any(|&holder| holder != worker && output.is_held_by(holder));
         let is_fatal = match error.kind {
+            ErrorKind::Corrupt if may_be_whole => {
+                output.paused_until = now + UPLOAD_RETRY_PAUSE;
+                false
+            }
             ErrorKind::Corrupt => return self.withdraw(task),
             ErrorKind::DiskFull => {
                 output.was_refused = true;

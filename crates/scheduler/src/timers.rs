@@ -117,6 +117,7 @@ impl Scheduler {
         let Some(worker) = self.pool.get(id) else { return };
         let silence = self.now - worker.last_heard;
         if silence > SILENT_AFTER {
+            self.pool.change(id, |worker| worker.last_silent = Some(self.now));
             self.set_state(id, WorkerState::Silent);
         }
         if silence > COPIES_LOST_AFTER {

@@ -29,6 +29,8 @@ pub(crate) struct Worker {
     pub(crate) health: Health,
     pub(crate) reach: Reach,
     pub(crate) last_heard: Instant,
+    /// When it was last found silent. Other workers do not ask it for copies then, nor for a while after.
+    pub(crate) last_silent: Option<Instant>,
     /// Whether any of its attempts has been reported as stalled.
     pub(crate) has_stalled: bool,
     /// Whether one has also ignored a stop.
@@ -140,6 +142,7 @@ impl Worker {
             health: Health::WELL,
             reach: Reach::Full,
             last_heard: now,
+            last_silent: None,
             has_stalled: false,
             has_hung: false,
             sits_out_until: now,

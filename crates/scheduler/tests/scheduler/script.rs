@@ -85,6 +85,7 @@ scripts! {
     stalled_attempts
     store_too_full_for_a_precaution
     upload_hangs_or_fails
+    upload_misses_a_silent_replica
     isolated_replica_uploads
     own_runaways_make_room
     runaways_give_up_their_places
