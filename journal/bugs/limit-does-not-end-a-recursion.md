@@ -11,7 +11,7 @@ the recursion waited for all of it.
 would have broken the many such queries that do end. A window that looks a known way ahead answers as rows arrive. Subqueries are
 [run in blocks](limit-does-not-end-a-filtered-series.md). A recursion that plainly has no end is copied for each of its readers.
 
-So is any other whose readers all have uncorrelated limits, once its ties are settled. The count in a correlated step also runs the
+So is any other whose readers all have uncorrelated limits, if it has an order and its ties can be settled. The count in a correlated step also runs the
 subqueries that filter the rows. A count that is itself a subquery was a join with numbered rows, and is now an operator, `LimitBy`.
 
 Still endless, all in correlated subqueries: a limit with a window or a join between it and the recursion; a limit whose count is computed;

@@ -38,10 +38,13 @@ pub fn read_only_as_needed(tree: &mut Tree) -> Result<()> {
     if !search.is_found {
         return Ok(());
     }
+    let ordered: HashSet<_> =
+        search.limited.iter().copied().filter(|id| has_one_order(&tree.shared[id.0].output, tree)).collect();
     sharing::inline(tree, |id, Output { node, columns }, pays| {
         if search.is_always_limited(id) {
             // Computed once for all its readers, it would have to end first.
-            pays || (node.nodes().count() <= MAX_COPIED_OPERATORS && node.settle_ties(columns))
+            let may_copy = ordered.contains(&id) && node.nodes().count() <= MAX_COPIED_OPERATORS;
+            pays || (may_copy && node.settle_ties(columns))
         } else {
             // It would count as read many times once it is joined to blocks.
             pays && !node.is_unrepeatable()
@@ -54,6 +57,13 @@ pub fn read_only_as_needed(tree: &mut Tree) -> Result<()> {
     }
     tree.root.node = rewrite(tree.root.node.take(), false, has_draws, tree);
     Ok(())
+}
+
+/// Whether copies of a definition can agree on its first rows: it numbers its rows for its readers, or is a bare recursion.
+fn has_one_order(definition: &Output, tree: &Tree) -> bool {
+    let source = definition.node.nodes().find(|node| !matches!(node.operator, Operator::Map(_)));
+    definition.columns.iter().any(|&column| tree.columns.is_ordinal(column))
+        || source.is_some_and(|node| matches!(node.operator, Operator::Recursion { .. }))
 }
 
 /// Looks for a long source below a limit.

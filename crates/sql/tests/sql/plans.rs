@@ -233,6 +233,21 @@ fn what_is_read_twice_is_shared_if_it_is_costly_or_may_differ() {
 }
 
 #[test]
+fn a_long_definition_is_copied_for_its_limits_only_if_the_copies_agree_on_its_order() {
+    let shared = |definition| {
+        plan(&format!(
+            "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n > 0), w AS ({definition})
+             (TABLE w LIMIT 5) UNION ALL (TABLE w LIMIT 5 OFFSET 5)"
+        ))
+        .shared
+        .len()
+    };
+    assert_eq!(shared("SELECT n FROM r"), 0);
+    assert_eq!(shared("SELECT id FROM r JOIN sales ON item = n"), 1);
+    assert_eq!(shared("SELECT n FROM r WHERE random() < 0.5"), 1);
+}
+
+#[test]
 fn a_shared_definition_keeps_only_the_rows_that_some_reader_wants() {
     let query = plan(
         "WITH w AS (SELECT store, count(*) n FROM sales GROUP BY 1) SELECT a.n + b.n FROM w a, w b WHERE a.store = 1 AND b.store = 2",
