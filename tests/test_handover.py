@@ -118,6 +118,20 @@ def test_a_statement_that_waits_for_the_successor_can_be_cancelled(start_cluster
         assert wire.tags() == "C"
 
 
+def test_requests_that_failed_do_not_keep_a_latecomer_from_its_successor(start_cluster):
+    """After the failed `Bind`, the `Query` is ignored, and gets no `ReadyForQuery` of its own."""
+    handover = Handover(start_cluster)
+    with Wire(handover.cluster) as wire:
+        wire.send(message(b"Q", "SET jit = 'sometimes'"))
+        assert wire.tags().startswith("[")
+        wire.send(message(b"B", "", "missing", b"\0" * 6), message(b"Q", "SET lock_timeout = 1"), message(b"S"))
+        handover.http("/api/queries")
+        handover.job.cancel()
+        assert wire.tags() == "[26000]"
+        wire.send(message(b"Q", "CREATE SCHEMA later"))
+        assert wire.tags() == "C"
+
+
 def test_a_session_that_has_watched_is_closed_rather_than_repeated(start_cluster):
     handover = Handover(start_cluster)
     with handover.cluster.connect() as connection:

@@ -122,6 +122,38 @@ def test_a_store_that_has_restarted_is_not_served_before_its_witnesses_are_heard
     assert "coordinating" not in this_life_of(cluster.coordinator)
 
 
+@pytest.mark.parametrize("host", ["the same", "0.0.0.0"])
+def test_one_worker_does_not_stand_in_for_another_that_was_given_its_host(start_cluster, tmp_path, host):
+    cluster = start_cluster(start=False, workers=2, coordinator_options=["--witness-seconds", 600])
+    *put_back, witness = cluster.nodes
+    for worker in cluster.workers:
+        worker.host = witness.host if host == "the same" else host
+    set_version(cluster.restore(), 1)
+    wait_until_it_knows(cluster.workers[0], cluster)
+    backups = [node.copy_disk(tmp_path / node.name) for node in put_back]
+    set_version(cluster, 2)
+    wait_until_it_knows(witness, cluster)
+    witness.kill()
+    for node, backup in zip(put_back, backups):
+        node.swap_disk(backup)
+    for node in reversed(put_back):
+        node.start()
+    has_been_heard = lambda: re.search("registered|did not answer the registration", this_life_of(cluster.workers[0]))
+    wait_until(has_been_heard, "the worker with the old disk to be heard")
+    witness.start()
+    refusal(cluster.coordinator)
+    assert "coordinating" not in this_life_of(cluster.coordinator)
+
+
+def test_a_root_that_lists_no_worker_is_not_served_at_once_after_its_store_has_restarted(start_cluster):
+    """It may be from before the workers joined."""
+    cluster = start_cluster(workers=0, coordinator_options=["--witness-seconds", 2])
+    cluster.coordinator.kill()
+    cluster.stores[0].restart()
+    cluster.restore()
+    assert WAITING in this_life_of(cluster.coordinator)
+
+
 def test_no_witness_is_waited_for_if_the_store_has_not_restarted(start_cluster):
     cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 600])
     set_version(cluster, 1)
@@ -394,6 +426,34 @@ def test_a_commit_is_refused_if_a_store_went_back_to_before_its_files_were_writt
     assert cluster.query("SELECT id FROM t") == [(1,)]
 
 
+VANISHING_FILES = """
+#include <glob.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int descriptor) {
+    char pattern[256];
+    glob_t found;
+    snprintf(pattern, sizeof pattern, "/proc/self/fd/%d/%s", descriptor, getenv("VANISHING"));
+    if (glob(pattern, 0, NULL, &found) == 0) unlink(found.gl_pathv[0]);
+    return syscall(SYS_fsync, descriptor);
+}
+"""
+
+
+@pytest.mark.parametrize("files", ["manifest-*.avro", "*.parquet"])
+def test_a_write_that_misses_a_file_of_its_own_reports_no_damage(start_cluster, tmp_path, files):
+    """As if the store had gone back just after the file was written, and before it was read again."""
+    cluster = start_cluster(start=False, workers=1)
+    cluster.stores[0].environment |= preloading(tmp_path, VANISHING_FILES) | {"VANISHING": files}
+    cluster.restore().query("CREATE TABLE t (id bigint)")
+    for rows in "VALUES (1)", "SELECT n FROM generate_series(1, 3) AS s(n)":
+        with pytest.raises(psycopg.errors.IoError, match="has lost tables/"):
+            cluster.query(f"INSERT INTO t {rows}")
+    assert cluster.query("SELECT id FROM t") == []
+
+
 FAILING_SYNC = """
 #include <errno.h>
 #include <stdio.h>
@@ -447,4 +507,4 @@ def test_a_worker_is_listed_as_a_witness_as_soon_as_it_joins(start_cluster):
     cluster = start_cluster(workers=0)
     worker, root = cluster.add_worker().start(), cluster.stores[0].dir / "objects/catalog/root.json"
     # The list is also brought up to date once a minute.
-    wait_until(lambda: json.loads(root.read_text())["workers"] == [worker.host], "the root to list the worker", timeout_s=30)
+    wait_until(lambda: json.loads(root.read_text())["workers"] == [f"{worker.host}:{worker.dir}"], "the root to list the worker", timeout_s=30)

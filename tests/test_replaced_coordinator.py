@@ -15,6 +15,7 @@ from harness import Relay, wait_until
 from harness.clients import flight, http
 from harness.cluster import preloading
 from harness.tap import Tap, cluster_behind_a_tap
+from lake.daily_file import DailyFile
 
 PASSWORD = "a-long-phrase"
 
@@ -288,3 +289,14 @@ def test_a_token_is_not_accepted_by_one_that_has_slept_through_its_replacement(s
         old.resume()
         with suppress(OSError):
             assert console.getresponse().status != 200
+
+
+def test_a_delete_that_arrives_late_spares_a_new_file_of_the_same_name(start_cluster, seaweedfs):
+    """As one does that a coordinator was about to send when it was paused."""
+    daily = DailyFile(*cluster_behind_a_tap(start_cluster, seaweedfs), seaweedfs)
+    delete = daily.add(1).expire()
+    daily.add(2)
+    delete.forward()
+    assert daily.cluster.query("SELECT n FROM t") == [(2,)]
+    # A service that takes no such condition still deletes.
+    daily.expire(lambda request: Tap.refusal(501, "NotImplemented") if "if-match" in map(str.lower, request.headers) else None)

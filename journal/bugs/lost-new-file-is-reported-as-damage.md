@@ -9,4 +9,4 @@ Nothing that had been saved was lost, and the documents promise 58030.
 
 **Fix.** If one of those reads fails, the same look is taken.
 
-**Test.** `tests/test_old_disks.py::test_a_write_that_finds_its_own_new_file_gone_reports_no_damage`. The manifest has only the random test.
+**Test.** `tests/test_old_disks.py::test_a_write_that_finds_its_own_new_file_gone_reports_no_damage`. `test_a_write_that_misses_a_file_of_its_own_reports_no_damage` also covers the manifest.

@@ -178,7 +178,7 @@ class Cluster:
         self.environment = (base_environment() | (environment or {})
                             | {"CROSSDOCK_SECRET": self.secret, "CROSSDOCK_PASSWORD": self.password})
         # Or every first start would wait for a worker that remembers an earlier cluster.
-        self.environment.setdefault("CROSSDOCK_EMPTY_STORES", "found")
+        self.environment["CROSSDOCK_EMPTY_STORES"] = "found"
         if not workers:
             self.environment.setdefault("CROSSDOCK_WITNESS_SECONDS", "0")
         self._hosts = network
@@ -233,6 +233,9 @@ class Cluster:
                 return self.value("SELECT count(*) FROM system.workers WHERE state = 'active'") == count
 
         wait_until(are_active, f"{count} active workers (logs in {self.dir})")
+        # The cluster exists now, and later starts make of empty stores what they do by default.
+        for holder in self, *self.nodes:
+            holder.environment.pop("CROSSDOCK_EMPTY_STORES", None)
 
     def url(self, user="admin", password=None):
         return f"postgresql://{user}:{password or self.password}@{self.host}:{self.postgres_port}/crossdock"

@@ -6,6 +6,8 @@ import pytest
 
 from harness import Relay, Running, wait_until
 from harness.clients import silent_query, wait_for_state
+from harness.tap import cluster_behind_a_tap
+from lake.daily_file import DailyFile
 
 
 @pytest.mark.xfail(strict=True, reason="unless founding is ruled out, emptied stores are taken for new once the time for witnesses is up")
@@ -36,6 +38,34 @@ def test_old_disks_are_not_served_however_late_the_only_witness_is(start_cluster
         node.start()
     with pytest.raises(AssertionError):
         wait_until(lambda: "coordinating" in cluster.coordinator.log().rpartition("starting role")[2], "the old state", timeout_s=30)
+
+
+@pytest.mark.xfail(strict=True, reason="a worker that joined after the old disks were copied is not waited for once the earlier workers are heard")
+def test_old_disks_are_not_served_before_a_worker_that_they_do_not_list_is_heard(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 600])
+    cluster.query("CREATE SCHEMA kept")
+    put_back = list(cluster.nodes)
+    backups = [node.copy_disk(tmp_path / node.name) for node in put_back]
+    witness = cluster.add_worker()
+    cluster.restore().query("CREATE SCHEMA lost")
+    witness.kill()
+    for node, backup in zip(put_back, backups):
+        node.swap_disk(backup)
+    for node in put_back:
+        node.start()
+    with pytest.raises(AssertionError):
+        wait_until(lambda: "coordinating" in cluster.coordinator.log().rpartition("starting role")[2], "the old state", timeout_s=60)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="on S3, a delete that arrives late takes a new file that has the name and the very bytes of an expired one")
+def test_a_late_delete_on_s3_spares_a_file_that_was_written_again(start_cluster, seaweedfs):
+    daily = DailyFile(*cluster_behind_a_tap(start_cluster, seaweedfs), seaweedfs)
+    delete = daily.add(1).expire()
+    daily.add(1)
+    delete.forward()
+    if not daily.file.exists():
+        pytest.fail("the new file is gone")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,

@@ -11,12 +11,11 @@ use crossdock_protocol::{Epoch, ErrorKind, Result};
 use crossdock_storage::{HISTORY_FOLDER, Storage, TABLES_FOLDER};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use uuid::Uuid;
 
-use crate::Shared;
 use crate::root::Root;
 use crate::root_store::RootStore;
 use crate::stores::{self, Mark, Marks, Sequence};
+use crate::{Shared, reused_names};
 
 /// Each holds up to about 15 MiB.
 const CONCURRENT_COPIES: usize = 16;
@@ -128,20 +127,16 @@ async fn delete_waste(
     listings: &[Listing],
     is_behind: &[bool],
 ) -> Result<()> {
-    let mut deletions = Vec::new();
+    let mut waste = Vec::new();
     for position in (0..listings.len()).filter(|&position| is_behind[position]) {
         for path in listings[position].keys() {
             let lacks_it = |holder: usize| !is_behind[holder] && !listings[holder].contains_key(path);
             if storage.holders_of(path).any(lacks_it) {
-                deletions.push(async move { storage.store(position).delete(path).await });
+                waste.push((storage.store(position), path.clone()));
             }
         }
     }
-    if !deletions.is_empty() {
-        // A successor may have new files under names that can be used again.
-        RootStore::new(storage).read_ours(root).await?;
-    }
-    stream::iter(deletions).buffer_unordered(CONCURRENT_COPIES).try_collect().await
+    reused_names::delete(waste, async { RootStore::new(storage).read_ours(root).await.map(drop) }).await
 }
 
 /// Gives each store that `is_target` names the files that it should hold, and that only others have.
@@ -150,7 +145,7 @@ async fn copy_missing(storage: &Storage, listings: &[Listing], is_target: &[bool
     for (from, listing) in listings.iter().enumerate() {
         for (path, &bytes) in listing {
             let is_needed_by = |&to: &usize| {
-                let may_differ = !is_target[from] && may_have_been_reused(path);
+                let may_differ = !is_target[from] && reused_names::may_be_reused(path);
                 to != from && is_target[to] && (may_differ || !listings[to].contains_key(path))
             };
             let targets = storage.holders_of(path).filter(is_needed_by);
@@ -172,9 +167,4 @@ async fn copy(storage: &Storage, from: usize, to: usize, path: &str, bytes: u64)
         },
         outcome => outcome,
     }
-}
-
-/// Each of our own writes has a folder that is named by a UUID. Other tools may use a deleted file's name again.
-fn may_have_been_reused(path: &str) -> bool {
-    path.split('/').nth(2).is_none_or(|folder| Uuid::try_parse(folder).is_err())
 }

@@ -8,6 +8,8 @@ use iceberg::spec::ManifestFile;
 use crate::files::{Files, METADATA_SUFFIX, beside};
 use crate::foreign_snapshots::is_in;
 use crate::outline;
+use crate::reused_names;
+use crate::root::Ledger;
 
 /// The paths of the files that an expiry has made waste, and that are still there.
 #[derive(Default)]
@@ -73,9 +75,13 @@ impl Expired {
 
     /// Files are deleted before whatever names them, so a run that is interrupted can be repeated: what
     /// it finds missing has been dealt with.
-    pub async fn delete(self, files: &Files) -> Result<()> {
+    pub async fn delete(self, files: &Files, ledger: &Ledger) -> Result<()> {
         for paths in [self.data, self.manifests, self.lists] {
-            files.delete(paths).await?;
+            let (foreign, own): (Vec<_>, _) =
+                paths.into_iter().partition(|path| reused_names::may_be_reused(path));
+            files.delete(own).await?;
+            let foreign = foreign.into_iter().map(|path| (files.storage.clone(), path)).collect();
+            reused_names::delete(foreign, ledger.confirm_current()).await?;
         }
         Ok(())
     }

@@ -10,10 +10,10 @@ use crossdock_protocol::{ErrorKind, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Catalog;
 use crate::files::Files;
 use crate::sweep::Chore;
 use crate::version::CONCURRENT_READS;
+use crate::{Catalog, reused_names};
 
 /// Hashes of files' names.
 pub(crate) struct FileSet(HashSet<u64>);
@@ -45,8 +45,7 @@ impl Catalog {
             self.shared.writers.forget_metadata(table_folder, vec![files.storage.url_of(path)]);
             return Ok(());
         }
-        self.confirm_epoch().await?;
-        files.storage.delete(path).await?;
+        reused_names::delete(vec![(files.storage.clone(), path.to_owned())], self.confirm_epoch()).await?;
         match files.storage.store_count() {
             1 => Ok(()),
             _ => self.shared.ledger.commit_deletions(|_| Ok(())).await,

@@ -21,20 +21,20 @@ use crate::root::Root;
 /// A cluster that has served for this long was meant to be new.
 const PROBATION_HOURS: u32 = 24;
 /// Bounds the root's size.
-const MAX_HOSTS: usize = 1024;
+const MAX_WORKERS: usize = 1024;
 
 /// A part of the root of a young cluster.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Probation {
     /// They are counted as they pass, since the time of day may be wrong or jump.
     hours_served: u32,
-    /// Of every worker that has ever joined.
-    hosts: BTreeSet<String>,
+    /// The name of every worker that has ever joined.
+    workers: BTreeSet<String>,
 }
 
 impl Probation {
-    pub fn note_workers(&mut self, hosts: &BTreeSet<String>) {
-        self.hosts.extend(hosts.iter().take(MAX_HOSTS.saturating_sub(self.hosts.len())).cloned());
+    pub fn note_workers(&mut self, names: &BTreeSet<String>) {
+        self.workers.extend(names.iter().take(MAX_WORKERS.saturating_sub(self.workers.len())).cloned());
     }
 }
 
@@ -47,15 +47,15 @@ pub(crate) fn new_cluster(storage: &Storage) -> ClusterId {
 }
 
 /// Whether the cluster of `root` may have been founded in the place of `theirs`. A standby remembers that, or else the
-/// worker at `host`.
-pub(crate) fn may_have_displaced(root: &Root, theirs: ClusterId, host: Option<&str>) -> bool {
+/// `worker` of that name.
+pub(crate) fn may_have_displaced(root: &Root, theirs: ClusterId, worker: Option<&str>) -> bool {
     let (Some(probation), Some((our_time, our_place)), Some((their_time, their_place))) =
         (&root.probation, origin(root.cluster.0), origin(theirs.0))
     else {
         return false;
     };
     // A worker that was ours has joined the other cluster since, unless it has been given back an earlier disk.
-    let was_ours = host.is_some_and(|host| probation.hosts.contains(host));
+    let was_ours = worker.is_some_and(|name| probation.workers.contains(name));
     our_place == their_place && !(was_ours && our_time < their_time)
 }
 

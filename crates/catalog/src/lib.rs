@@ -41,6 +41,7 @@ mod names;
 mod outline;
 mod partitions;
 mod requester;
+mod reused_names;
 mod rights;
 mod rollback;
 mod root;

@@ -33,7 +33,7 @@ pub(crate) struct Witnesses {
     are_awaited: bool,
     /// The latest revision that a worker is known to remember. `None` while no worker answers.
     witnessed: watch::Sender<Option<u64>>,
-    /// The hosts of the workers, which each commit takes into the root.
+    /// The names of the workers, which each commit takes into the root.
     pub workers: Mutex<BTreeSet<String>>,
     /// Asks for a commit that changes no table, because what is stored of the root is out of date.
     pub needs_commit: Notify,
@@ -42,10 +42,12 @@ pub(crate) struct Witnesses {
 /// Whom a new coordinator must hear from before it may believe the stores.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Awaited {
+    /// The stores cannot have gone back.
+    Nobody,
     /// The stores are empty. A worker that remembers a cluster can say that they are not new. One that remembers
     /// nothing says nothing, since it may have lost its disk too.
     AnyWorker,
-    /// The hosts of the workers that may remember more than the stores do.
+    /// The names of the workers that may remember more than the stores do.
     Workers(BTreeSet<String>),
 }
 
@@ -105,19 +107,19 @@ impl Catalog {
         self.shared.ledger.witnesses.file.lock().take().inspect(|file| file.write(checkpoint));
     }
 
-    /// Lists a worker at `host` as a witness, by a commit in the background.
-    pub fn add_witness(&self, host: String) {
+    /// Lists a worker as a witness, by a commit in the background.
+    pub fn add_witness(&self, name: String) {
         let witnesses = &self.shared.ledger.witnesses;
-        if witnesses.workers.lock().insert(host) {
+        if witnesses.workers.lock().insert(name) {
             witnesses.needs_commit.notify_one();
         }
     }
 
     /// Replaces the list of witnesses, and commits it if the root has another.
-    pub fn set_witnesses(&self, hosts: BTreeSet<String>) {
+    pub fn set_witnesses(&self, names: BTreeSet<String>) {
         let ledger = &self.shared.ledger;
-        let is_new = ledger.root().workers != hosts;
-        *ledger.witnesses.workers.lock() = hosts;
+        let is_new = ledger.root().workers != names;
+        *ledger.witnesses.workers.lock() = names;
         if is_new {
             ledger.witnesses.needs_commit.notify_one();
         }
@@ -129,17 +131,17 @@ impl Catalog {
         ledger.root().has_had_no_worker && ledger.witnesses.workers.lock().is_empty()
     }
 
-    /// Whether the worker at `host`, which remembers the `other` cluster, shows that our stores were not new, but emptied.
-    pub fn must_give_way_to(&self, other: ClusterId, host: &str) -> bool {
+    /// Whether the `worker`, which remembers the `other` cluster, shows that our stores were not new, but emptied.
+    pub fn must_give_way_to(&self, other: ClusterId, worker: &str) -> bool {
         self.has_had_no_worker()
             || self.epoch() == Epoch(1) && self.tables().is_empty()
-            || founding::may_have_displaced(&self.shared.ledger.root(), other, Some(host))
+            || founding::may_have_displaced(&self.shared.ledger.root(), other, Some(worker))
     }
 
     pub async fn awaited_witnesses(storage: &Storage) -> Result<Awaited> {
         Ok(match RootStore::new(storage).latest().await? {
             None => Awaited::AnyWorker,
-            Some(Latest { is_certain: true, .. }) => Awaited::Workers(BTreeSet::new()),
+            Some(Latest { is_certain: true, .. }) => Awaited::Nobody,
             Some(Latest { root, .. }) => Awaited::Workers(root.workers),
         })
     }

@@ -3,7 +3,8 @@
 //! The root lists where such files may be, so nothing is found by listing whole tables, and a
 //! successor finishes what a crash interrupted. A file is deleted only on the strength of a root
 //! that is stored, and what one root calls waste no later root needs. So even a coordinator that
-//! has been replaced without knowing it can delete nothing of value.
+//! has been replaced without knowing it can delete nothing of value. Other tools' files take more
+//! care: see [`crate::reused_names`].
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
@@ -369,7 +370,7 @@ impl Sweeper {
                     && !ledger.root().chores.values().any(is_earlier)
                 {
                     ledger.confirm_current().await?;
-                    Expired::find(files, table_folder, path, successor).await?.delete(files).await?;
+                    Expired::find(files, table_folder, path, successor).await?.delete(files, ledger).await?;
                     ledger.commit_deletions(|root| Ok(root.chores.remove(path))).await?;
                 }
                 return Ok(false);

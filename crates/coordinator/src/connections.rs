@@ -34,6 +34,9 @@ const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Workers that have lost their coordinator try again well within this.
 const FIRST_WORKER_WAIT: Duration = Duration::from_millis(500);
 
+/// There may be no such worker, so this wait must end even if the operator would wait for ever for a listed one.
+const UNLISTED_WORKER_WAIT: Duration = Duration::from_secs(12);
+
 /// Encoding a task recurses through its plan. Only the pages that are used cost memory.
 const STACK_BYTES: usize = 64 << 20;
 
@@ -134,14 +137,14 @@ impl Reception {
     }
 
     /// A coordinator whose own disk is empty or old cannot tell that the stores' are too, but a worker can.
-    /// Waits for the `awaited` workers for up to `patience`, and for a moment for any other that remembers something.
+    /// Waits for the `awaited` workers for up to `patience`. It gives any other that remembers something a moment.
     pub(crate) async fn hear_witnesses(mut self, awaited: Awaited, patience: Duration) -> Self {
         let began = Instant::now();
         let mut last_arrival = began;
         let mut has_said_why = false;
         let mut arriving = FuturesUnordered::new();
         loop {
-            let absent = self.absent_among(&awaited);
+            let (absent, patience) = self.absent_among(&awaited, patience);
             let deadline = match (absent.is_empty(), has_said_why) {
                 (true, _) if self.has_heard_a_witness() => return self,
                 (true, _) => (last_arrival + FIRST_WORKER_WAIT).min(began + patience.max(FIRST_WORKER_WAIT)),
@@ -170,12 +173,24 @@ impl Reception {
         }
     }
 
-    fn absent_among<'a>(&self, awaited: &'a Awaited) -> Vec<&'a str> {
-        let is_absent = |host: &&str| self.early.values().all(|worker| worker.registration.host != *host);
+    /// Whom to wait for, and for how long.
+    fn absent_among<'a>(&self, awaited: &'a Awaited, patience: Duration) -> (Vec<&'a str>, Duration) {
+        // Earlier versions listed workers by their hosts.
+        let is_listed_as = |worker: &Registration, name: &str| worker.name == name || worker.host == name;
+        let is_absent =
+            |name: &&str| !self.early.values().any(|worker| is_listed_as(&worker.registration, name));
         match awaited {
-            Awaited::AnyWorker if self.has_heard_a_witness() => Vec::new(),
-            Awaited::AnyWorker => vec!["any that remembers a cluster on these empty stores"],
-            Awaited::Workers(hosts) => hosts.iter().map(String::as_str).filter(is_absent).collect(),
+            Awaited::Workers(names) if names.iter().any(|name| is_absent(&name.as_str())) => {
+                (names.iter().map(String::as_str).filter(is_absent).collect(), patience)
+            }
+            // An old root does not list the workers that joined after it.
+            Awaited::Workers(_) if !self.has_heard_a_witness() => {
+                (vec!["any that remembers this cluster"], patience.min(UNLISTED_WORKER_WAIT))
+            }
+            Awaited::AnyWorker if !self.has_heard_a_witness() => {
+                (vec!["any that remembers a cluster on these empty stores"], patience)
+            }
+            _ => (Vec::new(), patience),
         }
     }
 
@@ -253,9 +268,9 @@ impl Host {
             tracing::error!(%peer, %refusal, "refused a worker");
             // Whether or not it hears why, the worker is not let in.
             sender.send(&ToWorker::Refused(refusal.clone())).await.ok();
-            return self.doubt_the_stores(remembered, &registration.host, refusal);
+            return self.doubt_the_stores(remembered, &registration.name, refusal);
         }
-        self.catalog.add_witness(registration.host.clone());
+        self.catalog.add_witness(registration.name.clone());
         // Room for a start and a stop in every slot, for receipts, and for the leases of a worker that is not reading.
         let (outbox, outgoing) =
             mpsc::channel(256 + MAX_PARTS_UNDER_WAY + 16 * registration.cores.min(4096) as usize);
@@ -286,12 +301,12 @@ impl Host {
     }
 
     /// Stops this coordinator if the refused worker's memory is better evidence than the stores.
-    fn doubt_the_stores(&self, remembered: Checkpoint, host: &str, refusal: Error) {
+    fn doubt_the_stores(&self, remembered: Checkpoint, worker: &str, refusal: Error) {
         if remembered.cluster == self.catalog.cluster() {
             if matches!(refusal.kind, ErrorKind::StoreLostData | ErrorKind::Superseded) {
                 self.control.close(refusal);
             }
-        } else if self.catalog.must_give_way_to(remembered.cluster, host) {
+        } else if self.catalog.must_give_way_to(remembered.cluster, worker) {
             self.catalog.record_last_checkpoint(remembered);
             self.control.close(refusal);
         }

@@ -39,9 +39,9 @@ pub(crate) async fn awaited_workers(
     }
     match empty_stores {
         // We know for ourselves that the stores are not new, and the takeover will say so.
-        _ if file.read()?.is_some() => Ok(Awaited::Workers([].into())),
+        _ if file.read()?.is_some() => Ok(Awaited::Nobody),
         EmptyStores::Wait => Ok(awaited),
-        EmptyStores::Found => Ok(Awaited::Workers([].into())),
+        EmptyStores::Found => Ok(Awaited::Nobody),
         EmptyStores::Refuse => Err(ErrorKind::Configuration
             .with("the stores hold no cluster, and this coordinator may not found one")
             .with_hint(
@@ -90,7 +90,7 @@ pub(crate) async fn explain_failed_start(storage: &Storage, error: Error) -> Err
 pub(crate) async fn keep_listing_witnesses(catalog: Catalog, control: Arc<Control>) {
     loop {
         tokio::time::sleep(WITNESS_LIST_INTERVAL).await;
-        catalog.set_witnesses(control.workers().into_iter().map(|worker| worker.host).collect());
+        catalog.set_witnesses(control.worker_names());
     }
 }
 

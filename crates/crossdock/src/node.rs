@@ -254,8 +254,10 @@ fn start_again_after(error: anyhow::Error, has_standby: bool) -> Result<()> {
 
 pub fn worker(options: WorkerOptions) -> Result<()> {
     let node = Node::prepare(&options.node, "worker")?;
+    let folder = std::path::absolute(&options.node.dir)?;
     let config = WorkerConfig {
         host: options.node.host.to_string(),
+        name: format!("{}:{}", coordinate::host_name(options.node.host), folder.display()),
         machine: options.machine.unwrap_or_else(|| options.node.host.to_string()),
         folder: options.node.dir,
         coordinators: options.coordinator,

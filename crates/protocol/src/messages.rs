@@ -95,6 +95,8 @@ pub enum ToWorker {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Registration {
     pub host: String,
+    /// Its machine and its folder. Unlike `host`, no other worker has the same, and it outlasts the process.
+    pub name: String,
     /// Workers with the same label are taken to fail together.
     pub machine: String,
     /// Where it serves other workers, unless it cannot listen.

@@ -11,9 +11,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
+use futures::future::{join_all, try_join_all};
+use http::header::IF_MATCH;
+use object_store::client::HttpRequestBody;
 use object_store::{ObjectStoreExt, PutMode, UpdateVersion};
 
-use crate::Storage;
+use crate::{Storage, parse};
 
 /// Identifies one write of an object.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,7 +29,59 @@ impl Version {
     }
 }
 
+/// An object as it was at one moment. Its name may since have been given to another.
+pub struct Sighting {
+    storage: Storage,
+    path: String,
+    /// The position of each store that had it, and its tag there.
+    copies: Vec<(usize, Option<String>)>,
+}
+
+impl Sighting {
+    /// Spares an object that has been written under the same name since. An S3 service cannot tell one with the same
+    /// bytes, and some take no condition on a delete.
+    pub async fn delete(&self) -> Result<()> {
+        let deletions = self.copies.iter().map(|(position, tag)| {
+            let deletion = self.delete_copy(*position, tag.as_deref());
+            self.storage.unless_lost(&self.storage.shards[*position], deletion)
+        });
+        join_all(deletions).await.into_iter().collect()
+    }
+
+    async fn delete_copy(&self, position: usize, tag: Option<&str>) -> Result<()> {
+        let (shard, store) = (&self.storage.shards[position], self.storage.store(position));
+        let Some((bucket, tag)) = shard.bucket.as_ref().zip(tag) else {
+            return store.delete(&self.path).await;
+        };
+        let location = parse(&format!("{}{}", bucket.key_prefix, self.path))?;
+        let request = http::Request::delete("/").header(IF_MATCH, tag).body(HttpRequestBody::empty());
+        let request = request.map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
+        let delete = || bucket.send(shard, request.clone(), &location, Vec::new());
+        match shard.retry(self.storage.write(0), &self.path, delete).await {
+            Err(error) if error.kind == ErrorKind::Configuration => store.delete(&self.path).await,
+            outcome => outcome.map(drop),
+        }
+    }
+}
+
 impl Storage {
+    /// Notes which object is at `path` now, so that it can be deleted however much later.
+    pub async fn sight(&self, path: &str) -> Result<Sighting> {
+        let location = &parse(path)?;
+        let looks = self.holders_of(path).map(|position| {
+            let shard = &self.shards[position];
+            let head = move || async move {
+                match shard.objects.head(location).await {
+                    Err(object_store::Error::NotFound { .. }) => Ok(None),
+                    found => Ok(Some((position, found?.e_tag))),
+                }
+            };
+            self.unless_lost(shard, shard.retry(self.read(0), path, head))
+        });
+        let copies = try_join_all(looks).await?.into_iter().flatten().collect();
+        Ok(Sighting { storage: self.clone(), path: path.to_owned(), copies })
+    }
+
     /// Fails if the service takes a write whose condition does not hold. Some accept the headers and ignore them.
     pub async fn check_conditional_writes(&self) -> Result<()> {
         const PATH: &str = "catalog/conditions";

@@ -34,7 +34,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-pub use conditional::Version;
+pub use conditional::{Sighting, Version};
 use crossdock_protocol::{Access, Error, ErrorKind, Result, Secret};
 pub use external::AwsSigner;
 use futures::future::{BoxFuture, try_join_all};
@@ -322,7 +322,7 @@ impl Storage {
     }
 
     /// Gives up on one of several stores once it is lost, so that deletions from the others do not queue behind it.
-    async fn unless_lost(&self, shard: &Shard, deletion: impl Future<Output = Result<()>>) -> Result<()> {
+    async fn unless_lost<T>(&self, shard: &Shard, deletion: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::select! {
             outcome = deletion => outcome,
             () = shard.contact.until_lost(), if self.shards.len() > 1 => {

@@ -200,6 +200,7 @@ fn refusal(status: StatusCode, body: &str, is_ours: bool) -> Option<Error> {
             ErrorKind::Overloaded.with(detail)
         }
         StatusCode::REQUEST_TIMEOUT | StatusCode::CONFLICT => ErrorKind::StoreUnavailable.with(detail),
+        StatusCode::NOT_IMPLEMENTED if code == "NotImplemented" => ErrorKind::Configuration.with(detail),
         _ if status.is_server_error() || matches!(code, "RequestTimeout" | "IncompleteBody") => {
             ErrorKind::StoreUnavailable.with(detail)
         }

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
-use http::Method;
 use object_store::aws::{AmazonS3, AwsAuthorizer};
 use object_store::client::{HttpRequest, HttpRequestBody, HttpService};
 use object_store::path::Path;
@@ -29,7 +29,7 @@ pub struct UnfinishedUpload {
     store: usize,
 }
 
-/// What is needed for `ListMultipartUploads`, which `object_store` lacks.
+/// What is needed for the requests that `object_store` lacks.
 pub(crate) struct Bucket {
     pub client: AmazonS3,
     pub transport: Transport,
@@ -90,33 +90,46 @@ impl Storage {
 
 impl Bucket {
     async fn page_after(&self, shard: &Shard, key_prefix: &str, previous: &Page) -> Result<Page> {
-        let explain = |error| shard.explain(key_prefix, &error);
-        let failed = |error| explain(object_store::Error::Generic { store: "S3", source: Box::new(error) });
         let mut query = vec![("uploads", ""), ("prefix", key_prefix)];
         let markers = [
             ("key-marker", &*previous.next_key_marker),
             ("upload-id-marker", &previous.next_upload_id_marker),
         ];
         query.extend(markers.into_iter().filter(|(_, marker)| !marker.is_empty()));
-        let mut request = HttpRequest::new(HttpRequestBody::empty());
+        let request = HttpRequest::new(HttpRequestBody::empty());
+        let body = self.send(shard, request, &Path::ROOT, query).await;
+        let body = body.map_err(|error| shard.explain(key_prefix, &error))?;
+        quick_xml::de::from_reader(&body[..]).map_err(unreadable)
+    }
+
+    /// Gives `request` its URL and its signature, and returns the body of the answer. A missing object and a failed
+    /// condition are no errors.
+    pub async fn send(
+        &self,
+        shard: &Shard,
+        mut request: HttpRequest,
+        path: &Path,
+        query: Vec<(&str, &str)>,
+    ) -> object_store::Result<Bytes> {
         let options = SignedUrlOptions::new().with_query(query.clone());
-        let url = self.client.signed_url_opts(Method::GET, &Path::ROOT, SIGNATURE_LIFETIME, &options).await;
-        let mut url = url.map_err(explain)?;
+        let method = request.method().clone();
+        let mut url = self.client.signed_url_opts(method, path, SIGNATURE_LIFETIME, &options).await?;
         if shard.bulk.is_some() {
             url.query_pairs_mut().clear().extend_pairs(query);
         }
-        *request.uri_mut() = url.as_str().parse().map_err(unreadable)?;
+        *request.uri_mut() = url.as_str().trim_end_matches('?').parse().map_err(failed)?;
         // A signed URL expires by the store's clock. Our own stores take a signature in the headers whatever its date.
         if shard.bulk.is_some() {
-            let credential = self.client.credentials().get_credential().await.map_err(explain)?;
-            AwsAuthorizer::new(&credential, "s3", "us-east-1")
-                .try_authorize(&mut request, None)
-                .map_err(explain)?;
+            let credential = self.client.credentials().get_credential().await?;
+            AwsAuthorizer::new(&credential, "s3", "us-east-1").try_authorize(&mut request, None)?;
         }
         let response = self.transport.call(request).await.map_err(failed)?;
-        let body = response.into_body().bytes().await.map_err(failed)?;
-        quick_xml::de::from_reader(&body[..]).map_err(unreadable)
+        response.into_body().bytes().await.map_err(failed)
     }
+}
+
+fn failed(error: impl std::error::Error + Send + Sync + 'static) -> object_store::Error {
+    object_store::Error::Generic { store: "S3", source: Box::new(error) }
 }
 
 fn unreadable(error: impl std::fmt::Display) -> Error {

@@ -77,10 +77,8 @@ impl S3 for Bucket {
 
     async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> Answer<DeleteObjectOutput> {
         let key = key_of(&request.input.bucket, request.input.key)?;
-        if request.input.if_match.is_some() {
-            return Err(s3_error!(NotImplemented, "a delete cannot have a condition"));
-        }
-        self.disk.run(move |disk| disk.delete(&key)).await?;
+        let condition = condition_of(request.input.if_match, None)?;
+        self.disk.run(move |disk| disk.delete(&key, &condition)).await?;
         answer(DeleteObjectOutput::default())
     }
 
@@ -90,7 +88,9 @@ impl S3 for Bucket {
         let keys = keys.collect::<S3Result<Vec<_>>>()?;
         let deleted = |key: &Key| DeletedObject { key: Some(key.as_str().to_owned()), ..Default::default() };
         let deleted = (delete.quiet != Some(true)).then(|| keys.iter().map(deleted).collect());
-        self.disk.run(move |disk| keys.iter().try_for_each(|key| disk.delete(key))).await?;
+        self.disk
+            .run(move |disk| keys.iter().try_for_each(|key| disk.delete(key, &Condition::Always)))
+            .await?;
         answer(DeleteObjectsOutput { deleted, ..Default::default() })
     }
 

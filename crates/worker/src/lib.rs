@@ -46,6 +46,8 @@ use crate::{attempts::Attempts, memory::Budget, peers::Port};
 pub struct WorkerConfig {
     /// How the worker is shown to operators, and where it listens for other workers.
     pub host: String,
+    /// See [`crossdock_protocol::messages::Registration::name`].
+    pub name: String,
     /// Workers with the same label are taken to fail together.
     pub machine: String,
     pub folder: PathBuf,

@@ -101,6 +101,7 @@ impl<'a> Registrar<'a> {
         let Worker { config, budget, port, .. } = self.worker;
         let registration = Registration {
             host: config.host.clone(),
+            name: config.name.clone(),
             machine: config.machine.clone(),
             exchange_address: port.as_ref().map(|port| port.address),
             incarnation: self.incarnation,

@@ -40,6 +40,7 @@ impl Rig {
         let (folder, drain) = (tempfile::tempdir().unwrap(), CancellationToken::new());
         let config = WorkerConfig {
             host: "127.0.0.1".into(),
+            name: "the only one".into(),
             machine: "here".into(),
             folder: folder.path().into(),
             coordinators: vec![listener.address().to_string()],

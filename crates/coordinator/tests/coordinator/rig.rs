@@ -149,6 +149,7 @@ pub fn registration(checkpoint: Option<Checkpoint>) -> Registration {
     let bytes = 1 << 30;
     Registration {
         host: "puppet".into(),
+        name: "puppet".into(),
         machine: "puppet".into(),
         exchange_address: None,
         incarnation: 0,

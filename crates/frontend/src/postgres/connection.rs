@@ -30,6 +30,8 @@ pub struct Connection {
     script: VecDeque<Statement>,
     /// What the client was last told of each setting that it follows.
     reported: HashMap<&'static str, String>,
+    /// How many requests have been answered with an error.
+    failures: u64,
 }
 
 /// Where a client is in its series of requests.
@@ -58,6 +60,7 @@ impl Connection {
             copy_in: None,
             script: VecDeque::new(),
             reported: HashMap::new(),
+            failures: 0,
         };
         this.output.send(BackendKeyData::new(cancels.key.process, SecretKey::I32(cancels.key.secret)))?;
         this.ready()?;
@@ -98,7 +101,14 @@ impl Connection {
             };
             match request {
                 Ok(Request::Terminate(_)) => return Ok(()),
-                Ok(request) => this.obey(request, &mut progress, &mut input, &mut cancels).await?,
+                Ok(request) => {
+                    let failures = this.failures;
+                    this.obey(request, &mut progress, &mut input, &mut cancels).await?;
+                    latecomer
+                        .iter_mut()
+                        .filter(|_| this.failures > failures)
+                        .for_each(Latecomer::note_failure);
+                }
                 Err(error) => return this.output.refuse(error).await,
             }
         }
@@ -270,6 +280,7 @@ impl Connection {
     }
 
     fn fail(&mut self, error: &Error) -> Result<()> {
+        self.failures += 1;
         self.script.clear();
         self.session.fail_transaction();
         self.close_portals();

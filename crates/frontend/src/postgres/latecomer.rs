@@ -47,10 +47,15 @@ pub struct Latecomer {
     gate: Gate,
     introduction: Introduction,
     /// The batches of requests that have been answered here. `None` if they cannot be repeated.
-    answered: Option<Vec<Bytes>>,
+    answered: Option<Vec<Answered>>,
     /// How many messages are left of the batch that is being served.
     messages_left: usize,
     serving: Option<Admission>,
+}
+
+struct Answered {
+    requests: Bytes,
+    has_failed: bool,
 }
 
 /// What to do about a latecomer's next message.
@@ -86,7 +91,8 @@ impl Latecomer {
         };
         let messages: Vec<_> = messages_in(&batch).collect();
         // A batch that ends in `Flush` gets no `ReadyForQuery`, and leaves its client in the middle of something.
-        let is_whole = matches!(messages.last(), Some((b'Q' | b'S' | b'X', _)));
+        // Nor does a `Query` that follows a failed request of the extended protocol.
+        let is_whole = matches!(messages[..], [(b'Q', _)] | [.., (b'S' | b'X', _)]);
         let purpose = if batch.is_empty() { Purpose::Other } else { purpose_of(&messages, session).await };
         if let Some(admission) = self.gate.admit_late()
             && self.accept(purpose, &batch, is_whole)
@@ -117,14 +123,22 @@ impl Latecomer {
         match (purpose, &mut self.answered) {
             (Purpose::Other, _) => return false,
             (Purpose::SettingUp, Some(answered)) => {
-                if !is_whole || answered.iter().chain([batch]).map(Bytes::len).sum::<usize>() > MAX_BYTES {
+                let kept_bytes: usize = answered.iter().map(|earlier| earlier.requests.len()).sum();
+                if !is_whole || kept_bytes + batch.len() > MAX_BYTES {
                     return false;
                 }
-                answered.push(batch.clone());
+                answered.push(Answered { requests: batch.clone(), has_failed: false });
             }
             _ => self.answered = None,
         }
         true
+    }
+
+    /// The batch that is being served has been answered with an error.
+    pub fn note_failure(&mut self) {
+        if let Some(batch) = self.answered.as_mut().and_then(|answered| answered.last_mut()) {
+            batch.has_failed = true;
+        }
     }
 
     pub fn pass_on(self, mut wire: Wire) {
@@ -142,22 +156,33 @@ impl Latecomer {
         let answered = self.answered.as_ref().ok_or_else(handed_over)?;
         let mut successor = BufReader::new(gate.connect_as_predecessor().await?);
         let json = serde_json::json!(self.introduction).to_string();
-        let greeting = Bytes::from([&(json.len() as u32).to_be_bytes(), json.as_bytes()].concat());
-        for request in [&greeting].into_iter().chain(answered) {
-            successor.write_all(request).await?;
+        let greeting = [&(json.len() as u32).to_be_bytes(), json.as_bytes()].concat();
+        let login = Answered { requests: greeting.into(), has_failed: false };
+        for batch in [&login].into_iter().chain(answered) {
+            successor.write_all(&batch.requests).await?;
             successor.flush().await?;
-            while skip_message(&mut successor).await? != b'Z' {}
+            // Another build may refuse a setting. The client must not go on in the belief that it has it.
+            if skip_answer(&mut successor).await? != batch.has_failed {
+                return Err(handed_over());
+            }
         }
         Ok(successor)
     }
 }
 
-/// Returns its type.
-async fn skip_message(successor: &mut BufReader<Socket>) -> Result<u8> {
-    let kind = successor.read_u8().await?;
-    let length = successor.read_u32().await?.saturating_sub(4);
-    tokio::io::copy(&mut successor.take(length.into()), &mut tokio::io::sink()).await?;
-    Ok(kind)
+/// Reads up to the next `ReadyForQuery`. Returns whether there was an error.
+async fn skip_answer(successor: &mut BufReader<Socket>) -> Result<bool> {
+    let mut has_failed = false;
+    loop {
+        let kind = successor.read_u8().await?;
+        let length = successor.read_u32().await?.saturating_sub(4);
+        tokio::io::copy(&mut successor.take(length.into()), &mut tokio::io::sink()).await?;
+        match kind {
+            b'Z' => return Ok(has_failed),
+            b'E' => has_failed = true,
+            _ => {}
+        }
+    }
 }
 
 fn messages_in(mut batch: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {

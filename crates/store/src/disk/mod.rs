@@ -165,9 +165,12 @@ impl Disk {
     }
 
     /// Deleting what does not exist succeeds.
-    pub fn delete(&self, key: &Key) -> Outcome<()> {
+    pub fn delete(&self, key: &Key, condition: &Condition) -> Outcome<()> {
         let (_guard, path) = (self.lock(key), self.path_of(key));
-        let Some(stamp) = stamp_at(&path)? else { return Ok(()) };
+        let Some(stamp) = stamp_at(&path)?.map(|stamp| self.tagged(key, stamp)) else { return Ok(()) };
+        if !condition.holds(Some(&stamp)) {
+            return Err(Failure::ConditionFailed);
+        }
         fs::remove_file(&path)?;
         self.space.release(key, stamp.bytes);
         self.prune_folders(&path);

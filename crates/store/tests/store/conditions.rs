@@ -47,6 +47,25 @@ async fn no_update_is_lost() {
 }
 
 #[tokio::test]
+async fn a_late_delete_spares_a_new_file_of_the_same_name() {
+    let store = TestStore::start().await;
+    let storage = store.storage();
+    for path in ["tables/t/data/today.parquet", "tables/t/data/day=1 2+3%2F&é/today.parquet"] {
+        let of_nothing = storage.sight(path).await.unwrap();
+        storage.put(path, "the same bytes".into()).await.unwrap();
+        let of_the_first = storage.sight(path).await.unwrap();
+        for _ in 0..2 {
+            of_the_first.delete().await.unwrap();
+            assert!(storage.find(path).await.unwrap().is_none());
+        }
+        storage.put(path, "the same bytes".into()).await.unwrap();
+        of_nothing.delete().await.unwrap();
+        of_the_first.delete().await.unwrap();
+        assert!(storage.find(path).await.unwrap().is_some());
+    }
+}
+
+#[tokio::test]
 async fn a_version_outlasts_a_restart_but_not_a_delete() {
     let mut store = TestStore::start().await;
     let storage = store.storage();
