@@ -14,6 +14,7 @@ and `UNION` allowed for that.
 
 The text, a cast to a float, and a product of a stored quotient still show that it has 16 places. To use the fixed form beside every plain `numeric`
 would hide that, but would bring back the wrong digits of `round(amount / 3 * 1e12, 6)`.
+In turn, a term below 10⁻¹⁶ does not count in a comparison with such a column, as in `v + exp(-50.0) > v`.
 
 **Test.** `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py::test_an_arrow_client_finds_a_row_by_the_value_that_it_was_given`, and for what is left,
-`tests/known_issues/test_values.py::test_a_stored_quotient_is_in_every_way_like_a_new_one`
+`tests/known_issues/test_values.py::test_a_stored_quotient_is_in_every_way_like_a_new_one` and `test_a_tiny_term_counts_beside_a_plain_numeric_column`

@@ -39,6 +39,12 @@ def test_a_stored_quotient_is_in_every_way_like_a_new_one(lake, table, condition
     assert lake.value(f"SELECT {condition} FROM {table}")
 
 
+@pytest.mark.xfail(strict=True, reason="a plain numeric column is compared with only 16 places of a computed value")
+def test_a_tiny_term_counts_beside_a_plain_numeric_column(lake, table):
+    lake.query(f"CREATE TABLE {table} AS SELECT 1::numeric AS v, -50.0 AS x")
+    assert lake.value(f"SELECT v + exp(x) > v FROM {table}")
+
+
 @pytest.mark.xfail(strict=True, reason="a plain numeric refuses a quotient that a client was shown with 20 places")
 def test_a_quotient_that_was_shown_can_be_stored(lake, table):
     lake.query(f"CREATE TABLE {table} (v numeric)")
