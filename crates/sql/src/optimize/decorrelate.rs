@@ -361,6 +361,7 @@ impl<'a> Domain<'a> {
         match &node.operator {
             Operator::Join { .. } => self.carry_join(node),
             Operator::Union(_) | Operator::Recursion { .. } => self.carry_union(node),
+            Operator::Limit { fetch: Some(0), .. } => self.carry(self.tree.columns.no_rows(node.visible())),
             Operator::Limit { .. } => self.carry_limit(node),
             Operator::Sort(_) => self.carry(node.inputs.remove(0)),
             Operator::Read { .. } => Ok(self.carry_previous_round(node)),
