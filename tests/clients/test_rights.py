@@ -297,6 +297,29 @@ def test_a_line_that_does_not_parse_is_not_quoted_through_a_view(scene):
     scene.admin("DROP LOCATION {s}")
 
 
+def test_a_views_own_error_quotes_no_hidden_row_when_its_recursion_is_read_in_blocks(scene):
+    scene.admin("CREATE VIEW {s}.v AS WITH RECURSIVE r AS (SELECT note::int AS n FROM {t} UNION ALL SELECT n + 1 FROM r WHERE n < 3) "
+                "SELECT n FROM r WHERE n = 1", "GRANT SELECT ON {s}.v TO {user}")
+    with pytest.raises(errors.InvalidTextRepresentation) as failure:
+        scene.sql("SELECT count(*) FROM (SELECT n FROM {s}.v WHERE n IN (SELECT g FROM generate_series(1, 3) AS g) OR n = 0 LIMIT 10) AS first")
+    assert SECRET not in str(failure.value)
+
+
+def test_a_view_that_runs_out_of_memory_tells_no_size_that_a_hidden_row_asked_for(scene):
+    scene.admin("CREATE VIEW {s}.v AS SELECT n FROM {t} WHERE repeat('x', (n - 1) * 2000 * 1048576) < note", "GRANT SELECT ON {s}.v TO {user}")
+    with pytest.raises(errors.OutOfMemory, match="2000 MiB"):
+        scene.admin("TABLE {s}.v")
+    with pytest.raises(errors.OutOfMemory) as failure:
+        scene.sql("TABLE {s}.v")
+    assert "MiB" not in str(failure.value)
+
+
+def test_a_mistake_that_is_found_before_a_view_is_read_keeps_its_message(scene):
+    scene.admin("CREATE VIEW {s}.v AS SELECT n * 12 AS yearly FROM {t}", "GRANT SELECT ON {s}.v TO {user}", "GRANT CREATE ON SCHEMA {s} TO {user}")
+    with pytest.raises(errors.UndefinedColumn, match="monthly"):
+        scene.sql("CREATE TABLE {s}.copy PARTITION BY (monthly) AS TABLE {s}.v")
+
+
 def test_a_refresh_sees_only_what_the_views_owner_would(scene):
     (scene.folder / "pay.csv").write_text(f"note\n{SECRET}\n")
     scene.admin("GRANT ALL ON SCHEMA {s} TO {user}", "ALTER USER {user} ROLE read", f"CREATE LOCATION {{s}} '{scene.folder}' WITH (administrators_only)",

@@ -1,6 +1,7 @@
 //! A statement as its owner sees it: something to run, to read rows from, and to cancel.
 
 use std::pin::Pin;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
@@ -27,12 +28,14 @@ pub struct QueryHandle {
     pub(crate) tuning: Tuning,
     pub(crate) backlog: Backlog,
     plan_charge: Arc<OnceLock<Charge>>,
+    will_meet_hidden_rows: AtomicBool,
 }
 
 impl QueryHandle {
     pub(crate) fn new(coordinator: Coordinator, record: Arc<Record>, allowance: Allowance) -> Self {
         let (backlog, plan_charge) = (Backlog::new(allowance), Arc::default());
-        Self { coordinator, record, tuning: Tuning::default(), backlog, plan_charge }
+        let will_meet_hidden_rows = AtomicBool::new(false);
+        Self { coordinator, record, tuning: Tuning::default(), backlog, plan_charge, will_meet_hidden_rows }
     }
 
     pub fn id(&self) -> QueryId {
@@ -66,9 +69,9 @@ impl QueryHandle {
         self.record.withholds_error.store(true, Relaxed);
     }
 
-    /// From here on nobody, not even its client, gets the message of an error that may quote a row.
+    /// Once it runs, nobody, not even its client, gets the message of an error that may quote a row.
     pub fn withhold_quoted_rows(&self) {
-        self.record.may_quote_hidden_rows.store(true, Relaxed);
+        self.will_meet_hidden_rows.store(true, Relaxed);
     }
 
     /// It is listed while it is in flight, and then enters neither the history nor the log.
@@ -114,6 +117,7 @@ impl QueryHandle {
 
     /// The query starts when its results are first polled, and ends when they do.
     pub fn run(self, query: Query, tables: Pinned) -> Results {
+        self.record.may_quote_hidden_rows.store(self.will_meet_hidden_rows.load(Relaxed), Relaxed);
         let (control, _charges) = (self.control(), (self.backlog.clone(), self.plan_charge.clone()));
         let opened = async move {
             let source = self.attend(Source::open(&self, query, tables)).await?;

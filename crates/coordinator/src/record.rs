@@ -109,7 +109,14 @@ impl Record {
     }
 
     fn without_hidden_rows(&self, error: Error) -> Error {
-        if !self.may_quote_hidden_rows.load(Relaxed) || !error.kind.may_quote_a_row() {
+        if !self.may_quote_hidden_rows.load(Relaxed) {
+            return error;
+        }
+        // It says how much was asked for, which may be a number from a hidden row.
+        if error.kind == ErrorKind::OutOfMemory {
+            return Error { hint: error.hint, ..ErrorKind::OutOfMemory.with("out of memory") };
+        }
+        if !error.kind.may_quote_a_row() {
             return error;
         }
         let withheld = error.kind.with("a value does not suit this query, and may be one that a view hides");

@@ -71,8 +71,10 @@ pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
         let column_types = tree.columns.types_of(&tree.root.columns);
         limits::check_height(&tree)?;
         exact::add_exact_forms(&mut tree, context.shows_exact_numbers);
-        optimize::optimize(&mut tree)?;
+        optimize::drop_unused_work(&mut tree)?;
+        // Later a part of a view may have been moved out from behind its barrier.
         let may_quote_hidden_rows = tree.may_fail_behind_a_barrier();
+        optimize::optimize(&mut tree)?;
         let query = lower::lower(tree)?;
         Ok(Bound { query, column_names, column_types, declarations, resolutions, may_quote_hidden_rows })
     })

@@ -29,11 +29,16 @@ use crate::limits;
 use crate::tree::{Columns, Node, Output, Tree};
 pub use estimate::estimated_rows;
 
-pub fn optimize(tree: &mut Tree) -> Result<()> {
+/// The passes that only take work away. They come before [`optimize`], which also moves it.
+pub fn drop_unused_work(tree: &mut Tree) -> Result<()> {
     limits::check_height(tree)?;
     // Simplifying first shows which subqueries are never looked at.
     each_output(tree, |node, _| simplify::simplify(node));
     prune::prune(tree);
+    Ok(())
+}
+
+pub fn optimize(tree: &mut Tree) -> Result<()> {
     let may_not_end =
         |node| recursion_limits::has_correlated_recursion(node) || recursion_limits::is_endless(node);
     if tree.outputs().map(|output| &output.node).any(may_not_end) {
