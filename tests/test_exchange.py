@@ -115,7 +115,7 @@ def test_half_of_the_workers_drain_at_once_and_no_work_is_lost(start_cluster):
 
 def test_after_a_mass_failure_requests_to_s3_grow_with_the_segments_and_not_with_their_readers(start_cluster, bucket):
     cluster = start_cluster(workers=3, cores=1, worker_options=["--machine", "one"], **bucket.cluster_options)
-    job = paused_before_the_end_of(cluster, JOIN, stage=3)
+    job = paused_before_the_end_of(cluster, JOIN, ANSWER, stage=3)
     segments = tasks(cluster, "stage < 3 AND state = 'committed'")
     bucket.requests(reset=True)
     kill_and_resume(cluster, cluster.workers)

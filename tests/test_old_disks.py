@@ -214,10 +214,11 @@ def test_the_start_of_a_write_waits_for_no_witness(start_cluster):
     wait_until(write_reaches_the_worker, "a write to reach the paused worker")
 
 
-def test_a_write_that_finds_its_own_new_file_gone_reports_no_damage(start_cluster):
+@pytest.mark.parametrize("sql", ["INSERT INTO t SELECT * FROM generate_series(1, 3)", "UPDATE t SET n = n + 1"])
+def test_a_write_that_finds_its_own_new_file_gone_reports_no_damage(start_cluster, sql):
     cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE t (n int)")
-    [worker], sql = cluster.workers, "INSERT INTO t SELECT * FROM generate_series(1, 3)"
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    [worker] = cluster.workers
     state = lambda: cluster.query("SELECT state FROM system.queries WHERE sql = %s AND state IN ('queued', 'running')", [sql])
 
     def error_of_a_write():

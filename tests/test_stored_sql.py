@@ -108,6 +108,18 @@ def test_a_view_does_not_see_a_column_that_is_added_later(run, query, table, col
     assert run(f"SELECT count({table}.{column}) > 0 FROM v, {table}") == [(True,)]
 
 
+def test_the_whole_row_of_a_table_keeps_its_names_and_that_of_a_subquery_takes_the_aliases(run):
+    run("CREATE TABLE t AS SELECT 1 AS id")
+    assert run("SELECT to_jsonb(x), to_jsonb(y) FROM t AS x(p), (TABLE t) AS y(q)") == [({"id": 1}, {"q": 1})]
+
+
+def test_a_whole_row_in_a_view_has_the_columns_that_are_added_later(run):
+    query = "SELECT *, to_jsonb(x) AS whole, ROW(x.*)::text AS listed, x IS NOT NULL AS is_full FROM t AS x"
+    run("CREATE TABLE t AS SELECT 1 AS id", f"CREATE VIEW v AS {query}", f"CREATE MATERIALIZED VIEW m AS {query}")
+    run("ALTER TABLE t ADD COLUMN stock int", "REFRESH MATERIALIZED VIEW m")
+    assert run("TABLE v") == run("TABLE m") == [(1, {"id": 1, "stock": None}, "(1)", False)]
+
+
 @pytest.mark.parametrize("query, change", [
     ("SELECT id FROM t WHERE id IN (SELECT id FROM u)", "ALTER TABLE u DROP COLUMN id"),
     ("SELECT id FROM t WHERE id IN (SELECT id FROM u)", "CREATE OR REPLACE TABLE u AS SELECT 1 AS other"),

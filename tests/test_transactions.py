@@ -448,6 +448,7 @@ def test_only_what_follows_set_config_in_its_query_sees_the_new_value(a):
     assert rows(a, f"SELECT {call.format('Europe/Berlin', True)}, {zone}") == [("Europe/Berlin", "Europe/Berlin")]
     assert sqlstate(a, f"SELECT {call.format('Europe/Berlin', False)}, 1 / 0") == "22012"
     assert rows(a, f"SELECT {zone}") == [("Asia/Tokyo",)]
+    assert rows(a, f"SELECT 1, {call.format('UTC', False)}, {zone} AS zone, 2") == [(1, "UTC", "UTC", 2)]
 
 
 def test_a_table_made_from_show_create_rounds_what_the_first_did_and_nothing_else(a):

@@ -6,6 +6,7 @@ Broken promise. Fixed.
 Nothing that had been saved was lost, and the documents promise 58030.
 
 **Cause.** Only the commit looked for lost files. Before that, a write reads its data files' footers, and sometimes its own new manifest.
+`UPDATE`, `DELETE` and `MERGE` also read their scratch files.
 
 **Fix.** If one of those reads fails, the same look is taken.
 

@@ -15,7 +15,7 @@ Wrong answer. Fixed.
 
 **Fix.** Each follows PostgreSQL. Patterns spell out the cases of their letters, and a text whose words the library would misjudge is
 searched by our own stepping of its automata. `to_number` reads piece by piece. A few number templates that PostgreSQL garbles, such as text
-right after the point, are refused, as is `FX` in the middle of a template.
+right after the point, are refused. From an `FX` on, wherever it stands, each character of a template takes one of the text.
 
 **Cost.** A search for a word boundary is slower in a text that has combining marks.
 

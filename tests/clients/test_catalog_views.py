@@ -51,9 +51,9 @@ def test_functions_take_a_table_by_name_or_number_and_are_listed(cluster):
 def test_a_name_that_is_cast_to_regclass_is_read_as_sql_reads_it_and_must_exist(cluster):
     with cluster.connect() as connection:
         connection.execute('BEGIN; CREATE TABLE "Capital" (n int); CREATE INDEX of_capital ON "Capital" (n)')
-        names = ["ORDERS", "Public.Orders", "Capital", '"Capital"', "of_capital", "system.queries"]
+        names = ["ORDERS", "Public.Orders", "Capital", '"Capital"', "of_capital", "system.queries", 'PUBLIC."Capital"', '"public".ORDERS']
         found = [connection.execute("SELECT to_regclass(%s) IS NOT NULL", [name]).fetchone()[0] for name in names]
-        assert found == [True, True, False, True, True, True]
+        assert found == [True, True, False, True, True, True, True, True]
         connection.execute("SELECT 'orders'::regclass, 'pg_catalog.pg_depend'::regclass, '0'::regclass, %s::regclass", ["orders"])
         with pytest.raises(psycopg.errors.UndefinedTable):
             connection.execute("SELECT 'nothing'::regclass")

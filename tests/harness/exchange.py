@@ -38,14 +38,14 @@ def paused_when(cluster, sql, condition):
     return job
 
 
-def paused_before_the_end_of(cluster, sql, stage):
+def paused_before_the_end_of(cluster, sql, answer, stage):
     """Some of the stage's tasks have started, and some have not. On a busy machine the pause may come too late for that."""
     def catch():
         job = paused_when(cluster, sql, f"stage = {stage}")
         if tasks(cluster, f"stage = {stage}") < cluster.value(f"SELECT tasks FROM system.stages WHERE stage = {stage}"):
             return job
         kill_and_resume(cluster, [])
-        job.rows()
+        assert job.rows() == answer
         # The system tables then have only the next run.
         cluster.coordinator.restart()
         cluster.restore()

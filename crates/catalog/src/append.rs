@@ -231,14 +231,22 @@ impl Append {
 
     pub async fn add_written_files(&mut self, written: Vec<WrittenFile>) -> Result<()> {
         let Layout { metadata, columns, .. } = self.layout.as_ref().ok_or_else(undefined)?;
-        let shared = &self.catalog.shared;
-        let paths = written.iter().filter_map(|file| shared.files.own_path(&file.url));
-        let paths: Vec<_> = paths.map(str::to_owned).collect();
-        match fit::describe_written(&shared.files, written, metadata, columns).await {
+        let paths = self.paths_of(&written);
+        match fit::describe_written(&self.catalog.shared.files, written, metadata, columns).await {
             Ok(described) => self.files.extend(described),
-            Err(error) => return Err(shared.ledger.explain_by_loss(error, &paths).await),
+            Err(error) => return Err(self.catalog.shared.ledger.explain_by_loss(error, &paths).await),
         }
         Ok(())
+    }
+
+    /// Gives the store's failure in place of `error` if it has lost one of the `written` files.
+    pub async fn explain_by_loss(&self, error: Error, written: &[WrittenFile]) -> Error {
+        self.catalog.shared.ledger.explain_by_loss(error, &self.paths_of(written)).await
+    }
+
+    fn paths_of(&self, written: &[WrittenFile]) -> Vec<String> {
+        let paths = written.iter().filter_map(|file| self.catalog.shared.files.own_path(&file.url));
+        paths.map(str::to_owned).collect()
     }
 
     /// Commits a load. Returns the number of rows added, once they are durable.

@@ -30,7 +30,7 @@ pub(crate) fn extract(statement: &mut crossdock_sql::Statement) -> Vec<Call> {
     // Any other clause could leave the query without a row, and the call unmade.
     let is_bare = bare_select(query).is_some();
     let (ast::SetExpr::Select(select), true) = (&mut *query.body, is_bare) else { return Vec::new() };
-    let is_other = |item: &SelectItem| call_in(item).is_none();
+    let is_other = |item: &SelectItem| call_in(item).is_none() && !is_constant(item);
     let first_other = select.projection.iter().position(is_other);
     let last_other = select.projection.iter().rposition(is_other);
     let mut calls = Vec::new();
@@ -48,6 +48,14 @@ pub(crate) fn extract(statement: &mut crossdock_sql::Statement) -> Vec<Call> {
         calls.push(Call { arguments, precedes_other_items });
     }
     calls
+}
+
+/// No setting changes what it gives.
+fn is_constant(item: &SelectItem) -> bool {
+    matches!(
+        item,
+        SelectItem::UnnamedExpr(Expr::Value(_)) | SelectItem::ExprWithAlias { expr: Expr::Value(_), .. }
+    )
 }
 
 /// Its arguments, and the name of its column.

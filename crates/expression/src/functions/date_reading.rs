@@ -39,9 +39,6 @@ fn readable_tokens(template: &str) -> Result<Vec<Token<'_>>> {
             return Err(ErrorKind::Unsupported.with(format!("reading the field \"{code}\" is not supported")));
         }
     }
-    if tokens.iter().skip(1).any(|token| matches!(token, Token::Exact)) {
-        return Err(ErrorKind::Unsupported.with("FX is supported only at the start of a template"));
-    }
     if has(&tokens, &["IYYY", "IYY", "IY", "I", "IW", "ID"])
         && has(&tokens, &["YYYY", "YYY", "YY", "Y", "MONTH", "MON", "MM", "DD", "DDD", "WW", "D"])
     {
@@ -76,16 +73,17 @@ pub(super) struct Reading {
 
 impl Reading {
     /// Spaces around a field are free. A separator in the template takes one character that is
-    /// no letter or digit, if there is one.
+    /// no letter or digit, if there is one. After `FX`, each character of the template takes one of any kind.
     fn read(&mut self, whole: &str, tokens: &[Token]) -> Option<()> {
-        let mut text = whole.trim_start();
+        let mut is_exact = matches!(tokens.first(), Some(Token::Exact));
+        let mut text = if is_exact { whole } else { whole.trim_start() };
         // How many more characters have been passed than the template has asked for.
         let mut spare = (whole.len() - text.len()) as isize;
         for (position, token) in tokens.iter().enumerate() {
             let Some(next) = text.chars().next() else { break };
             match *token {
-                // It changes the meaning of no text that passes.
-                Token::Exact => {}
+                Token::Exact => is_exact = true,
+                Token::Letter(_) if is_exact => text = &text[next.len_utf8()..],
                 Token::Letter(letter) if is_separator(letter) && is_separator(next) => text = &text[1..],
                 Token::Letter(letter) if is_separator(letter) || spare > 0 => spare -= 1,
                 Token::Letter(_) => text = &text[next.len_utf8()..],
@@ -107,8 +105,11 @@ impl Reading {
                         }
                     };
                     let rest = rest.get(ordinal.map_or(0, str::len)..)?;
-                    text = rest.trim_start();
-                    spare = (rest.len() - text.len()) as isize;
+                    text = rest;
+                    if !is_exact {
+                        text = rest.trim_start();
+                        spare = (rest.len() - text.len()) as isize;
+                    }
                 }
             }
         }

@@ -23,9 +23,11 @@ const ALWAYS_NULL: &[&str] = &[
 
 const SIZES: &[&str] = &["pg_relation_size", "pg_table_size", "pg_total_relation_size"];
 
-/// A relation may be given by its number or by any spelling of its name. One without quotes is folded to lower case.
-const RELATION: &str = r#"CASE WHEN strpos(CAST($1 AS text), '"') > 0 THEN replace(CAST($1 AS text), '"', '')
-    ELSE translate(CAST($1 AS text), 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz') END"#;
+/// A relation may be given by its number or by any spelling of its name. What comes before or after its quotes is
+/// folded to lower case.
+const RELATION: &str = r#"translate(split_part(CAST($1 AS text), '"', 1), 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz')
+    || coalesce(replace(substring(CAST($1 AS text) FROM '".*"'), '"', '')
+        || translate(split_part(CAST($1 AS text), '"', -1), 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz'), '')"#;
 
 /// A name that ends in `/N` is for calls with N arguments.
 const FUNCTIONS: &[(&str, &str)] = &[

@@ -69,25 +69,34 @@ impl Session {
         let (change, query, pinned, emptied, scratch) = plan.await?;
         let may_repeat_rows = matches!(statement.syntax(), Some(ast::Statement::Merge(_)))
             || query.nodes().any(|node| matches!(node, Relation::Unnest { .. }));
-        let changes = write_changes(handle, &change, query, pinned, scratch.target()?).await?;
+        let written = write_changes(handle, &change, query, pinned, scratch.target()?).await?;
 
-        let old_rows: u64 = changes.old_rows.values().map(|skipped| skipped.count).sum();
-        if may_repeat_rows && old_rows > 1 {
-            self.check_no_row_changes_twice(statement, &changes).await?;
-        }
-        let count = old_rows + changes.inserted_rows + emptied.values().sum::<u64>();
-        let rewrite = if changes.inserted_rows > 0 { Rewrite::Exclusive } else { Rewrite::Rows };
-        let removed: HashSet<_> = changes.old_rows.keys().chain(emptied.keys()).cloned().collect();
-        if !removed.is_empty() {
-            change.table.check_named_once(&removed).await?;
-        }
-        if old_rows + changes.inserted_rows > 0 {
-            let append = self.rewrite_files(statement, &change, changes).await?;
+        let apply = async {
+            let changes = read_back(&change.table, &written, scratch_columns(&change)).await?;
+            let old_rows: u64 = changes.old_rows.values().map(|skipped| skipped.count).sum();
+            if may_repeat_rows && old_rows > 1 {
+                self.check_no_row_changes_twice(statement, &changes).await?;
+            }
+            let count = old_rows + changes.inserted_rows;
+            let rewrite = if changes.inserted_rows > 0 { Rewrite::Exclusive } else { Rewrite::Rows };
+            let removed: HashSet<_> = changes.old_rows.keys().chain(emptied.keys()).cloned().collect();
+            if !removed.is_empty() {
+                change.table.check_named_once(&removed).await?;
+            }
+            let append =
+                if count > 0 { Some(self.rewrite_files(statement, &change, changes).await?) } else { None };
+            Ok((count, append, removed, rewrite))
+        };
+        let (count, append, removed, rewrite) = match apply.await {
+            Ok(applied) => applied,
+            Err(error) => return Err(scratch.explain_by_loss(error, &written).await),
+        };
+        if let Some(append) = append {
             self.catalog.replace(append, removed, rewrite)?;
         } else if !removed.is_empty() {
             self.catalog.replace(scratch, removed, rewrite)?;
         }
-        Ok(count)
+        Ok(count + emptied.values().sum::<u64>())
     }
 
     async fn check_no_row_changes_twice(&self, statement: &Statement, changes: &Changes) -> Result<()> {
@@ -190,21 +199,20 @@ async fn write_changes(
     query: Query,
     pinned: Pinned,
     target: WriteTarget,
-) -> Result<Changes> {
+) -> Result<Vec<WrittenFile>> {
     let columns = scratch_columns(change);
     let rows = Relation::Project { columns: scratch_values(change), input: Box::new(query.root) };
     let by_file = vec![PartitionKey { column: 0, transform: Transform::Identity }];
     // The new rows keep the order of the old, which the table's bounds may rest on.
     let by_position = vec![SortKey { column: 1, descending: false, nulls_first: true }];
-    let root =
-        writing(rows, WriteTarget { columns: columns.clone(), partitioning: by_file, ..target }, by_position);
+    let root = writing(rows, WriteTarget { columns, partitioning: by_file, ..target }, by_position);
 
     let mut written = Vec::new();
     let mut results = handle.run(Query { root, ..query }, pinned);
     while let Some(batch) = results.try_next().await? {
         written.extend(written_files(&batch)?);
     }
-    read_back(&change.table, &written, columns).await
+    Ok(written)
 }
 
 async fn read_back(table: &Table, written: &[WrittenFile], columns: Vec<TableColumn>) -> Result<Changes> {

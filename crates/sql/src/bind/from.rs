@@ -73,7 +73,12 @@ impl Binder<'_> {
                     return binder.joined(table_with_joins, lateral);
                 }
                 TableFactor::NestedJoin { table_with_joins, alias } => {
-                    (binder.joined(table_with_joins, lateral)?, alias)
+                    let mut join = binder.joined(table_with_joins, lateral)?;
+                    // Its whole row is no table's.
+                    for field in &mut join.fields {
+                        (field.defined_name, field.later_columns) = (None, Vec::new());
+                    }
+                    (join, alias)
                 }
                 TableFactor::Pivot {
                     table,
@@ -133,6 +138,8 @@ impl Binder<'_> {
         {
             return Err(self.forbidden(&name_parts(name).join(".")));
         }
+        let keeps_names = !matches!(origin, Origin::Files(_));
+        let mut later_count = 0;
         let result = match self.context.tables.get(&reference).ok_or_else(missing)? {
             Table::Stored { columns, statistics, files } => {
                 let hidden = self.context.hidden_columns.get(&(self.view.clone(), reference.clone()));
@@ -145,10 +152,12 @@ impl Binder<'_> {
                 let types: Vec<_> = columns.iter().map(|column| self.type_as_read(column)).collect();
                 let output = self.tree.columns.read(Source::Table(Arc::new(table)), types);
                 let stored = self.tree.columns.values(&output.columns).into_iter().zip(columns);
-                let seen =
-                    stored.filter(|(_, column)| hidden.is_none_or(|ids| !ids.contains(&column.field_id)));
+                let (seen, later): (Vec<_>, Vec<_>) =
+                    stored.partition(|(_, column)| hidden.is_none_or(|ids| !ids.contains(&column.field_id)));
+                later_count = later.len();
+                let stored = seen.into_iter().chain(later);
                 let (values, columns): (Vec<_>, Vec<_>) =
-                    seen.map(|(stored, column)| (self.typed_column(stored, column), column)).unzip();
+                    stored.map(|(stored, column)| (self.typed_column(stored, column), column)).unzip();
                 let output = self.tree.columns.project(output.node, values);
                 let declared =
                     output.columns.iter().zip(&columns).filter(|(_, stored)| !stored.has_derived_scale);
@@ -163,7 +172,14 @@ impl Binder<'_> {
             Table::View(view) => self.view(&reference, view)?,
         };
         let mut item = self.as_from_item(result, label);
-        item.fields.iter_mut().for_each(|field| field.schema = schema.clone());
+        let later_columns = item.fields.split_off(item.fields.len() - later_count);
+        if let Some(last) = item.fields.last_mut() {
+            last.later_columns = later_columns;
+        }
+        for field in &mut item.fields {
+            field.schema = schema.clone();
+            field.defined_name = keeps_names.then(|| field.name.clone());
+        }
         Ok(item)
     }
 

@@ -20,6 +20,8 @@ pub struct Field {
     /// The database and the schema, for a table or a view that has no alias. Otherwise empty.
     pub schema: Arc<[String]>,
     pub name: String,
+    /// Its name in a table or a view, which the whole row keeps whatever an alias calls the column.
+    pub defined_name: Option<String>,
     pub value: Expression,
     /// `USING` has merged it with another, so only its qualified name reaches it.
     pub is_merged: bool,
@@ -27,6 +29,8 @@ pub struct Field {
     pub is_whole: bool,
     /// Null only where an outer join found no row of the field's table. See `whole_rows`.
     pub presence: Option<Column>,
+    /// In a view, the last field of a table has the columns that were added since. Only the whole row shows them.
+    pub later_columns: Vec<Field>,
 }
 
 /// Part or all of a `FROM` clause.
@@ -76,10 +80,12 @@ impl Field {
             table: None,
             schema: Arc::default(),
             name,
+            defined_name: None,
             value,
             is_merged: false,
             is_whole: false,
             presence: None,
+            later_columns: Vec::new(),
         }
     }
 

@@ -11,7 +11,7 @@ use crossdock_protocol::Result;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
 
 use super::calls::Call;
-use super::scope::FromItem;
+use super::scope::{Field, FromItem};
 use super::{Binder, unsupported};
 use crate::identifier;
 use crate::references::name_parts;
@@ -65,14 +65,23 @@ impl Binder<'_> {
         Ok(self.row_of(table)?.map(|field| field.value.clone()).collect())
     }
 
+    /// Unlike `t.*` in a list, a view's whole row has the columns that the table has now.
+    pub(super) fn members_of<'a>(&'a self, table: &'a [String]) -> Result<impl Iterator<Item = &'a Field>> {
+        Ok(self.row_of(table)?.flat_map(|field| std::iter::once(field).chain(&field.later_columns)))
+    }
+
     pub(super) fn whole_row(&self, table: &[String]) -> Result<Expression> {
         if let Some(field) = self.fields_of(table)?.find(|field| field.is_whole) {
             return Ok(field.value.clone());
         }
-        let row = scalar_call("struct", self.values_of(table)?)?;
-        let members = self.fields_of(table)?.zip(&row.operands).enumerate();
-        let members = members
-            .map(|(place, (field, value))| (row_member_name(place, &field.name), value.data_type.clone()));
+        let row = scalar_call("struct", self.members_of(table)?.map(|field| field.value.clone()).collect())?;
+        let members = self.members_of(table)?.zip(&row.operands).enumerate();
+        let members = members.map(|(place, (field, value))| {
+            (
+                row_member_name(place, field.defined_name.as_ref().unwrap_or(&field.name)),
+                value.data_type.clone(),
+            )
+        });
         let row = Expression { data_type: typing::struct_of(members.collect())?, ..row };
         let absent = scalar::null(&row.data_type);
         Ok(scalar::when(self.presence(table)?, row, absent))
