@@ -15,39 +15,43 @@ There are now randomised tests of interleaved transactions, of awkward values th
 party's catalog, of stores that lose their disks, of wide and uneven data, and of partial faults.
 
 The fixes had bugs of their own. The worst was a new pass that dropped a sort which was needed. The old fuzzer found it within 1,500 queries, so run
-that after every change to the optimiser.
+that after every change to the optimiser. The best way to find more was to take a fixed bug and ask where else its assumption is made: the clock jump that
+had erased the audit trail also expired tables' versions.
 
 ## What is still open
 
 | | |
 |---|---|
-| No fix is possible | What earlier versions did not store: a view's time zone, and whether a `numeric` column's scale was declared |
-| Tried, and only narrowed | An emptied cluster that is founded anew; a replaced coordinator's logins; cancelling during a handover; the digits and text of plain `numeric`; `char(n)`; `CASCADE`, which broke dbt; leases on a very slow link; a `COPY` that is cut off from the store |
-| Not attempted | `LIMIT` above some recursions and series; the order of a recursion at a subquery; starving beside endless queries; resuming a result that is random, or on a smaller worker; very late files of failed writes; percentiles of many fractions; zero bytes in Arrow data; the clock of the Iceberg endpoint |
+| No fix is possible | What earlier versions did not store: a view's time zone, and whether a `numeric` column's scale was declared. What no node in reach can know: that empty or old disks are not the latest, or that a coordinator which is cut off from everyone has been replaced. What other parties' systems cannot give: one moment across catalogs, an export that appears at once, and the outcome of a commit that has left no trace |
+| Tried, and only narrowed | The digits and text of plain `numeric`; a late delete on S3; a file that contradicts its folder; `LIMIT` above a correlated recursion; subqueries in `lag`; progress beside endless queries; `set_config` among other items |
+| Tried and undone | `CASCADE`, which broke dbt; cancelling at the old address after a handover, which failed logins |
+| Not attempted | A view's `*` after a dropped column; `current_time`; a load that begins during a handover; logins at a coordinator that has lost everyone; resuming a result on a smaller worker; very late files of failed writes |
 
-Each bug's page has the details, also for those that this table leaves out.
+Each bug's page has the details.
 
 ## What the fixes cost
 
 The main job, on 8 workers of one quiet machine, with the two commits taking turns. Every answer was exact.
 
-| Seconds, three runs each | 5eb2023 | b67184a, which has most of the fixes |
+| Seconds, three runs each | 5eb2023 | c60b7657, which has nearly all of the fixes |
 |---|---|---|
-| Our own store, no faults | 5.46, 4.64, 4.98 | 4.77, 4.68, 5.51 |
-| Our own store, a worker killed | 4.48, 4.20, 5.02 | 4.66, 4.64, 5.82 |
-| S3 through 7 Gbit/s, caches empty, no faults | 9.00, 9.06, 8.80 | 9.02, 9.15, 9.87 |
-| Likewise, a worker killed | 9.82, 9.85, 12.15 | 10.10, 9.90, 9.92 |
+| Our own store, no faults | 5.24, 5.25, 4.41 | 4.94, 4.91, 4.37 |
+| Our own store, a worker killed | 4.27, 5.04, 4.44 | 4.75, 4.89, 4.52 |
+| S3 through 7 Gbit/s, caches empty, no faults | 8.94, 8.83, 8.87 | 8.76, 8.89, 9.29 |
+| Likewise, a worker killed | 9.78, 9.56, 10.29 | 9.84, 9.68, 9.70 |
 
-The medians differ by less than the runs do. The machine's host was busy during the last run of the later commit. Short queries, writes and loads were not timed
+The medians differ by less than the runs do. So they did halfway through the work, at b67184a. Short queries, writes and loads were not timed
 on a quiet machine, and they pay more.
 
 - **Time.** Every statement that uses the catalog first reads its root, which is one more round trip to the store. On several stores a one-row insert took
   134 ms where it had taken 55, in debug builds on a busy machine. The spool is synced. A load encodes again any Parquet that is not Iceberg's own.
-  Some queries over `unnest` or a series gain a sort, or number their rows in one task.
+  Some queries over `unnest` or a series gain a sort, or number their rows in one task. A `numeric` quotient for each row, with PostgreSQL's digits, takes 10 to
+  40 times as long, and small runs of TPC-H and TPC-DS 6 to 8% longer. A restricted user's conditions skip no files through a view that hides rows.
+  Long tasks give way to their own user's short queries, and on a full cluster then take several times as long.
 - **Space.** On several stores, tables take twice as much. An upgrade needs room for the second copies.
-- **Availability.** A commit needs the first two stores, and all of them if it adds files. Nothing is served while a store catches up. After an unclean stop,
-  or on empty stores, a coordinator waits up to 12 s for a witness. Reads wait while a commit is in doubt. More transactions get 40001.
-- **Errors in place of rounding.** A value that a plain `numeric` cannot hold is refused, and so is showing a quotient that would keep under seven digits.
+- **Availability.** A commit needs the first two stores, and all of them if it adds files. Nothing is served while a store catches up. After an unclean stop
+  a coordinator waits up to 12 s for a witness, and on empty stores for all 12, unless it is told that they are new. On one store a commit waits up to 1 s for a worker to witness it. Reads wait while a commit is in doubt. More transactions get 40001.
+- **Errors in place of rounding.** A value that a plain `numeric` cannot hold is refused, and so are nanoseconds in Arrow data.
 - **Formats.** The catalog's root has format 2. This build opens what 5eb2023 wrote, and **earlier builds cannot open it afterwards**. Messages between nodes
   changed too, and nodes of different builds already refuse each other.
 
@@ -58,6 +62,6 @@ Of those in [the promises](../docs/promises.md#what-is-known-not-to-hold):
 - **Nothing on our side can lift these.** A machine without power sends nothing, and a client that is cut off looks like one that has gone. A cancel request travels on
   its own connection by PostgreSQL's protocol. A paused node cannot act. A single disk that is put back, with no witness, looks like a cluster that stood still. A file
   without checksums cannot be checked. A secret in a literal looks like any other text.
-- **These could be lifted, and have not been tried.** A ceiling in the coordinator's allocator, as workers have; interrupting one pass over one huge value; TLS to the stores by default;
-  and hiding how long a query through a view takes.
-- **These were narrowed.** A task whose worker is killed from outside costs 33 restarts, where it cost 1,000. Slow readers make a user's other results wait, and seldom fail them.
+- **These could be lifted, and have not been tried.** Interrupting one pass over one huge value, and TLS to the stores by default.
+- **These were narrowed.** The coordinator's allocator stops planning and encoding that take too much, though not its I/O. The time of a query through a view
+  tells how much the view reads, and no longer what values it hides. A task whose worker is killed from outside costs 33 restarts, where it cost 1,000. Slow readers make a user's other results wait, and seldom fail them.

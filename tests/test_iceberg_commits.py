@@ -4,6 +4,7 @@ import secrets
 import time
 from contextlib import nullcontext
 
+import boto3
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -162,6 +163,18 @@ def test_a_view_reads_no_member_to_which_another_tool_has_given_the_name_of_anot
         catalog_of(cluster).load_table(f"{s}.t").update_schema().rename_column(old, new).commit()
     with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
         session.execute("SELECT * FROM v")
+
+
+def test_a_listing_gives_each_file_its_etag(cluster, session, s):
+    """Another cluster that writes to our tables lists its own folder, to delete the files of attempts that lost."""
+    session.execute("CREATE TABLE t AS SELECT 1 AS n")
+    table = catalog_of(cluster).load_table(f"{s}.t")
+    keys = table.io.properties
+    client = boto3.client("s3", endpoint_url=keys["s3.endpoint"], aws_access_key_id=keys["s3.access-key-id"],
+                          aws_secret_access_key=keys["s3.secret-access-key"], region_name="us-east-1")
+    bucket, folder = table.location().removeprefix("s3://").split("/", 1)
+    for listed in client.list_objects_v2(Bucket=bucket, Prefix=folder)["Contents"]:
+        assert listed["ETag"] == client.head_object(Bucket=bucket, Key=listed["Key"])["ETag"]
 
 
 def test_another_tool_cannot_change_the_rows_of_a_materialized_view(cluster, session, s):

@@ -4,47 +4,40 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| Lost data | 78 | 1 | 2 |
-| Security holes | 27 | 1 | 0 |
-| Wrong answers | 61 | 8 | 2 |
-| Crashes | 16 | 0 | 0 |
-| Hangs | 21 | 2 | 3 |
-| Other broken promises | 79 | 6 | 7 |
+| Lost data | 87 | 3 | 1 |
+| Security holes | 39 | 1 | 0 |
+| Wrong answers | 90 | 6 | 2 |
+| Crashes | 27 | 0 | 0 |
+| Hangs | 29 | 2 | 0 |
+| Other broken promises | 112 | 2 | 8 |
 
 ## Open, or only partly fixed
 
-- [Loads, ingestion and Flight's parameters drop nanoseconds, and accept zero bytes in text](arrow-data-loses-nanoseconds.md): lost data, open
 - [Every store and the coordinator come back empty, and a new cluster is served for good](emptied-cluster-is-founded-anew.md): lost data, partly fixed
+- [A replaced coordinator's late delete takes a new file of the same name](late-delete-takes-a-new-file-of-the-same-name.md): lost data, partly fixed
+- [Old disks are served while the only worker that remembers is late, and for good after a restart](late-worker-is-not-believed.md): lost data, partly fixed
 - [A `numeric` column that an earlier version made from a query still rounds](older-numeric-column-from-a-query-rounds.md): lost data, open
 - [A replaced coordinator serves users who have been dropped](replaced-coordinator-serves-dropped-users.md): security hole, partly fixed
-- [Arrays of several dimensions are taken for lists of lists](arrays-of-arrays-differ.md): wrong answer, partly fixed
-- [Rewriting for the catalog changes what it should not](catalog-rewriting-reaches-too-far.md): wrong answer, partly fixed
+- [A filter skips a file outside the sample that contradicts its folder](filter-skips-a-file-that-contradicts-its-folder.md): wrong answer, partly fixed
 - [A number that cannot be held becomes another](numbers-too-small-to-hold-become-others.md): wrong answer, partly fixed
 - [Views and defaults that an earlier version stored are still read in their reader's zone](old-stored-sql-has-no-time-zone.md): wrong answer, open
-- [The order of a recursion or a `UNION ALL` is lost at a subquery](order-of-a-recursion-is-lost-at-a-subquery.md): wrong answer, open
 - [The text of a plain `numeric` has zeros that nobody wrote](plain-numeric-text-has-added-zeros.md): wrong answer, partly fixed
-- [`ILIKE`, `initcap`, `split_part` and others differ from PostgreSQL](small-differences-in-functions.md): wrong answer, partly fixed
-- [Views read other columns, and `REFRESH` shifted and rounded values](stored-queries-followed-names-and-positions.md): wrong answer, partly fixed
-- [A struct whose first member is called `c0` loses its names](struct-with-c0-is-taken-for-a-row.md): wrong answer, partly fixed
-- [Trailing spaces count in `char(n)`](trailing-spaces-count-in-char.md): wrong answer, partly fixed
-- [A user's endless queries hold up that user's other heavy ones](endless-queries-hold-up-their-own-user.md): hang, open
-- [On one or two workers, a finite query can starve beside queries that never end](finite-query-starves-beside-endless-ones.md): hang, open
-- [Large reports cost the workers their leases](large-reports-cost-the-leases.md): hang, partly fixed
-- [A `LIMIT` does not end a long series that a subquery filters](limit-does-not-end-a-filtered-series.md): hang, open
+- [What follows `set_config` in one query sees the old value](query-misses-its-own-set-config.md): wrong answer, partly fixed
+- [A few values have a neighbouring type, and so another text](some-types-of-postgresql-are-missing.md): wrong answer, partly fixed
+- [A stored quotient minus the same quotient is not zero](stored-quotient-differs-from-the-same-quotient.md): wrong answer, partly fixed
+- [A view's `*` goes on without a column that has been dropped](view-goes-on-without-a-dropped-column.md): wrong answer, open
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
-- [Some aggregates with one small result do not spill](aggregates-that-do-not-spill.md): broken promise, partly fixed
+- [Beside endless queries, a query that needs a lost store waits for over ten minutes](lost-store-is-noticed-late-beside-endless-queries.md): hang, partly fixed
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
-- [Generated rows must fit in memory](generated-rows-must-fit-in-memory.md): broken promise, partly fixed
-- [Other Iceberg tools cannot read files while the coordinator's clock is far off](iceberg-tools-fail-when-the-coordinators-clock-is-wrong.md): broken promise, open
-- [A large `COPY` does not outlast a store's outage of 50 s](large-copy-does-not-outlast-a-stores-outage.md): broken promise, partly fixed
+- [A coordinator that has lost both its store and its workers cannot be told `CANCEL QUERY`](isolated-coordinator-takes-no-cancel-by-statement.md): broken promise, open
+- [`lag` fails on a row whose value it never reads](lag-fails-on-a-row-that-it-never-reads.md): broken promise, partly fixed
 - [A file that reaches the store very late stays until its table is dropped](late-file-outlasts-the-watch.md): broken promise, open
-- [During a handover, no query can be cancelled](no-cancel-during-a-handover.md): broken promise, partly fixed
-- [Files that were deleted while a disk was away stay on it](old-disk-keeps-deleted-files.md): broken promise, partly fixed
+- [A load that begins during a handover fails with "Connection refused"](load-that-was-passed-on-is-refused.md): broken promise, open
 - [Other programs can see a part of an export to a folder](other-programs-see-part-of-an-export.md): broken promise, open
 - [A partly sent task fails its query if it is computed again with other memory](partly-sent-task-gets-other-memory.md): broken promise, partly fixed
+- [A client that was passed on in a handover cannot cancel at the old address](passed-on-client-cannot-cancel-at-the-old-address.md): broken promise, open
 - [`REPEATABLE READ` sees an attached table or a folder as it is when first read, not at the first statement](repeatable-read-pins-other-parties-tables-late.md): broken promise, open
-- [A partly sent result that was dealt at random fails if its spool is lost](result-dealt-at-random-cannot-be-resumed.md): broken promise, open
 
 ## Fixed: lost data
 
@@ -56,8 +49,11 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A column whose type was changed still rounds, or is still `jsonb`](altered-column-keeps-its-old-type.md)
 - [An open `UPDATE` undid a rollback of its table](an-open-update-undid-a-rollback.md)
 - [In an array's text, a backslash outside quotes does not escape](array-text-ignores-backslashes.md)
+- [Loads, ingestion and Flight's parameters drop nanoseconds, and accept zero bytes in text](arrow-data-loses-nanoseconds.md)
+- [Arrow values that lie outside their own type are stored](arrow-values-outside-their-type-are-stored.md)
 - [After a store goes back, the audit trail keeps only one copy](audit-trail-keeps-one-copy.md)
 - [A store's clock that is far ahead for a moment erases the audit trail](clock-jump-erases-the-audit-trail.md)
+- [A clock that jumps ahead expires versions, and deletes files, before their time](clock-jump-expires-versions-early.md)
 - [A commit is acknowledged although its files went with a disk that was put back](commit-names-files-that-the-store-lost.md)
 - [A commit is acknowledged although the store could not sync it](commit-that-was-not-synced.md)
 - [`COPY FROM` drops rows](copy-drops-rows.md)
@@ -82,12 +78,14 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Tables of format version 1 lose their branches and tags](format-version-1-loses-branches-and-tags.md)
 - [An answer that is not the catalog's acknowledges a change](gateways-answer-acknowledges-a-commit.md)
 - [`CREATE OR REPLACE TABLE IF NOT EXISTS` replaced the table](if-not-exists-replaced-the-table.md)
+- [An ingested double loses digits in a `numeric` column](ingested-double-loses-digits-as-a-decimal.md)
+- [An instant that is ingested into a `timestamp` column gets another time than by `INSERT`](ingested-instant-takes-its-labels-time.md)
 - [An ingestion puts a struct's members in by position](ingestion-swaps-struct-members.md)
 - [An `INSERT` that meets `CREATE OR REPLACE` adds files of the old types](insert-adds-files-of-old-types.md)
 - [An `INSERT` into a table of format version 1 erases its manifests' counts](insert-erases-counts-of-format-version-1.md)
 - [An `INSERT` lands twice if its answer is lost and its snapshot expires](insert-lands-twice-in-another-catalog.md)
 - [After `INSERT ... VALUES` in a transaction, later inserts used the table as it had been](inserts-after-gathered-rows-used-the-old-table.md)
-- [Old disks are served while the only worker that remembers is late, and for good after a restart](late-worker-is-not-believed.md)
+- [A single store goes back by a moment as its coordinator dies, and the standby serves it](last-commit-has-no-witness.md)
 - [A load drops some of the columns and rows that folders hold](load-drops-what-folders-hold.md)
 - [A load into a `uuid`, `jsonb` or `timestamp(0)` column ignores that type](load-ignores-uuid-jsonb-and-precision.md)
 - [To a load and an ingestion, a bare name means another table than to SQL](load-reaches-another-table-than-sql.md)
@@ -102,9 +100,12 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Parameters and binary `COPY` values are not checked](parameters-not-checked.md)
 - [Rebuilding a table from itself dropped writes that were acknowledged meanwhile](rebuilding-a-table-dropped-concurrent-writes.md)
 - [Refilling a table from its copy removed rows that were inserted meanwhile](refilling-a-table-from-its-copy-removed-newer-rows.md)
+- [Replacing a table destroys a materialized view of that name](replacing-a-table-destroys-a-materialized-view.md)
+- [Restoring a backup deletes files that were committed to another party's table](restore-deletes-files-of-another-party.md)
 - [The refusal of an old second store offers an option that leaves tables unreadable](restore-hint-for-lost-files.md)
 - [`--restore-revision` that is left in place gives up writes a second time](restore-option-excuses-a-later-accident.md)
 - [Rewriting a manifest erases partition values whose field's name is not an Avro name](rewritten-manifest-loses-partition-values.md)
+- [A version that was current a moment ago expires in spite of `keep_seconds`](rolled-back-version-expires-early.md)
 - [A load that was saved fails if it cannot print](saved-load-fails-if-it-cannot-print.md)
 - [A load that was saved fails plainly if a proxy answers its commit](saved-load-fails-plainly-behind-a-proxy.md)
 - [A script whose reader has gone skips its other statements, and exits with 0](script-piped-into-head-exits-with-success.md)
@@ -126,45 +127,63 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A `numeric` column without a declared scale rounds what is written](undeclared-numeric-scale-rounds.md)
 - [`UPDATE` and `DELETE` lose rows of a file that the table names twice](update-loses-rows-of-a-file-named-twice.md)
 - [`WITH ... INSERT ... VALUES` gives the rows a common type first](values-after-with-get-a-common-type.md)
+- [Workers with the same `--host` count as one witness](workers-on-one-host-count-as-one-witness.md)
 
 ## Fixed: security holes
 
 - [An open transaction went by its own old copy of an object's rights](a-transaction-kept-an-old-copy-of-rights.md)
 - [The audit trail can be got round](audit-trail-can-be-got-round.md)
+- [A backslash in an S3 URL opens a closed folder, and the cluster's own files](backslash-opens-a-closed-folder.md)
 - [A change that is in flight outlasts a new password, a demotion or a `REVOKE`](change-in-flight-undoes-a-revocation.md)
 - [`administrators_only` means nothing inside a wider location](closed-location-is-open-inside-another.md)
 - [A user with no rights writes to the catalog with `COMMENT ON SCHEMA pg_temp`](comment-on-the-temporary-schema-is-committed.md)
+- [A handover lends a stranger a node's proof](handover-lends-a-stranger-a-nodes-proof.md)
 - [An Iceberg client rewrites the query of an administrator's materialized view](iceberg-client-rewrites-a-materialized-view.md)
+- [A load adds rows to a renamed table on which its user has no right](load-follows-a-rename-without-the-right.md)
 - [A local location opens the cluster's own files](local-location-opens-the-nodes-files.md)
 - [A long `LIKE` pattern tells what a view hides](long-pattern-fails-on-hidden-rows.md)
 - [A manifest can name any table's files](manifest-names-another-tables-files.md)
+- [An `ALTER TABLE` makes an old view trust whoever replaced its table](old-view-comes-to-trust-an-intruder.md)
 - [Going back one version erases every `REVOKE`](older-version-erases-revocations.md)
+- [A password in a query's text enters the history, the log and the audit trail](password-in-a-query-enters-the-history.md)
 - [Plans and counts give away what a view hides](plans-and-counts-give-hidden-values-away.md)
+- [A reader of all tables opens the audit trail by replacing a list](reader-opens-the-audit-trail-by-replacing-a-list.md)
 - [An administrator's `REFRESH` lends the view's owner more than grants](refresh-reads-as-its-caller.md)
+- [A refresh stores its owner's rows of a view that goes by `current_user`](refresh-stores-the-owners-rows-of-a-personal-view.md)
 - [`ALTER` is enough to point another's view at what it hides](renaming-opens-what-a-view-hides.md)
+- [A list of permitted rows can still be replaced by a detour](replacing-a-list-by-a-detour.md)
 - [Replacing a table opens the rows that another's view hides](replacing-a-table-opens-what-a-view-hides.md)
 - [A new password or `DROP USER` closes no session](revoked-login-keeps-its-sessions.md)
 - [The S3 endpoint tells a stranger which users exist](s3-endpoint-tells-which-users-exist.md)
 - [A view with `security_invoker` lends its owner's rights](security-invoker-is-ignored.md)
 - [The shell's history keeps secret keys](shell-history-keeps-keys.md)
 - [The shell sends its password to whoever asks for it in the clear](shell-sends-its-password-in-the-clear.md)
+- [A query's time, or its reaching `max_scanned_mib`, tells the extremes of rows that a view hides](skipping-files-tells-of-hidden-rows.md)
 - [Defaults and views were printed and parsed again, and changed](stored-sql-was-printed-and-parsed-again.md)
+- [A stranger keeps a connection to a store or to port 8080 open for ever](stranger-keeps-a-connection-for-ever.md)
 - [A stranger makes a node hold gigabytes, and fills its log](stranger-makes-a-node-hold-gigabytes.md)
 - [A token buys a new one for a full day](token-buys-another-day.md)
 - [A statement that is not supported leaves its password in the audit trail](unsupported-statement-leaves-its-password-in-the-trail.md)
 - [Each `up` opens the whole machine's files again](up-opens-the-machines-files-again.md)
 - [A user's view makes an administrator's job store what only administrators see](users-view-feeds-an-administrators-job.md)
+- [A user's view meets hidden rows when an administrator's query runs it](users-view-meets-hidden-rows-in-a-refresh.md)
 - [A user can make every check of their password 250 times as costly](verifier-with-a-million-iterations.md)
 - [A view's own expression meets the rows that it hides, and the error quotes them](views-own-cast-meets-hidden-rows.md)
+- [A view's own error quotes a row that it hides](views-own-error-quotes-a-hidden-row.md)
 
 ## Fixed: wrong answers
 
 - [A prepared statement cast a changed result to its old types](a-prepared-statement-cast-a-changed-result.md)
 - [A rollback left cursors, portals and modes behind](a-rollback-left-part-of-the-transaction-behind.md)
+- [`age` takes the later instant for the earlier in an hour that clocks repeat](age-in-a-repeated-hour.md)
+- [Arrays of several dimensions are taken for lists of lists](arrays-of-arrays-differ.md)
 - [`ASOF JOIN .. USING` shows the right row's time if the two types differ](as-of-join-shows-the-right-time.md)
 - [An attached table that was dropped and made again gives the old one's rows](attached-table-made-again-gives-old-rows.md)
 - [`system.attached_tables` repeats tables, or leaves them out](attached-tables-listed-twice-or-not-at-all.md)
 - [Calls over one window with `random()` in its keys each get another order](calls-over-a-random-window-disagree.md)
+- [Rewriting for the catalog changes what it should not](catalog-rewriting-reaches-too-far.md)
+- [A `char(n)` is plain text in an external table, and inside a materialized view's arrays](char-is-text-in-files-and-copies.md)
+- [After a clock has been ahead, `FOR TIMESTAMP AS OF` gives an old version](clock-jump-misdates-later-versions.md)
 - [`RANGE` offsets, `ntile` and percentiles differ from PostgreSQL in corners](corners-of-frames-and-percentiles.md)
 - [A correlated subquery does not always draw anew for each outer row](correlated-subquery-shares-draws.md)
 - [CSV confuses null with text](csv-confuses-null-with-text.md)
@@ -172,6 +191,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Damage that other programs' files themselves reveal gives wrong answers](damage-that-files-reveal-changes-answers.md)
 - [Templates of `to_char` and `to_date` differ from PostgreSQL](date-templates-differ.md)
 - [Declared columns read as null when a file spells them in another case](declared-columns-null-in-another-case.md)
+- [`FOR VERSION AS OF` on a view gives the present rows](earlier-version-of-a-view-is-the-present-one.md)
 - [An array's elements and a sorted subquery's rows lose their order](elements-and-sorted-subqueries-lose-their-order.md)
 - [A `timestamptz` without an offset in a CSV or JSON file is read as UTC in any session](file-times-ignore-the-sessions-zone.md)
 - [Files that are read in place lose their nanoseconds](files-in-place-lose-nanoseconds.md)
@@ -182,6 +202,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [`hour()` wraps around after the year 246953, so the wrong files are skipped](hour-partition-wraps-around.md)
 - [`IGNORE NULLS` is dropped when the last argument ends in a call](ignore-nulls-after-a-call-is-dropped.md)
 - [A listing that is not complete is taken for the whole folder](incomplete-listing-taken-for-the-whole.md)
+- [JDBC rounds a quotient to the scale of its description](jdbc-rounds-a-quotient-to-its-described-scale.md)
 - [`json_agg(DISTINCT x)` sorts and compares the text of `x`](json-agg-distinct-compares-text.md)
 - [A JSON export changes values](json-export-changes-values.md)
 - [The shell's JSON repeats a key, so a parser loses a column](json-output-repeats-a-key.md)
@@ -191,20 +212,28 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A loaded JSON key fills another column that differs only in case](loaded-key-fills-another-column.md)
 - [A map that is read from JSON can have a key twice](loaded-map-repeats-a-key.md)
 - [Other engines misread the Parquet files that were loaded](loaded-parquet-misread-by-other-engines.md)
+- [A local time in Parquet is read as UTC](local-time-in-parquet-is-read-as-utc.md)
 - [Two rewrites take local time to rise with real time](local-time-taken-to-rise-with-real-time.md)
+- [A map is stored with a key twice](map-is-stored-with-a-key-twice.md)
 - [A clause of `MERGE` saw the side that has no row](merge-clause-saw-the-side-without-a-row.md)
 - [A null inside an array or a row is not the greatest in descending aggregates](null-inside-a-value-moves-with-the-key.md)
 - [A tag whose name is a number is taken for a version's number](numeric-tag-taken-for-a-version.md)
 - [An object hides the folder of the same name](object-hides-the-folder-of-its-name.md)
 - [`ORDER BY` is dropped over the elements of a single array](order-by-is-dropped-over-a-single-array.md)
+- [The order of a recursion or a `UNION ALL` is lost at a subquery](order-of-a-recursion-is-lost-at-a-subquery.md)
+- [Other Iceberg tools can change the rows of a materialized view](other-tools-change-a-materialized-view.md)
+- [`jsonb` and `char(n)` that another Iceberg tool wrote are compared as text](other-tools-write-jsonb-and-char-as-given.md)
 - [A client does not see its own acknowledged write](own-write-is-not-seen-after-a-takeover.md)
 - [A page index of another type hides rows](page-index-of-another-type-hides-rows.md)
 - [A percentile whose fraction differs from row to row gives an arbitrary number](percentile-whose-fraction-differs-by-row.md)
 - [A query that names a file in two ways can read two versions of it](query-reads-two-versions-of-a-file.md)
 - [`LEFT JOIN .. ON random() BETWEEN ..` draws once for each left row](random-join-condition-is-drawn-for-each-left-row.md)
+- [A random value that is both shown and sorted by is drawn twice](random-key-is-drawn-twice.md)
+- [A `RANGE` frame of months or days moves back, where PostgreSQL's does not](range-frame-moves-back-at-a-month-end.md)
 - [`read_json` rounds long integers](read-json-rounds-long-integers.md)
 - [Two readers of a sorted `WITH` disagree about its ties](readers-of-a-sorted-with-disagree-on-ties.md)
 - [Readers that go by position mix two runs of a shared relation](recomputed-shared-rows-change-order.md)
+- [`'name'::regclass` gives null for a missing table, and for a name in capitals](regclass-misses-or-invents-a-relation.md)
 - [Classes in regular expressions are ASCII only, and some flags mean what they do in Perl](regular-expression-classes-are-ascii-only.md)
 - [`REPEATABLE READ` and `FOR UPDATE` are ignored for attached tables and folders](repeatable-read-ignored-outside-the-cluster.md)
 - [A coordinator that was replaced, and is cut off from the store, answers from its old catalog](replaced-coordinator-answers-from-its-old-catalog.md)
@@ -212,47 +241,78 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [`EXISTS` with an inequality, and filters above a window, take a month for 30 days](rewrites-take-equal-values-for-the-same.md)
 - [`set_config` changed the session when it should not have](set-config-changed-the-session-when-it-should-not.md)
 - [The shell prints values under the wrong names if a table is replaced just then](shell-prints-values-under-the-wrong-names.md)
+- [`SHOW CREATE TABLE` gives a plain `numeric` a scale](show-create-declares-a-scale.md)
+- [`ILIKE`, `initcap`, `split_part` and others differ from PostgreSQL](small-differences-in-functions.md)
+- [Sorting rows that are in order already loses their finer order](sorting-sorted-rows-loses-their-finer-order.md)
 - [A coordinator whose machine slept gives stale reads](stale-read-after-the-machine-slept.md)
 - [A literal in a default or a view was read in the zone of whoever used it](stored-literals-were-read-in-the-readers-zone.md)
+- [Views read other columns, and `REFRESH` shifted and rounded values](stored-queries-followed-names-and-positions.md)
+- [A row that an earlier version stored becomes a struct](stored-row-becomes-a-struct.md)
+- [A struct whose first member is called `c0` loses its names](struct-with-c0-is-taken-for-a-row.md)
 - [A correlated subquery gives the answer for another, equal value](subquery-answers-for-an-equal-value.md)
+- [Templates, patterns and the text of floats differ from PostgreSQL on odd input](templates-and-patterns-differ-on-odd-input.md)
 - [Values in CSV and JSON that do not fit their column are cut or rounded](text-values-cut-to-fit-their-column.md)
 - [A line of three zero bytes ends the scan of a CSV file](three-zero-bytes-end-a-csv-scan.md)
+- [A `timestamptz` in a folder's name is read as UTC](time-in-a-folders-name-is-read-as-utc.md)
+- [Trailing spaces count in `char(n)`](trailing-spaces-count-in-char.md)
 - [Two columns of one name in a file become one](two-columns-of-one-name-become-one.md)
 - [Two exports into one empty folder both succeed](two-exports-into-one-empty-folder.md)
 - [A type's modifier is ignored in arrays, qualified names and `TRY_CAST`](type-modifiers-are-ignored.md)
+- [`current_setting` of an unknown name gives null](unknown-setting-reads-as-null.md)
+- [A view's `*` takes in columns that are added later](view-gains-columns-that-are-added-later.md)
+- [`pg_terminate_backend` in a view ends no session, and gives its argument](view-that-ends-sessions-does-nothing.md)
+- [The whole row of a table takes the aliases of its columns](whole-row-takes-the-aliases-of-columns.md)
+- [`WITH TIES` gives no ties beside a set-returning function](with-ties-loses-ties-beside-unnest.md)
 
 ## Fixed: crashes
 
+- [An Arrow struct whose one member is called `$jsonb` ends the coordinator](arrow-struct-named-like-jsonb-ends-the-coordinator.md)
 - [A user makes the coordinator hold gigabytes of requests to the Iceberg catalog](catalog-requests-are-not-charged.md)
 - [Comparing two long rows aborts the coordinator](comparing-long-rows-overflows-the-stack.md)
+- [Nothing stops a statement that allocates what nobody charged for](coordinator-has-no-backstop.md)
+- [A footer that is too large to decode costs the coordinator its memory](footer-is-abandoned-half-decoded.md)
 - [One full store of several keeps the coordinator from starting](full-store-keeps-the-coordinator-from-starting.md)
+- [Grouping sets times their columns fill the coordinator](grouping-sets-times-columns-fill-the-coordinator.md)
+- [Finding the groups of a long match restarts a worker](groups-of-a-long-match-restart-a-worker.md)
 - [Planning over files with large footers fills the coordinator](large-footers-fill-the-coordinator.md)
 - [Any user aborts or stalls the coordinator with a `SET`](library-parser-has-no-bounds.md)
 - [A long chain of operators in `OPTIMIZE` or an export aborts the coordinator](long-chain-in-optimize-or-export-overflows-the-stack.md)
+- [Exact numbers with hundreds of digits restart a worker](long-exact-numbers-restart-a-worker.md)
 - [A manifest list whose Avro schema holds itself aborts every coordinator](manifest-list-overflows-the-stack.md)
+- [An expression with tens of thousands of constants restarts a worker](many-constants-restart-a-worker.md)
 - [One Flight message fills the coordinator](one-ingested-batch-fills-the-coordinator.md)
 - [A coordinator that is given one port twice deposes the one that serves, and then fails](one-port-twice-deposes-the-coordinator.md)
 - [One answer of 400 or 403 from S3 makes the coordinator exit](one-refused-request-stops-the-coordinator.md)
+- [One 404 or 410 from a proxy stops a coordinator, and one refusal a standby](passing-answer-stops-a-coordinator.md)
 - [`register_table` reads and inflates its file outside any allowance](registering-reads-any-amount.md)
+- [Some small inputs grow to gigabytes before anything measures them](small-inputs-that-grow-unchecked.md)
 - [A store that is emptied while the coordinator starts makes it exit](store-emptied-during-a-start.md)
 - [A coordinator that is taking over exits if its predecessor is still committing](successor-exits-if-its-predecessor-is-busy.md)
+- [A reader fills the coordinator's memory through the tables' bucket](tables-bucket-holds-memory-for-a-reader.md)
 - [The text of a nested row fills the coordinator, or restarts workers](text-of-a-nested-row-fills-a-node.md)
 - [A type that doubles at each step fills the coordinator](type-that-doubles-fills-the-coordinator.md)
 - [One worker's death ends `up` if nobody reads its output](up-ends-when-nobody-reads-its-output.md)
+- [Arrays and `jsonb` that a client sends grow without being charged](values-from-clients-grow-uncharged.md)
 
 ## Fixed: hangs
 
 - [A task that waits to run alone closes its worker for as long as any task there runs](claim-closes-a-worker-for-good.md)
 - [Crossdock's own clients can miss that the coordinator's machine is gone](clients-miss-a-lost-coordinator.md)
+- [A correlated `LIMIT 0` runs its subquery](correlated-limit-of-zero-runs-its-subquery.md)
 - [A correlated recursion runs for rows that the query never asks about](correlated-recursion-runs-for-other-rows.md)
 - [A lock that a crashed thread holds stops the worker's heartbeats](crashed-thread-blocks-the-heartbeat.md)
 - [Cutting a wide plan into stages stalls every client, and cannot be cancelled](cutting-a-plan-stalls-the-coordinator.md)
 - [`down` waits for ever if `up` was suspended](down-waits-for-a-suspended-up.md)
+- [A user's endless queries hold up that user's other heavy ones](endless-queries-hold-up-their-own-user.md)
+- [A query computes its inputs again for each output that the store has lost](finite-query-starves-beside-endless-ones.md)
 - [Healthy workers are called `cut off` when the other half has lost the store](healthy-workers-called-cut-off.md)
 - [An error message of over 64 MiB throws its worker out, again and again](huge-error-message-throws-workers-out.md)
+- [Beside endless queries, a worker that hangs can hold a query up for over ten minutes](hung-worker-keeps-getting-tasks.md)
 - [A long path into deep JSON cannot be cancelled](json-path-cannot-be-cancelled.md)
+- [Large reports cost the workers their leases](large-reports-cost-the-leases.md)
 - [Large tasks cost the workers their leases](large-tasks-cost-the-leases.md)
 - [A lateral recursion runs for rows that `IN` or `EXISTS` drops](lateral-recursion-runs-for-rows-that-in-drops.md)
+- [A `LIMIT` does not end a long series that a subquery filters](limit-does-not-end-a-filtered-series.md)
 - [One user's long queries of one task each take the cluster from everyone else](one-users-long-queries-take-the-cluster.md)
 - [A query stands still because the one worker that was asked to upload an output cannot](only-the-producer-is-asked-to-upload.md)
 - [A result waits two minutes for each of its outputs on a lost store](result-waits-for-a-lost-store-again-and-again.md)
@@ -260,6 +320,8 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A standby does not take over while S3 fails a few requests](standby-never-takes-over-while-s3-fails.md)
 - [A store can spin for ever while its runtime shuts down](store-spins-while-its-runtime-shuts-down.md)
 - [A task on a disk that hangs is never run elsewhere](task-on-a-hung-disk-is-never-run-elsewhere.md)
+- [A task waits for ever if the only worker that is large enough hangs](task-waits-for-a-large-worker-that-hangs.md)
+- [Downloads that are not read cut the coordinator off from its store](unread-downloads-cut-the-coordinator-off.md)
 - [A file with tens of thousands of columns stalls the coordinator](very-wide-header-cannot-be-cancelled.md)
 - [A writer's views grow the catalog's root without bound](views-grow-the-root-without-bound.md)
 - [Queries that wait for one lost store hold up those that do not need it](waiting-for-a-lost-store-holds-up-others.md)
@@ -270,6 +332,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Dropping a table deleted the files that an open transaction had written to it](a-drop-deleted-the-files-of-an-open-transaction.md)
 - [A string of statements failed, kept a change that commits by itself, and said nothing](a-failed-string-kept-a-change-in-silence.md)
 - [A transaction was told that its new column does not exist, where a conflict was due](a-new-column-was-missing-after-its-table-was-replaced.md)
+- [Some aggregates with one small result do not spill](aggregates-that-do-not-spill.md)
 - [A query's last attempt is preempted an instant too soon](attempt-is-preempted-at-exactly-two-seconds.md)
 - [`pg_cancel_backend` over `pg_stat_activity` waits for a store that is away](cancel-by-activity-waits-for-the-store.md)
 - [A cancel does not reach the ordering of `WITH RECURSIVE`](cancel-does-not-reach-the-ordering-of-recursive-queries.md)
@@ -280,33 +343,52 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A commit that another catalog keeps turning away cannot be cancelled](commit-to-another-catalog-cannot-be-cancelled.md)
 - [A commit to several tables through the Iceberg catalog is refused](commit-to-several-tables-is-refused.md)
 - [A condition has 8 MiB, however large the worker](condition-has-only-eight-mebibytes.md)
+- [`CREATE TABLE` in another catalog ends in a plain error, and the table is there](creation-in-another-catalog-fails-and-stays.md)
 - [A cursor gives rows after its right was revoked](cursor-outlasts-a-revocation.md)
 - [Files with a declared `timestamptz` cannot be read outside UTC](declared-timestamptz-fails-outside-utc.md)
+- [A difference of quotients cannot be stored or sent by Flight](difference-of-quotients-cannot-be-stored.md)
+- [A failed `executemany` over Flight SQL leaves its first rows in another catalog](executemany-commits-a-part-to-another-catalog.md)
+- [A statement gets XX000 from a coordinator that is restarting](exiting-coordinator-reports-an-internal-error.md)
 - [`COPY TO` one Parquet file is refused although there is room](export-as-one-file-is-refused.md)
 - [An export that fails leaves files, and queries read them as the whole](failed-export-leaves-files.md)
+- [A filter that keeps only the long rows restarts a worker](filtered-scan-gathers-long-rows-by-count.md)
 - [A user's floor stays in the scheduler after `RESET`](floor-outlasts-its-reset.md)
 - [The fourth broken disk ends a query, and so does one worker with a wrong key](fourth-broken-disk-ends-a-query.md)
 - [A function that copies a large constant for each row restarts a worker](function-copies-a-large-constant-for-each-row.md)
+- [Generated rows must fit in memory](generated-rows-must-fit-in-memory.md)
 - [A handover fails a Flight result that is sent in parts](handover-loses-the-parts-of-a-result.md)
 - [A load that begins as a handover does stalls, and fails](handover-strands-a-load-that-has-just-begun.md)
 - [A test of the cache's hit rate fails on a busy machine](hit-rate-test-depends-on-how-busy-workers-are.md)
+- [A cluster that writes to another's tables cannot clean up after its losing attempts](iceberg-endpoint-lists-no-etags.md)
+- [Other Iceberg tools cannot read files while the coordinator's clock is far off](iceberg-tools-fail-when-the-coordinators-clock-is-wrong.md)
+- [PyIceberg reports an error for each file that it deletes](iceberg-tools-get-an-error-for-a-deletion.md)
 - [A correlated `IN` fails on rows that no outer row matches](in-computes-its-select-list-for-unmatched-rows.md)
 - [Tasks that carry their inputs take a worker past `--memory`](inline-inputs-pass-the-ceiling.md)
 - [An `INSERT` fails if another writer commits to another branch at that moment](insert-fails-beside-another-branch.md)
 - [A demo that is stopped before its verdict exits with 0](interrupted-demo-exits-with-success.md)
 - [JSON lines that begin with a long line are called malformed](json-lines-that-begin-with-a-long-line.md)
 - [JSON lines with many different keys restart a worker](json-with-many-keys-restarts-a-worker.md)
+- [A large `COPY` does not outlast a store's outage of 50 s](large-copy-does-not-outlast-a-stores-outage.md)
 - [Large footers pass a worker's budget, and fail other queries](large-footers-pass-the-budget.md)
 - [An aggregation whose large groups lie together restarts a worker](large-groups-that-lie-together.md)
 - [A task with a large plan passes its worker's budget](large-tasks-pass-the-budget.md)
+- [A late multipart upload stays in the bucket](late-upload-outlasts-the-last-sweep.md)
 - [A lost result with a `LIMIT` fails, though the same rows can be made again](limited-result-cannot-be-computed-again.md)
+- [Lists of booleans or short strings are counted at a fraction of what they take](lists-of-booleans-and-short-strings-are-undercounted.md)
 - [A load accepts files that no query can read](load-accepts-unreadable-files.md)
+- [A load fails if it cannot send to a store directly, though the coordinator could](load-gives-up-on-a-store-before-the-coordinator.md)
 - [An array of over 48 MiB in a result is refused](long-array-in-a-result-is-refused.md)
 - [A table whose long values lie together cannot be read or written again](long-values-that-lie-together.md)
 - [A change outside the cluster whose answer was lost ends in a plain error, and has happened](lost-answer-ends-in-a-plain-error.md)
+- [A query fails if the spool loses the answer of its scout](lost-answer-of-a-scout-fails-its-query.md)
+- [A write whose new file a store has lost fails as if a table were damaged](lost-new-file-is-reported-as-damage.md)
 - [A lost or damaged part of a result is never computed again](lost-result-is-not-computed-again.md)
+- [The test of a mass failure may pause the workers after their query has ended](mass-failure-test-pauses-too-late.md)
+- [`MERGE` fails on a value that it does not write](merge-converts-values-for-other-clauses.md)
 - [Modes of a transaction, and some clauses, were accepted and ignored](modes-and-clauses-were-accepted-and-ignored.md)
+- [During a handover, no query can be cancelled](no-cancel-during-a-handover.md)
 - [No table can be dropped while another program keeps the disk full](no-drop-while-the-disk-is-kept-full.md)
+- [Files that were deleted while a disk was away stay on it](old-disk-keeps-deleted-files.md)
 - [Our own clients refuse the certificate that our documents make](our-clients-refuse-the-documents-certificate.md)
 - [A Parquet page that inflates restarts workers](pages-that-inflate-restart-workers.md)
 - [A table stops taking writes if its partition column is called `"Order Date"`](partition-name-stops-writes.md)
@@ -314,21 +396,34 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [The tests' `pause` returns before the node has stopped](pausing-a-node-returns-too-early.md)
 - [`pg_cancel_backend` says true and stops nothing](pg-cancel-backend-stops-nothing.md)
 - [A query fails for fear of contradicting rows that it has not sent](query-fails-for-rows-it-never-sent.md)
+- [A template with `fx` in quoted text is refused](quoted-fx-is-refused.md)
 - [`RANGE interval '7 days' PRECEDING` fails in a zone with summer time](range-of-days-fails-at-a-change-of-clocks.md)
+- [`FOR UPDATE` is accepted in a read-only transaction, and `DISCARD ALL` in any](read-only-block-takes-locks.md)
 - [A full store ends a query that only uploaded as a precaution](refused-precaution-ends-a-query.md)
+- [A refused token or S3 signature leaves no row in the audit trail](refused-token-leaves-no-row.md)
 - [`register_table` ignores `search_path`](register-table-ignores-search-path.md)
+- [A column that is selected many times, and a member's long name, are counted once](repeated-columns-and-names-are-counted-once.md)
 - [A coordinator that was replaced still commits to other catalogs, and publishes exports](replaced-coordinator-commits-elsewhere.md)
 - [A replaced coordinator reports damage for files that its successor swept](replaced-coordinator-reports-damage.md)
+- [A partly sent result that depends on `random()` fails if its spool is lost](result-dealt-at-random-cannot-be-resumed.md)
+- [A Flight result in several parts fails when its login's day ends](result-in-parts-ends-with-its-login.md)
 - [Results that wait for their turn fail with 53300 after 30 s](results-in-line-fail-after-30-seconds.md)
 - [Outside UTC, rows with a `timestamptz` could not be changed](rows-with-a-timestamptz-could-not-be-changed-outside-utc.md)
 - [A running `string_agg` whose results are small is refused](running-string-agg-is-refused.md)
+- [A join's runtime filter copies a shared string for every row](scan-copies-shared-values-to-test-them.md)
+- [Scans do not count elements, missing members or values of fixed length](scans-do-not-count-what-they-spell-out.md)
 - [A second lookup by id reads everything again if the cache's disk is slow](second-lookup-is-slow-on-a-busy-disk.md)
 - [A short outage fails a long query at once, if there was another over two minutes earlier](second-short-outage-fails-a-long-query.md)
 - [Lists of a dictionary's strings restart a worker](shared-strings-in-lists-restart-a-worker.md)
 - [The shell splits scripts otherwise than the server](shell-splits-scripts-by-another-lexer.md)
+- [Half a second's pause makes outputs count as lost, if a machine is lost at the same time](short-pause-turns-one-lost-machine-into-recomputation.md)
+- [Exporting lists as CSV or JSON restarts a worker](slice-of-lists-converts-all-rows.md)
 - [A small worker refuses a task memory though a larger one has room for it](small-worker-refuses-memory.md)
 - [The spool does not outlast a store's power](spool-does-not-outlast-power.md)
 - [Spooled data on a store that is gone is waited for, not computed again](spool-on-a-lost-store-is-waited-for.md)
+- [A statement about users that has waited enters the history and the log](statement-about-users-enters-the-history.md)
+- [A subquery in an aggregate fails on a row that its `FILTER` rejects](subquery-fails-on-a-row-that-filter-rejects.md)
+- [`IN` in the select list fails on a row that a join drops](subquery-fails-on-rows-that-a-join-drops.md)
 - [A subquery's select list is computed for rows that no outer row matches](subquery-fails-on-rows-that-nothing-matches.md)
 - [While the first store is away, cancelled queries' data stays on the healthy ones](sweep-waits-for-the-first-store.md)
 - [The sweeper deletes files that a cursor is reading](sweeper-deletes-a-cursors-files.md)

@@ -9,6 +9,7 @@ that copy its files were deleted, and the table was unreadable for everyone. A f
 
 **Fix.** A restore forgets that list. It gives up the cluster's own later writes, and nobody else's.
 
-**Cost.** If such a write had failed, and had not been cleaned up by the time of the restore, its files stay.
+**Cost.** If such a write had failed, and had not been cleaned up by the time of the restore, its files stay,
+and queries read those of an export.
 
 **Test.** `tests/test_attached_faults.py::test_restoring_a_backup_from_during_an_insert_deletes_none_of_its_files`

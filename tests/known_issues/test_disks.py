@@ -1,11 +1,12 @@
 """Known issues of old and empty disks, and of coordinators that have been replaced."""
+import threading
 import time
 
 import psycopg
 import pytest
 
 from harness import Relay, Running, wait_until
-from harness.clients import silent_query, wait_for_state
+from harness.clients import http, open_http, silent_query, wait_for_state
 from harness.tap import cluster_behind_a_tap
 from lake.daily_file import DailyFile
 
@@ -110,6 +111,24 @@ def test_cancel_query_is_served_while_the_store_and_every_worker_are_away(start_
     cluster.wait_for_workers(0)
     cluster.stores[0].pause()
     cluster.connect(connect_timeout=5).execute(f"CANCEL QUERY '{query}'")
+
+
+@pytest.mark.xfail(strict=True, raises=OSError,
+                   reason="a coordinator that has handed over closes its ports, though a load that it passed on opens more connections")
+def test_a_load_that_was_passed_on_can_go_on(start_cluster):
+    cluster = start_cluster(workers=0, coordinator_options=["--standby", "--drain-seconds", 600])
+    cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
+    holder, idle, url = cluster.connect(autocommit=False), cluster.connect(), cluster.http_url
+    holder.execute("SELECT 1")
+    cluster.coordinator.terminate()
+    with pytest.raises(psycopg.errors.AdminShutdown):
+        wait_until(lambda: not idle.execute("SELECT 1"), "idle connections to be closed")
+    threading.Timer(1, holder.close).start()
+    with open_http(f"{url}/api/loads?table=t", ("admin", cluster.password), b"") as pulses:
+        assert b'"id"' in pulses.readline()
+        for _ in range(50):
+            http(f"{url}/health")
+            time.sleep(0.1)
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.OperationalError,

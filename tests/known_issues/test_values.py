@@ -39,6 +39,11 @@ def test_a_stored_quotient_is_in_every_way_like_a_new_one(lake, table, condition
     assert lake.value(f"SELECT {condition} FROM {table}")
 
 
+@pytest.mark.xfail(strict=True, reason="rounding looks at only 16 places of a quotient")
+def test_the_last_digits_of_a_quotient_decide_how_it_is_rounded(lake):
+    assert lake.value("SELECT round(1 / 7.0 * 3.5)") == 0
+
+
 @pytest.mark.xfail(strict=True, reason="a plain numeric column is compared with only 16 places of a computed value")
 def test_a_tiny_term_counts_beside_a_plain_numeric_column(lake, table):
     lake.query(f"CREATE TABLE {table} AS SELECT 1::numeric AS v, -50.0 AS x")

@@ -187,6 +187,7 @@ impl S3 for Bucket {
             key: Some(object.path.clone()),
             size: Some(object.bytes as i64),
             last_modified: Some(object.modified.into()),
+            e_tag: tag(),
             ..Default::default()
         };
         Ok(S3Response::new(ListObjectsV2Output {
