@@ -422,7 +422,7 @@ def test_a_rollback_takes_back_cursors_modes_and_on_commit_drop(a):
     ("CREATE TABLE t (n int); CREATE MATERIALIZED VIEW v AS SELECT * FROM t; DROP TABLE t RESTRICT", "2BP01"),
     ("CREATE TABLE t (n int, m int); CREATE MATERIALIZED VIEW v AS SELECT n FROM t; ALTER TABLE t DROP n RESTRICT", "2BP01"),
     ("CREATE MATERIALIZED VIEW v AS SELECT 1 AS n; CREATE OR REPLACE TABLE v AS SELECT 2 AS n", "42809"),
-    ("SELECT 1, set_config('TimeZone', 'Asia/Tokyo', false), current_setting('TimeZone')", "0A000"),
+    ("SELECT current_setting('TimeZone'), set_config('TimeZone', 'Asia/Tokyo', false), current_setting('TimeZone')", "0A000"),
     ("CREATE TABLE t (n int, m int); CREATE VIEW v AS SELECT n FROM t; ALTER TABLE t DROP n RESTRICT", "2BP01"),
     ("CREATE TABLE IF NOT EXISTS t (n int CONSTRAINT k UNIQUE, m int CONSTRAINT k UNIQUE)", "22023"),
 ])
