@@ -138,7 +138,6 @@ impl Moments {
 
     fn result(&self, group: usize, count: i64) -> Result<Option<f64>> {
         let sum = || self.sums[0][group].rounded().ok_or_else(|| out_of_range(&DataType::Float64));
-        let exact = || self.sums.iter().map(|sums| sums[group].exact()).collect::<Option<Vec<_>>>();
         let pairs = |sample: bool| &Exact::from(count) * &Exact::from(count - i64::from(sample));
         let result = match self.statistic {
             _ if count == 0 => None,
@@ -152,8 +151,8 @@ impl Moments {
             }
             Statistic::Variance { sample, root } => {
                 let of_any_size = || {
-                    let sums = exact()?;
-                    Some((&Exact::from(count) * &sums[1] - &sums[0] * &sums[0]).over(&pairs(sample)))
+                    let (sum, squares) = (self.sums[0][group].exact()?, self.sums[1][group].exact()?);
+                    Some((&Exact::from(count) * &squares - &sum * &sum).over(&pairs(sample)))
                 };
                 let variance = narrow_variance(&self.sums[0][group], &self.sums[1][group], count, sample);
                 let variance =
@@ -161,34 +160,49 @@ impl Moments {
                 Some(if root { variance.sqrt() } else { variance })
             }
             Statistic::Paired(statistic) => {
-                exact().map_or(Some(f64::NAN), |sums| paired(statistic, count, &sums))
+                paired(statistic, count, std::array::from_fn(|term| &self.sums[term][group]))
             }
         };
-        if result.is_some_and(f64::is_infinite) { Err(out_of_range(&DataType::Float64)) } else { Ok(result) }
+        // An average lies among the values, so it is infinite only if one of them is.
+        let is_average = matches!(self.statistic, Statistic::Paired(Paired::AverageX | Paired::AverageY));
+        let has_overflowed = result.is_some_and(f64::is_infinite) && !is_average;
+        if has_overflowed { Err(out_of_range(&DataType::Float64)) } else { Ok(result) }
     }
 }
 
-fn paired(statistic: Paired, count: i64, sums: &[Exact]) -> Option<f64> {
-    let ([y, yy, x, xx, xy], n) = (sums, &Exact::from(count)) else { return None };
+/// `sums` are those of [`TERMS`]. A value that is not finite spoils only what depends on its own variable.
+fn paired(statistic: Paired, count: i64, sums: [&ExactSum; 5]) -> Option<f64> {
+    let ([y, yy, x, xx, xy], n) = (sums.map(ExactSum::exact), &Exact::from(count));
     // Each is `n` times the sum of the products of deviations from the mean.
-    let (xx, yy, xy) = (n * xx - x * x, n * yy - y * y, n * xy - x * y);
-    let determination = || (&xy * &xy).over(&(&xx * &yy));
-    Some(match statistic {
-        Paired::Covariance { sample } => xy.over(&(n * &Exact::from(count - i64::from(sample)))),
-        Paired::AverageX => x.over(n),
-        Paired::AverageY => y.over(n),
-        Paired::SquaresX => xx.over(n),
-        Paired::SquaresY => yy.over(n),
-        Paired::Products => xy.over(n),
-        _ if xx.sign() == Sign::NoSign => return None,
-        Paired::Slope => xy.over(&xx),
-        Paired::Intercept => (y * &xx - x * &xy).over(&(n * &xx)),
-        Paired::Determination if yy.sign() == Sign::NoSign => 1.0,
-        Paired::Determination => determination(),
-        Paired::Correlation if yy.sign() == Sign::NoSign => return None,
-        Paired::Correlation if xy.sign() == Sign::Minus => -determination().sqrt(),
-        Paired::Correlation => determination().sqrt(),
-    })
+    let centred = |products: Option<Exact>, left: &Option<Exact>, right: &Option<Exact>| {
+        Some(n * &products? - left.as_ref()? * right.as_ref()?)
+    };
+    let (xx, yy, xy) = (centred(xx, &x, &x), centred(yy, &y, &y), centred(xy, &x, &y));
+    let is_zero = |squares: &Option<Exact>| squares.as_ref().is_some_and(|sum| sum.sign() == Sign::NoSign);
+    let (x_is_constant, y_is_constant) = (is_zero(&xx), is_zero(&yy));
+    let finite = || {
+        let (xx, yy, xy) = (xx.as_ref(), yy.as_ref(), xy.as_ref());
+        let determination = || Some((xy? * xy?).over(&(xx? * yy?)));
+        Some(match statistic {
+            Paired::Covariance { sample } => xy?.over(&(n * &Exact::from(count - i64::from(sample)))),
+            Paired::AverageX => x.as_ref().map(|x| x.over(n)).or_else(|| sums[2].rounded())?,
+            Paired::AverageY => y.as_ref().map(|y| y.over(n)).or_else(|| sums[0].rounded())?,
+            Paired::SquaresX => xx?.over(n),
+            Paired::SquaresY => yy?.over(n),
+            Paired::Products => xy?.over(n),
+            Paired::Slope => xy?.over(xx?),
+            Paired::Intercept => (y.as_ref()? * xx? - x.as_ref()? * xy?).over(&(n * xx?)),
+            Paired::Determination => determination()?,
+            Paired::Correlation if xy?.sign() == Sign::Minus => -determination()?.sqrt(),
+            Paired::Correlation => determination()?.sqrt(),
+        })
+    };
+    match statistic {
+        Paired::Slope | Paired::Intercept | Paired::Determination if x_is_constant => None,
+        Paired::Correlation if x_is_constant || y_is_constant => None,
+        Paired::Determination if y_is_constant => Some(1.0),
+        _ => Some(finite().unwrap_or(f64::NAN)),
+    }
 }
 
 impl Function for Moments {

@@ -32,6 +32,11 @@ impl Arguments {
         move |row| found.map_or(NOTHING, |(value, strings)| strings.value(value.index(row)))
     }
 
+    /// A boolean argument of one row, which is false if it was left out.
+    pub fn flag(&self, index: usize, row: usize) -> bool {
+        self.values.get(index).is_some_and(|value| value.array.as_boolean().value(value.index(row)))
+    }
+
     /// Reads an `Any` argument as text. If it was left out, every row has a null.
     pub fn nullable_text(&self, index: usize) -> Result<NullableText> {
         let value = self.values.get(index).cloned().unwrap_or_else(|| Value::null(&DataType::Utf8View));

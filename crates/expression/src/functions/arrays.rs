@@ -270,6 +270,9 @@ fn bucket(arguments: &Arguments) -> Result<ArrayRef> {
     let (thresholds, value) = (&arguments.values[0], &arguments.values[1]);
     let (order, is_known) = (order(elements(thresholds), &value.array)?, value.valid(arguments.rows));
     arguments.collect::<_, Int32Array>(|row| {
+        if is_known.value(row) && span(thresholds, row).any(|index| elements(thresholds).is_null(index)) {
+            return Err(ErrorKind::InvalidArgument.with("thresholds array must not contain NULLs"));
+        }
         let reached = span(thresholds, row).take_while(|&index| order(index, value.index(row)).is_le());
         Ok(is_known.value(row).then(|| reached.count() as i32))
     })

@@ -10,7 +10,7 @@ use super::signature::{Function, Returns, builtin, declared};
 
 /// The functions' names, their overloads, and their result.
 const SIGNATURES: &[(&str, &[&[Parameter]], DataType)] = &[
-    ("atan cbrt cos cosh cot degrees radians sin sinh tan tanh", &[&[Float]], Float64),
+    ("atan cbrt cosh sinh tanh", &[&[Float]], Float64),
     ("atan2", &[&[Float, Float]], Float64),
     ("pi", &[&[]], Float64),
     ("isnan", &[&[Float]], Boolean),

@@ -147,6 +147,10 @@ pub(super) fn tokens(mut template: &str) -> Result<Vec<Token<'_>>> {
             template = &rest[suffix.map_or(0, str::len)..];
             continue;
         }
+        if prefix.is_some() && !quoted {
+            template = rest;
+            continue;
+        }
         template = &template[letter.len_utf8()..];
         match (letter, template.chars().next()) {
             ('"', _) => quoted = !quoted,

@@ -148,7 +148,7 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
             let count = |row| i128::from(list.array.as_list::<i32>().value_length(list.index(row)));
             total_of_arguments(arguments, rows) + total(&|row| count(row) * length(new, row))
         }
-        ("string_to_array" | "regexp_split_to_array", [text, ..]) => {
+        ("string_to_array" | "regexp_split_to_array" | "parse_ident", [text, ..]) => {
             total(&|row| length(text, row) * (1 + ELEMENT_BYTES))
         }
         // Every row may pick the constant's largest element.

@@ -64,10 +64,6 @@ fn wrong_kind(action: &str, value: &str) -> Error {
     ErrorKind::InvalidArgument.with(format!("cannot {action} a JSON {}", Kind::of(value).name()))
 }
 
-fn flag(arguments: &Arguments, index: usize, row: usize) -> bool {
-    arguments.values.get(index).is_some_and(|value| value.array.as_boolean().value(value.index(row)))
-}
-
 /// One row's array of text, or its one text.
 fn strings(value: &Value, row: usize) -> Vec<Option<&str>> {
     let Some(lists) = value.array.as_list_opt::<i32>() else {
@@ -168,7 +164,7 @@ fn perhaps_as_text(value: &str, as_text: bool) -> Option<Cow<'_, str>> {
 /// The second argument says whether they are wanted as text.
 fn elements(arguments: &Arguments) -> Result<ArrayRef> {
     lists(arguments, Kind::Array, |array, row| {
-        json::elements(array).map(move |value| perhaps_as_text(value, flag(arguments, 1, row)))
+        json::elements(array).map(move |value| perhaps_as_text(value, arguments.flag(1, row)))
     })
 }
 
@@ -178,7 +174,7 @@ fn keys(arguments: &Arguments) -> Result<ArrayRef> {
 
 fn values(arguments: &Arguments) -> Result<ArrayRef> {
     lists(arguments, Kind::Object, |object, row| {
-        json::members(object).map(move |(_, value)| perhaps_as_text(value, flag(arguments, 1, row)))
+        json::members(object).map(move |(_, value)| perhaps_as_text(value, arguments.flag(1, row)))
     })
 }
 
@@ -195,7 +191,7 @@ fn is_string(value: &str, text: &str) -> bool {
 fn has_keys(arguments: &Arguments) -> Result<ArrayRef> {
     let value = arguments.text(0);
     arguments.collect::<_, BooleanArray>(|row| {
-        let needs_all = flag(arguments, 2, row);
+        let needs_all = arguments.flag(2, row);
         for key in strings(&arguments.values[1], row).into_iter().flatten() {
             crate::stop::check()?;
             let mut strings = json::elements(value(row)).chain([value(row)]);
@@ -325,10 +321,16 @@ fn delete_element(arguments: &Arguments) -> Result<ArrayRef> {
 fn edit(arguments: &Arguments) -> Result<ArrayRef> {
     let [value, new] = [0, 2].map(|index| arguments.text(index));
     arguments.map_text(|row, out| {
+        let value = container(value(row), "follow a path in")?;
+        let (new, may_add) = ((arguments.values.len() > 2).then(|| new(row)), arguments.flag(3, row));
+        // Where there is nothing to change, any path will do.
+        if ["[]", "{}"].contains(&value) && (new.is_none() || !may_add) {
+            out.push_str(value);
+            return Ok(true);
+        }
         let path = strings(&arguments.values[1], row).into_iter().collect::<Option<Vec<_>>>();
         let path = path.ok_or_else(|| ErrorKind::InvalidArgument.with("a path's element is null"))?;
-        let new = (arguments.values.len() > 2).then(|| new(row));
-        *out = json::edited(container(value(row), "follow a path in")?, &path, new, flag(arguments, 3, row))?;
+        *out = json::edited(value, &path, new, may_add)?;
         Ok(true)
     })
 }

@@ -9,7 +9,7 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::{Arguments, Compiled};
 use super::pattern::{self, Pattern};
-use super::signature::Parameter::{Any, Integer, Text};
+use super::signature::Parameter::{Any, Boolean, Integer, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use super::strings::skip_characters;
 
@@ -42,6 +42,7 @@ pub(super) fn all() -> Vec<Function> {
         builtin("regexp_matches", [overload(&[Text; 3], lists, all_groups).optional(1)]),
         builtin("regexp_split_to_array", [overload(&[Text; 3], list(), split).optional(1)]),
         builtin("string_to_array", [overload(&[Text, Any, Any], list(), split_plainly).optional(1)]),
+        builtin("parse_ident", [overload(&[Text, Boolean], list(), split_name).optional(1)]),
         builtin("like_escape", [overload(&[Text; 2], TEXT, |both| rewrite(both, pattern::with_backslashes))]),
         builtin("similar_to_escape", [overload(&[Text; 2], TEXT, |both| rewrite(both, pattern::similar_to))]),
     ]
@@ -259,4 +260,39 @@ fn split_plainly(arguments: &Arguments) -> Result<ArrayRef> {
         }
         Ok(true)
     })
+}
+
+/// The identifiers of a qualified name. Anything after them is an error, unless the second argument is false.
+fn split_name(arguments: &Arguments) -> Result<ArrayRef> {
+    let text = arguments.text(0);
+    let add = |row, parts: &mut Vec<String>| {
+        let invalid = || {
+            ErrorKind::InvalidArgument.with(format!("string is not a valid identifier: \"{}\"", text(row)))
+        };
+        let (mut next, is_strict) = (Some(text(row)), arguments.values.len() == 1 || arguments.flag(1, row));
+        while let Some(name) = next {
+            let (part, rest) = leading_identifier(name.trim_ascii_start()).ok_or_else(invalid)?;
+            parts.push(part);
+            next = rest.trim_ascii_start().strip_prefix('.');
+            if next.is_none() && is_strict && !rest.trim_ascii().is_empty() {
+                return Err(invalid());
+            }
+        }
+        Ok(true)
+    };
+    arguments.map_lists(add, |parts| Ok(Arc::new(StringViewArray::from(parts))))
+}
+
+/// The identifier that `text` begins with, and what follows it.
+fn leading_identifier(text: &str) -> Option<(String, &str)> {
+    if let Some(quoted) = text.strip_prefix('"') {
+        let mut end = quoted.find('"')?;
+        while quoted[end..].starts_with("\"\"") {
+            end += 2 + quoted[end + 2..].find('"')?;
+        }
+        return (end > 0).then(|| (quoted[..end].replace("\"\"", "\""), &quoted[end + 1..]));
+    }
+    let may_begin = |letter: char| letter.is_ascii_alphabetic() || letter == '_' || !letter.is_ascii();
+    let rest = text.trim_start_matches(|letter: char| may_begin(letter) || matches!(letter, '0'..='9' | '$'));
+    text.starts_with(may_begin).then(|| (text[..text.len() - rest.len()].to_ascii_lowercase(), rest))
 }

@@ -1,6 +1,6 @@
 //! Numeric functions. An argument outside a function's domain is an error, not a NaN.
 
-use std::f64::consts::LN_2;
+use std::f64::consts::{LN_2, PI};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, PrimitiveArray, downcast_integer_array};
@@ -20,6 +20,9 @@ use crate::kernels::{self, Room, division_by_zero, out_of_range};
 const DOUBLE: Returns = Returns::Always(DataType::Float64);
 const ROUNDED: Returns = Returns::Computed(rounded_type);
 const WHOLE: Returns = Returns::Always(DataType::Decimal128(38, 0));
+
+/// In radians.
+const DEGREE: f64 = PI / 180.0;
 
 /// A double holds the powers of ten up to this one exactly.
 const MAX_EXACT_POWER: i64 = 22;
@@ -118,6 +121,15 @@ fn powers() -> Vec<Function> {
 
 fn angles() -> Vec<Function> {
     vec![
+        of_one("sin", |arguments| doubles(arguments, |angle, _| Ok(bounded(angle)?.sin()))),
+        of_one("cos", |arguments| doubles(arguments, |angle, _| Ok(bounded(angle)?.cos()))),
+        of_one("tan", |arguments| doubles(arguments, |angle, _| Ok(bounded(angle)?.tan()))),
+        of_one("cot", |arguments| {
+            let angle = arguments.read::<Float64Type>(0);
+            arguments.map::<Float64Type>(|row| Ok(1.0 / bounded(angle(row))?.tan()))
+        }),
+        of_one("degrees", |arguments| doubles(arguments, |angle, _| Ok(angle / DEGREE))),
+        of_one("radians", |arguments| doubles(arguments, |angle, _| Ok(angle * DEGREE))),
         of_one("asin", |arguments| doubles(arguments, |value, _| Ok(within_one(value)?.asin()))),
         of_one("acos", |arguments| doubles(arguments, |value, _| Ok(within_one(value)?.acos()))),
         // The standard library's formulas overflow for the largest doubles.
@@ -141,8 +153,8 @@ fn angles() -> Vec<Function> {
             let value = arguments.read::<Float64Type>(0);
             arguments.map::<Float64Type>(|row| Ok(within_one(value(row))?.atanh()))
         }),
-        of_one("sind", |arguments| doubles(arguments, |angle, _| Ok(sine(angle)))),
-        of_one("cosd", |arguments| doubles(arguments, |angle, _| Ok(sine(90.0 - angle % 360.0)))),
+        of_one("sind", |arguments| doubles(arguments, |angle, _| Ok(sine(bounded(angle)?)))),
+        of_one("cosd", |arguments| doubles(arguments, |angle, _| Ok(sine(90.0 - bounded(angle)? % 360.0)))),
         of_one("asind", |arguments| doubles(arguments, |value, _| Ok(arcsine(within_one(value)?)))),
         of_one("acosd", |arguments| doubles(arguments, |value, _| Ok(90.0 - arcsine(within_one(value)?)))),
         of_one("atand", |arguments| doubles(arguments, |value, _| Ok(value.atan().to_degrees()))),
@@ -306,6 +318,10 @@ fn logarithm(base: f64, value: f64) -> Result<f64> {
         2.0 => Ok(positive(value)?.log2()),
         _ => Ok(positive(value)?.log10() / base.log10()),
     }
+}
+
+fn bounded(angle: f64) -> Result<f64> {
+    if angle.is_infinite() { Err(outside_domain()) } else { Ok(angle) }
 }
 
 fn within_one(value: f64) -> Result<f64> {

@@ -44,12 +44,6 @@ const FUNCTIONS: &[(&str, &str)] = &[
     ("has_database_privilege", "true"),
     ("col_description", "(SELECT _comment FROM pg_catalog._columns WHERE _relation = $1 AND _number = $2)"),
     ("obj_description", "(SELECT min(_comment) FROM pg_catalog._comments WHERE _oid = $1 AND _number = 0)"),
-    (
-        "parse_ident",
-        r#"CASE WHEN $1 IS NOT NULL THEN ARRAY(
-             SELECT coalesce(replace(_part[1], '""', '"'), translate(_part[2], 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz'))
-             FROM regexp_matches($1, '"((?:[^"]|"")+)"|([^."\s]+)', 'g') AS _part) END"#,
-    ),
     ("pg_backend_pid", "(SELECT CAST(_pid AS integer) FROM pg_catalog._session)"),
     ("pg_collation_is_visible", "true"),
     ("pg_function_is_visible", "true"),
