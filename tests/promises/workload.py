@@ -10,6 +10,7 @@ import hashlib
 import json
 import time
 from dataclasses import dataclass, field
+from itertools import cycle
 
 import pyarrow
 import pyarrow.parquet
@@ -101,6 +102,7 @@ class Workload:
 
     def __init__(self, rng, scratch):
         self.rng, self.scratch, self.tables = rng, scratch, []
+        self.flight_connections = cycle([3, 1])
 
     def next(self, number):
         """`number` is unique in the run."""
@@ -115,7 +117,7 @@ class Workload:
         protocol = rng.choice(["postgres", "postgres", "flight"] + ["http"] * is_short)
         stall_s, small_tasks = rng.choice([0, 0, rng.uniform(0, 3)]) * (not is_short), rng.random() < 0.7
         if rng.random() >= give_up_share:
-            connections = 3 if protocol == "flight" and not is_short and small_tasks else 1
+            connections = next(self.flight_connections) if protocol == "flight" and not is_short and small_tasks else 1
             return Statement(kind, text, protocol, Manner(stall_s=stall_s, small_tasks=small_tasks, connections=connections), facts)
         give_up = rng.choice(["cancel", "cancel", "timeout", "drop"]) if protocol == "postgres" else "drop"
         return Statement(kind, text, protocol, Manner(give_up, self.moment(), stall_s, small_tasks), facts)

@@ -257,14 +257,15 @@ impl Checker {
             }
             Command::Stop { worker, attempt } => {
                 // Wanted work may be stopped only to make room, and the last of a query's only if it is a long one
-                // and another query is there to use the room.
+                // and another query has a task to use the room for.
                 let goes_on =
                     |(&other, running): (&AttemptId, &Running)| other != attempt && !running.stopped;
                 let is_long =
                     self.running.get(&attempt).is_some_and(|running| now - running.started > MIN_LONE_RUN);
-                let has_rival = self.queries.iter().any(|(&id, &ended)| id != attempt.query() && !ended);
+                let has_rival =
+                    || self.queries.keys().any(|&id| id != attempt.query() && self.wants_a_slot(id));
                 let makes_room = matches!(event, Event::Tick)
-                    && ((is_long && has_rival) || self.attempts_of(attempt.query()).any(goes_on));
+                    && (self.attempts_of(attempt.query()).any(goes_on) || (is_long && has_rival()));
                 let is_discarded = self.stages[&attempt.task.stage].deleted;
                 assert!(
                     makes_room || is_discarded || !self.is_wanted(attempt.task),
@@ -332,6 +333,13 @@ impl Checker {
         assert!(memory_bytes <= worker.free_bytes, "{id} has no memory for {attempt}");
         worker.free_bytes -= memory_bytes;
         self.running.insert(attempt, Running { worker: id, memory_bytes, started: now, stopped: false });
+    }
+
+    fn wants_a_slot(&self, query: QueryId) -> bool {
+        let mut tasks = self
+            .siblings(query.stage(0))
+            .flat_map(|(id, stage)| (0..stage.spec.tasks).map(|number| id.task(number)));
+        tasks.any(|task| self.is_wanted(task))
     }
 
     fn check_uploads_keep_up(&self, reader: StageId) {

@@ -163,17 +163,22 @@ impl World {
 
     pub(super) fn deserves(&self, id: QueryId, kind: ErrorKind) -> bool {
         let query = &self.queries[&id];
-        // No well worker could run it, and the error may be that of the harmed one.
-        if self.partial.is_large_machine_harmed && query.deserves(ErrorKind::OutOfMemory, self.shape.1) {
+        // No well worker could run it, so the error is for want of memory, or is that of the harmed one.
+        if let Some((large, _)) = self.partial.large_machine.filter(|_| self.partial.is_large_machine_harmed)
+            && query.deserves(ErrorKind::OutOfMemory, self.shape.1)
+            && matches!(
+                (kind, self.machines[large].harm),
+                (ErrorKind::OutOfMemory, _)
+                    | (ErrorKind::DiskFull, Some(Harm::Broken))
+                    | (ErrorKind::Configuration, Some(Harm::WrongKey))
+            )
+        {
             return true;
         }
         // Its client has rows, and what the lost store held may come out differently.
-        let may_contradict = self.partial.is_second_store_lost
+        let is_contradicted = self.partial.is_second_store_lost
             && query.consumed > 0
             && query.variations.iter().any(|&variation| variation != Variation::None);
-        let may_shrink = query.stages.iter().any(|stage| stage.enough_rows.is_some());
-        let is_contradicted =
-            may_contradict || (self.partial.is_second_store_lost && query.consumed > 0 && may_shrink);
         // The large machine cannot be known of before it has first joined.
         let large = self.partial.large_machine.filter(|_| self.now > Duration::from_millis(100));
         let grantable_bytes = large.map_or(self.shape.1, |(index, _)| self.grantable_bytes(index));
