@@ -68,6 +68,33 @@ def test_a_write_does_not_land_after_its_right_was_revoked(lake):
     assert lake.their_numbers() == [1] and lake.theirs.list_tables("sales") == [("sales", "t")]
 
 
+def test_a_grant_on_an_attached_catalog_does_not_commit_after_a_demotion(lake):
+    login = new_user(lake.cluster, "administer")
+    with lake.cluster.connect(*login) as connection:
+        connection.execute(f"BEGIN; GRANT ALL ON CATALOG lake TO {login[0]}")
+        lake.cluster.query(f"ALTER USER {login[0]} ROLE none")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("COMMIT")
+
+
+def test_a_new_table_does_not_inherit_the_grants_of_one_that_was_dropped(lake):
+    lake.make([1])
+    login = new_user(lake.cluster, "none")
+    lake.cluster.query(f"GRANT SELECT ON lake.sales.t TO {login[0]}")
+    with lake.cluster.connect(*login) as connection:
+        assert connection.execute("TABLE lake.sales.t").fetchall() == [(1,)]
+        lake.cluster.query("DROP TABLE lake.sales.t")
+        lake.cluster.query("CREATE TABLE lake.sales.t AS SELECT 2 AS n")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("TABLE lake.sales.t")
+
+
+def test_the_audit_trail_names_an_attached_table_whatever_its_schema_is_called(lake):
+    for statement in "CREATE SCHEMA lake.pg_copy", "CREATE TABLE lake.pg_copy.t AS SELECT 1 AS n", "TABLE lake.pg_copy.t":
+        lake.cluster.query(statement)
+    assert lake.cluster.query("SELECT objects FROM system.audit WHERE sql = 'TABLE lake.pg_copy.t'") == [("lake.pg_copy.t",)]
+
+
 def test_restoring_a_backup_from_during_an_insert_deletes_none_of_its_files(lake, tmp_path):
     lake.make([1])
     coordinator, [store] = lake.cluster.coordinator, lake.cluster.stores

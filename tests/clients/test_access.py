@@ -114,6 +114,18 @@ def test_an_open_portal_gives_no_row_to_a_user_who_was_dropped(cluster):
         assert wire.tags() == "[28P01]"
 
 
+def test_an_open_portal_ends_no_session_after_a_demotion(cluster):
+    login = new_user(cluster, "administer")
+    with cluster.connect() as victim, Wire(cluster, *login) as wire:
+        terminate = f"SELECT pg_terminate_backend({victim.info.backend_pid})"
+        wire.send(message(b"Q", "BEGIN"), message(b"P", "", terminate, bytes(2)), message(b"B", "p", "", bytes(6)), message(b"S"))
+        assert (wire.tags(), wire.tags()) == ("C", "12")
+        cluster.query(f"ALTER USER {login[0]} ROLE none")
+        wire.send(message(b"E", "p", bytes(4)), message(b"S"))
+        assert wire.tags() == "[42501]"
+        victim.execute("SELECT 1")
+
+
 @pytest.mark.parametrize("role, repeated, revocation", [("none", "PASSWORD 'of the thief'", "PASSWORD 'reset'"),
                                                         ("administer", "ROLE administer", "ROLE none")])
 def test_a_revocation_holds_against_a_user_who_keeps_changing_their_account(cluster, role, repeated, revocation):

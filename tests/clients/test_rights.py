@@ -2,6 +2,7 @@
 import json
 import re
 import secrets
+import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import adbc_driver_manager as adbc
@@ -12,6 +13,8 @@ import pytest
 from harness import crossdock, wait_until
 from harness.clients import flight, http, new_user, open_http, state_of
 from psycopg import errors
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.table.snapshots import Operation
 from test_intruders import s3
 
 SECRET = "for employees only"
@@ -206,6 +209,23 @@ def test_files_that_are_looked_up_or_listed_enter_the_audit_trail(scene):
     assert scene.admin(refused) == [("list files",), ("look up file",)]
 
 
+def test_the_audit_trail_names_the_table_for_which_a_view_was_refused(scene):
+    with pytest.raises(errors.InsufficientPrivilege):
+        scene.sql("CREATE VIEW {s}.v AS TABLE {t}")
+    assert scene.admin("SELECT objects FROM system.audit WHERE user_name = '{user}' AND sqlstate = '42501'") == [(scene.table,)]
+
+
+def test_a_key_in_a_url_enters_the_audit_trail_neither_as_an_object_nor_in_an_error(scene):
+    url = "s3://key:hunter2@bucket/rows.csv"
+    with pytest.raises(errors.InsufficientPrivilege):
+        scene.sql(f"SELECT * FROM '{url}'")
+    scene.admin("ALTER USER {user} ROLE write")
+    assert http(scene.rest.replace("/tables", "/register"), scene.login, json.dumps({"name": "u", "metadata-location": url}),
+                {"Content-Type": "application/json"})[0] == 403
+    trail = scene.admin("SELECT objects, error FROM system.audit WHERE user_name = '{user}' AND sqlstate = '42501'")
+    assert ["s3://key:...@bucket" in str(row) for row in trail] == [True, True]
+
+
 def test_a_views_own_expression_meets_no_hidden_row(scene):
     amounts = "SELECT n, note::int AS amount FROM {t} WHERE n IN (SELECT n FROM {s}.allowed)"
     scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n")
@@ -257,6 +277,29 @@ def test_what_a_query_scans_tells_nothing_of_hidden_rows(scene, view):
         assert scanned[0] == scanned[1], attack
 
 
+def test_the_order_of_rows_tells_nothing_of_a_masked_value(scene):
+    orders = []
+    for greatest in 300, 9000:
+        scene.admin(f"CREATE OR REPLACE TABLE {{s}}.staff AS SELECT CASE n WHEN 77 THEN {greatest} ELSE n % 200 END AS pay FROM generate_series(1, 20000) AS g(n)",
+                    "CREATE OR REPLACE VIEW {s}.v AS SELECT least(pay, 199) AS pay FROM {s}.staff", "GRANT SELECT ON {s}.v TO {user}")
+        rows = scene.sql("SELECT n FROM (SELECT DISTINCT pay FROM {s}.v) AS d JOIN generate_series(2000, 1, -1) AS g(n) ON n = pay")
+        orders.append(rows == sorted(rows, reverse=True))
+    assert orders[0] == orders[1]
+
+
+@pytest.mark.parametrize("masked", ["pay + CASE WHEN n <> 1 THEN 0 END", "(ARRAY[pay])[CASE WHEN n <> 1 THEN 1 END]"])
+def test_a_flight_result_holds_nothing_under_its_nulls(scene, masked):
+    scene.admin("CREATE TABLE {s}.staff AS SELECT n, 7773000120 + n AS pay FROM generate_series(1, 3) AS g(n)",
+                f"CREATE VIEW {{s}}.v AS SELECT {masked} AS pay FROM {{s}}.staff", "GRANT SELECT ON {s}.v TO {user}")
+    with flight(scene.cluster, *scene.login) as connection, connection.cursor() as cursor:
+        cursor.execute(scene.fill("SELECT pay, ARRAY[pay] AS list, ROW(ARRAY[pay], 'x') AS nested FROM {s}.v"))
+        result = cursor.fetch_arrow_table()
+    shown = [None, 7773000122, 7773000123]
+    assert result.to_pylist() == [{"pay": pay, "list": [pay], "nested": {"c0": [pay], "c1": "x"}} for pay in shown]
+    sent = b"".join(buffer for column in result.columns for chunk in column.chunks for buffer in chunk.buffers() if buffer)
+    assert struct.pack("<q", 7773000122) in sent and struct.pack("<q", 7773000121) not in sent
+
+
 def test_files_are_skipped_by_a_views_own_conditions_and_through_a_view_that_hides_only_columns(scene):
     scene.admin("CREATE TABLE {s}.days AS SELECT 1 AS day, n, 'x' AS note FROM generate_series(1, 1000) AS g(n)",
                 "INSERT INTO {s}.days VALUES (2, 0, 'x'), (2, 2, 'x')",
@@ -295,6 +338,37 @@ def test_a_line_that_does_not_parse_is_not_quoted_through_a_view(scene):
             run("TABLE {s}.v")
         assert (SECRET in str(failure.value)) == is_told
     scene.admin("DROP LOCATION {s}")
+
+
+@pytest.mark.parametrize("source, path, content", [
+    ("read_json('@')", "part=2/rows.json", f'{{"n": {SECRET}}}'),
+    ("read_json('@', columns => 'n int, part int')", f"part={SECRET}/rows.json", '{"n": 2}'),
+], ids=["a line", "a folder"])
+def test_what_is_met_while_a_views_files_are_inspected_is_not_quoted(scene, source, path, content):
+    def write(path, content):
+        (scene.folder / path).parent.mkdir()
+        (scene.folder / path).write_text(content + "\n")
+
+    write("part=1/rows.json", '{"n": 1}')
+    query = f"SELECT n FROM {source.replace('@', str(scene.folder))} WHERE part = 1"
+    scene.admin(f"CREATE LOCATION {{s}} '{scene.folder}'", f"CREATE VIEW {{s}}.v AS {query}", f"CREATE MATERIALIZED VIEW {{s}}.m AS {query}",
+                "GRANT SELECT, ALTER ON SCHEMA {s} TO {user}")
+    write(path, content)
+    for statement in "TABLE {s}.v", "REFRESH MATERIALIZED VIEW {s}.m":
+        for run, is_told in (scene.sql, False), (scene.admin, True):
+            with pytest.raises(errors.DataError) as failure:
+                run(statement)
+            assert (SECRET in str(failure.value)) == is_told
+    scene.admin("DROP LOCATION {s}")
+
+
+def test_a_percentiles_error_quotes_no_hidden_fraction(scene):
+    scene.admin("CREATE VIEW {s}.v AS SELECT percentile_cont(n) WITHIN GROUP (ORDER BY n) FROM {t} GROUP BY n",
+                "CREATE VIEW {s}.safe AS SELECT percentile_disc(1) WITHIN GROUP (ORDER BY note) AS note FROM {t}", "GRANT SELECT ON {s}.v, {s}.safe TO {user}")
+    with pytest.raises(errors.NumericValueOutOfRange, match="one that a view hides"):
+        scene.sql("TABLE {s}.v")
+    with pytest.raises(errors.InvalidTextRepresentation, match=SECRET):
+        scene.sql("SELECT note::int FROM {s}.safe")
 
 
 def test_a_views_own_error_quotes_no_hidden_row_when_its_recursion_is_read_in_blocks(scene):
@@ -434,6 +508,27 @@ def test_a_reader_of_all_tables_gains_no_row_of_the_audit_trail_by_replacing_a_l
     assert scene.sql("TABLE {s}.v") == [(1,)]
 
 
+@pytest.mark.parametrize("way", ["create", "compact"])
+def test_a_writer_gains_no_row_of_the_audit_trail_through_the_iceberg_catalog(scene, way, monkeypatch):
+    scene.admin("CREATE MATERIALIZED VIEW {s}.closed AS SELECT true AS is_closed", "ALTER USER {user} ROLE write",
+                "CREATE VIEW {s}.trail AS SELECT action FROM system.audit WHERE NOT EXISTS (TABLE {s}.closed)")
+    assert scene.sql("TABLE {s}.trail") == []
+    monkeypatch.setenv("no_proxy", "*")
+    token = http(f"{scene.cluster.http_url}/api/login", scene.login, "")[1]["token"]
+    catalog = RestCatalog("ours", uri=f"{scene.cluster.http_url}/iceberg", token=token)
+    name = (scene.schema, "closed")
+    if way == "create":
+        catalog.purge_table(name)
+        catalog.create_table(name, pyarrow.schema({"is_closed": pyarrow.bool_()}))
+    else:
+        with catalog.load_table(name).transaction() as transaction:
+            transaction.delete("true")
+            transaction._updates[0].snapshot.summary.__dict__["operation"] = Operation.REPLACE
+    assert scene.sql("TABLE {s}.closed") == []
+    with pytest.raises(errors.InsufficientPrivilege, match="has been replaced"):
+        scene.sql("TABLE {s}.trail")
+
+
 def test_a_user_goes_on_replacing_tables_in_a_schema_that_they_made_before_the_view(scene):
     scene.admin("GRANT CREATE ON CATALOG crossdock TO {group}")
     scene.sql("CREATE SCHEMA {s}_lists")
@@ -517,6 +612,20 @@ def test_a_revocation_reaches_the_next_fetch(scene, grant, source, revocation):
             connection.execute("FETCH 1 FROM rows")
 
 
+@pytest.mark.parametrize("source, change", [
+    ("{s}.mine", "DROP VIEW {s}.mine"), ("{t}", "ALTER TABLE {t} RENAME TO u"), ("{t}", "BEGIN; DROP TABLE {t}"),
+])
+def test_a_revocation_reaches_a_cursor_whatever_its_user_drops_or_renames(scene, source, change):
+    scene.admin("GRANT SELECT ON {t} TO {group}", "GRANT ALTER, CREATE ON SCHEMA {s} TO {user}")
+    with scene.cluster.connect(*scene.login) as connection:
+        connection.execute(scene.fill(f"CREATE VIEW {{s}}.mine AS TABLE {{t}}; DECLARE rows CURSOR WITH HOLD FOR TABLE {source}"))
+        connection.execute(scene.fill(change))
+        assert connection.execute("FETCH 1 FROM rows").fetchall()
+        scene.admin("REVOKE {group} FROM {user}")
+        with pytest.raises(errors.InsufficientPrivilege):
+            connection.execute("FETCH 1 FROM rows")
+
+
 def test_a_cursor_outlasts_its_table(scene):
     scene.admin("GRANT SELECT ON {t} TO {user}")
     with scene.cluster.connect(*scene.login) as connection:
@@ -525,15 +634,16 @@ def test_a_cursor_outlasts_its_table(scene):
         assert len(connection.execute("FETCH ALL FROM rows").fetchall()) == 2
 
 
-def test_an_export_does_not_land_after_a_demotion(start_cluster, tmp_path):
+@pytest.mark.parametrize("before, after, options", [("write", "read", "writable"), ("administer", "write", "writable, administrators_only")])
+def test_an_export_does_not_land_after_a_demotion(start_cluster, tmp_path, before, after, options):
     scene = Scene(start_cluster(workers=1), tmp_path / "exports")
-    scene.admin("ALTER USER {user} ROLE write", f"CREATE LOCATION exports '{scene.folder}' WITH (writable)")
+    scene.admin(f"ALTER USER {{user}} ROLE {before}", f"CREATE LOCATION exports '{scene.folder}' WITH ({options})")
     export = scene.fill(f"COPY {{t}} TO '{scene.folder}/rows.csv'")
     scene.cluster.workers[0].pause()
     with ThreadPoolExecutor() as pool:
         outcome = pool.submit(scene.sql, export)
         wait_until(lambda: state_of(scene.cluster, export) in ("queued", "running"), "the export to be planned")
-        scene.admin("ALTER USER {user} ROLE read")
+        scene.admin(f"ALTER USER {{user}} ROLE {after}")
         scene.cluster.workers[0].resume()
         with pytest.raises(errors.InsufficientPrivilege):
             outcome.result()
@@ -581,6 +691,47 @@ def test_rights_follow_their_table_and_a_revocation_reaches_an_open_transaction(
         scene.admin(restoration)
     scene.admin("BEGIN; GRANT SELECT ON {t} TO {user}; ROLLBACK", "GRANT SELECT ON {s}.u TO {user}", "DROP TABLE {s}.u", "CREATE TABLE {s}.u (n int)")
     assert scene.sql("SELECT * FROM system.grants") == []
+
+
+def test_an_old_snapshot_goes_by_the_present_rights_of_a_table_that_was_renamed(scene):
+    scene.admin("GRANT SELECT ON {t} TO {user}")
+    with scene.cluster.connect(*scene.login) as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        scene.admin("ALTER TABLE {t} RENAME TO private")
+        assert len(connection.execute(scene.fill("TABLE {t}")).fetchall()) == 2
+        scene.admin("REVOKE SELECT ON {s}.private FROM {user}", "CREATE VIEW {t} AS SELECT n FROM {s}.private", "GRANT SELECT ON {t} TO {user}")
+        with pytest.raises(errors.InsufficientPrivilege):
+            connection.execute(scene.fill("TABLE {t}"))
+
+
+@pytest.mark.parametrize("grant, own_change, revocation, read", [
+    ("ALTER TABLE {t} OWNER TO {group}", "GRANT SELECT ON {t} TO {user}", "REVOKE {group} FROM {user}", "{t}"),
+    ("ALTER SCHEMA {s} OWNER TO {user}", "ALTER TABLE {t} OWNER TO {user}", "ALTER SCHEMA {s} OWNER TO admin", "{t}"),
+    ("ALTER USER {user} ROLE administer", "GRANT SELECT ON CATALOG crossdock TO {user}", "ALTER USER {user} ROLE none", "{t}"),
+    ("ALTER USER {user} ROLE administer", "CREATE VIEW {s}.v AS TABLE system.audit; ALTER VIEW {s}.v OWNER TO admin",
+     "ALTER USER {user} ROLE write", "{s}.v"),
+])
+def test_a_grant_that_is_never_committed_does_not_outlast_a_revocation(scene, grant, own_change, revocation, read):
+    scene.admin(grant)
+    with scene.cluster.connect(*scene.login) as connection:
+        connection.execute(scene.fill(f"BEGIN; {own_change}; SELECT count(*) FROM {read}"))
+        scene.admin(revocation)
+        with pytest.raises(errors.InsufficientPrivilege):
+            connection.execute(scene.fill(f"SELECT count(*) FROM {read}"))
+
+
+@pytest.mark.parametrize("grant, change, revocation", [
+    ("GRANT INSERT ON SCHEMA {s} TO {user}", "INSERT INTO {s}.u VALUES (3, 'x')", "REVOKE INSERT ON SCHEMA {s} FROM {user}"),
+    ("GRANT INSERT ON {t} TO {group}", "INSERT INTO {s}.u VALUES (3, 'x')", "REVOKE {group} FROM {user}"),
+    ("ALTER USER {user} ROLE administer", "ALTER TABLE {s}.u OWNER TO {user}", "ALTER USER {user} ROLE none"),
+])
+def test_renaming_a_table_first_does_not_let_a_change_outlast_its_right(scene, grant, change, revocation):
+    scene.admin("GRANT SELECT, ALTER, CREATE ON SCHEMA {s} TO {user}", grant)
+    with scene.cluster.connect(*scene.login) as connection:
+        connection.execute(scene.fill(f"BEGIN; ALTER TABLE {{t}} RENAME TO u; {change}"))
+        scene.admin(revocation)
+        with pytest.raises(errors.InsufficientPrivilege):
+            connection.execute("COMMIT")
 
 
 @pytest.mark.parametrize("revocation", ["REVOKE ALL ON SCHEMA {s} FROM {group}", "REVOKE {group} FROM {user}"])

@@ -23,7 +23,7 @@ use crate::names::check_name;
 use crate::root::Root;
 use crate::sweep::Chore;
 use crate::version::Version;
-use crate::{Acl, Catalog, KEEP_SECONDS, KEEP_VERSIONS, Object, QUERY, checksum, metadata};
+use crate::{Acl, Catalog, KEEP_SECONDS, KEEP_VERSIONS, Object, Placer, QUERY, checksum, metadata};
 
 /// Spark reads the versions that it has expired or dropped after its commit, to find their files. So we leave them
 /// for a while.
@@ -167,11 +167,20 @@ impl Catalog {
         new_files.push(path.clone());
         let commit = self.shared.ledger.commit_files(&new_files, |root| {
             self.check_requester(root)?;
-            root.acls.set(&Object::relation(name), Acl { owner, ..Acl::default() });
+            root.acls.set(
+                &Object::relation(name),
+                Acl { owner, placed_by: self.foreign_placer(), ..Acl::default() },
+            );
             claim(root, name, folder, &path)
         });
         commit.await?;
         Ok(self.foreign_table(&path, json))
+    }
+
+    /// The requester, as [`Acl::placed_by`] would list them. Whoever may write metadata may read every table.
+    fn foreign_placer(&self) -> Vec<Placer> {
+        let user = self.requester.iter().map(|requester| &requester.principal);
+        user.filter(|user| !user.is_administrator).map(|user| Placer::Reader { reader: user.id }).collect()
     }
 
     /// The commit of a staged table has every update that builds it from nothing.
@@ -238,10 +247,14 @@ impl Catalog {
         let (turn, pointers) = self.turn_at(&names).await?;
         let mut checked = Vec::new();
         let mut paths = Vec::new();
+        let mut refilled_views = Vec::new();
         for ((name, commit), pointer) in commits.into_iter().zip(&pointers) {
             let update = self.begin_update(&name, pointer).await?;
             let after = self.apply_foreign(&update, commit)?;
             paths.extend(self.check_new_snapshots(&pointer.folder, Some(&update.before), &after).await?);
+            if is_refilled_view(&update.before, &after) {
+                refilled_views.push(Object::relation(&name));
+            }
             checked.push((update, after));
         }
         let mut updates = Vec::new();
@@ -251,6 +264,11 @@ impl Catalog {
             updates.push(update);
         }
         turn.commit(&paths, |root| {
+            for view in &refilled_views {
+                let mut acl = root.acls.get(view);
+                acl.add_placers(self.foreign_placer());
+                root.acls.set(view, acl);
+            }
             updates.iter().try_for_each(|update| update.apply(self, root, FOREIGN_GRACE))
         })
         .await?;
@@ -356,14 +374,19 @@ fn check_own_properties(before: &TableMetadata, after: &TableMetadata) -> Result
     }
 }
 
+/// Whether a materialized view gets other files. We have only the client's word that they hold the same rows.
+fn is_refilled_view(before: &TableMetadata, after: &TableMetadata) -> bool {
+    let files_of = |table: &TableMetadata| Some(table.current_snapshot()?.manifest_list().to_owned());
+    before.properties().contains_key(QUERY) && files_of(before) != files_of(after)
+}
+
 /// Other tools may compact one, and expire its versions.
 fn check_materialized_view_keeps_its_rows(before: &TableMetadata, after: &TableMetadata) -> Result<()> {
     let current = before.current_snapshot_id();
     let compacts = |snapshot: &SnapshotRef| {
         snapshot.summary().operation == Operation::Replace && snapshot.parent_snapshot_id() == current
     };
-    let keeps_rows = after.current_snapshot_id() == current || after.current_snapshot().is_some_and(compacts);
-    if keeps_rows || !before.properties().contains_key(QUERY) {
+    if !is_refilled_view(before, after) || after.current_snapshot().is_some_and(compacts) {
         return Ok(());
     }
     Err(ErrorKind::Forbidden.with("the rows of a materialized view can be changed only by REFRESH"))

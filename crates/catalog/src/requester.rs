@@ -7,12 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result, UserId};
 use parking_lot::Mutex;
 
-use crate::root::{Entry, Root};
-use crate::{Catalog, Object, Principal, Privilege, Transaction};
+use crate::root::Root;
+use crate::{Acl, Catalog, Object, Principal, Privilege, Transaction};
 
 /// Says who a login is by the given values of the catalog, or fails if it is no longer good enough.
 pub type Identify = Arc<dyn Fn(&BTreeMap<String, String>) -> Result<Principal> + Send + Sync>;
@@ -40,8 +39,9 @@ struct Reliance {
 pub(crate) enum Right {
     OneOf(Vec<Privilege>),
     Ownership,
-    /// Of the role that owns the object, or is to.
+    /// Of a role that has a right on the object, owns it, or is to.
     Membership(UserId),
+    Administration,
 }
 
 impl Transaction {
@@ -55,16 +55,35 @@ impl Transaction {
         self.catalog.reliances.0.lock().clear();
     }
 
-    /// Notes a check that has passed. A right that comes only from this transaction's own changes is left out,
-    /// since those changes were checked themselves.
+    /// Notes a check that has passed.
     pub(crate) fn rely_on(&self, right: Right, object: &Object) {
-        let (Some(actor), root) = (&self.actor, self.root()) else { return };
-        let entry = object.as_own_relation().and_then(|name| root.entry(&name));
-        let folder = entry.and_then(Entry::pointer).map(|pointer| pointer.folder.clone());
-        let is_membership = matches!(right, Right::Membership(_));
-        if is_membership || root.has(object) && right.is_held(&actor.principal, object, &root) {
-            self.catalog.reliances.0.lock().insert(Reliance { right, object: object.clone(), folder });
+        let Some(actor) = self.actor.as_ref().filter(|_| !object.is_temporary()) else { return };
+        let root = self.root();
+        let is_committed = !self.changes.acls.contains_key(object)
+            && (root.has(object) || object.is_attached())
+            && right.is_held(&actor.principal, object, &root);
+        let (right, object) = match right {
+            Right::Membership(_) => (right, object.clone()),
+            _ if is_committed => (right, object.clone()),
+            _ => self.source_of(right, object, &actor.principal),
+        };
+        let folder = object.as_own_relation().and_then(|name| root.folder_of(&name)).map(str::to_owned);
+        self.catalog.reliances.0.lock().insert(Reliance { right, object, folder });
+    }
+
+    /// What a right rests on, if this transaction has made or renamed its object, or changed a list that gives it.
+    /// Nobody else can change such a list without a conflict, but the user can lose the role that it names.
+    fn source_of(&self, right: Right, object: &Object, principal: &Principal) -> (Right, Object) {
+        for holder in object.lineage() {
+            match right.role_in(&self.acl(&holder), principal) {
+                Some(role) if self.changes.acls.contains_key(&holder) => {
+                    return (Right::Membership(role), object.clone());
+                }
+                Some(_) => return (right, holder),
+                None => {}
+            }
         }
+        (Right::Administration, object.clone())
     }
 }
 
@@ -99,10 +118,10 @@ impl Catalog {
 
 impl Reliance {
     fn object_in(&self, root: &Root) -> Option<Object> {
-        let is_named = |name: &TableRef, folder| root.entry(name).is_some_and(|entry| entry.is_in(folder));
+        let is_about_the_user = matches!(self.right, Right::Membership(_) | Right::Administration);
         match (&self.folder, self.object.as_own_relation()) {
-            _ if matches!(self.right, Right::Membership(_)) => Some(self.object.clone()),
-            (Some(folder), Some(name)) if !is_named(&name, folder) => {
+            _ if is_about_the_user || self.object.is_attached() => Some(self.object.clone()),
+            (Some(folder), Some(name)) if root.folder_of(&name) != Some(folder) => {
                 root.name_of(folder).map(|name| Object::relation(&name))
             }
             _ => root.has(&self.object).then(|| self.object.clone()),
@@ -111,15 +130,19 @@ impl Reliance {
 }
 
 impl Right {
-    fn is_held(&self, principal: &Principal, object: &Object, root: &Root) -> bool {
-        let mut acls = object.lineage().map(|object| root.acls.get(&object));
+    pub(crate) fn is_held(&self, principal: &Principal, object: &Object, root: &Root) -> bool {
         principal.is_administrator
-            || match self {
-                Self::OneOf(privileges) => {
-                    acls.any(|acl| privileges.iter().any(|&one| acl.allows(principal, one)))
-                }
-                Self::Ownership => acls.any(|acl| acl.is_owned_by(principal)),
-                Self::Membership(role) => principal.roles.contains(role),
-            }
+            || object.lineage().any(|holder| self.role_in(&root.acls.get(&holder), principal).is_some())
+    }
+
+    /// One of the principal's roles that has this right, going by `acl`.
+    fn role_in(&self, acl: &Acl, principal: &Principal) -> Option<UserId> {
+        let has_it = |role: &UserId| match self {
+            Self::OneOf(privileges) => privileges.iter().any(|&privilege| acl.gives(*role, privilege)),
+            Self::Ownership => acl.owner == Some(*role),
+            Self::Membership(wanted) => role == wanted,
+            Self::Administration => false,
+        };
+        principal.roles.iter().copied().find(has_it)
     }
 }

@@ -103,7 +103,11 @@ impl Object {
         }
     }
 
-    fn is_temporary(&self) -> bool {
+    pub(crate) fn is_attached(&self) -> bool {
+        self.0[0] != OWN_CATALOG
+    }
+
+    pub(crate) fn is_temporary(&self) -> bool {
         matches!(&self.0[..], [catalog, schema, ..] if catalog == OWN_CATALOG && schema == TEMPORARY_SCHEMA)
     }
 }
@@ -162,16 +166,15 @@ impl Placer {
 }
 
 impl Acl {
-    pub(crate) fn is_owned_by(&self, principal: &Principal) -> bool {
+    fn is_owned_by(&self, principal: &Principal) -> bool {
         self.owner.is_some_and(|owner| principal.roles.contains(&owner))
     }
 
-    pub(crate) fn allows(&self, principal: &Principal, privilege: Privilege) -> bool {
-        self.is_owned_by(principal)
-            || principal.roles.iter().any(|&role| self.grants.contains(&(role, privilege)))
+    pub(crate) fn gives(&self, role: UserId, privilege: Privilege) -> bool {
+        self.owner == Some(role) || self.grants.contains(&(role, privilege))
     }
 
-    fn add_placers(&mut self, placers: Vec<Placer>) {
+    pub(crate) fn add_placers(&mut self, placers: Vec<Placer>) {
         for placer in placers {
             self.placed_by.retain(|earlier| *earlier != placer);
             self.placed_by.push(placer);
@@ -225,7 +228,7 @@ impl Root {
     /// Whether it is the cluster's own catalog, or in it.
     pub(crate) fn has(&self, object: &Object) -> bool {
         match &object.0[..] {
-            [catalog, ..] if catalog != OWN_CATALOG => false,
+            _ if object.is_attached() => false,
             [_, schema] => self.schemas.contains_key(schema),
             [_, schema, name] => self.entry(&TableRef::current(schema, name)).is_some(),
             _ => true,
@@ -245,7 +248,7 @@ impl Root {
         for (object, change) in changes {
             self.check_acl(object, change)?;
             // A grant that raced with a drop must not wait for the next object of that name.
-            let is_gone = object.0[0] == OWN_CATALOG && !self.has(object);
+            let is_gone = !object.is_attached() && !self.has(object);
             self.acls.set(object, if is_gone { Acl::default() } else { change.after.clone() });
         }
         Ok(())
@@ -309,11 +312,22 @@ impl Transaction {
             object
                 .lineage()
                 .map(|object| self.acl_in(root, &object))
-                .any(|acl| acl.allows(principal, privilege))
+                .any(|acl| principal.roles.iter().any(|&role| acl.gives(role, privilege)))
         };
         let snapshot = self.root();
         let latest = self.catalog.shared.ledger.root();
-        holds_in(&snapshot) && (snapshot.revision == latest.revision || holds_in(&latest))
+        let holds_now = || match self.name_given_since(object, &snapshot, &latest) {
+            Some(renamed) => Right::OneOf(vec![privilege]).is_held(principal, &renamed, &latest),
+            None => holds_in(&latest),
+        };
+        holds_in(&snapshot) && (snapshot.revision == latest.revision || holds_now())
+    }
+
+    /// What a table of the snapshot is called in the latest root, if someone else has renamed it. Its rights went with it.
+    fn name_given_since(&self, object: &Object, snapshot: &Root, latest: &Root) -> Option<Object> {
+        let name = object.as_own_relation().filter(|_| !self.changes.acls.contains_key(object))?;
+        let folder = snapshot.folder_of(&name).filter(|&folder| latest.folder_of(&name) != Some(folder))?;
+        latest.name_of(folder).map(|name| Object::relation(&name))
     }
 
     /// Whether the actor may.
@@ -432,14 +446,25 @@ impl Transaction {
         self.change_acl(&object, acl)
     }
 
-    /// For a table that is about to be made in an attached catalog. Like that, it commits by itself.
+    /// For a table that is about to be made in an attached catalog.
     pub async fn note_placer(&self, object: &Object) -> Result<()> {
-        let (mut apart, placed_by) = (self.outside().transaction(), self.placer());
-        let acl = apart.acl(object);
-        if acl.placed_by == placed_by {
+        self.commit_acl_apart(object, |acl| Acl { placed_by: self.placer(), ..acl }).await
+    }
+
+    /// For a table that has been dropped from an attached catalog. The next one of its name must not inherit them.
+    pub async fn forget_rights_on(&self, object: &Object) -> Result<()> {
+        self.commit_acl_apart(object, |acl| Acl { placed_by: acl.placed_by, ..Acl::default() }).await
+    }
+
+    /// Like a change to an attached catalog, this commits by itself.
+    async fn commit_acl_apart(&self, object: &Object, change: impl FnOnce(Acl) -> Acl) -> Result<()> {
+        let mut apart = self.outside().transaction();
+        let before = apart.acl(object);
+        let after = change(before.clone());
+        if after == before {
             return Ok(());
         }
-        apart.set_acl(object, Acl { placed_by, ..acl })?;
+        apart.set_acl(object, after)?;
         apart.commit().await
     }
 

@@ -233,6 +233,11 @@ impl Root {
         })
     }
 
+    /// `None` unless `name` is a table.
+    pub fn folder_of(&self, name: &TableRef) -> Option<&str> {
+        Some(&self.entry(name)?.pointer()?.folder)
+    }
+
     /// Whether no client could tell the two apart.
     fn looks_like(&self, other: &Self) -> bool {
         // An export's files can be read once its record has no destination.

@@ -159,6 +159,11 @@ impl Transaction {
         self.root().name_of(folder)
     }
 
+    /// `None` unless `name` is a table. A table keeps its folder whatever it is called.
+    pub fn folder_of(&self, name: &TableRef) -> Option<String> {
+        self.locate(name).ok().map(|(folder, _)| folder)
+    }
+
     pub fn has_temporaries(&self) -> bool {
         self.changes.names.keys().any(|(schema, _)| schema == TEMPORARY_SCHEMA)
     }
@@ -271,10 +276,14 @@ impl Transaction {
     /// one has changed. Call it before each statement: such changes are kept by name, and would otherwise
     /// give one object's owner and grants to whatever has its name now, and would hide a revocation.
     /// It also fails if a table that this one has altered has lost its name, since the statement would miss the changes.
+    ///
+    /// It fails with `Forbidden` if the user has lost what let them change such a list. A grant to themselves, which
+    /// they need never commit, would otherwise outlast any revocation.
     pub fn check_changes_still_apply(&self) -> Result<()> {
         self.changes.check_altered_tables(&self.root())?;
         let latest = self.catalog.shared.ledger.root();
-        self.snapshot.iter().chain([&latest]).try_for_each(|root| self.changes.check_against(root))
+        self.snapshot.iter().chain([&latest]).try_for_each(|root| self.changes.check_against(root))?;
+        if self.changes.acls.is_empty() { Ok(()) } else { self.catalog.check_requester(&latest) }
     }
 
     /// Leaves the files of the tables that this transaction drops for a while, in which they can be registered again.

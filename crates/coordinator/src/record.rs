@@ -116,12 +116,7 @@ impl Record {
         if error.kind == ErrorKind::OutOfMemory {
             return Error { hint: error.hint, ..ErrorKind::OutOfMemory.with("out of memory") };
         }
-        if !error.kind.may_quote_a_row() {
-            return error;
-        }
-        let withheld = error.kind.with("a value does not suit this query, and may be one that a view hides");
-        withheld
-            .with_hint("Someone who may read all that the views read is told more, if they run the query.")
+        if error.kind.may_quote_a_row() { error.without_hidden_value() } else { error }
     }
 
     /// Shows a query that has succeeded as failed, because the statement that ran it has.

@@ -199,6 +199,13 @@ impl Error {
         self.kind.with("the message is left out, since it may quote a secret")
     }
 
+    /// Only its kind, for the reader of a view that hides values.
+    pub fn without_hidden_value(&self) -> Self {
+        let withheld = self.kind.with("a value does not suit this query, and may be one that a view hides");
+        withheld
+            .with_hint("Someone who may read all that the views read is told more, if they run the query.")
+    }
+
     /// Says where the error happened, keeping its kind.
     pub fn context(mut self, context: impl std::fmt::Display) -> Self {
         self.message = bounded(format!("{context}: {}", self.message));

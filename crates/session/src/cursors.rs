@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::stream::Fuse;
 use parking_lot::Mutex;
 
-use crate::view_rights::Read;
+use crate::rights::RightUsed;
 use crate::{Column, Moment, Outcome, Role, Rows, Session, Statement};
 
 const MAX_CURSORS: usize = 64;
@@ -27,7 +27,7 @@ struct Cursor {
     declared: Moment,
     outlasts_block: bool,
     /// Each `FETCH` is a statement, and so needs the rights for these anew.
-    reads: Vec<Read>,
+    reads: Vec<RightUsed>,
     /// Whether it may hold what only administrators see.
     is_administrators: bool,
     /// Its statement's, which covers its name.
@@ -142,6 +142,7 @@ impl Session {
         }
         let rows = self.select(statement, parameters).await?;
         let columns = rows.columns.clone();
+        let reads = self.rights_used(std::mem::take(&mut self.reads.lock()));
         let remainder = Arc::new(Mutex::new(Some(Remainder { first: None, rest: rows.fuse() })));
         self.cursors.0.insert(
             identifier(name),
@@ -149,7 +150,7 @@ impl Session {
                 columns,
                 declared: self.moment,
                 outlasts_block,
-                reads: std::mem::take(self.reads.get_mut()),
+                reads,
                 is_administrators: self.is_administrator(),
                 _charge: statement.charge.clone(),
                 remainder,

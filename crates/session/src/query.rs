@@ -351,7 +351,10 @@ impl Session {
                     ErrorKind::TooComplex.with(format!("a query may read at most {MAX_TABLES} tables"))
                 );
             }
-            let Some(table) = self.look_up(&name, &mut pinned, &mut facts).await? else { continue };
+            let found = self.look_up(&name, &mut pinned, &mut facts).await;
+            let Some(table) = found.map_err(|error| self.without_closed_rows(error, &name))? else {
+                continue;
+            };
             if let Table::View(view) = &table {
                 let mut charge = self.allowance().nothing();
                 let query = view.parse(|bytes| charge.resize(bytes))?;

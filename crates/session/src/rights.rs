@@ -6,7 +6,7 @@
 use arrow::array::RecordBatch;
 use crossdock_catalog::{Object, PUBLIC, Principal, Privilege, READERS, TEMPORARY_SCHEMA, WRITERS};
 use crossdock_plan::{Origin, TableRef};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 use crossdock_sql::{
     Context, DATABASE_NAME, ObjectKind, ReadRights, RightsChange, StatementKind, any_table_name, ast,
     identifier,
@@ -15,6 +15,15 @@ use crossdock_sql::{
 use crate::table_builder::TableBuilder;
 use crate::view_rights::Read;
 use crate::{Session, Statement, audit, pg_catalog, system};
+
+/// A relation that a query reads, and with whose rights.
+pub(crate) struct RightUsed {
+    /// The owner of the view that names it, or else the session's user.
+    reader: UserId,
+    name: TableRef,
+    /// Identifies a table that has been renamed since.
+    folder: Option<String>,
+}
 
 impl Session {
     /// Returns the command tag.
@@ -201,29 +210,52 @@ impl Session {
             rights.guarded_views.insert(view);
             rights.is_confidential = true;
         }
-        let is_missing =
-            name.origin == Origin::Cluster && name.schema != system::SCHEMA && !self.catalog.contains(name);
-        if is_allowed || !is_missing {
+        if is_allowed || !self.is_missing(name) {
             rights.may_read.insert(pair, is_allowed);
         }
         is_allowed
     }
 
-    /// For a query that is still running. It keeps its snapshot, so a relation that has gone since is no obstacle.
-    pub(crate) fn require_reads_again(&self, reads: &[Read]) -> Result<()> {
-        let has_gone = |name: &TableRef| {
-            name.origin == Origin::Cluster && name.schema != system::SCHEMA && !self.catalog.contains(name)
+    /// The rights that a query which has just been bound relies on.
+    pub(crate) fn rights_used(&self, reads: Vec<Read>) -> Vec<RightUsed> {
+        let is_of_system =
+            |view: &Option<TableRef>| view.as_ref().is_some_and(|view| view.schema == system::SCHEMA);
+        let right = |(view, name): Read| {
+            let owner = view.and_then(|view| self.catalog.acl(&Object::relation(&view)).owner);
+            RightUsed { reader: owner.unwrap_or(self.user.id), folder: self.catalog.folder_of(&name), name }
         };
-        for (view, name) in reads {
-            let is_of_system = view.as_ref().is_some_and(|view| view.schema == system::SCHEMA);
-            if is_of_system || has_gone(name) || view.as_ref().is_some_and(has_gone) {
-                continue;
-            }
-            if !self.reader_for(view.as_ref()).is_some_and(|reader| self.may_read(&reader, name)) {
+        reads.into_iter().filter(|(view, _)| !is_of_system(view)).map(right).collect()
+    }
+
+    /// For a query that is still running. It keeps its snapshot, so a relation that has gone since is no obstacle.
+    pub(crate) fn require_reads_again(&self, rights: &[RightUsed]) -> Result<()> {
+        let committed = self.catalog.outside().transaction();
+        for RightUsed { reader, name, folder } in rights {
+            // Someone has renamed the table, or this transaction has dropped it.
+            let moved = folder.as_ref().filter(|_| self.catalog.folder_of(name) != *folder);
+            let moved = moved.and_then(|folder| committed.table_in(folder));
+            let is_allowed = |reader: Principal| match &moved {
+                Some(table) => committed.allows(&reader, Privilege::Select, &Object::relation(table)),
+                None => self.is_missing(name) || self.may_read(&reader, name),
+            };
+            if !self.database.users().principal(*reader).is_some_and(is_allowed) {
                 return Err(ErrorKind::Forbidden.with(format!("permission denied for table {name}")));
             }
         }
         Ok(())
+    }
+
+    fn is_missing(&self, name: &TableRef) -> bool {
+        name.origin == Origin::Cluster && name.schema != system::SCHEMA && !self.catalog.contains(name)
+    }
+
+    /// Leaves out the message of an error from looking `name` up, if it may quote what is closed to the client.
+    /// Looking at files reads their first lines, and the names of their folders.
+    pub(crate) fn without_closed_rows(&self, error: Error, name: &TableRef) -> Error {
+        let client = self.database.users().principal(self.client.unwrap_or(self.user.id));
+        let is_closed = client.is_none_or(|client| !self.may_read(&client, name));
+        let may_quote_a_row = matches!(name.origin, Origin::Files(_)) && error.kind.may_quote_a_row();
+        if is_closed && may_quote_a_row { error.without_hidden_value() } else { error }
     }
 
     /// For a change that lands outside the catalog, where no commit of ours can ask again.
@@ -241,7 +273,8 @@ impl Session {
             .may_read
             .iter()
             .filter(|((_, name), is_allowed)| !**is_allowed || context.tables.contains_key(name));
-        let names = read.map(|((_, name), _)| name).filter(|name| !name.schema.starts_with("pg_"));
+        let is_built_in = |name: &TableRef| name.origin == Origin::Cluster && name.schema.starts_with("pg_");
+        let names = read.map(|((_, name), _)| name).filter(|name| !is_built_in(name));
         actor.touched.lock().extend(names.map(Object::relation));
     }
 
@@ -279,6 +312,7 @@ impl Session {
         session.settings.take_time_zone_of(&self.settings);
         session.statement_began = Some(self.times().0);
         session.stores_rows = true;
+        session.client = Some(self.user.id);
         session.catalog = self.catalog.clone();
         session.catalog.empty_schema(TEMPORARY_SCHEMA)?;
         session.catalog.read_as(users.requester(&session.user).principal);

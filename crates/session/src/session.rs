@@ -8,7 +8,7 @@ use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction};
 use crossdock_coordinator::ExplainFormat;
 use crossdock_coordinator::{Allowance, QueryHandle, Seat};
 use crossdock_plan::TableRef;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, Result, UserId};
 use crossdock_sql::{StatementKind, UserChange, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::future::BoxFuture;
@@ -29,6 +29,8 @@ const INLINE_PARSE_BYTES: usize = 256;
 pub struct Session {
     pub(crate) database: Database,
     pub(crate) user: User,
+    /// In a session that works as a view's owner, the user who asked for that, and is told its errors.
+    pub(crate) client: Option<UserId>,
     pub(crate) settings: Settings,
     /// The catalog, with this session's temporary tables and the changes that it has not committed.
     pub(crate) catalog: Transaction,
@@ -94,6 +96,7 @@ impl Session {
             backend: database.backends().register(user.clone(), canceller.clone(), wanted_pid),
             database,
             user,
+            client: None,
             settings,
             block: None,
             moment: Moment::default(),

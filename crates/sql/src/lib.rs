@@ -34,7 +34,9 @@ pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, Righ
 pub use syntax::{
     Modifier, Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within,
 };
-pub use syntax::{Script, parse_name, split, with_numbered_parameters, with_secrets_masked};
+pub use syntax::{
+    Script, parse_name, split, with_numbered_parameters, with_secrets_masked, with_urls_masked,
+};
 pub use syntax::{default_placeholder, position_of_default, written_text};
 pub use typing::names::{data_type, second_digits, string_type};
 pub use typing::zone::in_zone;

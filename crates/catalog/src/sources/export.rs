@@ -46,14 +46,8 @@ impl Catalog {
         is_administrator: bool,
     ) -> Result<Export> {
         let destination = absolute_url(url)?;
-        let grant = self.connections().grant_for(&destination, is_administrator, true).ok_or_else(|| {
-            let error = ErrorKind::Forbidden
-                .with(format!("{destination} lies outside the locations that may be written to"));
-            error.with_hint("An administrator can add one with CREATE LOCATION ... WITH (writable = true).")
-        })?;
-        let access = Access::to(vec![grant]);
-        let storage = self.shared.files.storage.with_access(&access);
-        storage.check_access(&destination)?;
+        let storage = self.storage_for_export(&destination, is_administrator)?;
+        let access = storage.access().clone();
 
         let given = Given::check(options, OPTIONS)?;
         let is_one_file = format_of_name(&destination).is_some() && !url.ends_with('/');
@@ -92,6 +86,16 @@ impl Catalog {
         let target =
             WriteTarget { folder, files: TableFiles { access, format }, is_one_file, columns, partitioning };
         Ok(Export { destination, storage, target, staging })
+    }
+
+    fn storage_for_export(&self, destination: &str, is_administrator: bool) -> Result<Storage> {
+        let grant = self.connections().grant_for(destination, is_administrator, true).ok_or_else(|| {
+            let error = ErrorKind::Forbidden
+                .with(format!("{destination} lies outside the locations that may be written to"));
+            error.with_hint("An administrator can add one with CREATE LOCATION ... WITH (writable = true).")
+        })?;
+        let storage = self.shared.files.storage.with_access(&Access::to(vec![grant]));
+        storage.check_access(destination).map(|()| storage)
     }
 
     /// What an export that failed has left does not count, since it is about to be deleted.
@@ -164,7 +168,14 @@ impl Export {
     }
 
     /// `files` are the winners', in the order of the result. A folder gets a `_SUCCESS` file once it is complete.
-    pub async fn finish(self, files: Vec<WrittenFile>, transaction: &Transaction) -> Result<()> {
+    /// The location must still be open to the user, who by now may or may not be an administrator.
+    pub async fn finish(
+        self,
+        files: Vec<WrittenFile>,
+        transaction: &Transaction,
+        is_administrator: bool,
+    ) -> Result<()> {
+        transaction.catalog.storage_for_export(&self.destination, is_administrator)?;
         if self.target.is_one_file && files.len() != 1 {
             return Err(
                 ErrorKind::OutOfMemory.with("a task has too little memory to write these rows as one file")

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayData, MutableArrayData, RecordBatch, make_array};
 use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow_flight::{FlightData, SchemaAsIpc};
@@ -121,8 +121,34 @@ fn messages_of(
 
 fn convert(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let columns = batch.columns().iter().zip(schema.fields());
-    let columns = columns.map(|(column, field)| crossdock_expression::cast(column, field.data_type()));
-    batch_of(schema, columns.collect::<Result<_, _>>()?, batch.num_rows())
+    let columns = columns.map(|(column, field)| {
+        let column = crossdock_expression::cast(column, field.data_type())?;
+        // The exchange has already dropped what lay under the nulls of a plain column.
+        Ok(if field.data_type().is_nested() {
+            make_array(cleared_under_nulls(column.to_data())?)
+        } else {
+            column
+        })
+    });
+    batch_of(schema, columns.collect::<Result<_>>()?, batch.num_rows())
+}
+
+/// Arrow leaves any value under a null, such as an operand that a view meant to hide. The client is sent whole buffers.
+fn cleared_under_nulls(mut data: ArrayData) -> Result<ArrayData> {
+    if let Some(nulls) = data.nulls() {
+        let mut cleared = MutableArrayData::new(vec![&data], true, data.len());
+        for (start, end) in nulls.valid_slices() {
+            cleared.try_extend_nulls(start - cleared.len())?;
+            cleared.try_extend(0, start, end)?;
+        }
+        cleared.try_extend_nulls(data.len() - cleared.len())?;
+        data = cleared.freeze();
+    }
+    if data.child_data().is_empty() {
+        return Ok(data);
+    }
+    let children = data.child_data().iter().cloned().map(cleared_under_nulls).collect::<Result<_>>()?;
+    Ok(data.into_builder().child_data(children).build()?)
 }
 
 /// Not every client reads views, and a view would be sent with all of the buffers that it points into.

@@ -157,7 +157,7 @@ impl Entry {
     }
 
     pub fn of_object(mut self, object: impl ToString) -> Self {
-        self.event.objects.push(shortened(&object.to_string()));
+        self.event.objects.push(recorded(&object.to_string()));
         self
     }
 
@@ -167,7 +167,7 @@ impl Entry {
     }
 
     fn note_error(&mut self, error: &Error) {
-        self.event.error = Some(error.kind.with(shortened(&error.message)));
+        self.event.error = Some(error.kind.with(recorded(&error.message)));
     }
 }
 
@@ -175,7 +175,7 @@ impl Drop for Entry {
     fn drop(&mut self) {
         let mut event = self.event.clone();
         event.elapsed = event.started.elapsed().unwrap_or_default();
-        event.objects.extend(self.touched.lock().iter().map(|object| shortened(&object.to_string())));
+        event.objects.extend(self.touched.lock().iter().map(|object| recorded(&object.to_string())));
         // A statement that changes a table may run several queries. The last one stands for it.
         for status in
             self.details.queries.lock().iter().filter_map(|&id| self.audit.coordinator.query_status(id))
@@ -185,7 +185,7 @@ impl Drop for Entry {
             event.input_bytes += status.usage.input_bytes;
             event.result_rows = status.result_rows;
             if self.event.error.is_none() {
-                event.error = status.error.map(|error| error.kind.with(shortened(&error.message)));
+                event.error = status.error.map(|error| error.kind.with(recorded(&error.message)));
             }
         }
         self.audit.files.push(event);
@@ -198,6 +198,11 @@ impl Event {
             self.objects.iter().chain(&self.sql).chain(self.error.as_ref().map(|error| &error.message));
         size_of::<Self>() + self.user.len() + texts.map(String::len).sum::<usize>()
     }
+}
+
+/// An object's name or an error's message, either of which may repeat a URL that a client gave.
+fn recorded(text: &str) -> String {
+    shortened(&crossdock_sql::with_urls_masked(text))
 }
 
 fn shortened(text: &str) -> String {

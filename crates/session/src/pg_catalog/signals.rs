@@ -81,9 +81,10 @@ impl Signals {
             return rows;
         }
         self.describe(&mut rows.columns);
-        let (signals, backends, user) =
-            (self.0.clone(), session.database.backends().clone(), session.user.clone());
+        let (signals, database, user) = (self.0.clone(), session.database.clone(), session.user.clone());
         let send = move |batch: RecordBatch| {
+            // A client can put off asking for the rows until after it has been demoted.
+            let (user, backends) = (database.users().refresh(&user)?, database.backends());
             let mut columns = batch.columns().to_vec();
             for &(position, signal) in &signals {
                 let pids = columns[position].as_primitive::<Int64Type>().iter();

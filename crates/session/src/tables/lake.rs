@@ -126,7 +126,8 @@ impl Session {
         let written = run_for_files(handle, query, pinned).await?;
         let rows: u64 = written.iter().map(|file| file.rows).sum();
         self.require_again(Privilege::Create, &Object::own_catalog())?;
-        files.finish(written, &self.catalog).await?;
+        self.user = self.database.users().refresh(&self.user)?;
+        files.finish(written, &self.catalog, self.is_administrator()).await?;
         self.changed(format!("COPY {rows}"))
     }
 
@@ -176,6 +177,7 @@ impl Session {
                     }
                     _ => {
                         self.catalog.unpin(name);
+                        self.catalog.forget_rights_on(&table).await?;
                         "DROP TABLE".into()
                     }
                 }

@@ -70,6 +70,7 @@ impl Session {
         let [stored] = statements.map_err(|_| unsupported("a view that is not one query"))?;
         stored.catalog_query.iter().try_for_each(|query| query.signals.refuse())?;
         let (context, pinned, _rows_charge) = self.pin_tables(&stored, Vec::new(), Facts::default()).await?;
+        self.note_reads(&context);
         if context.tables.contains_key(name) && replaces {
             return Err(
                 ErrorKind::InvalidArgument.with(format!("view \"{}\" would depend on itself", name.name))

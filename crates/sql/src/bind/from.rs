@@ -237,7 +237,7 @@ impl Binder<'_> {
         {
             // The conditions of such a view may skip files. It then keeps out those of its own readers.
             if !self.view.as_ref().is_some_and(|reader| rights.fully_entitled_views.contains(reader)) {
-                self.tree.conceal_dropped_rows(&mut result.output.node);
+                self.tree.conceal_hidden_values(&mut result.output.node);
             }
             result.output.node = result.output.node.behind_barrier();
             self.tree.columns.guard_since(earlier_columns);

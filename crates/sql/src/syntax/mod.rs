@@ -34,7 +34,7 @@ pub use lake::{ConnectionChange, ConnectionStatement, Export};
 pub use lexer::{Script, parse_name, split, with_numbered_parameters};
 pub use modifiers::Modifier;
 pub use rights::{ObjectKind, RightsChange};
-pub use secrets::with_secrets_masked;
+pub use secrets::{with_secrets_masked, with_urls_masked};
 pub use users::UserChange;
 
 const MAX_TEXT_BYTES: usize = 4 << 20;

@@ -54,6 +54,14 @@ pub fn with_secrets_masked(text: &str) -> Option<String> {
     (!secrets.is_empty()).then(|| masked(text, secrets))
 }
 
+/// The same for text that is not SQL, such as a file's name or an error's message, if it has a URL.
+pub fn with_urls_masked(text: &str) -> String {
+    match text.contains("://") {
+        true => masked(text, secrets_in_string(&text.to_ascii_lowercase()).collect()),
+        false => text.to_owned(),
+    }
+}
+
 fn names_a_secret(name: &str) -> bool {
     ENDINGS.iter().any(|ending| name.ends_with(ending))
 }

@@ -6,35 +6,35 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use crossdock_plan::FileFormat;
+use crossdock_plan::{AggregateCall, Origin};
 
 use super::safety::cannot_fail;
 use super::{Node, Operator, Source, Tree};
 
 impl Tree {
-    /// Puts opaque barriers into a view's query, as low as they can go. So the reader's conditions are still tried
-    /// before the columns that the view computes.
-    pub fn conceal_dropped_rows(&mut self, view: &mut Node) {
-        let mut concealed = HashSet::new();
-        self.conceal(view, &mut concealed);
-        for id in concealed {
+    /// Keeps the values that a view does not show from shaping its reader's plan.
+    pub fn conceal_hidden_values(&mut self, view: &mut Node) {
+        let (_, definitions) = self.all_below([&*view]);
+        for id in definitions {
             self.shared[id].output.node.for_each_operator(&mut forget_bounds);
         }
+        view.for_each_operator(&mut forget_bounds);
+        self.conceal_dropped_rows(view);
     }
 
-    fn conceal(&self, node: &mut Node, concealed: &mut HashSet<usize>) {
+    /// Puts opaque barriers as low as they can go. So the reader's conditions are still tried before the columns that
+    /// the view computes.
+    fn conceal_dropped_rows(&self, node: &mut Node) {
         if matches!(node.operator, Operator::Barrier { is_opaque: true }) {
             return;
         }
         if !node.inputs.is_empty() && shows_every_row(&node.operator) {
-            return node.inputs.iter_mut().for_each(|input| self.conceal(input, concealed));
+            return node.inputs.iter_mut().for_each(|input| self.conceal_dropped_rows(input));
         }
-        let (below, definitions) = self.all_below([&*node]);
+        let (below, _) = self.all_below([&*node]);
         let reads_a_table =
             |node: &&Node| matches!(node.operator, Operator::Read { source: Source::Table(_), .. });
         if below.iter().any(reads_a_table) && !below.iter().all(|node| shows_every_row(&node.operator)) {
-            concealed.extend(definitions);
-            node.for_each_operator(&mut forget_bounds);
             *node = node.take().under(Operator::Barrier { is_opaque: true });
         }
     }
@@ -45,9 +45,14 @@ impl Tree {
         let (below, _) =
             self.all_below(nodes.filter(|node| matches!(node.operator, Operator::Barrier { .. })));
         below.iter().any(|node| match &node.operator {
-            // A line of text may not parse.
+            // A line of text may not parse, and the name of a damaged file may hold a column's value.
             Operator::Read { source: Source::Table(table), .. } => {
-                matches!(table.files.format, FileFormat::Text(_))
+                matches!(table.name.origin, Origin::Files(_))
+            }
+            Operator::Aggregate { calls, .. }
+                if calls.iter().any(|(_, call)| has_computed_fraction(call)) =>
+            {
+                true
             }
             operator => !operator.expressions().into_iter().all(cannot_fail),
         })
@@ -91,7 +96,14 @@ fn shows_every_row(operator: &Operator) -> bool {
     }
 }
 
-/// Estimates choose the order of joins, which a reader can observe. So they must not go by hidden values either.
+/// The error for a percentile's fraction that is out of range quotes it.
+fn has_computed_fraction(call: &AggregateCall) -> bool {
+    call.function.contains("percentile")
+        && call.arguments.iter().skip(1).any(|argument| argument.as_literal().is_none())
+}
+
+/// Estimates choose the order of joins, which shows in the order of the result's rows. A column's bounds cover the rows
+/// that a view drops, and the values that it masks.
 fn forget_bounds(operator: &mut Operator) {
     if let Operator::Read { source: Source::Table(table), .. } = operator {
         for column in &mut Arc::make_mut(&mut Arc::make_mut(table).statistics).columns {
