@@ -480,6 +480,50 @@ def test_repeatable_read_holds_for_an_attached_table_and_shows_its_own_inserts(l
             connection.execute("SELECT * FROM lake.sales.t FOR UPDATE")
 
 
+def test_repeatable_read_sees_attached_tables_as_they_were_at_the_first_statement(lake):
+    for name in "appended", "written", "expired", "again":
+        lake.make([1], f"sales.{name}")
+    lake.theirs.create_table("sales.empty", pa.schema([("n", pa.int64())]))
+    with lake.cluster.connect() as connection:
+        numbers = lambda name: [n for n, in connection.execute(f"SELECT n FROM lake.sales.{name} ORDER BY n")]
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        connection.execute("INSERT INTO lake.sales.written VALUES (0)")
+        for name in "appended", "written", "expired", "empty":
+            lake.append([2], f"sales.{name}")
+        lake.append([3], "sales.appended")
+        expire_all_but_the_newest(lake, "sales.expired")
+        lake.theirs.drop_table("sales.again")
+        lake.make([2], "sales.again")
+        assert [numbers("appended"), numbers("written"), numbers("empty")] == [[1], [0, 1], []]
+        connection.execute("SAVEPOINT s")
+        for name in "expired", "again":
+            with pytest.raises(psycopg.errors.SerializationFailure):
+                numbers(name)
+            connection.execute("ROLLBACK TO s")
+        connection.execute("COMMIT")
+        assert numbers("appended") == [1, 2, 3]
+
+
+def test_a_writers_clock_that_is_ahead_does_not_hide_its_commit_from_repeatable_read(lake):
+    lake.make([1])
+    lake.append([2])
+    time.sleep(1.5)  # The store dates its files in whole seconds.
+
+    def date_the_last_commit_now(request):
+        status, _, body = request.forward()
+        answer = json.loads(body)
+        answer["metadata"]["last-updated-ms"] = answer["metadata"]["snapshot-log"][-1]["timestamp-ms"] = int(time.time() * 1000)
+        return status, {}, json.dumps(answer).encode()
+
+    lake.catalog.always(lambda request: request.path.endswith("/tables/t"), date_the_last_commit_now)
+    with lake.cluster.connect() as connection:
+        assert connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ").execute("SELECT sum(n) FROM lake.sales.t").fetchall() == [(3,)]
+        connection.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        time.sleep(0.01)
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("SELECT n FROM lake.sales.t")
+
+
 def nested_table(lake):
     lake.theirs.create_namespace(("sales", "eu"))
     lake.make([1], ("sales", "eu", "t"))

@@ -104,7 +104,7 @@ def test_repeatable_read_lists_a_folder_once_and_shows_its_own_exports(place):
         place.put("events/b.csv", b"n\n2\n")
         assert connection.execute(count).fetchall() == [(1,)]
         connection.execute(f"COPY (SELECT 3 AS n) TO '{place.url}/events' (FORMAT csv, HEADER, APPEND)")
-        assert connection.execute(count).fetchall() == [(3,)]
+        assert connection.execute(f"SELECT n FROM '{place.url}/events' ORDER BY n").fetchall() == [(1,), (3,)]
 
 
 def test_two_services_with_the_same_bucket_key_and_etag_do_not_share_a_cache(place, seaweedfs):

@@ -79,6 +79,15 @@ def test_a_file_outside_the_sample_may_not_contradict_a_folder_that_filters_beli
             lake.query(f"SELECT day FROM '{tmp_path}/in' WHERE {condition}")
 
 
+def test_a_filter_finds_a_file_outside_the_sample_that_has_values_in_the_folder_for_null(lake, tmp_path):
+    for number in range(100, 300):
+        folder, own = ("__HIVE_DEFAULT_PARTITION__", {"day": [7]}) if number == 101 else (number, {})
+        file = write(tmp_path / f"in/{'az'[number > 101]}/day={folder}/a.parquet", {"v": [number]} | own)
+        os.utime(file, (1_700_000_000 + number,) * 2)
+    for condition in "v = 101", "day = 7":
+        assert lake.query(f"SELECT v, day FROM '{tmp_path}/in' WHERE {condition}") == [(101, 7)]
+
+
 def test_a_time_in_a_folders_name_is_in_the_sessions_time_zone(lake, tmp_path):
     write(tmp_path / "in/at=2024-01-01 10%3A00/a.csv", "own\n2024-01-01 10:00\n")
     query = f"SELECT at = own FROM read_csv('{tmp_path}/in', columns => 'own timestamptz, at timestamptz') WHERE at = '2024-01-01 10:00'"
@@ -242,3 +251,44 @@ def test_nanoseconds_are_dropped_only_from_a_column_whose_type_is_declared(lake,
     assert answer(lake, f"SELECT fine FROM '{file}'") == answer(lake, f"SELECT nested.at FROM '{file}'") == REFUSED
     for query in f"SELECT max(whole)::text FROM '{file}'", f"SELECT max(fine)::text FROM read_parquet('{file}', columns => 'fine timestamp')":
         assert lake.value(query) == "1970-01-01 00:00:00.000001"
+
+
+@pytest.mark.parametrize("ending", ["csv", "parquet"])
+def test_files_that_spell_a_name_in_different_cases_give_one_column(lake, tmp_path, ending):
+    def put(name, row):
+        text = ",".join(row) + "\n" + ",".join(map(str, row.values()))
+        write(tmp_path / f"in/{name}.{ending}", text if ending == "csv" else pa.Table.from_pylist([row]))
+
+    put("a", {"id": 1, "amount": 10, "p": 1, "P": 2})
+    put("b", {"ID": 2, "Amount": 20, "P": 3})
+    assert lake.query(f"SELECT * FROM '{tmp_path}/in' ORDER BY 1") == [(1, 10, 1, 2), (2, 20, None, 3)]
+
+
+@pytest.mark.parametrize("text", ["\na;b\n1,5;2\n", "a;b\r1,5;2\r,,,,;\r", '"a\n";b\n1,5;2\n'], ids=["empty line", "returns", "break"])
+def test_the_delimiter_is_that_of_the_first_record(lake, table, tmp_path, text):
+    lake.load(table, file := write(tmp_path / "a.csv", text))
+    for source in table, f"'{file}'":
+        assert lake.query(f"SELECT * FROM {source} WHERE b = 2") == [("1,5", 2)]
+
+
+@pytest.mark.parametrize("name, options", [
+    ("a.csv", "APPEND"), ("a.csv", "DELIMITER '\"'"), ("a.csv", "NULL 'a,b'"), ("a.csv", "QUOTE ''"), ("folder", "PARTITION_BY (s)"),
+])
+def test_an_export_that_would_lose_rows_or_could_not_be_read_back_is_refused(lake, tmp_path, name, options):
+    file = write(tmp_path / "a.csv", "n\n1\n")
+    assert answer(lake, f"COPY (SELECT 2 AS n, {{'a': 1}} AS s) TO '{tmp_path}/{name}' ({options})") == REFUSED
+    assert list(tmp_path.iterdir()) == [file] and file.read_text() == "n\n1\n"
+
+
+def test_repeatable_read_sees_a_folder_as_it_was_at_the_first_statement_or_fails(lake, tmp_path):
+    for folder in "exported", "changed":
+        write(tmp_path / folder / "a.parquet", {"n": [1]})
+    with lake.connect() as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        lake.query(f"COPY (SELECT 2 AS n) TO '{tmp_path}/exported' (APPEND)")
+        connection.execute(f"COPY (SELECT 3 AS n) TO '{tmp_path}/exported' (APPEND)")
+        write(tmp_path / "changed/a.parquet", {"n": [2]})
+        assert connection.execute(f"SELECT n FROM '{tmp_path}/exported' ORDER BY n").fetchall() == [(1,), (3,)]
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute(f"SELECT n FROM '{tmp_path}/changed'")
+        connection.close()

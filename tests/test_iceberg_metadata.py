@@ -10,12 +10,14 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from lake.files import append_unchecked
 from lake.metadata import check_kept, state_of
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.manifest import DataFile, DataFileContent, ManifestFile, write_manifest_list
 from pyiceberg.partitioning import PartitionSpec
 from pyiceberg.schema import Schema
 from pyiceberg.table.sorting import SortField, SortOrder
+from pyiceberg.table.update import AddSchemaUpdate, RemoveSnapshotRefUpdate, SetCurrentSchemaUpdate
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import IntegerType, NestedField
@@ -242,3 +244,21 @@ def test_a_registered_table_is_not_read_from_the_cache_of_one_that_was_dropped(c
         for _ in range(4):
             assert cluster.query(f"SELECT id FROM {t}") == [(value,)]
         cluster.query(f"DROP TABLE {t}")
+
+
+def test_a_version_from_before_a_table_was_replaced_is_pruned_by_its_own_types(cluster, t):
+    cluster.query(f"CREATE TABLE {t} PARTITION BY (k) AS SELECT 'abcd' AS k")
+    catalog = catalog_of(cluster)
+    schema = Schema(NestedField(1, "k", IntegerType()), schema_id=1)
+    updates = (AddSchemaUpdate(schema=schema), SetCurrentSchemaUpdate(schema_id=-1), RemoveSnapshotRefUpdate(ref_name="main"))
+    catalog.commit_table(catalog.load_table(f"public.{t}"), (), updates)
+    assert cluster.query(f"SELECT k FROM {t} FOR VERSION AS OF 1 WHERE k = 'abcd'") == [("abcd",)]
+
+
+def test_a_name_that_another_tool_adds_to_the_mapping_finds_its_column(cluster, t, tmp_path):
+    pq.write_table(pa.table({"n": [1]}), tmp_path / "a.parquet")
+    cluster.load(t, tmp_path)
+    with catalog_of(cluster).load_table(f"public.{t}").transaction() as transaction:
+        transaction.set_properties({"schema.name-mapping.default": json.dumps([{"field-id": 1, "names": ["n", "number"]}])})
+    append_unchecked(cluster, t, {"number": [2]})
+    assert cluster.query(f"SELECT n FROM {t} ORDER BY n") == [(1,), (2,)]

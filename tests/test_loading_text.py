@@ -69,3 +69,22 @@ def test_headers_and_encodings_of_other_programs_need_no_options(cluster, tmp_pa
     with zipfile.ZipFile(tmp_path / "saved.zip", "w") as archive:
         archive.writestr("a.csv", "a\n1\n")
     assert "it is a ZIP archive" in load(cluster, "saved", tmp_path / "saved.zip").stderr
+
+
+def test_a_tsv_file_is_cut_at_tabs_though_its_header_has_more_commas(cluster, tmp_path):
+    (tmp_path / "a.tsv").write_text("last, first, title\tage\nDoe, Jane, Dr\t40\n")
+    cluster.load("tabbed_names", tmp_path)
+    assert cluster.query("SELECT * FROM tabbed_names") == [("Doe, Jane, Dr", 40)]
+
+
+def test_a_name_that_is_made_up_for_one_field_is_not_that_of_another(cluster, tmp_path):
+    (tmp_path / "a.csv").write_text(",a,a,a_3,column1\n1,2,3,4,5\n")
+    cluster.load("made_up_names", tmp_path)
+    assert cluster.query("SELECT a, a_3, column1 FROM made_up_names") == [(2, 4, 5)]
+
+
+def test_an_object_that_lacks_a_key_takes_it_from_its_folder(cluster, tmp_path):
+    (tmp_path / "k=1").mkdir()
+    (tmp_path / "k=1/a.json").write_text('{"id": 1}\n{"id": 2, "k": 5}\n{"id": 3}\n{"id": 4, "k": null}\n')
+    cluster.load("keys_from_folders", tmp_path)
+    assert cluster.query("SELECT k FROM keys_from_folders ORDER BY id") == [(1,), (5,), (1,), (None,)]

@@ -1,4 +1,7 @@
 """Known issues of other parties' catalogs and buckets."""
+from contextlib import suppress
+
+import psycopg
 import pytest
 from harness import wait_until
 from lake.parties import admits_doubt, error_of
@@ -7,13 +10,14 @@ from test_attached_faults import lake, wait_for_cleaning  # noqa: F401
 from test_exports import EXPORT, is_copy_to, place  # noqa: F401
 
 
-@pytest.mark.xfail(strict=True, reason="REPEATABLE READ pins an attached table when it first reads it, not at its first statement")
-def test_repeatable_read_sees_an_attached_table_as_it_was_at_the_first_statement(lake):
-    lake.make([1])
-    with lake.cluster.connect() as connection:
+@pytest.mark.xfail(strict=True, reason="REPEATABLE READ cannot tell that a file was deleted before it first listed the folder")
+def test_repeatable_read_notices_a_file_that_was_deleted_after_the_first_statement(place):
+    for name in "ab":
+        place.put(f"events/{name}.csv", b"n\n1\n")
+    with place.cluster.connect() as connection, suppress(psycopg.errors.SerializationFailure):
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-        lake.append([2])
-        assert connection.execute("SELECT n FROM lake.sales.t").fetchall() == [(1,)]
+        place.client.delete_object(Bucket=place.bucket, Key="events/b.csv")
+        assert connection.execute(f"SELECT count(*) FROM '{place.url}/events'").fetchall() == [(2,)]
 
 
 @pytest.mark.xfail(strict=True, reason="a commit to another catalog that stays in doubt leaves its files, even if it did not land")

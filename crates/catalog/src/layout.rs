@@ -306,8 +306,8 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
 }
 
 /// For each field that an equality delete may compare, a column that reads it and nothing else. That includes
-/// the fields that have been dropped, and those inside structs.
-pub(crate) fn key_columns(metadata: &TableMetadata) -> Result<HashMap<i32, TableColumn>> {
+/// the fields that have been dropped, and those inside structs. `read` is the schema that the rows are read in.
+pub(crate) fn key_columns(metadata: &TableMetadata, read: &Schema) -> Result<HashMap<i32, TableColumn>> {
     fn leaves(column: TableColumn) -> Vec<(i32, TableColumn)> {
         let DataType::Struct(members) = &column.data_type else { return vec![(column.field_id, column)] };
         let mut found = Vec::new();
@@ -324,7 +324,7 @@ pub(crate) fn key_columns(metadata: &TableMetadata) -> Result<HashMap<i32, Table
     let mapped: Option<Vec<_>> = mapping.as_ref().map(|mapping| mapping.fields().iter().collect());
     // Later schemas have the wider types, and so replace what earlier ones say.
     let mut schemas: Vec<_> = metadata.schemas_iter().collect();
-    schemas.sort_by_key(|schema| (schema.schema_id() == metadata.current_schema_id(), schema.schema_id()));
+    schemas.sort_by_key(|schema| (schema.schema_id() == read.schema_id(), schema.schema_id()));
     let fields = schemas.iter().flat_map(|schema| schema.as_struct().fields());
     Ok(fields.filter_map(|field| column_of(field, mapped.as_deref()).ok()).flat_map(leaves).collect())
 }
@@ -405,7 +405,8 @@ pub(crate) fn name_mapping(metadata: &TableMetadata) -> Result<Option<NameMappin
         .map_err(|error| ErrorKind::Corrupt.with(format!("its name mapping is damaged: {error}")))
 }
 
-/// Adds the current columns' names to `known`, and makes that the table's name mapping.
+/// Adds to `known` the current columns' names, and any that another client has put into the mapping of `metadata`. The
+/// result is the table's name mapping.
 ///
 /// Files without ids know a column by whatever name it had when they were added. So a name stays
 /// with its column for good: given to another, it would hand that one the old column's values.
@@ -413,28 +414,38 @@ pub(crate) fn with_name_mapping(
     metadata: TableMetadata,
     known: Option<NameMapping>,
 ) -> Result<TableMetadata> {
-    let known = known.map_or_else(Vec::new, |known| known.fields().to_vec());
-    let mapped = with_names(known, metadata.current_schema().as_struct().fields().iter().collect())?;
+    let given = name_mapping(&metadata)?;
+    let current: Vec<_> = metadata.current_schema().as_struct().fields().iter().map(mapped_by_name).collect();
+    let added = given.iter().flat_map(NameMapping::fields).chain(&current);
+    let mapped = with_names(known.map_or_else(Vec::new, |known| known.fields().to_vec()), added.collect())?;
     let property = (NAME_MAPPING.to_owned(), serde_json::json!(NameMapping::new(mapped)).to_string());
     built(changing(metadata, None)?.set_properties(HashMap::from([property])))
 }
 
-fn with_names(mut mapped: Vec<MappedField>, fields: Vec<&NestedFieldRef>) -> Result<Vec<MappedField>> {
-    for field in fields {
-        let is_own = |mapped: &MappedField| mapped.field_id() == Some(field.id);
-        if mapped.iter().any(|mapped| !is_own(mapped) && mapped.names().contains(&field.name)) {
-            return Err(name_is_taken(&field.name));
-        }
+fn mapped_by_name(field: &NestedFieldRef) -> MappedField {
+    let members = children_of(field).into_iter().map(mapped_by_name).collect();
+    MappedField::new(Some(field.id), vec![field.name.clone()], members)
+}
+
+fn with_names(mut mapped: Vec<MappedField>, added: Vec<&MappedField>) -> Result<Vec<MappedField>> {
+    for field in added.into_iter().filter(|field| field.field_id().is_some()) {
+        let is_own = |mapped: &MappedField| mapped.field_id() == field.field_id();
         let index = mapped.iter().position(is_own).unwrap_or(mapped.len());
         if index == mapped.len() {
-            mapped.push(MappedField::new(Some(field.id), Vec::new(), Vec::new()));
+            mapped.push(MappedField::new(field.field_id(), Vec::new(), Vec::new()));
         }
         let mut names = mapped[index].names().to_vec();
-        if !names.contains(&field.name) {
-            names.push(field.name.clone());
+        for name in field.names() {
+            if mapped.iter().any(|mapped| !is_own(mapped) && mapped.names().contains(name)) {
+                return Err(name_is_taken(name));
+            }
+            if !names.contains(name) {
+                names.push(name.clone());
+            }
         }
         let members = mapped[index].fields().iter().map(|member| MappedField::clone(member)).collect();
-        mapped[index] = MappedField::new(Some(field.id), names, with_names(members, children_of(field))?);
+        let members = with_names(members, field.fields().iter().map(AsRef::as_ref).collect())?;
+        mapped[index] = MappedField::new(field.field_id(), names, members);
     }
     Ok(mapped)
 }

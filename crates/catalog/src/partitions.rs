@@ -10,7 +10,7 @@ use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_datafile::transform;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Scan, Transform};
 use datafusion_common::ScalarValue;
-use iceberg::spec::{ManifestFile, TableMetadata};
+use iceberg::spec::{ManifestFile, Schema, TableMetadata};
 
 use crate::layout::from_iceberg_transform;
 use crate::manifest::partition_type;
@@ -26,12 +26,17 @@ pub(crate) struct PartitionBounds {
 }
 
 /// What a manifest list says of the partitions in each manifest. A field has no bounds in a manifest of another spec.
-pub(crate) fn of_manifests(manifests: &[ManifestFile], metadata: &TableMetadata) -> Vec<PartitionBounds> {
+/// `schema` is the one that is read. A table that has been replaced may give its fields other types now.
+pub(crate) fn of_manifests(
+    manifests: &[ManifestFile],
+    metadata: &TableMetadata,
+    schema: &Schema,
+) -> Vec<PartitionBounds> {
     let fields = metadata
         .partition_specs_iter()
         .flat_map(|spec| spec.fields().iter().enumerate().map(move |field| (spec, field)));
     let bounded = fields.filter_map(|(spec, (index, field))| {
-        let data_type = from_iceberg(&partition_type(field, metadata.current_schema())?).ok()?;
+        let data_type = from_iceberg(&partition_type(field, schema)?).ok()?;
         let transform = from_iceberg_transform(field.transform)?;
         // A summary does not say how wide the column was then, and so not where truncation wrapped around.
         if matches!(transform, Transform::Truncate(_)) && data_type.is_integer() {

@@ -75,7 +75,16 @@ pub(crate) struct ListedManifest {
 impl Version {
     pub async fn load(files: &Files, metadata: &TableMetadata, as_of: Option<&AsOf>) -> Result<Self> {
         let (snapshot, schema) = snapshot_and_schema(metadata, as_of)?;
-        let layout = Self::without_rows(metadata, &schema)?;
+        Self::of_snapshot(files, metadata, snapshot, &schema).await
+    }
+
+    pub async fn of_snapshot(
+        files: &Files,
+        metadata: &TableMetadata,
+        snapshot: Option<&SnapshotRef>,
+        schema: &SchemaRef,
+    ) -> Result<Self> {
+        let layout = Self::without_rows(metadata, schema)?;
         let columns = &layout.columns;
         let mut manifests = match snapshot {
             Some(snapshot) => files.manifest_list(snapshot).await?,
@@ -95,7 +104,7 @@ impl Version {
         let statistics = statistics_of(&outlines, columns);
 
         let newest_delete = deletes.iter().map(|manifest| manifest.sequence_number).max();
-        let mut data_list = ManifestList { bounds, ..ManifestList::of(&data, metadata) };
+        let mut data_list = ManifestList { bounds, ..ManifestList::of(&data, metadata, schema) };
         for ((listed, manifest), outline) in data_list.manifests.iter_mut().zip(&data).zip(&outlines) {
             listed.check_count(outline.files)?;
             if newest_delete.is_none_or(|newest| newest < manifest.min_sequence_number) {
@@ -105,8 +114,8 @@ impl Version {
         Ok(Self {
             snapshot_id: snapshot.map(|snapshot| snapshot.snapshot_id()),
             data: data_list,
-            deletes: ManifestList::of(&deletes, metadata),
-            key_columns: if deletes.is_empty() { HashMap::new() } else { key_columns(metadata)? },
+            deletes: ManifestList::of(&deletes, metadata, schema),
+            key_columns: if deletes.is_empty() { HashMap::new() } else { key_columns(metadata, schema)? },
             statistics,
             ..layout
         })
@@ -161,11 +170,11 @@ impl Version {
 }
 
 impl ManifestList {
-    fn of(manifests: &[ManifestFile], metadata: &TableMetadata) -> Self {
+    fn of(manifests: &[ManifestFile], metadata: &TableMetadata, schema: &SchemaRef) -> Self {
         Self {
             manifests: manifests.iter().map(ListedManifest::of).collect(),
             bounds: HashMap::new(),
-            partitions: partitions::of_manifests(manifests, metadata),
+            partitions: partitions::of_manifests(manifests, metadata, schema),
         }
     }
 

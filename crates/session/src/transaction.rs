@@ -149,7 +149,9 @@ impl Session {
 
     /// A statement reads all its tables in one snapshot, so it never sees half of a transaction.
     pub(crate) fn take_snapshot(&mut self) -> Result<()> {
-        if !(self.is_in_repeatable_block() && self.catalog.has_snapshot()) {
+        if self.is_in_repeatable_block() && self.catalog.has_snapshot() {
+            self.catalog.reuse_snapshot();
+        } else {
             self.catalog.take_snapshot();
         }
         if let Some(block) = &mut self.block {

@@ -6,8 +6,11 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use crossdock_datafile::WrittenFile;
-use crossdock_plan::{FileFormat, PartitionKey, TableColumn, TableFiles, Transform, WriteTarget};
+use crossdock_plan::{
+    CsvDialect, FileFormat, PartitionKey, TableColumn, TableFiles, Transform, WriteTarget, type_name,
+};
 use crossdock_protocol::{Access, ErrorKind, Result};
 use crossdock_storage::{ListedFile, Storage};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -54,12 +57,19 @@ impl Catalog {
         let mut format = given.format(format_of_name(&destination).unwrap_or("parquet"), &destination)?;
         if let FileFormat::Text(text) = &mut format {
             text.codec = Some(text.codec_of(&destination));
+            text.csv.iter().try_for_each(check_unambiguous)?;
         }
         let partitioning = partition_keys(given.text("partition_by"), &columns)?;
         if !partitioning.is_empty() && (is_one_file || format != FileFormat::Parquet) {
             return Err(ErrorKind::Unsupported.with("partition_by needs a folder, and the Parquet format"));
         }
-        let needs_empty_folder = !is_one_file && !given.flag("append", false)?;
+        let appends = given.flag("append", false)?;
+        if appends && is_one_file {
+            return Err(
+                ErrorKind::Unsupported.with("append needs a folder, since a file can only be replaced")
+            );
+        }
+        let needs_empty_folder = !is_one_file && !appends;
 
         let mut staging = Staging::new(&self.shared);
         staging.storage = Some(storage.clone());
@@ -103,7 +113,7 @@ impl Catalog {
         let exports = Exports::now(self);
         let mut files = storage.list_files(folder, MAX_LISTED).await?;
         let is_cut_short = files.len() == MAX_LISTED;
-        exports.leave_out_unfinished(&mut files);
+        files.retain(|file| !exports.is_unfinished(file));
         // Consoles make a folder as an empty object of its name.
         let is_visible = |file: &ListedFile| {
             let mut names = file.id.url.get(folder.len()..).unwrap_or_default().rsplit('/').enumerate();
@@ -125,17 +135,19 @@ pub(super) struct Exports<'a> {
 
 impl<'a> Exports<'a> {
     pub fn now(catalog: &'a Catalog) -> Self {
-        Self { catalog, before: catalog.shared.ledger.root() }
+        Self::as_of(catalog, catalog.shared.ledger.root())
+    }
+
+    pub fn as_of(catalog: &'a Catalog, before: Arc<Root>) -> Self {
+        Self { catalog, before }
     }
 
     /// Of an export that was not complete when the listing began, the listing may have found only a part.
-    pub fn leave_out_unfinished(&self, files: &mut Vec<ListedFile>) {
-        let after = self.catalog.shared.ledger.root();
-        let was_unfinished = |id| match self.before.leftovers.get(&id) {
+    pub fn is_unfinished(&self, file: &ListedFile) -> bool {
+        author_of(&file.id.url).is_some_and(|id| match self.before.leftovers.get(&id) {
             Some(record) => record.destination.is_some(),
-            None => after.leftovers.contains_key(&id),
-        };
-        files.retain(|file| !author_of(&file.id.url).is_some_and(was_unfinished));
+            None => self.catalog.shared.ledger.root().leftovers.contains_key(&id),
+        })
     }
 }
 
@@ -151,12 +163,33 @@ pub(super) async fn mark_success(storage: &Storage, folder: &str) -> Result<()> 
     store.put(path, Default::default()).await
 }
 
+/// Refuses a dialect in which some rows would be read back as others.
+fn check_unambiguous(dialect: &CsvDialect) -> Result<()> {
+    let refused = |reason: &str| Err(ErrorKind::InvalidArgument.with(reason));
+    let Some(quote) = dialect.quote else { return refused("an export needs a quote character") };
+    if quote == dialect.delimiter {
+        return refused("the delimiter and the quote must be different");
+    }
+    if dialect.null.bytes().any(|byte| [dialect.delimiter, quote, b'\n', b'\r'].contains(&byte)) {
+        return refused("the text for null must not hold the delimiter, the quote or a line break");
+    }
+    Ok(())
+}
+
 fn partition_keys(names: Option<&str>, columns: &[TableColumn]) -> Result<Vec<PartitionKey>> {
     let keys = names.into_iter().flat_map(|names| names.split(',')).map(|name| {
         let column = columns.iter().position(|column| column.name == name.trim());
         let column = column.ok_or_else(|| {
             ErrorKind::UndefinedColumn.with(format!("column \"{}\" does not exist", name.trim()))
         })?;
+        if columns[column].children.iter().any(|part| part.data_type.is_nested())
+            || matches!(columns[column].data_type, DataType::Struct(_) | DataType::Map(..))
+        {
+            let kind = type_name(&columns[column].data_type);
+            return Err(
+                ErrorKind::Unsupported.with(format!("a folder's name cannot hold a value of type {kind}"))
+            );
+        }
         Ok(PartitionKey { column, transform: Transform::Identity })
     });
     keys.collect()
@@ -184,7 +217,7 @@ impl Export {
         let names = files.iter().enumerate().map(|(number, file)| self.name_of(number, file));
         let names = names.collect::<Result<Vec<_>>>()?;
         transaction.catalog.confirm_epoch().await?;
-        transaction.unpin_folders_around(&self.destination);
+        transaction.note_export(&self.destination, &names);
         let copies: Vec<_> =
             files.iter().zip(&names).map(|(file, name)| self.storage.copy_file(&file.url, name)).collect();
         let copied = stream::iter(copies).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await;

@@ -1,27 +1,67 @@
 //! What one snapshot has read outside the cluster.
 //!
 //! The root cannot say what an attached table or a folder was when the snapshot was taken. So each is
-//! remembered as it was first read, and is the same for as long as the snapshot lasts.
+//! remembered as it was first read, and is the same for as long as the snapshot lasts. If that first read comes in
+//! a later statement, the dates of commits and of files tell what has changed since. See [`Past`].
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{AsOf, Origin, TableRef};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use parking_lot::Mutex;
 
 use super::connections::Connections;
 use super::folder::Folder;
+use crate::history::now_ms;
 use crate::manifest::{File, Manifest};
 use crate::names::changed_meanwhile;
+use crate::root::Root;
 use crate::{AttachedAppend, Table, Transaction};
 
 /// Each may hold the listing of a folder.
 const MAX_PINS: usize = 2000;
 
-#[derive(Default)]
-pub(crate) struct Pins(Mutex<HashMap<TableRef, Pin>>);
+pub(crate) struct Pins {
+    tables: Mutex<HashMap<TableRef, Pin>>,
+    /// When the snapshot was taken.
+    moment_ms: i64,
+    /// Whether the statement that took it has ended.
+    is_reused: AtomicBool,
+    /// The URLs of the files that the transaction itself has exported.
+    own_files: Mutex<Arc<HashSet<String>>>,
+}
+
+/// A snapshot that an earlier statement took.
+pub(super) struct Past {
+    pub moment_ms: i64,
+    pub root: Arc<Root>,
+    pub own_files: Arc<HashSet<String>>,
+    /// The files of the folder that is being pinned, if the snapshot has listed it before.
+    pub listed: Option<Vec<FileId>>,
+}
+
+impl Pins {
+    pub fn new() -> Self {
+        Self {
+            tables: Mutex::default(),
+            moment_ms: now_ms(),
+            is_reused: false.into(),
+            own_files: Mutex::default(),
+        }
+    }
+}
+
+/// For what has changed since the snapshot was taken, and cannot be read as it was then.
+pub(super) fn changed_since_snapshot(what: impl std::fmt::Display) -> Error {
+    let message =
+        format!("could not serialize access: {what} has changed since the transaction's first query");
+    ErrorKind::Conflict
+        .with(message)
+        .with_hint("Run the transaction again, and read this in its first query.")
+}
 
 #[derive(Clone)]
 enum Pin {
@@ -35,9 +75,38 @@ enum Pin {
     Written(i64),
     /// Its insert came after another writer's commit. No version has its own rows and lacks the other's.
     Overtaken,
+    /// A folder as it was read, before the transaction exported files that may belong to it.
+    Exported(Arc<Table>),
 }
 
 impl Transaction {
+    /// Call it before each further statement that reads in the same snapshot.
+    pub fn reuse_snapshot(&self) {
+        self.pins.iter().for_each(|pins| pins.is_reused.store(true, Relaxed));
+    }
+
+    /// The pins, unless this is the statement that took the snapshot.
+    fn reused_pins(&self) -> Option<&Pins> {
+        self.pins.as_deref().filter(|pins| pins.is_reused.load(Relaxed))
+    }
+
+    fn past_of_folder(&self, name: &TableRef) -> Option<Past> {
+        let pins = self.reused_pins()?;
+        let id_of = |file: &File| {
+            Some(FileId { url: file.url.clone(), bytes: file.bytes, version: file.version.clone()? })
+        };
+        let listed = match pins.tables.lock().get(name) {
+            Some(Pin::Exported(table)) => Some(listed_files(table).filter_map(id_of).collect()),
+            _ => None,
+        };
+        Some(Past {
+            moment_ms: pins.moment_ms,
+            root: self.root(),
+            own_files: pins.own_files.lock().clone(),
+            listed,
+        })
+    }
+
     /// One version of a table, wherever it is defined. Some locations are for administrators only. `time_zone` is the
     /// session's, for times in the names of folders.
     pub async fn pin_anywhere(
@@ -47,9 +116,9 @@ impl Transaction {
         time_zone: Option<String>,
     ) -> Result<Option<Arc<Table>>> {
         let connections = self.catalog.connections();
-        let known = self.pins.as_ref().and_then(|pins| pins.0.lock().get(name).cloned());
+        let known = self.pins.as_ref().and_then(|pins| pins.tables.lock().get(name).cloned());
         let version = match known {
-            None => name.version.clone(),
+            None | Some(Pin::Exported(_)) => name.version.clone(),
             Some(Pin::Written(snapshot_id)) => Some(AsOf::Number(snapshot_id)),
             // A table holds the credentials that it was read with, which must not outlast their location.
             Some(Pin::Read { table, connections: then, is_administrator: was, time_zone: zone })
@@ -64,14 +133,16 @@ impl Transaction {
         let table = match &name.origin {
             Origin::Cluster => return self.pin(name).await,
             Origin::Catalog(catalog) => {
-                self.catalog.attached(catalog)?.pin(&TableRef { version, ..name.clone() }).await?
+                let moment_ms = self.reused_pins().map(|pins| pins.moment_ms);
+                self.catalog.attached(catalog)?.pin(&TableRef { version, ..name.clone() }, moment_ms).await?
             }
-            Origin::Files(set) => Some(
-                Folder::new(&self.catalog, set.clone(), is_administrator, time_zone.clone()).pin().await?,
-            ),
+            Origin::Files(set) => {
+                let folder = Folder::new(&self.catalog, set.clone(), is_administrator, time_zone.clone());
+                Some(folder.pin(self.past_of_folder(name)).await?)
+            }
         };
         if let Some((pins, table)) = self.pins.as_ref().zip(table.clone()) {
-            let mut pins = pins.0.lock();
+            let mut pins = pins.tables.lock();
             if pins.len() >= MAX_PINS {
                 let message =
                     format!("a transaction may read at most {MAX_PINS} folders and attached tables");
@@ -86,26 +157,32 @@ impl Transaction {
     /// Lets later statements see an insert into an attached table, which has committed by itself.
     pub fn note_insert(&self, name: &TableRef, append: &AttachedAppend) {
         let Some((pins, snapshot_id)) = self.pins.as_ref().zip(append.committed_snapshot()) else { return };
-        if let Some(pin) = pins.0.lock().get_mut(name) {
-            let follows = match pin {
-                Pin::Read { table, .. } => append.follows(table.version.snapshot_id),
-                Pin::Written(previous) => append.follows(Some(*previous)),
-                Pin::Overtaken => false,
-            };
-            *pin = if follows { Pin::Written(snapshot_id) } else { Pin::Overtaken };
-        }
+        let mut tables = pins.tables.lock();
+        let follows = match tables.get(name) {
+            Some(Pin::Read { table, .. }) => append.follows(table.version.snapshot_id),
+            Some(Pin::Written(previous)) => append.follows(Some(*previous)),
+            Some(Pin::Overtaken | Pin::Exported(_)) => false,
+            None => append.follows_version_at(self.reused_pins().map_or(i64::MAX, |pins| pins.moment_ms)),
+        };
+        tables.insert(name.clone(), if follows { Pin::Written(snapshot_id) } else { Pin::Overtaken });
     }
 
     /// For an attached table that this transaction has dropped or created.
     pub fn unpin(&self, name: &TableRef) {
         let is_other = |other: &TableRef| TableRef { version: None, ..other.clone() } != *name;
-        self.pins.iter().for_each(|pins| pins.0.lock().retain(|other, _| is_other(other)));
+        self.pins.iter().for_each(|pins| pins.tables.lock().retain(|other, _| is_other(other)));
     }
 
-    /// For the folders that this transaction's export to `destination` may have changed.
-    pub(super) fn unpin_folders_around(&self, destination: &str) {
+    /// Lets later statements see the files at `urls`, which this transaction exports to `destination`.
+    pub(super) fn note_export(&self, destination: &str, urls: &[String]) {
+        let Some(pins) = &self.pins else { return };
         let is_affected = |name: &TableRef| matches!(&name.origin, Origin::Files(set) if Folder::overlaps(set, destination));
-        self.pins.iter().for_each(|pins| pins.0.lock().retain(|name, _| !is_affected(name)));
+        for (_, pin) in pins.tables.lock().iter_mut().filter(|(name, _)| is_affected(name)) {
+            if let Pin::Read { table, .. } = pin {
+                *pin = Pin::Exported(table.clone());
+            }
+        }
+        Arc::make_mut(&mut pins.own_files.lock()).extend(urls.iter().cloned());
     }
 }
 

@@ -140,11 +140,13 @@ struct Reader<'a> {
     sources: Vec<Source>,
 }
 
-enum Source {
-    /// A place in the record, and whether quotes there make text of the word for null.
-    Field(usize, bool),
-    /// From the name of a folder, or null for a key that no object has.
-    Constant(Option<String>),
+struct Source {
+    /// The column's place in a record, if the file has it.
+    place: Option<usize>,
+    /// Whether quotes make text of the word for null.
+    is_text: bool,
+    /// What a folder's name gives to the rows that lack the column.
+    from_folder: Option<String>,
 }
 
 impl<'a> Reader<'a> {
@@ -202,14 +204,15 @@ impl<'a> Reader<'a> {
 
     fn values(&self) -> impl Iterator<Item = Option<&str>> {
         let (record, null) = (&self.record, self.part.file.null.as_deref());
-        self.sources.iter().map(move |source| match *source {
-            Source::Field(place, _) if self.is_json => (place + 1 < record.field_count())
+        self.sources.iter().map(move |source| match source.place {
+            Some(place) if self.is_json => (place + 1 < record.field_count())
                 .then(|| record.field(place + 1))
-                .filter(|text| !text.is_empty()),
-            Source::Field(place, is_text) => Some(record.field(place)).filter(|&text| {
-                !text.is_empty() && (Some(text) != null || is_text && record.is_quoted(place))
+                .filter(|text| !text.is_empty())
+                .or(source.from_folder.as_deref()),
+            Some(place) => Some(record.field(place)).filter(|&text| {
+                !text.is_empty() && (Some(text) != null || source.is_text && record.is_quoted(place))
             }),
-            Source::Constant(ref text) => text.as_deref(),
+            None => source.from_folder.as_deref(),
         })
     }
 }
@@ -221,28 +224,24 @@ fn sources_of(file: &TextFile, columns: &[TableColumn], folders: &Folders) -> Re
             name.eq_ignore_ascii_case(&column.name) && !columns.iter().any(|other| other.name == *name)
         };
         let loosely = || names.iter().position(is_alike);
-        if let Some(place) = names.iter().position(|name| *name == column.name).or_else(loosely) {
-            return Ok(Source::Field(
-                place,
-                matches!(column.sql_type(), DataType::Utf8View | DataType::Null),
-            ));
-        }
+        let place = names.iter().position(|name| *name == column.name).or_else(loosely);
         let key = folders.key_for(&file.path, column);
         let text = key.as_ref().and_then(|key| key.text_for(&column.data_type));
-        match (&key, layout) {
-            (_, Layout::FromJson { .. }) => Ok(Source::Constant(text.map(|text| {
+        let from_folder = match layout {
+            Layout::FromJson { .. } => text.map(|text| {
                 let mut string = String::new();
                 json::write_string(text, &mut string);
                 string
-            }))),
-            (Some(_), _) => Ok(Source::Constant(text.map(str::to_owned))),
-            (None, Layout::WithHeader) => bail!("line {first_line} names no column \"{}\"", column.name),
-            (None, Layout::WithoutHeader) => bail!("line {first_line} has no field for \"{}\"", column.name),
-        }
+            }),
+            _ if place.is_some() || key.is_some() => text.map(str::to_owned),
+            Layout::WithHeader => bail!("line {first_line} names no column \"{}\"", column.name),
+            Layout::WithoutHeader => bail!("line {first_line} has no field for \"{}\"", column.name),
+        };
+        let is_text = matches!(column.sql_type(), DataType::Utf8View | DataType::Null);
+        Ok(Source { place, is_text, from_folder })
     };
     let sources = columns.iter().map(source).collect::<Result<Vec<_>>>()?;
-    let is_read =
-        |place| sources.iter().any(|source| matches!(source, Source::Field(read, _) if *read == place));
+    let is_read = |place| sources.iter().any(|source| source.place == Some(place));
     match (0..names.len()).find(|&place| !is_read(place)) {
         Some(place) => bail!("it has a column \"{}\" that the table does not have", names[place]),
         None => Ok(sources),

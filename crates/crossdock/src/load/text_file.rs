@@ -13,12 +13,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
+use crossdock_datafile::text::records::likely_delimiter;
 
 use super::encoding::Encoding;
 use super::json;
 
 pub const STANDARD_INPUT: &str = "-";
-const DELIMITERS: [u8; 4] = [b'|', b'\t', b';', b','];
 const LONGEST_HEADER_BYTES: u64 = 1 << 20;
 
 /// How to read the inputs, where they do not show it themselves.
@@ -69,15 +69,20 @@ impl Reading {
     }
 
     fn format_of(&self, path: &Path) -> Option<Format> {
-        let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
-        let name = name.trim_end_matches(".gz").trim_end_matches(".zst");
-        self.format.or(match name.rsplit_once('.') {
-            Some((_, "parquet")) => Some(Format::Parquet),
-            Some((_, "csv" | "tsv" | "txt")) => Some(Format::Csv),
-            Some((_, "json" | "jsonl" | "ndjson")) => Some(Format::Json),
+        self.format.or(match extension(path).as_str() {
+            "parquet" => Some(Format::Parquet),
+            "csv" | "tsv" | "txt" => Some(Format::Csv),
+            "json" | "jsonl" | "ndjson" => Some(Format::Json),
             _ => None,
         })
     }
+}
+
+/// The one before that of any compression, in lower case.
+fn extension(path: &Path) -> String {
+    let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+    let name = name.trim_end_matches(".gz").trim_end_matches(".zst");
+    name.rsplit_once('.').map_or("", |(_, extension)| extension).to_owned()
 }
 
 fn is_pipe(path: &Path) -> bool {
@@ -147,9 +152,11 @@ impl TextFile {
             self.bytes.start += input.skip_until(b'\n')? as u64;
             self.first_line += 1;
         }
-        self.delimiter = reading.delimiter.map_or_else(|| find_delimiter(input), Ok)?;
-        let start = self.read(self.bytes.clone())?.take(LONGEST_HEADER_BYTES);
-        let mut reader = csv::ReaderBuilder::new().delimiter(self.delimiter).from_reader(start);
+        let mut start = Vec::new();
+        input.take(LONGEST_HEADER_BYTES).read_to_end(&mut start)?;
+        let by_name = (extension(&self.path) == "tsv" && start.contains(&b'\t')).then_some(b'\t');
+        self.delimiter = reading.delimiter.or(by_name).unwrap_or_else(|| likely_delimiter(&start));
+        let mut reader = csv::ReaderBuilder::new().delimiter(self.delimiter).from_reader(&start[..]);
         let line = self.first_line;
         let header = reader.byte_headers()?;
         if header.is_empty() {
@@ -161,7 +168,12 @@ impl TextFile {
                 _ => columns.get(place).map_or("", String::as_str),
             };
             let mut name = if given.is_empty() { format!("column{}", place + 1) } else { given.to_owned() };
-            while self.names.contains(&name) {
+            // A name that is made up must not be that of a later field.
+            let is_taken = |name: &String| {
+                self.names.contains(name)
+                    || name != given && header.iter().any(|other| other == name.as_bytes())
+            };
+            while is_taken(&name) {
                 name = format!("{name}_{}", place + 1);
             }
             self.names.push(name);
@@ -247,13 +259,4 @@ fn spool<T>(write: impl FnOnce(&mut BufWriter<&File>) -> Result<T>) -> Result<(F
     output.flush()?;
     drop(output);
     Ok((file, result))
-}
-
-/// The one that the first line has most of, outside quotes.
-fn find_delimiter(input: impl BufRead) -> Result<u8> {
-    let mut line = Vec::new();
-    input.take(LONGEST_HEADER_BYTES).read_until(b'\n', &mut line)?;
-    let unquoted = || line.split(|&byte| byte == b'"').step_by(2).flatten();
-    let count = |delimiter: &u8| unquoted().filter(|&byte| byte == delimiter).count();
-    Ok(DELIMITERS.into_iter().max_by_key(count).unwrap_or(b','))
 }

@@ -72,6 +72,27 @@ pub fn type_of_all<'a>(texts: impl Iterator<Item = &'a str>) -> DataType {
     inference.data_type()
 }
 
+/// For each of a file's column `names`, its place among those that are `known` from other files. Case is ignored, unless
+/// it is all that tells two names of either list apart.
+pub fn places_among(names: &[String], known: &[String]) -> Vec<Option<usize>> {
+    fn by_lower_case(names: &[String]) -> HashMap<String, Vec<usize>> {
+        let mut places: HashMap<_, Vec<_>> = HashMap::new();
+        for (place, name) in names.iter().enumerate() {
+            places.entry(name.to_ascii_lowercase()).or_default().push(place);
+        }
+        places
+    }
+    let (in_file, in_known) = (by_lower_case(names), by_lower_case(known));
+    let place = |name: &String| {
+        let key = name.to_ascii_lowercase();
+        match (&in_file[&key][..], &in_known.get(&key)?[..]) {
+            ([_], &[only]) => Some(only),
+            (_, alike) => alike.iter().copied().find(|&place| known[place] == *name),
+        }
+    };
+    names.iter().map(place).collect()
+}
+
 /// Whether a column that was inferred to be of `data_type` would have stayed so, had `text` been seen too.
 pub(super) fn would_keep(data_type: &DataType, text: &str) -> bool {
     let mut inference = Inference { common: Some(data_type.clone()), has_long_number: false };

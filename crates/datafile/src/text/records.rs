@@ -51,6 +51,16 @@ enum State {
     Ended,
 }
 
+/// Whichever of the usual ones the first record of `text` has most of, outside quotes.
+pub fn likely_delimiter(text: &[u8]) -> u8 {
+    let is_break = |byte: &&u8| matches!(byte, b'\n' | b'\r');
+    let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);
+    let record = &text[text.iter().take_while(is_break).count()..];
+    let unquoted = record.split(|&byte| byte == b'"').step_by(2).flatten().take_while(|byte| !is_break(byte));
+    let count = |delimiter: &u8| unquoted.clone().filter(|&byte| byte == delimiter).count();
+    b"|\t;,".iter().copied().max_by_key(count).unwrap_or(b',')
+}
+
 impl Record {
     pub fn field_count(&self) -> usize {
         self.ends.len()

@@ -7,10 +7,10 @@ use crossdock_protocol::{FileId, Result};
 use crossdock_storage::Storage;
 
 use super::csv::{check_header, column_names, read_start, reader_of, unreadable};
-use super::infer::{Inference, JsonInference};
+use super::infer::{Inference, JsonInference, places_among};
 use super::input::{decompressed, explain};
 use super::json::object_on;
-use super::records::{Fault, Record};
+use super::records::{Fault, Record, likely_delimiter};
 
 const FETCHED_BYTES: u64 = 512 << 10;
 const TEXT_BYTES: u64 = 2 << 20;
@@ -60,12 +60,8 @@ impl Sample {
         self.text.iter().filter(|&&byte| byte == b'\n').count() as u64
     }
 
-    /// Whichever of the usual ones the first line has most of, outside quotes.
     pub fn likely_delimiter(&self) -> u8 {
-        let line = self.text.split(|&byte| byte == b'\n').next().unwrap_or_default();
-        let unquoted = || line.split(|&byte| byte == b'"').step_by(2).flatten();
-        let count = |delimiter: &u8| unquoted().filter(|&byte| byte == delimiter).count();
-        b"|\t;,".iter().copied().max_by_key(count).unwrap_or(b',')
+        likely_delimiter(&self.text)
     }
 
     /// Adds what this file shows to `columns`. Returns whether any field holds a line break.
@@ -103,13 +99,13 @@ impl Sample {
         let names = column_names(header)?;
         let known: Vec<_> = columns.iter().map(|(name, _)| name.clone()).collect();
         check_header(&names, &known)?;
-        let place = |name: String| {
-            known.iter().position(|known| *known == name).unwrap_or_else(|| {
+        let places = places_among(&names, &known).into_iter().zip(names).map(|(place, name)| {
+            place.unwrap_or_else(|| {
                 columns.push((name, Inference::default()));
                 columns.len() - 1
             })
-        };
-        Ok(names.into_iter().map(place).collect())
+        });
+        Ok(places.collect())
     }
 
     /// Adds what this file shows to `rows`.

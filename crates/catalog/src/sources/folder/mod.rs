@@ -19,7 +19,7 @@ use crossdock_datafile::prune::Bounds;
 use crossdock_datafile::text::{Conversion, infer};
 use crossdock_plan::{FileFormat, FileSet, TableColumn, TextFormat};
 use crossdock_protocol::{Access, ErrorKind, FileId, FileVersion, Result};
-use crossdock_storage::{ListedFile, Object};
+use crossdock_storage::{ListedFile, Object, clock};
 use futures::future::BoxFuture;
 pub(crate) use listing::absolute_url;
 pub use listing::is_hidden;
@@ -27,7 +27,9 @@ use options::{Given, format_of_name};
 use shape::Shape;
 
 use super::export::{Exports, author_of};
+use super::pins::{Past, changed_since_snapshot};
 use crate::files::Files;
+use crate::history::now_ms;
 use crate::manifest::{Constants, Content, File, Manifest, ManifestColumn};
 use crate::version::Version;
 use crate::{Catalog, ColumnStatistics, Table, TableStatistics};
@@ -65,10 +67,11 @@ struct PathColumn {
 }
 
 impl Folder {
-    pub fn pin(&self) -> BoxFuture<'_, Result<Arc<Table>>> {
+    /// With `past`, the files are those that were there then.
+    pub(super) fn pin(&self, past: Option<Past>) -> BoxFuture<'_, Result<Arc<Table>>> {
         Box::pin(async move {
             let given = Given::check(&self.set.options, OPTIONS)?;
-            let (files, listed) = self.list().await?;
+            let (files, listed) = self.list(past.as_ref()).await?;
             let first = &listed[0].id.url;
             let format = given.format(format_of_name(first).unwrap_or("parquet"), first)?;
             if given.text("format").is_none() {
@@ -130,7 +133,7 @@ impl Folder {
     }
 
     /// There is at least one file.
-    async fn list(&self) -> Result<(Files, Vec<ListedFile>)> {
+    async fn list(&self, past: Option<&Past>) -> Result<(Files, Vec<ListedFile>)> {
         let patterns =
             self.set.patterns.iter().map(|pattern| absolute_url(pattern)).collect::<Result<Vec<_>>>()?;
         let connections = self.catalog.connections();
@@ -144,7 +147,11 @@ impl Folder {
         let exports = Exports::now(&self.catalog);
         for (pattern, given) in patterns.iter().zip(&self.set.patterns) {
             let mut found = listing::files_matching(&files.storage, pattern, given.ends_with('/')).await?;
-            exports.leave_out_unfinished(&mut found);
+            match past {
+                Some(Past { listed: Some(_), .. }) => {}
+                Some(past) => self.rewind(&mut found, past)?,
+                None => found.retain(|file| !exports.is_unfinished(file)),
+            }
             if found.is_empty() {
                 return Err(ErrorKind::UndefinedTable.with(format!("no files match {pattern}")));
             }
@@ -153,7 +160,29 @@ impl Folder {
                 return Err(listing::too_many(pattern));
             }
         }
+        if let Some(Past { listed: Some(earlier), own_files, .. }) = past {
+            listed.retain(|file| own_files.contains(&*file.id.url));
+            let others = earlier.iter().filter(|id| !own_files.contains(&*id.url));
+            listed.splice(..0, others.map(|id| ListedFile { id: id.clone(), modified: 0 }));
+        }
+        if listed.is_empty() {
+            return Err(changed_since_snapshot(&patterns[0]));
+        }
         Ok((files, listed))
+    }
+
+    /// Leaves out the files that other sessions have exported since `past`. Any other new file is a conflict, since
+    /// it may have replaced one.
+    fn rewind(&self, files: &mut Vec<ListedFile>, past: &Past) -> Result<()> {
+        let exports = Exports::as_of(&self.catalog, past.root.clone());
+        let is_own = |file: &ListedFile| past.own_files.contains(&*file.id.url);
+        files.retain(|file| is_own(file) || !exports.is_unfinished(file));
+        // A date in the future says nothing of when a file came.
+        let since = past.moment_ms + 1..=now_ms() + clock::TOLERANCE.as_millis() as i64;
+        match files.iter().find(|file| since.contains(&file.modified) && !is_own(file)) {
+            Some(file) => Err(changed_since_snapshot(&file.id)),
+            None => Ok(()),
+        }
     }
 
     /// The declared columns or else the files' own, and then those that only the paths give. Each of `from_paths`
@@ -238,20 +267,19 @@ fn path_columns(listed: &[ListedFile], given: &Given) -> Result<Vec<PathColumn>>
 
 /// What the folders' `values` say of a column in each file, so that a filter can rule files out unopened.
 ///
-/// A file that holds the column itself is read for it. Its folder is then believed only if the sampled footers all
-/// bear theirs out and every other file is of our own exports, and never when it says null, which some writers say for `''`.
-/// Once the folders are believed, it is an error to read a value that contradicts its own.
+/// A file that holds the column itself is read for it. If the sample has such files, the folders are believed only if the
+/// sampled footers all bear theirs out and every other file is of our own exports. Once they are believed, it is an error
+/// to read a value that contradicts its folder. A folder that says null rules out no value, since some writers say that for `''`.
 fn bounds_of(
     values: &ArrayRef,
-    given: &PathColumn,
     column: &TableColumn,
     listed: &[ListedFile],
     shape: &Shape,
 ) -> Option<Bounds> {
-    let exact = Bounds::exactly(values.clone());
+    let exact =
+        Bounds { may_have_values: BooleanBuffer::new_set(listed.len()), ..Bounds::exactly(values.clone()) };
     if !shape.has(&column.name) {
-        let has_no_folder = BooleanBuffer::collect_bool(listed.len(), |file| given.keys[file].is_none());
-        return Some(Bounds { may_have_values: &exact.may_have_values | &has_no_folder, ..exact });
+        return Some(exact);
     }
     let places: HashMap<_, _> =
         listed.iter().enumerate().map(|(place, file)| (&file.id.url, place)).collect();
@@ -265,7 +293,7 @@ fn bounds_of(
     let sampled: HashSet<_> = shape.footers.iter().map(|footer| &footer.file.url).collect();
     let is_known = |file: &ListedFile| sampled.contains(&file.id.url) || author_of(&file.id.url).is_some();
     let is_believed = !sampled.is_empty() && shape.footers.iter().all(agrees) && listed.iter().all(is_known);
-    is_believed.then(|| Bounds { may_have_values: BooleanBuffer::new_set(listed.len()), ..exact })
+    is_believed.then_some(exact)
 }
 
 fn manifest_of(
@@ -286,7 +314,7 @@ fn manifest_of(
         );
         let values = values
             .map_err(|error| error.context(format_args!("the folders of column \"{}\"", column.name)))?;
-        if let Some(bounds) = bounds_of(&values, given, column, &listed, shape) {
+        if let Some(bounds) = bounds_of(&values, column, &listed, shape) {
             bounded.insert(column.field_id, ManifestColumn { bounds, nulls: None, bytes: 0 });
         }
         constants.push(Constants {

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::datatypes::{DataType, Field, FieldRef};
 use crossdock_datafile::text::Sample;
-use crossdock_datafile::text::infer::JsonInference;
+use crossdock_datafile::text::infer::{JsonInference, places_among};
 use crossdock_datafile::{Footer, check_column_count, widens};
 use crossdock_plan::{FileFormat, TextFormat, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -182,11 +182,12 @@ fn columns_of(fields: &[FieldRef]) -> Result<Vec<(String, DataType)>> {
 /// Matches fields by name. New ones come last.
 fn merge_fields(known: &mut Vec<FieldRef>, found: &[FieldRef]) -> Result<()> {
     check_column_count(known.len().max(found.len()))?;
-    for field in found {
-        match known.iter_mut().find(|known| known.name() == field.name()) {
-            Some(known) => {
-                let merged = merged(known, field);
-                *known =
+    let names = |fields: &[FieldRef]| fields.iter().map(|field| field.name().clone()).collect::<Vec<_>>();
+    for (field, place) in found.iter().zip(places_among(&names(found), &names(known))) {
+        match place {
+            Some(place) => {
+                let merged = merged(&known[place], field);
+                known[place] =
                     merged.map_err(|error| error.context(format_args!("column \"{}\"", field.name())))?;
             }
             None => known.push(field.clone()),

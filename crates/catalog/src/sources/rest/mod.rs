@@ -5,6 +5,7 @@
 
 mod client;
 mod create;
+mod rewind;
 mod vending;
 mod write;
 
@@ -20,6 +21,7 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, FileVersion, Result};
 use futures::future::BoxFuture;
 use iceberg::spec::TableMetadata;
+use rewind::{Rewound, rewind};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use uuid::Uuid;
@@ -58,21 +60,37 @@ impl AttachedCatalog {
         Self { shared, client }
     }
 
-    /// One version of a table, or `None` if there is no such table.
-    pub(crate) fn pin<'a>(&'a self, name: &'a TableRef) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
+    /// One version of a table, or `None` if there is no such table. With `moment_ms`, it has the rows that it had then.
+    pub(crate) fn pin<'a>(
+        &'a self,
+        name: &'a TableRef,
+        moment_ms: Option<i64>,
+    ) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
         Box::pin(async move {
             let Some(mut loaded) = self.load(name).await? else { return Ok(None) };
             let (files, renewal) = self.files_of(name, &mut loaded).await?;
+            let rewound = match moment_ms {
+                Some(moment_ms) => {
+                    rewind(&files, &metadata::parse(&loaded.metadata)?, name, moment_ms).await?
+                }
+                None => Rewound::Unchanged,
+            };
             let load = async {
                 let metadata = metadata::parse(&loaded.metadata)?;
-                let mut version = Version::load(&files, &metadata, name.version.as_ref()).await?;
+                let mut version = match rewound {
+                    Rewound::Unchanged => Version::load(&files, &metadata, name.version.as_ref()).await?,
+                    Rewound::To(id) => {
+                        let snapshot = id.and_then(|id| metadata.snapshot_by_id(id));
+                        Version::of_snapshot(&files, &metadata, snapshot, metadata.current_schema()).await?
+                    }
+                };
                 // Other catalogs do not mark their structs.
                 version.columns.iter_mut().for_each(|column| column.has_numbered_rows = false);
                 Ok(Arc::new(version))
             };
             // The metadata's location would not do as a key: a table that is made again may use the same one.
             let content = xxh3_128(loaded.metadata.to_string().as_bytes());
-            let key = (format!("{} {content:x}", self.client.url), name.version.clone());
+            let key = (format!("{} {content:x} {rewound:?}", self.client.url), name.version.clone());
             let version = self.shared.versions.get_or_load(key, load).await;
             let version = version.map_err(|error| error.context(format_args!("table {}", quoted(name))))?;
             Ok(Some(Arc::new(Table::new(version, files, Arc::new(renewal)))))

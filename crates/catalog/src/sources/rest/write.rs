@@ -234,6 +234,12 @@ impl AttachedAppend {
         self.parents.iter().all(|tried| *tried == parent)
     }
 
+    /// Whether it is certain to be a child of the snapshot that was current at `moment_ms`.
+    pub(crate) fn follows_version_at(&self, moment_ms: i64) -> bool {
+        self.planned.history().last().is_none_or(|last| last.timestamp_ms <= moment_ms)
+            && self.follows(self.planned.current_snapshot_id())
+    }
+
     async fn commit_until_settled(&mut self) -> Result<()> {
         let may_pass = |error: &Error| {
             matches!(error.kind, ErrorKind::Conflict | ErrorKind::StoreUnavailable | ErrorKind::Overloaded)

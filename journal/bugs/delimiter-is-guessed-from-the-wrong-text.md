@@ -1,0 +1,14 @@
+# A load cuts a `.tsv` file at commas, and an empty first line hides the delimiter
+
+Wrong answer. Fixed.
+
+**How it showed.** A loaded `.tsv` file whose header had more commas than tabs was cut at the commas. A file with semicolons that began with
+an empty line, or had a line break in its first name, gave one column, in place and loaded.
+
+**Cause.** The guess went by the text before the first line feed, which need not be the header. Loads had a copy of it that ignored the
+file's name.
+
+**Fix.** One function guesses from the first record. A `.tsv` file that has tabs is cut at them.
+
+**Test.** `tests/test_file_values.py::test_the_delimiter_is_that_of_the_first_record`,
+`tests/test_loading_text.py::test_a_tsv_file_is_cut_at_tabs_though_its_header_has_more_commas`
