@@ -216,6 +216,14 @@ def test_the_files_of_a_commit_that_a_proxy_sent_twice_are_not_deleted(lake, nam
     assert error is None or admits_doubt(error)
 
 
+def test_a_commit_that_was_sent_again_has_deleted_its_first_manifest_list_when_it_ends(lake):
+    lake.make([1])
+    lake.catalog.once(is_commit, lambda _: (502, {}, b"{}"))
+    lake.files.once(lambda request: request.method == "DELETE" or b"<Delete" in request.body, lambda _: time.sleep(1))
+    lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
+    assert not lake.files.rules and sum("/snap-" in key for key in lake.warehouse.keys()) == 2
+
+
 FAILING_CREATION = "CREATE TABLE lake.sales.t AS SELECT 1 / (100 - n) AS n FROM generate_series(1::bigint, 100) g(n)"
 
 

@@ -88,6 +88,15 @@ def test_a_filter_finds_a_file_outside_the_sample_that_has_values_in_the_folder_
         assert lake.query(f"SELECT v, day FROM '{tmp_path}/in' WHERE {condition}") == [(101, 7)]
 
 
+def test_a_folder_gives_its_column_to_the_files_at_any_depth_below_it(lake, table, tmp_path):
+    named = tmp_path / "env=test/data/region=eu"
+    for folders, number in ("year=2024/batch", 1), ("year=2025", 2), ("late/year=2024/a/b", 3):
+        write(named / folders / "a.parquet", {"v": [number]})
+    lake.load(table, named)
+    for source in table, f"'{named}'", f"'{named}/**/*.parquet'":
+        assert lake.query(f"SELECT * FROM {source} WHERE year = 2024 ORDER BY v") == [(1, "eu", 2024), (3, "eu", 2024)]
+
+
 def test_a_time_in_a_folders_name_is_in_the_sessions_time_zone(lake, tmp_path):
     write(tmp_path / "in/at=2024-01-01 10%3A00/a.csv", "own\n2024-01-01 10:00\n")
     query = f"SELECT at = own FROM read_csv('{tmp_path}/in', columns => 'own timestamptz, at timestamptz') WHERE at = '2024-01-01 10:00'"

@@ -20,7 +20,7 @@ from pyiceberg.table.sorting import SortField, SortOrder
 from pyiceberg.table.update import AddSchemaUpdate, RemoveSnapshotRefUpdate, SetCurrentSchemaUpdate
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.typedef import Record
-from pyiceberg.types import IntegerType, NestedField
+from pyiceberg.types import FloatType, IntegerType, NestedField, UUIDType
 from test_iceberg import catalog_of, commit_deletes, no_proxy, write_parquet  # noqa: F401
 
 
@@ -262,3 +262,17 @@ def test_a_name_that_another_tool_adds_to_the_mapping_finds_its_column(cluster, 
         transaction.set_properties({"schema.name-mapping.default": json.dumps([{"field-id": 1, "names": ["n", "number"]}])})
     append_unchecked(cluster, t, {"number": [2]})
     assert cluster.query(f"SELECT n FROM {t} ORDER BY n") == [(1,), (2,)]
+
+
+def test_the_defaults_in_a_schema_are_widened_and_dropped_with_their_columns(cluster, t):
+    catalog, key = catalog_of(cluster), uuid.uuid4()
+    cluster.query(f"CREATE TABLE {t} AS SELECT 1 AS id")
+    added = [(2, "i", IntegerType(), 7), (3, "f", FloatType(), 1.5), (4, "u", UUIDType(), key)]
+    fields = [NestedField(*field, initial_default=value, write_default=value) for *field, value in added]
+    updates = (AddSchemaUpdate(schema=Schema(NestedField(1, "id", IntegerType()), *fields, schema_id=1)), SetCurrentSchemaUpdate(schema_id=-1))
+    catalog.commit_table(catalog.load_table(f"public.{t}"), (), updates)
+    cluster.query(f"ALTER TABLE {t} ALTER i TYPE bigint, ALTER f TYPE double precision")
+    cluster.query(f"INSERT INTO {t} (id) VALUES (2)")
+    cluster.query(f"ALTER TABLE {t} ALTER i DROP DEFAULT")
+    cluster.query(f"INSERT INTO {t} (id) VALUES (3)")
+    assert cluster.query(f"SELECT * FROM {t} ORDER BY id") == [(1, 7, 1.5, key), (2, 7, 1.5, key), (3, None, 1.5, key)]

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use crossdock_plan::{Extension, type_name};
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::{NestedField, NestedFieldRef, TableMetadata, UnboundPartitionSpec};
+use iceberg::spec::{
+    Literal, NestedField, NestedFieldRef, PrimitiveLiteral, TableMetadata, UnboundPartitionSpec,
+};
 
 use crate::fit::widens;
 use crate::layout::{
@@ -44,6 +46,8 @@ pub enum ColumnChange {
     /// longer holds JSON unless the type is that.
     Widen(DataType),
     AllowNulls,
+    /// Removes the default for new rows that another engine has put into the schema.
+    DropWriteDefault,
     Comment(Option<String>),
 }
 
@@ -120,6 +124,7 @@ impl ColumnChange {
                 refuse_identifier(&field, metadata)?;
                 field.required = false;
             }
+            Self::DropWriteDefault => field.write_default = None,
             Self::Comment(text) => {
                 text.as_deref().map_or(Ok(()), check_length)?;
                 field.doc = text.clone();
@@ -158,6 +163,13 @@ fn widen(field: &mut NestedField, wider: &DataType, metadata: &TableMetadata) ->
     }
     refuse_partition_source(field, metadata)?;
     *field.field_type = stored;
+    for default in [&mut field.initial_default, &mut field.write_default].into_iter().flatten() {
+        match *default {
+            Literal::Primitive(PrimitiveLiteral::Int(narrow)) => *default = Literal::long(narrow),
+            Literal::Primitive(PrimitiveLiteral::Float(narrow)) => *default = Literal::double(narrow.0),
+            _ => {}
+        }
+    }
     Ok(())
 }
 

@@ -9,7 +9,8 @@ use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Field, Float32Type, Float64Type, Int32Type,
     Int64Type, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
-use crossdock_expression::canonical_type;
+use crossdock_expression::{canonical_type, cast, shown};
+use crossdock_plan::{Extension, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use iceberg::spec::{
@@ -144,8 +145,12 @@ pub(crate) fn from_literal(value: &Literal, data_type: &DataType) -> Result<Scal
     if decoded.is_null() { Err(unsupported()) } else { Ok(decoded) }
 }
 
-pub(crate) fn sql_literal(value: &Literal, data_type: &DataType) -> Result<String> {
-    let text = crossdock_expression::shown(&from_literal(value, data_type)?.to_array()?)?;
+pub(crate) fn sql_literal(value: &Literal, column: &TableColumn) -> Result<String> {
+    let mut value = from_literal(value, &column.data_type)?.to_array()?;
+    if column.extension == Some(Extension::Uuid) {
+        value = cast(&value, &column.sql_type())?;
+    }
+    let text = shown(&value)?;
     Ok(format!("'{}'", text.value(0).replace('\'', "''")))
 }
 

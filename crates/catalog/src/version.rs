@@ -125,7 +125,7 @@ impl Version {
         let columns = columns_of(metadata, schema)?;
         let fields = || schema.as_struct().fields().iter();
         let write_defaults = fields().zip(&columns).filter_map(|(field, column)| {
-            Some(sql_literal(field.write_default.as_ref()?, &column.data_type).map(|text| (field.id, text)))
+            Some(sql_literal(field.write_default.as_ref()?, column).map(|text| (field.id, text)))
         });
         Ok(Self {
             uuid: metadata.uuid(),

@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -24,26 +24,36 @@ use parquet::file::reader::ChunkReader;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::types::Type;
 
-/// The columns that a new table gets from folders. A file that lies in no folder for one of them has a null there.
-#[derive(Clone, Default)]
-pub struct Folders(Vec<TableColumn>);
+/// What the folders of a load's files say of their rows.
+#[derive(Clone)]
+pub struct Folders {
+    /// The folders that the user gave.
+    named: Arc<[String]>,
+    /// The columns that a new table gets from folders. A file that lies in no folder for one of them has a null there.
+    columns: Vec<TableColumn>,
+}
 
 impl Folders {
-    /// The keys of all the files, each of the first type that holds all its values.
-    pub fn of<'a>(paths: impl Iterator<Item = &'a Path>) -> Self {
+    pub fn below(named: &[PathBuf]) -> Self {
+        Self { named: named.iter().filter(|path| path.is_dir()).map(|path| path.to_string_lossy().into_owned()).collect(), columns: Vec::new() }
+    }
+
+    /// For a new table: the keys of all the files, each of the first type that holds all its values.
+    pub fn with_columns_of<'a>(self, paths: impl Iterator<Item = &'a Path>) -> Self {
         let mut found: Vec<(String, infer::Inference)> = Vec::new();
-        for Key { name, value } in paths.flat_map(keys_of) {
+        for Key { name, value } in paths.flat_map(|path| self.keys_of(path)) {
             let known = found.iter().position(|(known, _)| known.eq_ignore_ascii_case(&name));
             let place = known.unwrap_or(found.len());
             found.extend(known.is_none().then(|| (name, Default::default())));
             found[place].1.see(&value.unwrap_or_default());
         }
-        Self(found.into_iter().map(|(name, values)| TableColumn::new(0, name, values.data_type())).collect())
+        let columns = found.into_iter().map(|(name, values)| TableColumn::new(0, name, values.data_type()));
+        Self { columns: columns.collect(), ..self }
     }
 
     /// Adds those that the files do not hold themselves.
     pub fn add_columns_to(&self, columns: &mut Vec<TableColumn>) {
-        for column in &self.0 {
+        for column in &self.columns {
             if !columns.iter().any(|known| known.name.eq_ignore_ascii_case(&column.name)) {
                 columns.push(column.clone());
             }
@@ -54,13 +64,13 @@ impl Folders {
     pub fn key_for(&self, path: &Path, column: &TableColumn) -> Option<Key> {
         let is_its_name = |name: &str| name.eq_ignore_ascii_case(&column.name);
         let null = || Key { name: column.name.clone(), value: None };
-        let found = keys_of(path).into_iter().rfind(|key| is_its_name(&key.name));
-        found.or_else(|| self.0.iter().any(|own| is_its_name(&own.name)).then(null))
+        let found = self.keys_of(path).into_iter().rfind(|key| is_its_name(&key.name));
+        found.or_else(|| self.columns.iter().any(|own| is_its_name(&own.name)).then(null))
     }
-}
 
-fn keys_of(path: &Path) -> Vec<Key> {
-    hive::keys_of(&path.to_string_lossy())
+    fn keys_of(&self, path: &Path) -> Vec<Key> {
+        hive::keys_of(&path.to_string_lossy(), &self.named)
+    }
 }
 
 /// The one value that `key` gives to `column`, as it is stored.

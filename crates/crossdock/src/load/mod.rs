@@ -129,11 +129,12 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
     let bar = progress::bar("Loading", bytes);
     let parquet_paths: Vec<_> = parquet_files.into_iter().map(|file| file.path).collect();
     let csv_parts = spawn_blocking(move || csv_parts::cut(&text_files)).await??;
+    let folders = Folders::below(paths);
     let (columns, folders) = match &load.columns {
-        Some(columns) => (columns.clone(), Folders::default()),
+        Some(columns) => (columns.clone(), folders),
         None => {
             let (paths, parts) = (parquet_paths.clone(), csv_parts.clone());
-            spawn_blocking(move || infer_columns(&paths, &parts)).await??
+            spawn_blocking(move || infer_columns(&paths, &parts, folders)).await??
         }
     };
     // The first file defines a new table, so it must not race others that may have different columns.
@@ -167,9 +168,9 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
 }
 
 /// The columns of a new table, and those of them that folders give.
-fn infer_columns(parquet_paths: &[PathBuf], csv_parts: &[Part]) -> Result<(Vec<TableColumn>, Folders)> {
+fn infer_columns(parquet_paths: &[PathBuf], csv_parts: &[Part], folders: Folders) -> Result<(Vec<TableColumn>, Folders)> {
     let paths = parquet_paths.iter().chain(csv_parts.iter().map(|part| &part.file.path));
-    let folders = Folders::of(paths.map(PathBuf::as_path));
+    let folders = folders.with_columns_of(paths.map(PathBuf::as_path));
     let columns = match (parquet_paths, csv_parts) {
         ([first, ..], []) => parquet::infer_columns(first, &folders)
             .with_context(|| format!("cannot load {}", first.display()))?,

@@ -119,7 +119,9 @@ impl Session {
             DropNotNull => change(ColumnChange::AllowNulls),
             DropDefault => {
                 let keys = [default_property(column.field_id), default_zone_property(column.field_id)];
-                keys.map(|key| TableChange::Property { key, value: None }).into()
+                let mut changes = Vec::from(keys.map(|key| TableChange::Property { key, value: None }));
+                changes.extend(change(ColumnChange::DropWriteDefault));
+                changes
             }
             SetDefault { value } => {
                 let properties = self.declare_default(value, column).await?;

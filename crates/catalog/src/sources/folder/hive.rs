@@ -8,6 +8,8 @@ use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
+use crate::foreign_snapshots::is_in;
+
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
 
@@ -34,15 +36,20 @@ pub fn values_of<'a>(
     conversion.of_text(&keys.map(|key| key?.text_for(data_type)).collect(), data_type)
 }
 
-/// From the unbroken run of `name=value` folders that ends at the file's own, outermost first.
-pub fn keys_of(path: &str) -> Vec<Key> {
+/// From the `name=value` folders of `path`, outermost first. `named` are the files and folders that the user gave. Every
+/// folder below one of those counts. From there up, a folder of another kind ends the search.
+pub fn keys_of(path: &str, named: &[String]) -> Vec<Key> {
     let decoded = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
     let key = |folder: &str| {
         let (name, value) = folder.split_once('=').filter(|(name, _)| !name.is_empty())?;
         Some(Key { name: decoded(name), value: (value != NULL).then(|| decoded(value)) })
     };
-    let mut keys: Vec<_> = path.rsplit('/').skip(1).map_while(key).collect();
+    let folders = path.rsplit_once('/').map_or("", |(folders, _)| folders);
+    let roots = named.iter().map(|named| named.trim_end_matches('/')).filter(|named| is_in(path, named));
+    let (root, below) = folders.split_at(roots.map(str::len).min().unwrap_or(folders.len()));
+    let mut keys: Vec<_> = root.rsplit('/').map_while(key).collect();
     keys.reverse();
+    keys.extend(below.split('/').filter_map(key));
     keys
 }
 

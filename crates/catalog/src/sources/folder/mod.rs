@@ -78,7 +78,7 @@ impl Folder {
                 check_one_format(&listed)?;
             }
             let mut shape = Shape::of(&files, &listed, format, &given, !self.set.columns.is_empty()).await?;
-            let mut from_paths = path_columns(&listed, &given)?;
+            let mut from_paths = path_columns(&listed, &self.roots()?, &given)?;
             let mut columns = self.columns(&mut shape, &mut from_paths)?;
             if given.flag(FILENAME, false)? && shape.has(FILENAME) {
                 return Err(ErrorKind::DuplicateColumn
@@ -130,6 +130,12 @@ impl Folder {
     pub fn overlaps(set: &FileSet, url: &str) -> bool {
         let mut patterns = set.patterns.iter().flat_map(|pattern| absolute_url(pattern));
         patterns.any(|pattern| url.starts_with(listing::fixed_part(&pattern)) || pattern.starts_with(url))
+    }
+
+    /// The part of each pattern before its wildcards.
+    fn roots(&self) -> Result<Vec<String>> {
+        let root = |pattern: &String| Ok(listing::fixed_part(&absolute_url(pattern)?).to_owned());
+        self.set.patterns.iter().map(root).collect()
     }
 
     /// There is at least one file.
@@ -241,11 +247,11 @@ fn check_one_format(listed: &[ListedFile]) -> Result<()> {
     }
 }
 
-fn path_columns(listed: &[ListedFile], given: &Given) -> Result<Vec<PathColumn>> {
+fn path_columns(listed: &[ListedFile], roots: &[String], given: &Given) -> Result<Vec<PathColumn>> {
     let mut columns: Vec<PathColumn> = Vec::new();
     if given.flag("hive_partitioning", true)? {
         for (index, file) in listed.iter().enumerate() {
-            for key in hive::keys_of(&file.id.url) {
+            for key in hive::keys_of(&file.id.url, roots) {
                 let known = columns.iter().position(|column| column.name.eq_ignore_ascii_case(&key.name));
                 let place = known.unwrap_or(columns.len());
                 if known.is_none() {

@@ -40,6 +40,8 @@ use crate::{Table, fit, metadata};
 /// How long a commit is tried again while other writers come first, or the catalog does not answer.
 const COMMIT_PATIENCE: Duration = Duration::from_secs(60);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// How long a commit that has landed waits for its waste to be deleted.
+const TIDYING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// If it is dropped before it has tried to commit, its files are deleted.
 pub struct AttachedAppend {
@@ -301,7 +303,7 @@ impl AttachedAppend {
             return Err(if is_staged { missing(&self.name) } else { gone() });
         };
         if let Some(snapshot) = table.snapshot_by_id(self.snapshot_id) {
-            self.delete_lists_other_than(snapshot.manifest_list());
+            self.delete_lists_other_than(snapshot.manifest_list()).await;
             return Ok(Found::Committed);
         }
         if is_staged && table.uuid() == self.planned.uuid() {
@@ -365,7 +367,7 @@ impl AttachedAppend {
                 let mut snapshots = answer["metadata"]["snapshots"].as_array().into_iter().flatten();
                 let ours = snapshots.find(|snapshot| snapshot["snapshot-id"] == self.snapshot_id);
                 if let Some(list) = ours.and_then(|snapshot| snapshot["manifest-list"].as_str()) {
-                    self.delete_lists_other_than(list);
+                    self.delete_lists_other_than(list).await;
                 }
                 Ok(())
             }
@@ -380,19 +382,16 @@ impl AttachedAppend {
     }
 
     /// Each try has a manifest list of its own. `landed` is the one that the table has.
-    fn delete_lists_other_than(&self, landed: &str) {
+    async fn delete_lists_other_than(&self, landed: &str) {
         let lists = self.leftovers.files[self.manifests.len()..].iter().cloned();
         let (kept, waste): (Vec<_>, Vec<_>) = lists.partition(|list| file_name(list) == file_name(landed));
         if kept.is_empty() || waste.is_empty() {
             return;
         }
-        let storage = self.files.storage.clone();
-        let delete = async move {
-            if let Err(error) = delete_all(&storage, &waste).await {
-                tracing::warn!(%error, "cannot delete the manifest lists of commits that lost a race");
-            }
-        };
-        crossdock_resources::spawn(delete).detach();
+        let deletion = tokio::time::timeout(TIDYING_TIMEOUT, delete_all(&self.files.storage, &waste)).await;
+        if !matches!(deletion, Ok(Ok(()))) {
+            tracing::warn!(?deletion, "cannot delete the manifest lists of commits that lost a race");
+        }
     }
 
     /// Writes the manifest list with which our files follow the current snapshot of `base`.
