@@ -17,7 +17,7 @@ from pyiceberg.manifest import DataFile, DataFileContent, ManifestFile, write_ma
 from pyiceberg.partitioning import PartitionSpec
 from pyiceberg.schema import Schema
 from pyiceberg.table.sorting import SortField, SortOrder
-from pyiceberg.table.update import AddSchemaUpdate, RemoveSnapshotRefUpdate, SetCurrentSchemaUpdate
+from pyiceberg.table.update import AddSchemaUpdate, RemoveSnapshotRefUpdate, SetCurrentSchemaUpdate, UpgradeFormatVersionUpdate
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import FloatType, IntegerType, NestedField, UUIDType
@@ -269,7 +269,8 @@ def test_the_defaults_in_a_schema_are_widened_and_dropped_with_their_columns(clu
     cluster.query(f"CREATE TABLE {t} AS SELECT 1 AS id")
     added = [(2, "i", IntegerType(), 7), (3, "f", FloatType(), 1.5), (4, "u", UUIDType(), key)]
     fields = [NestedField(*field, initial_default=value, write_default=value) for *field, value in added]
-    updates = (AddSchemaUpdate(schema=Schema(NestedField(1, "id", IntegerType()), *fields, schema_id=1)), SetCurrentSchemaUpdate(schema_id=-1))
+    schema = Schema(NestedField(1, "id", IntegerType()), *fields, schema_id=1)
+    updates = (UpgradeFormatVersionUpdate(format_version=3), AddSchemaUpdate(schema=schema), SetCurrentSchemaUpdate(schema_id=-1))
     catalog.commit_table(catalog.load_table(f"public.{t}"), (), updates)
     cluster.query(f"ALTER TABLE {t} ALTER i TYPE bigint, ALTER f TYPE double precision")
     cluster.query(f"INSERT INTO {t} (id) VALUES (2)")

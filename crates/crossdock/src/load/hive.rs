@@ -35,7 +35,14 @@ pub struct Folders {
 
 impl Folders {
     pub fn below(named: &[PathBuf]) -> Self {
-        Self { named: named.iter().filter(|path| path.is_dir()).map(|path| path.to_string_lossy().into_owned()).collect(), columns: Vec::new() }
+        Self {
+            named: named
+                .iter()
+                .filter(|path| path.is_dir())
+                .map(|path| path.to_string_lossy().into_owned())
+                .collect(),
+            columns: Vec::new(),
+        }
     }
 
     /// For a new table: the keys of all the files, each of the first type that holds all its values.

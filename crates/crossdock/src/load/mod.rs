@@ -168,7 +168,11 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
 }
 
 /// The columns of a new table, and those of them that folders give.
-fn infer_columns(parquet_paths: &[PathBuf], csv_parts: &[Part], folders: Folders) -> Result<(Vec<TableColumn>, Folders)> {
+fn infer_columns(
+    parquet_paths: &[PathBuf],
+    csv_parts: &[Part],
+    folders: Folders,
+) -> Result<(Vec<TableColumn>, Folders)> {
     let paths = parquet_paths.iter().chain(csv_parts.iter().map(|part| &part.file.path));
     let folders = folders.with_columns_of(paths.map(PathBuf::as_path));
     let columns = match (parquet_paths, csv_parts) {
