@@ -422,7 +422,7 @@ def test_a_rollback_takes_back_cursors_modes_and_on_commit_drop(a):
     ("CREATE TABLE t (n int); CREATE MATERIALIZED VIEW v AS SELECT * FROM t; DROP TABLE t RESTRICT", "2BP01"),
     ("CREATE TABLE t (n int, m int); CREATE MATERIALIZED VIEW v AS SELECT n FROM t; ALTER TABLE t DROP n RESTRICT", "2BP01"),
     ("CREATE MATERIALIZED VIEW v AS SELECT 1 AS n; CREATE OR REPLACE TABLE v AS SELECT 2 AS n", "42809"),
-    ("SELECT current_setting('TimeZone'), set_config('TimeZone', 'Asia/Tokyo', false), current_setting('TimeZone')", "0A000"),
+    ("SELECT current_setting('TimeZone'), set_config('TimeZone', 'Asia/Tokyo', false), generate_series(1, 2)", "0A000"),
     ("CREATE TABLE t (n int, m int); CREATE VIEW v AS SELECT n FROM t; ALTER TABLE t DROP n RESTRICT", "2BP01"),
     ("CREATE TABLE IF NOT EXISTS t (n int CONSTRAINT k UNIQUE, m int CONSTRAINT k UNIQUE)", "22023"),
 ])
@@ -449,6 +449,9 @@ def test_only_what_follows_set_config_in_its_query_sees_the_new_value(a):
     assert sqlstate(a, f"SELECT {call.format('Europe/Berlin', False)}, 1 / 0") == "22012"
     assert rows(a, f"SELECT {zone}") == [("Asia/Tokyo",)]
     assert rows(a, f"SELECT 1, {call.format('UTC', False)}, {zone} AS zone, 2") == [(1, "UTC", "UTC", 2)]
+    between = f"SELECT {zone}, {call.format('Asia/Tokyo', False)}, {zone}, {call.format('Europe/Oslo', False)}, {zone}"
+    assert sqlstate(a, f"{between}, 1 / 0") == "22012"
+    assert rows(a, between) == [("UTC", "Asia/Tokyo", "Asia/Tokyo", "Europe/Oslo", "Europe/Oslo")]
 
 
 def test_a_table_made_from_show_create_rounds_what_the_first_did_and_nothing_else(a):

@@ -1,15 +1,16 @@
 # `lag` fails on a row whose value it never reads
 
-Broken promise. Partly fixed.
+Broken promise. Fixed.
 
 **How it showed.** `lag(1 / x)` failed with "division by zero" though only the last row had a zero. PostgreSQL answers. So it was with `lead`, the
-default of either, `first_value`, `last_value` and `nth_value`.
+default of either, `first_value`, `last_value` and `nth_value`, and with an aggregate of a row that is in no frame.
 
 **Cause.** A window computed every argument for every row as it arrived.
 
 **Fix.** It still does until one fails. From then on it computes such arguments only for the rows that are read. To do that from the start would
 lose the bound on memory that computing them in slices gives.
 
-A subquery in the argument is a join below the window, and so still runs for every row. That was not attempted.
+A subquery in the argument was a join below the window, and so ran for every row. If it can fail, the window now fetches the columns that it reads,
+and it runs above the window: `lag(f(x))` becomes `f(lag(x))`, for the rows that have a neighbour.
 
-**Test.** `crates/sql/tests/logic/frames.slt`, and for what is left, `tests/known_issues/test_queries.py`
+**Test.** `crates/sql/tests/logic/frames.slt`

@@ -14,11 +14,15 @@ would have broken the many such queries that do end. A window that looks a known
 So is any other whose readers all have uncorrelated limits, if it has an order and its ties can be settled. The count in a correlated step also runs the
 subqueries that filter the rows. A count that is itself a subquery was a join with numbered rows, and is now an operator, `LimitBy`.
 
-Still endless, all in correlated subqueries: a limit with a window or a join between it and the recursion; a limit whose count is computed;
-and a recursion that filters or joins but is not itself correlated. The last could be run for each outer row, but every finite
-recursion that an `EXISTS` searches would then be too. The other two were not attempted.
+The count in a correlated step runs joins and `unnest` too, adds the rows that an offset skips or a window looks ahead, and reads a computed limit.
+An uncorrelated recursion that a correlated limit searches is copied for each outer row, so that it can be counted alike. A recursion whose step
+drops no row is refused by name wherever none of this ends it.
 
-**Cost.** A recursion with several readers that all have limits runs once for each. Below a correlated limit, a subquery that filters a
-recursion also runs in each round. Plans have a new operator.
+Two shapes still run until their time limit if the data has a cycle. One filters by a window's result, which a single round cannot compute.
+The other searches an uncorrelated recursion over a table by `=`. A copy for each outer row would end it, but would turn every such lookup in a finite
+hierarchy from a hash join into a product. Nothing tells the two apart beforehand, and a bound on the rounds would refuse long finite ones.
+
+**Cost.** A recursion with several readers that all have limits runs once for each, and one that is searched as above once for each outer value.
+Below a correlated limit or `EXISTS`, the joins and subqueries that filter a recursion also run in each round. Plans have a new operator.
 
 **Test.** `crates/sql/tests/logic/subqueries.slt` and `first_rows.slt`, and for what is left, `tests/known_issues/test_queries.py`

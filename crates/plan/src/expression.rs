@@ -215,6 +215,41 @@ impl WindowCall {
             WindowFunction::Positional { data_type, .. } => data_type,
         }
     }
+
+    /// How many rows past its own a row's answer may depend on. `None` if it may be all that follow.
+    pub fn rows_ahead(&self) -> Option<usize> {
+        let Frame { units, start, end, exclusion } = &self.frame;
+        let in_frame = match end {
+            _ if *units != FrameUnits::Rows
+                || exclusion.is_some_and(|rows| rows != Exclusion::CurrentRow) =>
+            {
+                None
+            }
+            FrameBound::CurrentRow | FrameBound::Preceding(_) => Some(0),
+            FrameBound::Following(Literal(ScalarValue::UInt64(Some(rows)))) => usize::try_from(*rows).ok(),
+            _ => None,
+        };
+        let WindowFunction::Positional { function, arguments, ignore_nulls, .. } = &self.function else {
+            return in_frame;
+        };
+        let has_all_earlier_rows = *start == FrameBound::Unbounded
+            && matches!(end, FrameBound::CurrentRow | FrameBound::Unbounded)
+            && exclusion.is_none();
+        match function.as_str() {
+            "row_number" | "rank" | "dense_rank" => Some(0),
+            "lag" | "lead" => {
+                let distance = match arguments.get(1) {
+                    Some(distance) => i64::try_from(distance.as_literal()?.clone()).ok()?,
+                    None => 1,
+                };
+                let ahead = if function == "lag" { distance.checked_neg()? } else { distance };
+                usize::try_from(ahead.max(0)).ok().filter(|&ahead| ahead == 0 || !ignore_nulls)
+            }
+            "first_value" if has_all_earlier_rows && !ignore_nulls => Some(0),
+            "first_value" | "last_value" | "nth_value" => in_frame,
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

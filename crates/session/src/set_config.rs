@@ -2,25 +2,33 @@
 //!
 //! Workers cannot change a session, so it is taken only where clients write it: as a whole item of a `SELECT`
 //! that has no other clause. The item becomes its value. The setting changes before the query is bound if other items
-//! follow, which must see the new value, and otherwise after.
+//! follow, which must see the new value, and otherwise after. A query is bound under one set of settings, so items on
+//! either side of a call are computed by a query each, in the statement's one snapshot.
 
+use std::future::ready;
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::AsArray;
+use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::DataType;
 use crossdock_expression::cast;
+use crossdock_plan::{batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, SelectItem};
 use crossdock_sql::{StatementKind, identifier};
 use datafusion_common::ScalarValue;
+use futures::TryStreamExt;
 
 use crate::statement::{bare_select, parameter_number};
-use crate::{Rows, Session, Statement};
+use crate::{Column, Rows, Session, Statement};
 
 #[derive(Clone)]
 pub(crate) struct Call {
     arguments: [Expr; 3],
+    position: usize,
     precedes_other_items: bool,
+    /// Whether an item that must not see the new value comes before it, and after any earlier call.
+    follows_other_items: bool,
 }
 
 /// Takes the calls out of `statement`.
@@ -31,21 +39,16 @@ pub(crate) fn extract(statement: &mut crossdock_sql::Statement) -> Vec<Call> {
     let is_bare = bare_select(query).is_some();
     let (ast::SetExpr::Select(select), true) = (&mut *query.body, is_bare) else { return Vec::new() };
     let is_other = |item: &SelectItem| call_in(item).is_none() && !is_constant(item);
-    let first_other = select.projection.iter().position(is_other);
-    let last_other = select.projection.iter().rposition(is_other);
-    let mut calls = Vec::new();
+    let others: Vec<_> = select.projection.iter().map(is_other).collect();
+    let mut calls: Vec<Call> = Vec::new();
     for (position, item) in select.projection.iter_mut().enumerate() {
         let Some((arguments, alias)) = call_in(item) else { continue };
-        let precedes_other_items = last_other.is_some_and(|last| position < last);
-        // One query cannot see both values, so binding is left to refuse this call.
-        if precedes_other_items && first_other.is_some_and(|first| first < position) {
-            continue;
-        }
-        let expr = Box::new(arguments[1].clone());
-        let expr =
-            Expr::Cast { kind: ast::CastKind::Cast, expr, data_type: ast::DataType::Text, format: None };
+        let precedes_other_items = others[position..].contains(&true);
+        let follows_other_items =
+            others[calls.last().map_or(0, |call| call.position)..position].contains(&true);
+        let expr = cast_to(arguments[1].clone(), ast::DataType::Text);
         *item = SelectItem::ExprWithAlias { expr, alias };
-        calls.push(Call { arguments, precedes_other_items });
+        calls.push(Call { arguments, position, precedes_other_items, follows_other_items });
     }
     calls
 }
@@ -89,9 +92,43 @@ impl Session {
         self.begin_implicit_block();
         let (early, late): (Vec<_>, Vec<_>) =
             statement.set_config.iter().partition(|call| call.precedes_other_items);
-        self.apply_set_config(&early, &parameters)?;
-        let rows = self.select(statement, parameters.clone()).await?;
+        let mut row = Vec::new();
+        for call in early {
+            if call.follows_other_items {
+                row.extend(self.select_items(statement, row.len()..call.position, &parameters).await?);
+            }
+            self.apply_set_config(&[call], &parameters)?;
+        }
+        let rows = if row.is_empty() {
+            self.select(statement, parameters.clone()).await?
+        } else {
+            row.extend(self.select_items(statement, row.len()..usize::MAX, &parameters).await?);
+            let (columns, values): (Vec<_>, Vec<_>) = row.into_iter().unzip();
+            let batch =
+                batch_of(&schema_of(values.iter().map(|value| value.data_type().clone())), values, 1)?;
+            Rows { columns, ..Rows::of_batch("SELECT", batch) }
+        };
         self.apply_set_config(&late, &parameters).map(|()| rows)
+    }
+
+    /// The columns and the values of some of the items.
+    async fn select_items(
+        &self,
+        statement: &Statement,
+        positions: Range<usize>,
+        parameters: &[ScalarValue],
+    ) -> Result<Vec<(Column, ArrayRef)>> {
+        let rows = self.select(&with_only(statement, &positions), parameters.to_vec()).await?;
+        let columns = rows.columns.clone();
+        let mut batches = rows.try_filter(|batch| ready(batch.num_rows() > 0));
+        match (batches.try_next().await?, batches.try_next().await?) {
+            (Some(batch), None) if batch.num_rows() == 1 => {
+                let items = columns.into_iter().zip(batch.columns().to_vec());
+                Ok(items.take(positions.end).skip(positions.start).collect())
+            }
+            _ => Err(ErrorKind::Unsupported
+                .with("set_config between computed items is not supported beside a set-returning function")),
+        }
     }
 
     fn apply_set_config(&mut self, calls: &[&Call], parameters: &[ScalarValue]) -> Result<()> {
@@ -102,6 +139,25 @@ impl Session {
         }
         Ok(())
     }
+}
+
+/// The other items become nulls. They keep their places, by which the calls of `pg_cancel_backend` are known.
+fn with_only(statement: &Statement, positions: &Range<usize>) -> Statement {
+    let mut statement = statement.clone();
+    if let StatementKind::Sql(syntax) = &mut statement.parsed.kind
+        && let ast::Statement::Query(query) = Arc::make_mut(syntax)
+        && let ast::SetExpr::Select(select) = &mut *query.body
+    {
+        let others =
+            select.projection.iter_mut().enumerate().filter(|(position, _)| !positions.contains(position));
+        let null = cast_to(Expr::value(ast::Value::Null), ast::DataType::BigInt(None));
+        others.for_each(|(_, item)| *item = SelectItem::UnnamedExpr(null.clone()));
+    }
+    statement
+}
+
+fn cast_to(value: Expr, data_type: ast::DataType) -> Expr {
+    Expr::Cast { kind: ast::CastKind::Cast, expr: Box::new(value), data_type, format: None }
 }
 
 /// As SQL reads one.

@@ -426,6 +426,7 @@ fn filter(input: Relation, predicate: Expression) -> Relation {
 /// A sort below the limit need only keep the first rows.
 fn limit(input: Relation, skip: u64, fetch: Option<u64>) -> Relation {
     match (input, fetch) {
+        (input, None) if skip == 0 => input,
         (Relation::Project { input, columns }, _) => {
             Relation::Project { input: Box::new(limit(*input, skip, fetch)), columns }
         }

@@ -6,14 +6,15 @@
 //! A level is computed for all its nodes at once, and a row is read about once for every two levels.
 //! A stretch of many whole blocks is not read at all, but merged from a state kept for each block.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use crossdock_expression::aggregate::{Accumulators, inputs, state_types};
-use crossdock_expression::take;
-use crossdock_plan::{AggregateCall, BATCH_ROWS, Exclusion, Frame};
+use crossdock_expression::{Evaluator, take};
+use crossdock_plan::{AggregateCall, BATCH_ROWS, Exclusion, Expression, Frame, FrameBound};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
@@ -63,11 +64,15 @@ impl Aggregate {
         derived: &mut Derived,
         resources: &Resources,
     ) -> Result<Self> {
-        let columns =
-            inputs(call, &derived.input_types).into_iter().map(|input| derived.add(Column::Value(input)));
+        let may_skip_rows = matches!(frame.start, FrameBound::Following(_))
+            || matches!(frame.end, FrameBound::Preceding(_))
+            || frame.exclusion.is_some();
+        let column = if may_skip_rows { Column::Optional } else { Column::Value };
+        let columns = inputs(call, &derived.input_types).into_iter().map(|input| derived.add(column(input)));
         let reader = Reader {
             columns: columns.collect(),
-            filter: call.filter.clone().map(|filter| derived.add(Column::Value(filter))),
+            filter: call.filter.clone().map(|filter| derived.add(column(filter))),
+            deferred: HashMap::new(),
             accumulator: Accumulators::new(std::slice::from_ref(call), &derived.input_types)?,
             memory: resources.reservation("window aggregate"),
             other_bytes: 0,
@@ -96,7 +101,10 @@ impl Aggregate {
         self.keeps_rows && self.data_type.primitive_width().is_none()
     }
 
-    pub fn evaluate(&mut self, current: &Current, tape: &mut Tape) -> Result<ArrayRef> {
+    pub fn evaluate(&mut self, current: &Current, derived: &Derived, tape: &mut Tape) -> Result<ArrayRef> {
+        let read = self.reader.columns.iter().chain(&self.reader.filter);
+        self.reader.deferred =
+            read.filter_map(|&column| Some((column, derived.deferred(column)?.clone()))).collect();
         let mut frames = self.frames.of(current, tape)?;
         if let Some((exclusion, peers)) = &mut self.exclusion {
             let parts = remaining_parts(&frames, *exclusion, &peers.of(current, tape)?, current.first_row);
@@ -251,7 +259,10 @@ impl Aggregate {
     fn summarise(&mut self, frames: &[Range<usize>], current: &Current, tape: &mut Tape) -> Result<()> {
         let longest = frames.iter().max_by_key(|frame| frame.len()).cloned().unwrap_or_default();
         self.summaries.take_if(|summaries| summaries.partition.end <= current.first_row);
-        if tape.blocks_within(longest.clone()).len() < MIN_SUMMARISED_BLOCKS {
+        // A summary would read the rows that are in no frame too.
+        if tape.blocks_within(longest.clone()).len() < MIN_SUMMARISED_BLOCKS
+            || !self.reader.deferred.is_empty()
+        {
             return Ok(());
         }
         let position = current.partitions.partition_point(|partition| partition.end <= longest.start);
@@ -304,6 +315,8 @@ fn parents_of(nodes: &[Range<usize>]) -> Option<Vec<Range<usize>>> {
 struct Reader {
     columns: Vec<usize>,
     filter: Option<usize>,
+    /// Those of these columns that are computed only as they are read.
+    deferred: HashMap<usize, Expression>,
     accumulator: Accumulators,
     memory: Reservation,
     other_bytes: usize,
@@ -348,9 +361,12 @@ impl Reader {
         if let (Some((_, block)), Some(&first)) = (&self.block, self.rows.first()) {
             let unbroken = self.rows.iter().zip(first..).fold(true, |all, (&row, next)| all & (row == next));
             let scattered = (!unbroken).then(|| UInt32Array::from(self.rows.clone()));
-            let read = |&column: &usize| match &scattered {
-                Some(rows) => take(block.column(column), rows),
-                None => Ok(block.column(column).slice(first as usize, self.rows.len())),
+            let read = |column: &usize| match (self.deferred.get(column), &scattered) {
+                (Some(value), _) => {
+                    Evaluator::new(value)?.evaluate(&batch::take_rows(block, self.rows.clone())?)
+                }
+                (None, Some(rows)) => Ok(take(block.column(*column), rows)?),
+                (None, None) => Ok(block.column(*column).slice(first as usize, self.rows.len())),
             };
             let inputs: Vec<_> = self.columns.iter().map(read).collect::<Result<_, _>>()?;
             let filter = self.filter.as_ref().map(read).transpose()?.map(|filter| match filter.nulls() {

@@ -94,12 +94,17 @@ impl Derived {
         self.columns.iter().filter_map(argument).collect()
     }
 
+    /// What is to be computed in place of reading `column`, if it has been deferred.
+    pub fn deferred(&self, column: usize) -> Option<&Expression> {
+        match &self.columns[column.checked_sub(self.input_types.len())?].column {
+            Column::Optional(value) if self.is_deferring => Some(value),
+            _ => None,
+        }
+    }
+
     /// One column's value in each of `rows`, and null for `None`.
     pub fn gather(&self, column: usize, rows: &[Option<usize>], tape: &mut Tape) -> Result<ArrayRef> {
-        let slot = column.checked_sub(self.input_types.len()).map(|index| &self.columns[index].column);
-        let Some(Column::Optional(value)) = slot.filter(|_| self.is_deferring) else {
-            return tape.gather(column, rows);
-        };
+        let Some(value) = self.deferred(column) else { return tape.gather(column, rows) };
         let wanted: Vec<_> = rows.iter().copied().filter(Option::is_some).collect();
         let read: Vec<_> = value.columns().into_iter().collect();
         let inputs = read.iter().map(|&column| tape.gather(column, &wanted)).collect::<Result<_>>()?;

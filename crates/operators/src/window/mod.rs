@@ -17,13 +17,9 @@ use std::ops::Range;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
-use crossdock_plan::{
-    BATCH_ROWS, Batches, Exclusion, Frame, FrameBound, FrameUnits, Literal, Window, WindowCall,
-    WindowFunction, batch_of,
-};
+use crossdock_plan::{BATCH_ROWS, Batches, Window, WindowCall, WindowFunction, batch_of};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
-use datafusion_common::ScalarValue;
 
 use self::aggregate::Aggregate;
 use self::derived::Derived;
@@ -42,7 +38,7 @@ pub(crate) fn open(
     let mut derived = Derived::new(plan);
     let calls =
         plan.calls.iter().map(|call| Call::new(call, &mut derived, resources)).collect::<Result<_>>()?;
-    let rows_ahead = plan.calls.iter().try_fold(0, |most, call| Some(rows_ahead(call)?.max(most)));
+    let rows_ahead = plan.calls.iter().try_fold(0, |most, call| Some(call.rows_ahead()?.max(most)));
     let limit_bytes = batch::batch_bytes(resources) / 2;
     let is_eager = rows_ahead.is_some() && plan.partition.is_empty() && plan.order.is_empty();
     let mut window = Windowing {
@@ -64,35 +60,6 @@ pub(crate) fn open(
         variable_answers: plan.calls.iter().filter(|call| !call.data_type().is_primitive()).count(),
     };
     Ok(stream(move || window.next()))
-}
-
-/// How many rows past its own a row's answer may depend on. `None` if it may be all that follow.
-fn rows_ahead(call: &WindowCall) -> Option<usize> {
-    let Frame { units, end, exclusion, .. } = &call.frame;
-    let in_frame = match end {
-        _ if *units != FrameUnits::Rows || exclusion.is_some_and(|rows| rows != Exclusion::CurrentRow) => {
-            None
-        }
-        FrameBound::CurrentRow | FrameBound::Preceding(_) => Some(0),
-        FrameBound::Following(Literal(ScalarValue::UInt64(Some(rows)))) => usize::try_from(*rows).ok(),
-        _ => None,
-    };
-    let WindowFunction::Positional { function, arguments, ignore_nulls, .. } = &call.function else {
-        return in_frame;
-    };
-    match function.as_str() {
-        "row_number" => Some(0),
-        "lag" | "lead" => {
-            let distance = match arguments.get(1) {
-                Some(distance) => i64::try_from(distance.as_literal()?.clone()).ok()?,
-                None => 1,
-            };
-            let ahead = if function == "lag" { distance.checked_neg()? } else { distance };
-            usize::try_from(ahead.max(0)).ok().filter(|&ahead| ahead == 0 || !ignore_nulls)
-        }
-        "first_value" | "last_value" | "nth_value" => in_frame,
-        _ => None,
-    }
 }
 
 /// Consecutive rows that are being answered. Rows are numbered from the start of the input.
@@ -132,7 +99,7 @@ impl Call {
 
     fn evaluate(&mut self, current: &Current, derived: &Derived, tape: &mut Tape) -> Result<ArrayRef> {
         match self {
-            Self::Aggregate(aggregate) => aggregate.evaluate(current, tape),
+            Self::Aggregate(aggregate) => aggregate.evaluate(current, derived, tape),
             Self::Positional(positional) => positional.evaluate(current, derived, tape),
         }
     }

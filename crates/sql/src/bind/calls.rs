@@ -293,7 +293,7 @@ impl Binder<'_> {
 
     fn set_returning(&mut self, mut lists: Vec<Expression>) -> Result<Expression> {
         let level = self.level();
-        if level.clause != Clause::Select {
+        if ![Clause::Select, Clause::GROUP_BY].contains(&level.clause) {
             return Err(Error {
                 kind: ErrorKind::Unsupported,
                 ..not_allowed("set-returning functions", level.clause)
@@ -304,8 +304,14 @@ impl Binder<'_> {
             (lists.len() > 1, "a function that gives several columns, outside FROM,"),
             (lists[0].reads_some_of(&elements), "nesting set-returning functions"),
         ])?;
-        let element = self.tree.columns.add(element_type(&lists[0]));
-        self.level().lists.push((element, lists.remove(0)));
+        // Equal calls give the same elements, so a key of `GROUP BY` stands for them all.
+        let list = lists.remove(0);
+        let known = level.lists.iter().find(|(_, other)| *other == list && !list.is_volatile());
+        let element = known.map(|(element, _)| *element).unwrap_or_else(|| {
+            let element = self.tree.columns.add(element_type(&list));
+            self.level().lists.push((element, list));
+            element
+        });
         Ok(self.tree.columns.value(element))
     }
 }

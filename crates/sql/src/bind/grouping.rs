@@ -19,6 +19,7 @@ use crate::limits::{MAX_EXPRESSION_SIZE, MAX_GROUPING_SETS};
 
 use crate::sugar::grouping_sets::GroupingSets;
 use crate::sugar::partial::Calls;
+use crate::sugar::pending::Pending;
 use crate::syntax::{Modifier, unbracketed};
 use crate::tree::{Column, ColumnSet, Node, Operator, Scalar, depends_on_order, scalar};
 
@@ -54,7 +55,7 @@ impl Binder<'_> {
         for key in elements.iter().flat_map(written_keys) {
             let (clause, key) = match named_item(select, key).filter(|_| !self.is_input(key)) {
                 Some(item) => (Clause::Select, item),
-                None => (Clause::Plain("GROUP BY"), key),
+                None => (Clause::GROUP_BY, key),
             };
             if has_subquery(key) {
                 let value = self.in_clause(clause, |binder| binder.value(key))?;
@@ -118,7 +119,12 @@ impl Binder<'_> {
         let mut sets_of = |lists: &[Vec<ast::Expr>]| -> Result<Vec<Set>> {
             lists
                 .iter()
-                .map(|list| list.iter().map(|key| self.grouping_key(key, items, group_by)).collect())
+                .map(|list| {
+                    list.iter()
+                        .flat_map(written_keys)
+                        .map(|key| self.grouping_key(key, items, group_by))
+                        .collect()
+                })
                 .collect()
         };
         match element {
@@ -177,7 +183,7 @@ impl Binder<'_> {
     fn grouping_value(&mut self, key: &ast::Expr, items: &[Item]) -> Result<(Expression, Option<usize>)> {
         let selected = if self.is_input(key) { None } else { selected_item(items, key, "GROUP BY")? };
         let Some(index) = selected else {
-            return Ok((self.in_clause(Clause::Plain("GROUP BY"), |binder| binder.value(key))?, None));
+            return Ok((self.in_clause(Clause::GROUP_BY, |binder| binder.value(key))?, None));
         };
         if items[index].value.reads_some_of(&self.results()) {
             let message = "aggregate and window functions are not allowed in GROUP BY";
@@ -252,13 +258,8 @@ impl Binder<'_> {
         windows
             .chain(level.lists.iter_mut().map(|(_, list)| list))
             .try_for_each(|value| regrouping.apply(value))?;
-        let mut outcome = Ok(());
-        level.pending.for_each_operator(&mut |operator| {
-            outcome = outcome.clone().and_then(|()| {
-                operator.expressions_mut().into_iter().try_for_each(|value| regrouping.apply(value))
-            });
-        });
-        outcome.map(|()| node.map(groupings))
+        regrouping.apply_to_steps(&mut level.pending)?;
+        Ok(node.map(groupings))
     }
 }
 
@@ -305,7 +306,9 @@ fn written_keys(element: &ast::Expr) -> Vec<&ast::Expr> {
             lists.iter().flatten().flat_map(written_keys).collect()
         }
         _ if let Some(first) = Modifier::Distinct.strip(element) => written_keys(first),
-        ast::Expr::Tuple(list) => list.iter().collect(),
+        _ if let ast::Expr::Tuple(list) = unbracketed(element) => {
+            list.iter().flat_map(written_keys).collect()
+        }
         key => vec![key],
     }
 }
@@ -366,6 +369,29 @@ impl Regrouping<'_> {
     fn apply(&self, value: &mut Expression) -> Result<()> {
         *value = fold(value);
         self.replace_keys(value)
+    }
+
+    /// Inside a subquery, `k + 1` reads the key `k` if there is one, which a grouping set may lack though it has `k + 1`.
+    fn apply_to_steps(&self, pending: &mut Pending) -> Result<()> {
+        let columns = self.keys.iter().filter(|(key, _)| key.identity().is_some()).cloned().collect();
+        let by_columns = Regrouping { keys: columns, hidden: self.hidden.clone(), fields: self.fields };
+        for rows in pending.subqueries(0) {
+            rows.for_each_operator(&mut |operator| {
+                for value in operator.expressions_mut() {
+                    let mut regrouped = value.clone();
+                    if by_columns.apply(&mut regrouped).is_ok() {
+                        *value = regrouped;
+                    }
+                }
+            });
+        }
+        let mut outcome = Ok(());
+        pending.for_each_operator(&mut |operator| {
+            outcome = outcome.clone().and_then(|()| {
+                operator.expressions_mut().into_iter().try_for_each(|value| self.apply(value))
+            });
+        });
+        outcome
     }
 
     /// A constant is a key only in the item that the key names.

@@ -1,16 +1,16 @@
 //! `LIMIT`, `OFFSET` and `FETCH`.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression, JoinKind, SortKey};
+use crossdock_plan::{Expression, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast;
 
+use super::Binder;
 use super::scope::{Clause, Level};
-use super::{Binder, refuse};
 use crate::sugar::sets;
-use crate::tree::{Node, Operator, Output, scalar};
-use crate::typing::{self, operators};
+use crate::tree::{Node, Operator, scalar};
+use crate::typing;
 
 impl Binder<'_> {
     /// `keys` are those of the query's `ORDER BY`. The order of `node` may be finer.
@@ -31,12 +31,17 @@ impl Binder<'_> {
                 Ok([skip, limit.map_or(Ok(unwritten), |count| binder.bigint(count))?])
             })?;
         if self.untyped.is_none() && !counts.iter().all(typing::is_constant) {
-            refuse([(with_ties, "WITH TIES after a count that is not a constant")])?;
             // The way through an unsigned type makes a negative count an error.
             let counts =
                 counts.map(|count| scalar::cast(scalar::cast(count, &DataType::UInt64), &DataType::Int64));
             let counts = self.tree.columns.project(level.pending.apply_all(Node::default()), counts);
-            return self.limited_by_row(node, counts);
+            return Ok(match with_ties {
+                true => sets::limit_by_numbering(&mut self.tree.columns, node, counts, Some(keys)),
+                false => Node {
+                    operator: Operator::LimitBy([counts.columns[0], counts.columns[1]]),
+                    inputs: vec![node, counts.node],
+                },
+            });
         }
         let [skip, fetch] = counts;
         let skip = self.constant_count(skip, "OFFSET")?.unwrap_or(0);
@@ -45,26 +50,10 @@ impl Binder<'_> {
                 sets::with_ties(&mut self.tree.columns, node, keys, skip.saturating_add(fetch))
                     .limit(skip, None)
             }
+            // As in PostgreSQL, `OFFSET 0` keeps the conditions of an enclosing query out.
+            fetch if offset.is_some() => node.under(Operator::Limit { skip, fetch }),
             fetch => node.limit(skip, fetch),
         })
-    }
-
-    /// `counts` has one row: how many rows to skip, and how many to keep. Null means no bound.
-    fn limited_by_row(&mut self, mut node: Node, counts: Output) -> Result<Node> {
-        if node.can_be_shared() && counts.node.can_be_shared() {
-            let operator = Operator::LimitBy([counts.columns[0], counts.columns[1]]);
-            return Ok(Node { operator, inputs: vec![node, counts.node] });
-        }
-        let (columns, order) = (&mut self.tree.columns, node.order().to_vec());
-        let number = columns.number_rows(&mut node, Vec::new(), order.clone());
-        let skip = scalar::coalesce(columns.value(counts.columns[0]), scalar::bigint(0));
-        let fetch = scalar::coalesce(columns.value(counts.columns[1]), scalar::bigint(i64::MAX));
-        let place = operators::binary(columns.value(number), BinaryOperator::Subtract, skip)?;
-        let conditions = vec![
-            Expression::predicate(place.clone(), BinaryOperator::Greater, scalar::bigint(0)),
-            Expression::predicate(place, BinaryOperator::LessOrEqual, fetch),
-        ];
-        Ok(node.join(JoinKind::Inner, counts.node, conditions).sort(order))
     }
 
     /// A number of rows that must be a constant. `None` for null.

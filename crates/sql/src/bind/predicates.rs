@@ -12,7 +12,7 @@ use super::whole_rows::starred_table;
 use super::{Binder, unsupported};
 use crate::references::name_parts;
 use crate::sugar::subqueries;
-use crate::syntax::Modifier;
+use crate::syntax::{Modifier, unbracketed};
 use crate::tree::scalar;
 use crate::typing::{self, calls::scalar_call, operators, strings};
 
@@ -177,7 +177,9 @@ impl Binder<'_> {
 
     fn in_list(&mut self, value: &Expr, list: &[Expr]) -> Result<Expression> {
         let row = self.repeatable_row(value)?;
-        if row.len() == 1 {
+        let is_row =
+            |syntax| matches!(unbracketed(syntax), Expr::Function(call) if name_parts(&call.name) == ["row"]);
+        if row.len() == 1 && !is_row(value) {
             return operators::in_list(strings::with_constants_alike([row, self.values(list)?].concat())?);
         }
         let matches = list.iter().map(|other| {

@@ -73,6 +73,11 @@ pub enum Clause {
     Plain(&'static str),
 }
 
+impl Clause {
+    /// It allows set-returning functions too.
+    pub const GROUP_BY: Self = Self::Plain("GROUP BY");
+}
+
 impl Field {
     /// A field that belongs to no table.
     pub fn new(name: String, value: Expression) -> Self {

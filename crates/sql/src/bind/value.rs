@@ -268,7 +268,13 @@ impl Binder<'_> {
                         }
                         _ => operand.clone(),
                     };
-                    subqueries::compare_rows(operand, BinaryOperator::Equal, candidate)
+                    // The operand is one value. Within two such rows, a null equals a null.
+                    let operator = if operand.len() > 1 {
+                        BinaryOperator::IsNotDistinctFrom
+                    } else {
+                        BinaryOperator::Equal
+                    };
+                    subqueries::compare_rows(operand, operator, candidate)
                 }
                 None => binder.condition(&branch.condition, "CASE/WHEN"),
             })?;

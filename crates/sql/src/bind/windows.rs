@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use arrow::datatypes::DataType;
 use crossdock_expression::interval_nanoseconds;
 use crossdock_plan::{
-    Exclusion, Expression, Frame, FrameBound, FrameUnits, Literal, SortKey, WindowCall, WindowFunction,
+    Exclusion, Expression, Frame, FrameBound, FrameUnits, JoinKind, Literal, SortKey, WindowCall,
+    WindowFunction,
 };
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -18,9 +19,11 @@ use super::scope::{Clause, Level};
 use super::select::{Direction, Item, sortable};
 use super::{Binder, refuse};
 use crate::identifier;
+use crate::sugar::pending::Pending;
 use crate::syntax::Modifier;
 use crate::tree::{
-    Column, Columns, Node, Operator, Scalar, ascending, counts_rows, follows_arrival, numbering, scalar,
+    Column, Columns, Node, Operator, Scalar, ascending, counts_rows, follows_arrival, numbering, safety,
+    scalar,
 };
 use crate::typing::{self, calls};
 
@@ -31,6 +34,7 @@ const DEFAULT_FRAME: Frame = Frame {
     exclusion: None,
 };
 
+#[derive(Clone)]
 pub struct PendingWindow {
     pub result: Column,
     partition: Vec<Expression>,
@@ -49,6 +53,13 @@ impl PendingWindow {
             .chain(self.order.iter_mut().map(|(key, _)| key))
             .chain(arguments)
             .chain(filter)
+    }
+
+    fn arguments(&self) -> Vec<Expression> {
+        match &self.call.function {
+            WindowFunction::Aggregate(call) => call.arguments.iter().chain(&call.filter).cloned().collect(),
+            WindowFunction::Positional { arguments, .. } => arguments.clone(),
+        }
     }
 
     fn has_keys_of(&self, other: &Self) -> bool {
@@ -70,10 +81,11 @@ impl Binder<'_> {
         let window = self
             .in_clause(Clause::Grouped("window functions"), |binder| binder.window(call, &specification))?;
         self.level().pending.make_unconditional(first_step);
+        let draws = window.arguments().iter().any(Expression::is_volatile);
         let windows = &mut self.level().windows;
         let result = windows
             .iter()
-            .find(|other| other.has_keys_of(&window) && other.call == window.call)
+            .find(|other| other.has_keys_of(&window) && other.call == window.call && !draws)
             .unwrap_or(&window)
             .result;
         if result == window.result {
@@ -210,7 +222,12 @@ impl Binder<'_> {
     }
 
     pub(super) fn stack_windows(&mut self, input: Node, level: &mut Level, items: &mut [Item]) -> Node {
-        let mut windows = std::mem::take(&mut level.windows);
+        let mut windows = Vec::new();
+        for window in std::mem::take(&mut level.windows) {
+            let fetches =
+                fetch_before_subqueries(&window, &input, &mut level.pending, &mut self.tree.columns);
+            windows.extend(fetches.unwrap_or_else(|| vec![window]));
+        }
         let needed = windows
             .iter_mut()
             .flat_map(PendingWindow::expressions_mut)
@@ -241,6 +258,70 @@ impl Binder<'_> {
         let order = inherit_order(&mut self.tree.columns, &mut node, &mut calls);
         stack_calls(node, calls).sort(order)
     }
+}
+
+/// A subquery in the argument of `lag` or its kin must run only for the rows that are read. So where it could fail,
+/// `lag(f(x))` becomes `f(lag(x))`. Returns the calls that replace `window`, whose result is left to `pending`.
+fn fetch_before_subqueries(
+    window: &PendingWindow,
+    input: &Node,
+    pending: &mut Pending,
+    columns: &mut Columns,
+) -> Option<Vec<PendingWindow>> {
+    let WindowFunction::Positional { function, arguments, ignore_nulls: false, data_type } =
+        &window.call.function
+    else {
+        return None;
+    };
+    let steps = pending.steps_for(arguments.iter().flat_map(Scalar::reads).collect());
+    let can_fail = |node: &Node| {
+        matches!(node.operator, Operator::Join { kind: JoinKind::Single, .. })
+            || !node.operator.expressions().into_iter().all(safety::cannot_fail)
+    };
+    let draws = steps.iter().any(|step| step.is_volatile()) || arguments.iter().any(Expression::is_volatile);
+    if function == "ntile" || draws || !steps.into_iter().flat_map(Node::nodes).any(can_fail) {
+        return None;
+    }
+    let mut fetches = Vec::new();
+    let mut fetch = |columns: &mut Columns, value: Expression, default: Option<Expression>| {
+        let data_type = value.data_type.clone();
+        let mut fetch = PendingWindow { result: columns.add(data_type.clone()), ..window.clone() };
+        let arguments = [value].into_iter().chain(arguments.get(1).cloned()).chain(default).collect();
+        fetch.call.function = WindowFunction::Positional {
+            function: function.clone(),
+            arguments,
+            ignore_nulls: false,
+            data_type,
+        };
+        fetches.push(fetch);
+        fetches[fetches.len() - 1].result
+    };
+    let is_found = fetch(columns, scalar::boolean(true), arguments.get(2).map(|_| scalar::boolean(false)));
+    let is_found = columns.value(is_found);
+
+    let mut value = arguments[0].clone();
+    let mut steps = pending.copy_for(columns, &mut value);
+    let read = &steps.read() | &value.reads();
+    let own = input.visible().into_iter().filter(|column| read.contains(column)).unique();
+    let fetched = own.map(|column| (column, fetch(columns, columns.value(column), None))).collect();
+    steps.for_each_operator(&mut |operator| operator.rename(&fetched));
+    value.rename(&fetched);
+    steps.guard(columns, 0, || is_found.clone());
+
+    let mut otherwise = scalar::null(data_type);
+    if let Some(mut default) = arguments.get(2).cloned() {
+        let is_outside = scalar::not(is_found.clone());
+        let mut of_default = pending.copy_for(columns, &mut default);
+        of_default.guard(columns, 0, || is_outside.clone());
+        steps.append(of_default);
+        otherwise = scalar::when(is_outside, scalar::cast(default, data_type), otherwise);
+    }
+    pending.define_first(
+        steps,
+        window.result,
+        scalar::when(is_found, scalar::cast(value, data_type), otherwise),
+    );
+    Some(fetches)
 }
 
 fn is_negative_or_nan(offset: &ScalarValue, key: &DataType) -> bool {

@@ -14,7 +14,8 @@ use super::scales::Scale;
 use super::{Binder, Named, unsupported};
 use crate::identifier;
 use crate::references::{may_be_read_again, names_read};
-use crate::tree::{Column, ColumnSet, Node, Operator, Output, Source, ascending};
+use crate::sugar::sets::literal_behind;
+use crate::tree::{Column, ColumnSet, Node, Operator, Output, Source, ascending, scalar};
 use crate::typing::{self, names::NUMERIC};
 
 pub struct CommonTable {
@@ -231,7 +232,19 @@ impl Binder<'_> {
             scales: Vec::new(),
             rows,
         });
-        let output = self.body(step)?.output;
+        let mut output = self.body(step)?.output;
+        // A quoted literal takes the type of its column.
+        let values = output.columns.iter().enumerate().map(|(position, &column)| {
+            match literal_behind(&output, position).zip(types.get(position)) {
+                Some((literal, data_type)) if !data_type.is_null() => {
+                    typing::unify(vec![literal, typing::settled(scalar::null(data_type))], "UNION")
+                        .map(|mut both| both.remove(0))
+                }
+                _ => Ok(self.tree.columns.value(column)),
+            }
+        });
+        let values: Vec<_> = values.try_collect()?;
+        output.columns = self.tree.columns.compute(&mut output.node, values);
         let rows = self.common_tables.pop().map(|table| table.rows);
         Ok((output, matches!(rows, Some(Rows::PreviousRound { is_read: true, .. }))))
     }

@@ -19,6 +19,7 @@ use itertools::Itertools;
 use super::outer_rows;
 use super::recursion_limits::has_correlated_recursion;
 use crate::limits;
+use crate::sugar::sets;
 use crate::tree::{
     Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Tree, counts_rows, safety, scalar,
 };
@@ -49,6 +50,17 @@ fn decorrelated(mut node: Node, tree: &mut Tree) -> Result<Node> {
         });
     }
     rewrite(outer_rows::separate_draws(node, &mut tree.columns)?, tree)
+}
+
+/// A `LimitBy` runs only once. One that reads an enclosing query or a round becomes a join with numbered rows.
+pub fn spell_out_limits(node: Node, columns: &mut Columns) -> Node {
+    node.rewrite(&mut |node| match node.operator {
+        Operator::LimitBy(counts) if !node.can_be_shared() => {
+            let (_, [input, node]) = node.into_parts();
+            sets::limit_by_numbering(columns, input, Output { node, columns: counts.into() }, None)
+        }
+        _ => node,
+    })
 }
 
 /// Whether `operator` could fail, or never end, if it ran for values that no outer row asks about. Conditions
@@ -362,6 +374,11 @@ impl<'a> Domain<'a> {
             Operator::Join { .. } => self.carry_join(node),
             Operator::Union(_) | Operator::Recursion { .. } => self.carry_union(node),
             Operator::Limit { fetch: Some(0), .. } => self.carry(self.tree.columns.no_rows(node.visible())),
+            // A row that is past the limit must not fail in the select list.
+            Operator::Limit { .. } if matches!(node.inputs[0].operator, Operator::Map(_)) => {
+                let (map, [input]) = node.inputs.remove(0).into_parts();
+                self.carry(input.under(node.operator).under(map))
+            }
             Operator::Limit { .. } => self.carry_limit(node),
             Operator::Sort(_) => self.carry(node.inputs.remove(0)),
             Operator::Read { .. } => Ok(self.carry_previous_round(node)),

@@ -7,8 +7,8 @@
 use arrow::datatypes::DataType;
 use crossdock_expression::aggregate::NEVER_CARRIES_DIGITS;
 use crossdock_plan::{
-    AggregateCall, BinaryOperator, Expression, ExpressionKind, Frame, FrameBound, FrameUnits, Literal,
-    SortKey, WindowCall, WindowFunction,
+    AggregateCall, BinaryOperator, Expression, Frame, FrameBound, FrameUnits, Literal, SortKey, WindowCall,
+    WindowFunction,
 };
 use datafusion_common::ScalarValue;
 
@@ -151,8 +151,7 @@ impl Split {
             "min" => scalar::call("least", operands, data_type),
             "max" => scalar::call("greatest", operands, data_type),
             _ => {
-                let kind = ExpressionKind::Binary(BinaryOperator::Add);
-                let sum = Expression { kind, operands, data_type: data_type.clone() };
+                let sum = scalar::arithmetic(earlier.clone(), BinaryOperator::Add, own.clone());
                 scalar::call("coalesce", vec![sum, own, earlier], data_type)
             }
         }

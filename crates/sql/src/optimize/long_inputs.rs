@@ -12,6 +12,7 @@ use crossdock_protocol::Result;
 use itertools::Itertools;
 
 use super::decorrelate::is_dependent;
+use super::recursion_limits::is_endless;
 use super::{first_rows, sharing, sorts};
 use crate::tree::{Column, Node, Operator, Output, Source, Tree};
 use crate::typing::arrays::series_arguments;
@@ -109,7 +110,7 @@ fn streamed_inputs(node: &Node) -> usize {
 }
 
 /// Whether the rows that `node` makes from one row of its first input do not depend on the others.
-fn takes_rows_singly(node: &Node) -> bool {
+pub fn takes_rows_singly(node: &Node) -> bool {
     match node.operator {
         Operator::Join { kind, .. } => kind != JoinKind::Full,
         Operator::Map(_)
@@ -140,7 +141,7 @@ fn is_long_source(node: &Node, long: &HashSet<SharedId>) -> bool {
     }
 }
 
-fn is_tableless(node: &Node) -> bool {
+pub fn is_tableless(node: &Node) -> bool {
     !matches!(node.operator, Operator::Read { source: Source::Table(_) | Source::Shared(_), .. })
 }
 
@@ -198,7 +199,7 @@ fn run_in_blocks(node: &mut Node, has_draws: bool, tree: &mut Tree) -> Option<()
         // Many tasks share the joins of a series, and stream its rows.
         let is_recursive = source.nodes().any(|node| matches!(node.operator, Operator::Recursion { .. }));
         let is_sorted = body.iter().any(|node| matches!(node.operator, Operator::Sort(_)));
-        if is_sorted || !is_recursive || !body.into_iter().any(joins_a_subquery) {
+        if is_sorted || !is_recursive || !(is_endless(source) || body.into_iter().any(joins_a_subquery)) {
             return None;
         }
     }
@@ -228,7 +229,7 @@ fn settle_for_all_blocks(node: &mut Node, has_draws: bool, tree: &mut Tree) {
     }
 }
 
-pub fn joins_a_subquery(node: &Node) -> bool {
+fn joins_a_subquery(node: &Node) -> bool {
     match node.operator {
         Operator::Join { kind: JoinKind::Full, .. } => false,
         Operator::Join { kind: JoinKind::Mark | JoinKind::Single, .. } => true,

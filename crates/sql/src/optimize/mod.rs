@@ -26,7 +26,7 @@ mod two_passes;
 use crossdock_protocol::Result;
 
 use crate::limits;
-use crate::tree::{Columns, Node, Output, Tree};
+use crate::tree::{Columns, Node, Tree};
 pub use estimate::estimated_rows;
 
 /// The passes that only take work away. They come before [`optimize`], which also moves it.
@@ -39,17 +39,8 @@ pub fn drop_unused_work(tree: &mut Tree) -> Result<()> {
 }
 
 pub fn optimize(tree: &mut Tree) -> Result<()> {
-    let may_not_end =
-        |node| recursion_limits::has_correlated_recursion(node) || recursion_limits::is_endless(node);
-    if tree.outputs().map(|output| &output.node).any(may_not_end) {
-        // It may never end for an outer row that is not wanted, so filters and limits must reach those rows first.
-        sharing::inline(tree, |_, Output { node, .. }, pays| {
-            recursion_limits::is_endless(node)
-                || (pays && recursion_limits::has_correlated_recursion(node) && !node.is_unrepeatable())
-        })?;
-        each_output(tree, |node, _| first_rows::limit_inputs(node));
-        each_output(tree, recursion_limits::stop_at_limits);
-    }
+    recursion_limits::stop_at_limits(tree)?;
+    each_output(tree, decorrelate::spell_out_limits);
     long_inputs::read_only_as_needed(tree)?;
     decorrelate::decorrelate(tree)?;
     sharing::inline(tree, |_, _, pays| pays)?;
@@ -77,6 +68,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     each_output(tree, sorts::collect_in_arrival_order);
     prune::prune(tree);
     sharing::compact(tree);
+    recursion_limits::check_definitions_end(tree)?;
     struct_members::narrow_scans(tree);
     small_digits::round_where_unseen(tree);
     // A pass that met a stop has left the plan incomplete.

@@ -4,103 +4,275 @@
 //! once, and its limit is applied afterwards. So its step is made to count the rows that have been found, and
 //! to give no more when there are enough.
 
+use std::collections::HashSet;
 use std::iter::successors;
 
 use arrow::datatypes::DataType::Int64;
-use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, JoinKind, SortKey};
+use crossdock_plan::{AggregateCall, BinaryOperator, Expression, JoinKind, SharedId, SortKey};
+use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 
-use super::long_inputs::joins_a_subquery;
-use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Source, scalar};
+use super::decorrelate::is_dependent;
+use super::long_inputs::{is_tableless, takes_rows_singly};
+use super::{each_output, first_rows, sharing, sorts};
+use crate::tree::{
+    Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, ascending, scalar,
+};
+
+pub fn stop_at_limits(tree: &mut Tree) -> Result<()> {
+    let searched = searched_definitions(tree);
+    let may_not_end = |output: &Output| has_correlated_recursion(&output.node) || is_endless(&output.node);
+    if searched.is_empty() && !tree.outputs().any(may_not_end) {
+        return Ok(());
+    }
+    // It may never end for an outer row that is not wanted, so filters and limits must reach those rows first.
+    sharing::inline(tree, |id, Output { node, columns }, pays| {
+        let stops_early = is_endless(node) || (searched.contains(&id) && !node.is_volatile());
+        (stops_early && (pays || node.settle_ties(columns)))
+            || (pays && has_correlated_recursion(node) && !node.is_unrepeatable())
+    })?;
+    let mut outcome = Ok(());
+    each_output(tree, |node, columns| {
+        first_rows::limit_inputs(node.rewrite(&mut put_recursion_first)).rewrite(&mut |mut node| {
+            if let Some((input, quota)) = Quota::of(&node).filter(|_| outcome.is_ok()) {
+                outcome = stop_after(&mut node.inputs[input], quota, columns);
+            }
+            node
+        })
+    });
+    outcome
+}
+
+/// A definition is computed to its end before it is read.
+pub fn check_definitions_end(tree: &Tree) -> Result<()> {
+    if tree.shared.iter().any(|shared| cannot_end(&shared.output.node)) {
+        return Err(
+            ErrorKind::Unsupported.with("several readers of this endless recursion are not supported")
+        );
+    }
+    Ok(())
+}
 
 pub fn has_correlated_recursion(node: &Node) -> bool {
     node.nodes().any(|node| matches!(node.operator, Operator::Recursion { .. }) && !node.free().is_empty())
 }
 
-/// Whether `node` is a recursion that has no way to end, and whose copies all give the same rows in the same order.
-/// It cannot be computed once for all its readers, so each gets a copy.
+/// Whether `node` passes on the rows of a recursion whose step drops none. That cannot be computed once for all its
+/// readers, so each gets a copy. With `UNION` it may end after all, so its copies must be small.
 pub fn is_endless(node: &Node) -> bool {
-    let passes_rows = |node: &&Node| matches!(node.operator, Operator::Map(_) | Operator::Sort(_));
-    let has_constants_only = |node: &Node| {
-        matches!(node.operator, Operator::Read { source: Source::Rows(_) | Source::PreviousRound, .. })
-    };
-    let is_numbering = |node: &Node| matches!(&node.operator, Operator::Window { partition, order, .. } if partition.is_empty() && order.is_empty());
-    let mut nodes = node.nodes().skip_while(passes_rows);
-    matches!(nodes.next().map(|node| &node.operator), Some(Operator::Recursion { distinct: false, .. }))
-        && nodes.all(|node| passes_rows(&node) || has_constants_only(node) || is_numbering(node))
-        && !node.is_volatile()
+    let is_small = |recursion: &Node| step_keeps_every_row(recursion) && reads_no_table(recursion);
+    (cannot_end(node) || recursion_below(node).is_some_and(is_small)) && !node.is_volatile()
 }
 
-pub fn stop_at_limits(node: Node, columns: &mut Columns) -> Node {
-    node.rewrite(&mut |mut node| {
-        match &node.operator {
-            &Operator::Limit { skip, fetch: Some(fetch @ 1..) } => {
-                stop_after(&mut node.inputs[0], skip.saturating_add(fetch), columns)
-            }
-            Operator::Join { kind: JoinKind::Mark, conditions, .. } if conditions.is_empty() => {
-                stop_after(&mut node.inputs[1], 1, columns)
-            }
-            _ => {}
-        }
-        node
+fn cannot_end(node: &Node) -> bool {
+    recursion_below(node).is_some_and(|recursion| {
+        matches!(recursion.operator, Operator::Recursion { distinct: false, .. })
+            && step_keeps_every_row(recursion)
     })
 }
 
-/// Only the first `rows` of `node` are wanted.
-fn stop_after(node: &mut Node, rows: u64, columns: &mut Columns) {
-    let path = successors(Some(&*node), |node| node.inputs.first().filter(|_| takes_rounds_singly(node)));
-    let path = path.collect_vec();
-    let (recursion, above) = path.split_last().expect("the path starts at the node");
-    if !matches!(recursion.operator, Operator::Recursion { .. }) {
-        return;
+fn step_keeps_every_row(recursion: &Node) -> bool {
+    recursion.inputs[1].nodes().all(|node| {
+        matches!(
+            node.operator,
+            Operator::Map(_)
+                | Operator::Sort(_)
+                | Operator::Window { .. }
+                | Operator::Read { source: Source::PreviousRound, .. }
+        )
+    })
+}
+
+fn reads_no_table(node: &Node) -> bool {
+    node.nodes().all(is_tableless)
+}
+
+fn first_inputs(node: &Node) -> impl Iterator<Item = &Node> {
+    successors(Some(node), |node| node.inputs.first())
+}
+
+fn recursion_below(node: &Node) -> Option<&Node> {
+    let passes_rows =
+        |node: &Node| takes_rows_singly(node) || matches!(node.operator, Operator::Window { .. });
+    first_inputs(node)
+        .find(|node| !passes_rows(node))
+        .filter(|node| matches!(node.operator, Operator::Recursion { .. }))
+}
+
+/// Only the first input of a join is read a part at a time.
+fn put_recursion_first(mut node: Node) -> Node {
+    if matches!(node.operator, Operator::Join { kind: JoinKind::Inner, .. })
+        && recursion_below(&node.inputs[0]).is_none()
+        && recursion_below(&node.inputs[1]).is_some()
+        && !is_dependent(&node)
+    {
+        node.inputs.swap(0, 1);
     }
-    let Some(selection) = selection(above) else { return };
+    node
+}
+
+/// The uncorrelated recursions that a correlated limit searches, and the definitions that pass their rows on. Each outer row
+/// gets a copy that stops early. One over tables that is searched by a join key is left out, since its copies would turn
+/// a hash join into a product.
+fn searched_definitions(tree: &Tree) -> HashSet<SharedId> {
+    let mut searched = HashSet::new();
+    let nodes = tree.outputs().flat_map(|output| output.node.nodes());
+    for limit in nodes
+        .filter(|node| matches!(node.operator, Operator::Limit { fetch: Some(_), .. } | Operator::LimitBy(_)))
+    {
+        let outer = limit.free();
+        let (above, mut source) = stream(&limit.inputs[0], &tree.columns);
+        let mut values = above.iter().flat_map(|node| node.operator.expressions());
+        let has_key = values.any(|value| value.as_join_key(&outer).is_some());
+        let mut definitions = Vec::new();
+        while let Operator::Read { source: Source::Shared(id), .. } = source.operator {
+            definitions.push(id);
+            source = stream(&tree.shared[id.0].output.node, &tree.columns).1;
+        }
+        let is_recursion = matches!(source.operator, Operator::Recursion { .. });
+        if is_recursion && !outer.is_empty() && (!has_key || reads_no_table(source)) {
+            searched.extend(definitions);
+        }
+    }
+    searched
+}
+
+/// How many rows are wanted of an input.
+struct Quota {
+    /// One row, from which the counts are read.
+    row: Node,
+    skip: Expression,
+    /// Null means all.
+    fetch: Expression,
+}
+
+impl Quota {
+    /// With the input that it is for.
+    fn of(node: &Node) -> Option<(usize, Self)> {
+        let constant = |skip: u64, fetch: u64| {
+            let [skip, fetch] = [skip, fetch].map(|rows| scalar::bigint(rows.try_into().unwrap_or(i64::MAX)));
+            Self { row: Node::default(), skip, fetch }
+        };
+        match &node.operator {
+            &Operator::Limit { skip, fetch: Some(fetch @ 1..) } => Some((0, constant(skip, fetch))),
+            Operator::Join { kind: JoinKind::Mark, conditions, .. } if conditions.is_empty() => {
+                Some((1, constant(0, 1)))
+            }
+            Operator::LimitBy(counts) if can_run_in_each_round(&node.inputs[1]) => {
+                let [skip, fetch] = counts.map(|count| Expression::column(count.0, Int64));
+                Some((
+                    0,
+                    Self {
+                        row: node.inputs[1].clone(),
+                        skip: scalar::coalesce(skip, scalar::bigint(0)),
+                        fetch,
+                    },
+                ))
+            }
+            _ => None,
+        }
+    }
+}
+
+fn can_run_in_each_round(node: &Node) -> bool {
+    !node.is_unrepeatable() && !node.reads_a_round()
+}
+
+fn stop_after(node: &mut Node, mut quota: Quota, columns: &mut Columns) -> Result<()> {
+    let (above, recursion) = stream(node, columns);
+    let is_recursion = matches!(recursion.operator, Operator::Recursion { .. });
+    let Some((selection, extra_rows)) = selection(&above).filter(|_| is_recursion) else {
+        let rows = first_inputs(node).find(|node| !matches!(node.operator, Operator::Map(_)));
+        let is_correlated = rows.into_iter().chain([&quota.row]).any(|node| !node.free().is_empty());
+        if is_correlated && cannot_end(node) {
+            let message = "this correlated limit on an endless recursion is not supported";
+            return Err(ErrorKind::Unsupported
+                .with(message)
+                .with_hint("End the recursion by a condition in its step."));
+        }
+        return Ok(());
+    };
+    quota.skip = scalar::arithmetic(quota.skip, BinaryOperator::Add, scalar::bigint(extra_rows));
     let wanted_of = |round: Node| {
         selection.iter().rev().fold(round, |input, step| {
             let inputs = [input].into_iter().chain(step.inputs.iter().cloned()).collect();
             Node { operator: step.operator.clone(), inputs }
         })
     };
-    if !wanted_of((*recursion).clone()).free().is_empty() {
+    if !wanted_of(recursion.clone()).free().is_empty() || !quota.row.free().is_empty() {
         let recursion = (0..above.len()).fold(node, |node, _| &mut node.inputs[0]);
-        count_in_step(recursion, rows, wanted_of, columns);
+        count_in_step(recursion, quota, wanted_of, columns);
     }
+    Ok(())
+}
+
+/// The operators from `node` down whose first rows come from the first rounds of a recursion, and their source.
+fn stream<'a>(mut node: &'a Node, columns: &Columns) -> (Vec<&'a Node>, &'a Node) {
+    let mut above = Vec::new();
+    while match &node.operator {
+        Operator::Sort(keys) => follows_rounds(keys[0], node, columns),
+        Operator::Window { partition, order, .. } => {
+            partition.is_empty() && order.first().is_none_or(|key| follows_rounds(*key, node, columns))
+        }
+        Operator::Limit { fetch, .. } => fetch.is_none(),
+        _ => takes_rows_singly(node),
+    } {
+        above.push(node);
+        node = &node.inputs[0];
+    }
+    (above, node)
+}
+
+/// Whether `key` numbers the rows of a recursion, or those that a window above it receives.
+fn follows_rounds(key: SortKey, node: &Node, columns: &Columns) -> bool {
+    first_inputs(node).any(|node| match &node.operator {
+        Operator::Window { calls, .. } => calls.iter().any(|call| sorts::is_row_number(call, key)),
+        Operator::Recursion { .. } | Operator::Read { .. } => node
+            .operator
+            .defines()
+            .into_iter()
+            .any(|column| columns.is_ordinal(column) && key == ascending(column)),
+        _ => false,
+    })
 }
 
 /// The operators of `path` that decide how many rows reach its top, from there down, each without its first input.
-/// `None` if a second run of them could decide otherwise.
-fn selection(path: &[&Node]) -> Option<Vec<Node>> {
-    let (mut steps, mut needed) = (Vec::new(), ColumnSet::new());
+/// Also how many more rows the others need, to skip them or to look ahead. `None` if a round alone cannot tell.
+fn selection(path: &[&Node]) -> Option<(Vec<Node>, i64)> {
+    let (mut steps, mut needed, mut extra_rows) = (Vec::<Node>::new(), ColumnSet::new(), 0_i64);
     for node in path {
         let mut step = Node { operator: node.operator.clone(), inputs: node.inputs[1..].to_vec() };
         let is_unread = step.defined().is_disjoint(&needed);
-        match &mut step.operator {
-            Operator::Sort(_) => continue,
-            Operator::Map(added) => added.retain(|(column, _)| needed.contains(column)),
-            Operator::Join { kind: JoinKind::Mark | JoinKind::Single, .. } if is_unread => continue,
-            _ => {}
+        let more_rows = match &mut step.operator {
+            Operator::Sort(_) => Some(0),
+            Operator::Limit { skip, .. } => Some(i64::try_from(*skip).ok()?),
+            Operator::Window { calls, .. } if is_unread => calls
+                .iter()
+                .try_fold(0, |most: i64, (_, call)| Some(most.max(call.rows_ahead()?.try_into().ok()?))),
+            Operator::Join { kind: JoinKind::Mark | JoinKind::Single, .. } if is_unread => Some(0),
+            Operator::Map(added) => {
+                added.retain(|(column, _)| needed.contains(column));
+                None
+            }
+            _ => None,
+        };
+        let repeats_rows = |step: &Node| match step.operator {
+            Operator::Join { kind, .. } => {
+                matches!(kind, JoinKind::Inner | JoinKind::Left) && !step.inputs[0].has_exactly_one_row()
+            }
+            _ => matches!(step.operator, Operator::Unnest(_)),
+        };
+        match more_rows {
+            Some(1..) if steps.iter().any(repeats_rows) => return None,
+            Some(rows) => extra_rows = extra_rows.checked_add(rows)?,
+            None if !can_run_in_each_round(&step) => return None,
+            None => {
+                needed.extend(step.free());
+                steps.push(step);
+            }
         }
-        if step.is_unrepeatable() || step.reads_a_round() {
-            return None;
-        }
-        needed.extend(step.free());
-        steps.push(step);
     }
-    Some(steps)
-}
-
-/// Whether the rows that `node` makes from a round of a recursion below it are known when that round ends.
-fn takes_rounds_singly(node: &Node) -> bool {
-    match &node.operator {
-        Operator::Filter(_) | Operator::Map(_) => true,
-        Operator::Sort(keys) => numbers_a_recursion(Column(keys[0].column), node),
-        _ => joins_a_subquery(node),
-    }
-}
-
-fn numbers_a_recursion(key: Column, node: &Node) -> bool {
-    node.nodes()
-        .any(|node| matches!(node.operator, Operator::Recursion { ordinal, .. } if ordinal == Some(key)))
+    Some((steps, extra_rows))
 }
 
 /// Besides its rows, each round hands the next a *tally*: how many rows have been found, and in how many rounds.
@@ -109,19 +281,25 @@ fn numbers_a_recursion(key: Column, node: &Node) -> bool {
 /// `wanted_of` makes the rows that count from some of the recursion's.
 fn count_in_step(
     recursion: &mut Node,
-    rows: u64,
+    quota: Quota,
     wanted_of: impl FnOnce(Node) -> Node,
     columns: &mut Columns,
 ) {
     let Node { operator: Operator::Recursion { columns: sources, .. }, inputs } = recursion else { return };
     let own = sources.iter().map(|(column, _)| *column).collect_vec();
-    let tally = next_tally(&own, rows, wanted_of, columns);
+    let tally = next_tally(&own, quota, wanted_of, columns);
     let no_tally = [scalar::null(&Int64), scalar::null(&Int64)];
     hide_tallies(&mut inputs[1], columns);
     let order = inputs[1].order().to_vec();
     let keys = columns.values(&order.iter().map(|key| Column(key.column)).collect_vec());
     let no_keys = keys.iter().map(|key| scalar::null(&key.data_type)).collect_vec();
-    let step = inputs[1].take().join(JoinKind::Inner, tally.copy(columns).node, Vec::new());
+    // A round that is not wanted must not fail in the select list.
+    let mut step = inputs[1].take();
+    let mut rows = &mut step;
+    while matches!(rows.operator, Operator::Map(_) | Operator::Sort(_)) {
+        rows = &mut rows.inputs[0];
+    }
+    *rows = rows.take().join(JoinKind::Inner, tally.copy(columns).node, Vec::new());
     let of_step =
         sources.iter().map(|(_, sources)| columns.value(sources[1])).chain(no_tally.clone()).chain(keys);
     let of_tally = columns
@@ -146,7 +324,7 @@ fn count_in_step(
 /// The tally after the previous round, whose columns are `own`. It has no row once the recursion should end.
 fn next_tally(
     own: &[Column],
-    rows: u64,
+    quota: Quota,
     wanted_of: impl FnOnce(Node) -> Node,
     columns: &mut Columns,
 ) -> Output {
@@ -178,19 +356,25 @@ fn next_tally(
     ]
     .map(|call| (columns.add(Int64), call));
     let [found, rounds, wanted, all] = calls.each_ref().map(|(column, _)| columns.value(*column));
-    let plus = |before, more| Expression {
-        kind: ExpressionKind::Binary(BinaryOperator::Add),
-        operands: vec![scalar::coalesce(before, scalar::bigint(0)), more],
-        data_type: Int64,
+    let plus = |before, more| {
+        scalar::arithmetic(scalar::coalesce(before, scalar::bigint(0)), BinaryOperator::Add, more)
     };
     let found = plus(found, wanted);
     // With a key, an outer row whose recursion has ended gets no group.
     let key = columns.compute(&mut round.node, [scalar::bigint(0)]);
-    let goes_on = vec![scalar::not(scalar::at_most(all, 0)), scalar::at_most(found.clone(), rows - 1)];
-    columns.project(
-        round.node.aggregate(&key, calls.into()).filter(goes_on),
+    let kept = scalar::arithmetic(found.clone(), BinaryOperator::Subtract, quota.skip);
+    let has_too_few = Expression::predicate(
+        kept,
+        BinaryOperator::Less,
+        scalar::coalesce(quota.fetch, scalar::bigint(i64::MAX)),
+    );
+    let totals = round.node.aggregate(&key, calls.into()).join(JoinKind::Inner, quota.row, Vec::new());
+    let tally = columns.project(
+        totals.filter(vec![scalar::not(scalar::at_most(all, 0)), has_too_few]),
         [found, plus(rounds, scalar::bigint(1))],
-    )
+    );
+    // The limit still has the columns of its counts.
+    tally.copy(columns)
 }
 
 /// Makes the step's own readers of the previous round pass over its tally.

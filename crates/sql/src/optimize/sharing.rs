@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use crossdock_plan::SharedId;
 use crossdock_protocol::Result;
 
+use super::recursion_limits::is_endless;
 use crate::limits;
 use crate::tree::{Column, Node, Operator, Output, Source, Tree};
 
@@ -52,7 +53,7 @@ pub fn inline(tree: &mut Tree, is_copied: impl Fn(SharedId, &mut Output, bool) -
         let mut output = std::mem::take(&mut tree.shared[id.0].output);
         copy_in(&mut output, &copied, tree)?;
         let pays = readers[&id] == 1 || is_cheap(&output.node);
-        if !tree.shared[id.0].materialized && is_copied(id, &mut output, pays) {
+        if (!tree.shared[id.0].materialized || is_endless(&output.node)) && is_copied(id, &mut output, pays) {
             copied.insert(id, output);
         } else {
             tree.shared[id.0].output = output;

@@ -7,7 +7,7 @@
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
-use crossdock_plan::{SortKey, WindowCall};
+use crossdock_plan::{SortKey, WindowCall, WindowFunction};
 
 use crate::tree::{
     Column, Columns, Node, Operator, Source, ascending, depends_on_order, follows_arrival, ranking, scalar,
@@ -31,8 +31,9 @@ pub fn drop_needless_sorts(node: Node, columns: &mut Columns) -> Node {
 fn takes_rows_as_they_arrive(node: &Node, columns: &Columns) -> bool {
     let Operator::Window { partition, order, calls } = &node.operator else { return false };
     let is_hidden = calls.iter().all(|(number, _)| columns.is_ordinal(*number));
+    let is_positional = |call: &WindowCall| matches!(call.function, WindowFunction::Positional { .. });
     partition.is_empty()
-        && calls.iter().all(|(_, call)| follows_arrival(call))
+        && calls.iter().all(|(_, call)| follows_arrival(call) || is_positional(call))
         && (order.is_empty() || (is_hidden && arrives_sorted(&node.inputs[0], order, columns)))
 }
 
@@ -140,6 +141,6 @@ fn is_descending(source: &Source, position: usize) -> Option<bool> {
     }
 }
 
-fn is_row_number((column, call): &(Column, WindowCall), key: SortKey) -> bool {
+pub fn is_row_number((column, call): &(Column, WindowCall), key: SortKey) -> bool {
     key == ascending(*column) && call.function == ranking("row_number")
 }

@@ -88,25 +88,27 @@ impl Pending {
             }
             let outer = step.free();
             step.for_each_operator(&mut |operator| {
-                operator.expressions_mut().into_iter().for_each(|value| spare(value, &outer, &is_reached));
+                // A call may fail by its argument alone, as `ntile` does by a zero.
+                let has_calls = matches!(operator, Operator::Aggregate { .. } | Operator::Window { .. });
+                for value in operator.expressions_mut() {
+                    if has_calls && !value.reads_nothing() && value.reads_only(&outer) {
+                        *value = only_if(is_reached.clone(), value);
+                    } else {
+                        spare(value, &outer, &is_reached);
+                    }
+                }
             });
             if !outer.is_empty() {
                 step.inputs.iter_mut().for_each(|rows| spare_recursions(rows, &is_reached));
             }
             // Reading the flag makes an uncorrelated subquery run once for each of its values, so it is kept for the likely failures.
             if !is_reached.reads_nothing() && !step.is_volatile() {
-                step.inputs.iter_mut().for_each(|rows| {
-                    rows.for_each_operator(&mut |operator| {
-                        for value in operator.expressions_mut() {
-                            spare_uncorrelated(value, &outer, &mut || {
-                                let (column, _) = flag.get_or_insert_with(|| {
-                                    (columns.add(DataType::Boolean), is_reached.clone())
-                                });
-                                Expression::column(column.0, DataType::Boolean)
-                            });
-                        }
-                    })
-                });
+                let mut flag = || {
+                    let (column, _) =
+                        flag.get_or_insert_with(|| (columns.add(DataType::Boolean), is_reached.clone()));
+                    Expression::column(column.0, DataType::Boolean)
+                };
+                step.inputs.iter_mut().for_each(|rows| spare_inner_steps(rows, &outer, &mut flag));
             }
             if let Operator::Join { kind: JoinKind::Single, conditions, .. } = &mut step.operator {
                 *conditions =
@@ -161,6 +163,24 @@ impl Pending {
             is_needed
         };
         self.steps.iter().rev().filter(is_needed).collect()
+    }
+
+    /// Copies of the steps that `value` comes from, which it is made to read.
+    pub fn copy_for(&self, columns: &mut Columns, value: &mut Expression) -> Self {
+        let mut copy = Self {
+            steps: self.steps_for(value.reads()).into_iter().rev().cloned().collect(),
+            ..Self::default()
+        };
+        let renamed = copy.defined().into_iter().map(|column| (column, columns.add_like(column))).collect();
+        copy.for_each_operator(&mut |operator| operator.rename(&renamed));
+        value.rename(&renamed);
+        copy
+    }
+
+    /// Adds a column that other steps may already read.
+    pub fn define_first(&mut self, mut sources: Self, column: Column, value: Expression) {
+        sources.steps.push(Node { operator: Operator::Map(vec![(column, value)]), inputs: Vec::new() });
+        self.steps.splice(..0, sources.steps);
     }
 
     pub fn for_each_operator(&mut self, visit: &mut impl FnMut(&mut Operator)) {
@@ -248,12 +268,16 @@ fn series_operands(list: &mut Expression) -> &mut [Expression] {
     }
 }
 
+fn only_if(condition: Expression, value: &Expression) -> Expression {
+    scalar::when(condition, value.clone(), scalar::null(&value.data_type))
+}
+
 /// Makes null the parts of `value` that could fail on `outer`, for the rows that are not reached.
 fn spare(value: &mut Expression, outer: &ColumnSet, is_reached: &Expression) {
     if safety::step_cannot_fail(value) {
         value.operands.iter_mut().for_each(|operand| spare(operand, outer, is_reached));
     } else if value.reads_some_of(outer) {
-        *value = scalar::when(is_reached.clone(), value.clone(), scalar::null(&value.data_type));
+        *value = only_if(is_reached.clone(), value);
     }
 }
 
@@ -279,6 +303,20 @@ pub(super) fn is_likely_to_fail(value: &Expression) -> bool {
     }
 }
 
+/// Keeps a subquery's own subqueries, and its likely failures that read none of `outer`, from the rows that are not reached.
+fn spare_inner_steps(node: &mut Node, outer: &ColumnSet, is_reached: &mut impl FnMut() -> Expression) {
+    node.operator
+        .expressions_mut()
+        .into_iter()
+        .for_each(|value| spare_uncorrelated(value, outer, is_reached));
+    if let Operator::Join { kind: JoinKind::Single, conditions, .. } = &mut node.operator
+        && !matches!(node.inputs[1].operator, Operator::Limit { fetch: Some(1), .. })
+    {
+        conditions.push(is_reached());
+    }
+    node.inputs.iter_mut().for_each(|input| spare_inner_steps(input, outer, is_reached));
+}
+
 /// Does what `spare` does for a step that is likely to fail, and reads none of `outer`.
 fn spare_uncorrelated(
     value: &mut Expression,
@@ -287,7 +325,7 @@ fn spare_uncorrelated(
 ) {
     let is_risky = is_likely_to_fail(value);
     if is_risky && !value.reads_some_of(outer) {
-        *value = scalar::when(is_reached(), value.clone(), scalar::null(&value.data_type));
+        *value = only_if(is_reached(), value);
     } else if !is_risky {
         value.operands.iter_mut().for_each(|operand| spare_uncorrelated(operand, outer, is_reached));
     }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Expression, JoinKind, SortKey};
+use crossdock_plan::{BinaryOperator, Expression, JoinKind, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 
@@ -138,4 +138,26 @@ pub fn with_ties(columns: &mut Columns, mut node: Node, keys: Vec<SortKey>, coun
     let order = node.order().to_vec();
     let rank = columns.rank_rows("rank", &mut node, Vec::new(), keys);
     node.filter(vec![scalar::at_most(columns.value(rank), count)]).sort(order)
+}
+
+/// A limit whose `counts` has one row: how many rows to skip, and how many to keep. Null means no bound.
+/// With `tie_keys`, the rows that tie with the last are kept too.
+pub fn limit_by_numbering(
+    columns: &mut Columns,
+    mut node: Node,
+    counts: Output,
+    tie_keys: Option<Vec<SortKey>>,
+) -> Node {
+    let order = node.order().to_vec();
+    let number = columns.number_rows(&mut node, Vec::new(), order.clone());
+    let rank = tie_keys.map_or(number, |keys| columns.rank_rows("rank", &mut node, Vec::new(), keys));
+    let skip = scalar::coalesce(columns.value(counts.columns[0]), scalar::bigint(0));
+    let fetch = scalar::coalesce(columns.value(counts.columns[1]), scalar::bigint(i64::MAX));
+    let place = scalar::arithmetic(columns.value(rank), BinaryOperator::Subtract, skip.clone());
+    let conditions = vec![
+        Expression::predicate(columns.value(number), BinaryOperator::Greater, skip),
+        Expression::predicate(place, BinaryOperator::LessOrEqual, fetch.clone()),
+        Expression::predicate(fetch, BinaryOperator::Greater, scalar::bigint(0)),
+    ];
+    node.join(JoinKind::Inner, counts.node, conditions).sort(order)
 }

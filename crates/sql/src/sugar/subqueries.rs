@@ -75,13 +75,13 @@ pub fn any(
             compare_in_one_pass(tree, pending, comparison, subquery.node)
         }
         [value] => {
-            let [matching, counted] = tree.duplicate(subquery);
+            let [matching, counted] = read_twice(tree, subquery);
             let condition = compare(tree, &matching)?;
             let is_true = exists(tree, pending, matching.node, vec![condition]);
             (is_true, summarize(tree, pending, value, counted, &[])?.0)
         }
         _ => {
-            let [matching, doubtful] = tree.duplicate(subquery);
+            let [matching, doubtful] = read_twice(tree, subquery);
             let condition = compare(tree, &matching)?;
             let is_true = exists(tree, pending, matching.node, vec![condition]);
             (is_true, compares_unknown(tree, pending, &values, operator, doubtful)?)
@@ -92,15 +92,29 @@ pub fn any(
 
 /// As a join key, the select list of a correlated subquery would be computed for rows that no outer row matches.
 fn may_fail_on_unmatched_rows(subquery: &Node) -> bool {
-    fn has_risky_step(value: &Expression) -> bool {
-        is_likely_to_fail(value) || value.operands.iter().any(has_risky_step)
-    }
     let is_risky = |node: &Node| {
         matches!(node.operator, Operator::Map(_) | Operator::Aggregate { .. })
             && node.operator.expressions().into_iter().any(has_risky_step)
             && !node.inputs[0].free().is_empty()
     };
     subquery.nodes().any(is_risky) && !subquery.free().is_empty()
+}
+
+fn has_risky_step(value: &Expression) -> bool {
+    is_likely_to_fail(value) || value.operands.iter().any(has_risky_step)
+}
+
+/// A subquery that may well fail is copied and not shared, so that a `CASE` around it can still guard it.
+fn read_twice(tree: &mut Tree, subquery: Output) -> [Output; 2] {
+    let is_risky = |node: &Node| {
+        matches!(node.operator, Operator::Join { kind: JoinKind::Single, .. })
+            || (matches!(node.operator, Operator::Map(_))
+                && node.operator.expressions().into_iter().any(has_risky_step))
+    };
+    if subquery.node.nodes().any(is_risky) && !subquery.node.is_unrepeatable() {
+        return [subquery.copy(&mut tree.columns), subquery];
+    }
+    tree.duplicate(subquery)
 }
 
 fn can_be_read_twice(subquery: &mut Output) -> bool {
@@ -135,7 +149,7 @@ fn compares_unknown(
 ) -> Result<Expression> {
     let has_null = |row: &[Expression]| scalar::any(row.iter().cloned().map(scalar::is_null));
     let is_unknown = |row| compare_rows(values.to_vec(), operator, row).map(scalar::is_null);
-    let [with_nulls, mut all] = tree.duplicate(subquery);
+    let [with_nulls, mut all] = read_twice(tree, subquery);
     let row = tree.columns.values(&with_nulls.columns);
     let conditions = vec![has_null(&row), is_unknown(row)?];
     let by_their_nulls = exists(tree, pending, with_nulls.node, conditions);

@@ -34,7 +34,7 @@ impl Grammar {
 
     /// `asof` is not reserved, but before `JOIN` it is never taken for an alias.
     fn at_join(&self) -> bool {
-        self.at_one_of(0, STARTS_A_JOIN) || self.at("asof") && self.at_one_of(1, "join left inner")
+        self.at_one_of(0, STARTS_A_JOIN) || self.at("asof") && self.at_one_of(1, "join left inner right full")
     }
 
     fn join(&mut self) -> Result<ast::Join> {
@@ -44,6 +44,9 @@ impl Grammar {
             return Ok(joined(relation, JoinOperator::CrossJoin(JoinConstraint::None)));
         }
         let is_as_of = self.eat("asof");
+        if is_as_of && self.at_one_of(0, "right full") {
+            return Err(self.unsupported("a RIGHT or FULL ASOF JOIN"));
+        }
         let is_natural = self.eat("natural");
         let outer = self.choose::<Kind, 3>([
             ("left", JoinOperator::Left),

@@ -108,7 +108,7 @@ pub enum Operator {
         fetch: Option<u64>,
     },
     /// Limits its first input by the one row of its second, which has in these columns how many rows to skip and
-    /// to keep. Neither input reads an enclosing query.
+    /// to keep. Null means no bound.
     LimitBy([Column; 2]),
     /// Each column comes with the column of each input that it is made from.
     Union(Vec<(Column, Vec<Column>)>),

@@ -178,6 +178,15 @@ pub fn equal(left: Expression, right: Expression) -> Expression {
     Expression::predicate(left, BinaryOperator::Equal, right)
 }
 
+/// For operands of one type, which the result has too.
+pub fn arithmetic(left: Expression, operator: BinaryOperator, right: Expression) -> Expression {
+    Expression {
+        kind: ExpressionKind::Binary(operator),
+        data_type: left.data_type.clone(),
+        operands: vec![left, right],
+    }
+}
+
 /// Compares a `bigint` with a number of rows.
 pub fn at_most(value: Expression, rows: u64) -> Expression {
     Expression::predicate(value, BinaryOperator::LessOrEqual, bigint(rows.try_into().unwrap_or(i64::MAX)))

@@ -1,0 +1,11 @@
+# `ASOF` before `RIGHT JOIN` or `FULL JOIN` is taken for an alias
+
+Wrong answer. Fixed.
+
+**How it showed.** `a ASOF FULL JOIN b ON at >= since`, which DuckDB answers with the nearest rows, gave every pair that passes the condition.
+
+**Cause.** The word began a join only before `JOIN`, `LEFT` and `INNER`.
+
+**Fix.** The other two kinds are refused by name.
+
+**Test.** `crates/sql/tests/logic/extensions.slt`

@@ -1,0 +1,11 @@
+# `CASE` of a row does not match a row with the same nulls
+
+Wrong answer. Fixed.
+
+**How it showed.** `CASE (1, NULL::int) WHEN (1, NULL::int) THEN 1 ELSE 2 END` gave 2. `ROW(1) IN (ROW(1), ROW(2))` was an error.
+
+**Cause.** The operand was compared field by field, as two written rows are. To PostgreSQL it is one value. `IN` took a row of one field for that field, but only on its left.
+
+**Fix.** `CASE` takes nulls in rows for equal, and `IN` compares rows of any length.
+
+**Test.** `crates/sql/tests/logic/syntax.slt`

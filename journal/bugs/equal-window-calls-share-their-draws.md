@@ -1,0 +1,11 @@
+# Two equal window calls share their random numbers
+
+Wrong answer. Fixed.
+
+**How it showed.** `sum(random()) OVER ()`, written twice, gave one value twice.
+
+**Cause.** Equal calls were merged without asking whether they are volatile, as aggregates do ask.
+
+**Fix.** Such calls are kept apart.
+
+**Test.** `crates/sql/tests/logic/frames.slt`

@@ -1,0 +1,11 @@
+# `WITH TIES` refuses a count that is a subquery
+
+Broken promise. Fixed.
+
+**How it showed.** `FETCH FIRST (SELECT ..) ROWS WITH TIES` got 0A000, though the documents list both as working.
+
+**Cause.** A computed limit only numbered its rows.
+
+**Fix.** It ranks them too.
+
+**Test.** `crates/sql/tests/logic/first_rows.slt`
