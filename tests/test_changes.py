@@ -245,3 +245,25 @@ def test_a_value_of_a_merge_need_fit_its_column_only_in_the_rows_of_its_own_clau
         connection.execute("""MERGE INTO own USING (VALUES (1, 5), (2, 9e18::float8)) AS s(id, amount) ON s.id = own.id
             WHEN MATCHED THEN UPDATE SET small = s.amount WHEN NOT MATCHED THEN INSERT (id, large) VALUES (id, amount)""")
         assert connection.execute("SELECT * FROM own ORDER BY id").fetchall() == [(1, 5, 0), (2, None, 9e18)]
+
+
+@pytest.mark.parametrize("change", [
+    "UPDATE own SET id = %s, due = %s",
+    "UPDATE own SET (id, due) = (%s, %s) FROM (VALUES (1), (1)) AS s(k) WHERE k = id",
+    "MERGE INTO own USING (SELECT 1) AS s(k) ON k = id WHEN MATCHED THEN UPDATE SET id = %s, due = %s",
+    "MERGE INTO own USING (SELECT 2) AS s(k) ON k = id WHEN NOT MATCHED THEN INSERT VALUES (%s, %s)",
+    "INSERT INTO own SELECT %s, %s FROM own ORDER BY id LIMIT 1",
+    "INSERT INTO own SELECT %s, %s UNION SELECT 3, current_date",
+])
+def test_a_parameter_or_a_quoted_literal_takes_the_type_of_the_column_that_it_is_stored_in(cluster, change):
+    for sql, parameters in (change, ["2", "2024-03-01"]), (change % ("'2'", "'2024-03-01'"), None):
+        with cluster.connect() as connection:
+            connection.execute("CREATE TEMP TABLE own (id int, due date); INSERT INTO own VALUES (1, NULL)")
+            connection.execute(sql, parameters)
+            assert connection.execute("SELECT due::text FROM own WHERE id = 2").fetchall() == [("2024-03-01",)]
+
+
+def test_a_query_may_leave_the_last_columns_to_their_defaults_unless_they_are_listed(cluster, t):
+    cluster.query(f"INSERT INTO {t} SELECT id + 100 FROM {t} WHERE id = 1; INSERT INTO {t} SELECT 102, 5")
+    assert cluster.query(f"SELECT * FROM {t} WHERE id > 100 ORDER BY id") == [(101, None, "new"), (102, 5, "new")]
+    assert sqlstate(cluster, f"INSERT INTO {t} (id, n) SELECT 1") == sqlstate(cluster, f"INSERT INTO {t} SELECT 1, 2, '3', 4") == "42601"

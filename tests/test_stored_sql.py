@@ -142,6 +142,39 @@ def test_a_view_outlasts_changes_to_columns_that_it_does_not_depend_on(run):
     assert run("ALTER TABLE t DROP COLUMN unused, ADD COLUMN k int", "SELECT * FROM v") == [(2,), (3,)]
 
 
+@pytest.mark.parametrize("query", [
+    "SELECT DISTINCT * FROM t", "TABLE t UNION TABLE t", "TABLE t INTERSECT (TABLE t)", "SELECT * FROM t EXCEPT ALL SELECT * FROM t WHERE false",
+    "SELECT DISTINCT * FROM all_of_t", "SELECT *, count(*) FROM t GROUP BY ALL", "SELECT * FROM t PIVOT (count(*) FOR a IN (1))",
+    "SELECT DISTINCT ROW(t.*) FROM t", "SELECT FROM t JOIN t AS u ON ROW(t.*) = ROW(u.*)", "WITH RECURSIVE r AS (TABLE t UNION TABLE r) TABLE r"])
+@pytest.mark.parametrize("change", ["ALTER TABLE t DROP COLUMN b, ADD COLUMN c int", "CREATE OR REPLACE TABLE t AS SELECT a FROM t"])
+def test_a_view_fails_once_a_column_that_it_compares_through_a_star_is_dropped(run, query, change):
+    counted = f"SELECT count(*) FROM ({query}) AS x"
+    run("CREATE TABLE t AS SELECT * FROM (VALUES (1, 1), (1, 2)) AS x(a, b)", "CREATE VIEW all_of_t AS TABLE t UNION ALL TABLE t",
+        f"CREATE VIEW v AS {counted}", f"CREATE MATERIALIZED VIEW m AS {counted}")
+    assert run("TABLE v") == [(2,)]
+    assert run(change, "SELECT DISTINCT * FROM all_of_t") == [(1,)]
+    for sql in "TABLE v", "REFRESH MATERIALIZED VIEW m":
+        with pytest.raises(psycopg.errors.UndefinedColumn, match="has been dropped"):
+            run(sql)
+
+
+def test_a_view_compares_the_columns_of_a_star_after_a_rename_and_those_of_a_wider_table(run):
+    run("CREATE TABLE t AS SELECT 1 AS a, 2 AS b", "CREATE VIEW v AS SELECT DISTINCT * FROM t")
+    assert run("ALTER TABLE t RENAME b TO c", "TABLE v") == [(1, 2)]
+    assert run("CREATE OR REPLACE TABLE t AS SELECT *, 3 AS d FROM t", "TABLE v") == [(1, 2, 3)]
+
+
+def test_a_view_does_not_see_a_column_that_is_appended_to_a_view_that_it_reads(run):
+    query = "SELECT DISTINCT * FROM below"
+    run("CREATE TABLE t AS SELECT * FROM (VALUES (1, 1), (1, 2)) AS x(a, b)", "CREATE VIEW below AS SELECT a FROM t",
+        f"CREATE VIEW v AS {query}", f"CREATE MATERIALIZED VIEW m AS {query}", "CREATE VIEW whole AS SELECT to_jsonb(below) FROM below")
+    run("CREATE OR REPLACE VIEW below AS SELECT a, b FROM t", f"CREATE VIEW later AS {query}", "REFRESH MATERIALIZED VIEW m")
+    assert run("TABLE v") == run("TABLE m") == [(1,)]
+    assert run("TABLE whole ORDER BY 1 LIMIT 1") == [({"a": 1, "b": 1},)]
+    run("CREATE OR REPLACE VIEW below AS SELECT a FROM t", "CREATE OR REPLACE VIEW below AS SELECT a, b, 3 AS c FROM t")
+    assert run("TABLE later ORDER BY b") == [(1, 1), (1, 2)]
+
+
 def store_as_an_earlier_version_did(cluster, view, query):
     """It kept only a view's text."""
     cluster.query(f"CREATE VIEW {view} AS SELECT 'placeholder' AS text")

@@ -42,6 +42,10 @@ def test_parameters(cursor):
     assert cursor.fetchall() == [values]
 
 
+def test_times_are_asked_for_in_the_milliseconds_that_the_jdbc_driver_sends(cursor):
+    assert cursor.adbc_prepare("SELECT $1::time, $2::timestamp").types == [pyarrow.time32("ms"), pyarrow.timestamp("ms")]
+
+
 def test_browsing(cluster):
     with flight(cluster) as connection:
         assert connection.adbc_get_info()["vendor_name"] == "Crossdock"

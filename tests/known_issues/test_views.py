@@ -1,5 +1,4 @@
 """Stored SQL and clauses that do not yet do what they do in PostgreSQL."""
-import psycopg
 import pytest
 from test_stored_sql import run, store_as_an_earlier_version_did  # noqa: F401
 
@@ -20,12 +19,3 @@ def test_a_literal_in_an_old_view_is_one_moment_for_all_readers(start_cluster):
 def test_cascade_drops_the_views_that_read_a_table(run):
     run("CREATE TABLE t (n int)", "CREATE VIEW v AS SELECT * FROM t", "DROP TABLE t CASCADE")
     assert run("SELECT table_name FROM information_schema.tables WHERE table_schema = current_schema()") == []
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a view's * leaves out a column that has been dropped")
-def test_a_view_fails_once_a_column_that_it_compares_through_a_star_is_dropped(run):
-    run("CREATE TABLE t AS SELECT * FROM (VALUES (1, 1), (1, 2)) AS x(a, b)", "CREATE VIEW v AS SELECT count(*) FROM (SELECT DISTINCT * FROM t) AS x")
-    assert run("TABLE v") == [(2,)]
-    run("ALTER TABLE t DROP COLUMN b")
-    with pytest.raises(psycopg.errors.UndefinedColumn):
-        run("TABLE v")

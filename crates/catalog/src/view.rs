@@ -40,7 +40,10 @@ pub struct QueryEnvironment {
     /// The binder's choices that depended on which columns its tables had.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub resolutions: Option<BTreeSet<String>>,
-    /// The names of its result's columns. Only a materialized view needs them.
+    /// By schema and name, the columns of the views that it read when it was written.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub columns_of_views: BTreeMap<String, BTreeMap<String, Vec<String>>>,
+    /// The names of its result's columns when it was written.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub column_names: Vec<String>,
     /// By the name of each relation that it reads, the users who could choose that one's rows when it was written.
@@ -90,6 +93,8 @@ impl View {
             texts.chain(self.environment.resolutions.iter().flatten()).chain(self.environment.trusted.keys());
         let texts =
             texts.chain(&self.environment.views_read).chain(self.environment.schemas_placed_by.keys());
+        let of_views = self.environment.columns_of_views.values().flat_map(BTreeMap::values).flatten();
+        let texts = texts.chain(of_views).chain(&self.environment.column_names);
         self.query.len() + texts.map(String::len).sum::<usize>()
     }
 }

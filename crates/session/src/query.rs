@@ -327,6 +327,7 @@ impl Session {
             zone_abbreviation: self.settings.zone_abbreviation(),
             zone_of_literals: statement.zone_of_literals.clone(),
             defaults: statement.defaults.clone(),
+            may_omit_last_columns: statement.may_omit_last_columns,
             search_path: self.search_path(),
             ..Context::default()
         };
@@ -369,13 +370,15 @@ impl Session {
         for name in context.tables.keys() {
             if let Some(view) = self.catalog.view(name) {
                 check_columns_read(name, &view.environment, &pinned)?;
-                let added = columns_added_since(&view.environment, &pinned);
-                context.hidden_columns.extend(added.map(|(table, ids)| ((Some(name.clone()), table), ids)));
+                let added = columns_added_since(&view.environment, &pinned, &self.catalog).into_iter();
+                context
+                    .hidden_columns
+                    .extend(added.map(|(table, names)| ((Some(name.clone()), table), names)));
             }
         }
         if let Some(environment) = &statement.environment {
-            let added = columns_added_since(environment, &pinned);
-            context.hidden_columns.extend(added.map(|(table, ids)| ((None, table), ids)));
+            let added = columns_added_since(environment, &pinned, &self.catalog).into_iter();
+            context.hidden_columns.extend(added.map(|(table, names)| ((None, table), names)));
         }
         context.rights = Some(rights);
         self.guard_views_from_owners(&mut context);

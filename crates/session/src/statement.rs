@@ -29,6 +29,8 @@ pub struct Statement {
     pub(crate) private_tables: Vec<PrivateTable>,
     /// By the column's position in the table that is written to.
     pub(crate) defaults: HashMap<usize, Expression>,
+    /// True of an `INSERT` that lists no columns.
+    pub(crate) may_omit_last_columns: bool,
     /// For a stored query, the time zone of the session that wrote it.
     pub(crate) zone_of_literals: Option<String>,
     /// Present for the query of a materialized view.
@@ -101,6 +103,7 @@ impl Statement {
                 charge: charge.clone(),
                 private_tables: Vec::new(),
                 defaults: HashMap::new(),
+                may_omit_last_columns: false,
                 zone_of_literals: None,
                 environment: None,
             };

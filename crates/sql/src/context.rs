@@ -19,8 +19,8 @@ pub struct Context {
     pub tables: HashMap<TableRef, Table>,
     /// The schema and name that qualify the columns of a table which stands in for another.
     pub known_as: HashMap<TableRef, TableRef>,
-    /// The field ids of a table's columns that a view, or with `None` the statement itself, does not see.
-    pub hidden_columns: HashMap<(Option<TableRef>, TableRef), Vec<i32>>,
+    /// The names of a relation's columns that a view, or with `None` the statement itself, does not see.
+    pub hidden_columns: HashMap<(Option<TableRef>, TableRef), HashSet<String>>,
     /// Without them, every table may be read.
     pub rights: Option<ReadRights>,
     /// The values of `$1`, `$2` and so on.
@@ -41,6 +41,8 @@ pub struct Context {
     pub zone_of_literals: Option<String>,
     /// For `INSERT`: what the result's columns are converted to.
     pub result_types: Option<Vec<Assignment>>,
+    /// Whether the result may have fewer columns than `result_types`, as for an `INSERT` that lists none.
+    pub may_omit_last_columns: bool,
     /// Whether the result has PostgreSQL's digits for quotients and their like. Its rows then have `jsonb` numbers,
     /// each with a scale of its own, where a column's type has such decimals.
     pub shows_exact_numbers: bool,

@@ -459,11 +459,12 @@ async fn prepare(mut session: Session, handle: Handle) -> Result<ActionCreatePre
     })
 }
 
-/// The JDBC driver sends milliseconds in whatever kind of timestamp it is asked for. Other drivers send
+/// The JDBC driver sends milliseconds in whatever kind of time or timestamp it is asked for. Other drivers send
 /// the types that they have, and those are taken as they come.
 fn as_parameter(data_type: DataType) -> DataType {
     match data_type {
         DataType::Timestamp(_, zone) => DataType::Timestamp(TimeUnit::Millisecond, zone),
+        DataType::Time64(_) => DataType::Time32(TimeUnit::Millisecond),
         other => other,
     }
 }

@@ -8,12 +8,12 @@ use std::collections::{HashMap, HashSet};
 use arrow::datatypes::DataType;
 use crossdock_catalog::{
     ForeignCommit, NewColumn, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA, Table,
-    TableDefinition, View,
+    TableDefinition, Transaction, View,
 };
 use crossdock_coordinator::{Pinned, planning};
 use crossdock_plan::{Origin, Relation, TableColumn, TableRef, has_part, is_row, with_strings_as};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_sql::{ast, identifier, meaning_has_changed};
+use crossdock_sql::{ast, check_resolutions, identifier, meaning_has_changed};
 
 use super::declarations::quoted;
 use super::definition::new_column;
@@ -55,7 +55,6 @@ impl Session {
         if create.materialized {
             return self.create_materialized_view(statement, &name, query, &environment).await.map(drop);
         }
-        environment.column_names.clear();
         let comments = self.catalog.view(&name).map(|old| old.comments.clone()).unwrap_or_default();
         self.catalog.create_view(
             &name,
@@ -90,6 +89,13 @@ impl Session {
             let last = table.columns().iter().map(|column| column.field_id).max();
             environment.last_field_ids.extend(last.map(|last| (table.uuid(), last)));
         }
+        for view in
+            named.iter().filter(|name| self.catalog.view(name).is_some_and(|view| !view.is_external_table))
+        {
+            let names = self.view_columns(view).await.into_iter().flatten().map(|column| column.name);
+            let in_schema = environment.columns_of_views.entry(view.schema.clone()).or_default();
+            in_schema.insert(view.name.clone(), names.collect());
+        }
         for node in bound.query.nodes() {
             if let Relation::Scan(scan) = node
                 && named.contains(&scan.table)
@@ -115,9 +121,16 @@ impl Session {
             };
             match check.await {
                 // Its author's time zone, and whom its author trusted, cannot be learned now.
-                Ok(QueryEnvironment { columns_read, last_field_ids, resolutions, .. }) => {
-                    let environment =
-                        QueryEnvironment { columns_read, last_field_ids, resolutions, ..Default::default() };
+                Ok(QueryEnvironment {
+                    columns_read, last_field_ids, resolutions, columns_of_views, ..
+                }) => {
+                    let environment = QueryEnvironment {
+                        columns_read,
+                        last_field_ids,
+                        resolutions,
+                        columns_of_views,
+                        ..Default::default()
+                    };
                     self.catalog.set_environment(&name, environment).await?;
                 }
                 Err(error) if error.kind.retry_may_help() && error.kind != ErrorKind::Corrupt => {
@@ -186,9 +199,7 @@ impl Session {
             check_result_fits(name, &table, &environment, &reader.table_for(&source).await?)?;
             let types = table.columns().iter().map(|column| column.assignment()).collect();
             let (bound, pinned) = reader.bind(&handle, &source, Vec::new(), Some(types)).await?;
-            if environment.resolutions.as_ref().is_some_and(|first| *first != bound.resolutions) {
-                return Err(meaning_has_changed(name));
-            }
+            check_resolutions(name, environment.resolutions.as_ref(), &bound.resolutions)?;
             check_columns_read(name, &environment, &pinned)?;
             let reads = reader.reads.lock().clone();
             let is_confidential = owner.is_some() && !self.may_read_all(&reads);
@@ -245,17 +256,30 @@ pub(crate) fn check_columns_read(
     Ok(())
 }
 
-/// For each table that has gained columns since a stored query was written, their field ids.
+/// For each table or view that has gained columns since a stored query was written, their names.
 pub(crate) fn columns_added_since(
     environment: &QueryEnvironment,
     pinned: &Pinned,
-) -> impl Iterator<Item = (TableRef, Vec<i32>)> {
-    pinned.iter().filter(|(name, _)| has_field_ids(name)).filter_map(|(name, table)| {
-        let last = environment.last_field_ids.get(&table.uuid())?;
-        let added: Vec<_> =
-            table.columns().iter().map(|column| column.field_id).filter(|id| id > last).collect();
-        (!added.is_empty()).then(|| (name.clone(), added))
-    })
+    catalog: &Transaction,
+) -> Vec<(TableRef, HashSet<String>)> {
+    let to_tables = pinned.iter().filter(|(name, _)| has_field_ids(name)).filter_map(|(name, table)| {
+        let last = *environment.last_field_ids.get(&table.uuid())?;
+        let added = table.columns().iter().filter(|column| column.field_id > last);
+        Some((name.clone(), added.map(|column| column.name.clone()).collect()))
+    });
+    let mut added: Vec<_> = to_tables.collect();
+    for (schema, views) in &environment.columns_of_views {
+        for (name, seen) in views.iter().filter(|(_, seen)| !seen.is_empty()) {
+            let name = TableRef::current(schema, name);
+            // In PostgreSQL, a view can be replaced only by one that begins with the same columns.
+            if let Some(view) = catalog.view(&name)
+                && let Some(later) = view.environment.column_names.strip_prefix(&seen[..])
+            {
+                added.push((name, later.iter().cloned().collect()));
+            }
+        }
+    }
+    added
 }
 
 /// Fails unless each column of `result` is the one that the materialized view keeps in its place, and loses nothing there.

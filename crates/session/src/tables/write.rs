@@ -32,9 +32,9 @@ use crate::{Session, Statement};
 const MAX_INGESTIONS: usize = 16;
 
 /// The query of an `INSERT`, and where its columns go.
-pub(crate) struct Insertion<'a> {
-    pub statement: Cow<'a, Statement>,
-    /// The position in the table of each of the query's columns.
+pub(crate) struct Insertion {
+    pub statement: Statement,
+    /// The position in the table of each of the query's columns. The query may lack the last of them.
     pub given: Vec<usize>,
     pub types: Vec<Assignment>,
 }
@@ -221,7 +221,7 @@ impl Session {
     ) -> Result<Vec<Expression>> {
         let mut values = Vec::new();
         for (index, column) in table.columns().iter().enumerate() {
-            let value = match given.iter().position(|&given| given == index) {
+            let value = match given.iter().take(types.len()).position(|&given| given == index) {
                 Some(position) => Expression::column(position, types[position].clone()),
                 None => self.default_value(table, column).await?,
             };
@@ -230,34 +230,31 @@ impl Session {
         Ok(values)
     }
 
-    pub(crate) async fn insertion<'a>(
+    pub(crate) async fn insertion(
         &self,
-        statement: &'a Statement,
+        statement: &Statement,
         insert: &ast::Insert,
         table: &Table,
-    ) -> Result<Insertion<'a>> {
+    ) -> Result<Insertion> {
         let names = insert.columns.iter().map(simple_name).collect::<Result<Vec<_>>>()?;
-        let mut given = positions_of(&names, table.columns())?;
-        // `DEFAULT VALUES` is a short row too.
+        let given = positions_of(&names, table.columns())?;
+        // `DEFAULT VALUES` is a short row.
         let source = match &insert.source {
             Some(source) => Cow::Borrowed(&**source),
             None => Cow::Owned(parse_query("VALUES (DEFAULT)")?),
         };
-        let mut statement = Cow::Borrowed(statement);
-        if let ast::SetExpr::Values(values) = &*source.body {
-            // Without a list of names, a short row leaves the last columns to their defaults.
-            if let Some(row) = values.rows.first().filter(|_| names.is_empty()) {
-                given.truncate(row.len());
+        let mut statement = statement.clone();
+        statement.may_omit_last_columns = names.is_empty();
+        if let ast::SetExpr::Values(values) = &*source.body
+            && values.rows.iter().any(|row| row.iter().any(is_default))
+        {
+            let mut values = values.clone();
+            for (value, &position) in values.rows.iter_mut().flat_map(|row| row.iter_mut().zip(&given)) {
+                fill_default(value, position);
             }
-            if values.rows.iter().any(|row| row.iter().any(is_default)) {
-                let mut values = values.clone();
-                for (value, &position) in values.rows.iter_mut().flat_map(|row| row.iter_mut().zip(&given)) {
-                    fill_default(value, position);
-                }
-                let body = Box::new(ast::SetExpr::Values(values));
-                let filled = statement.with_query(ast::Query { body, ..source.into_owned() })?;
-                statement = Cow::Owned(self.with_defaults_of(table, filled).await?);
-            }
+            let body = Box::new(ast::SetExpr::Values(values));
+            let filled = statement.with_query(ast::Query { body, ..source.into_owned() })?;
+            statement = self.with_defaults_of(table, filled).await?;
         }
         let types = given.iter().map(|&position| table.columns()[position].assignment()).collect();
         Ok(Insertion { statement, given, types })

@@ -139,10 +139,9 @@ impl Binder<'_> {
             return Err(self.forbidden(&name_parts(name).join(".")));
         }
         let keeps_names = !matches!(origin, Origin::Files(_));
-        let mut later_count = 0;
+        let hidden = self.context.hidden_columns.get(&(self.view.clone(), reference.clone()));
         let result = match self.context.tables.get(&reference).ok_or_else(missing)? {
             Table::Stored { columns, statistics, files } => {
-                let hidden = self.context.hidden_columns.get(&(self.view.clone(), reference.clone()));
                 let table = StoredTable {
                     name: reference,
                     columns: columns.clone(),
@@ -152,15 +151,11 @@ impl Binder<'_> {
                 let types: Vec<_> = columns.iter().map(|column| self.type_as_read(column)).collect();
                 let output = self.tree.columns.read(Source::Table(Arc::new(table)), types);
                 let stored = self.tree.columns.values(&output.columns).into_iter().zip(columns);
-                let (seen, later): (Vec<_>, Vec<_>) =
-                    stored.partition(|(_, column)| hidden.is_none_or(|ids| !ids.contains(&column.field_id)));
-                later_count = later.len();
-                let stored = seen.into_iter().chain(later);
-                let (values, columns): (Vec<_>, Vec<_>) =
-                    stored.map(|(stored, column)| (self.typed_column(stored, column), column)).unzip();
+                let values: Vec<_> =
+                    stored.map(|(stored, column)| self.typed_column(stored, column)).collect();
                 let output = self.tree.columns.project(output.node, values);
                 let declared =
-                    output.columns.iter().zip(&columns).filter(|(_, stored)| !stored.has_derived_scale);
+                    output.columns.iter().zip(columns).filter(|(_, stored)| !stored.has_derived_scale);
                 self.scales.extend(declared.map(|(&column, _)| (column, Scale::Declared)));
                 Named { output, names: columns.iter().map(|column| column.name.clone()).collect() }
             }
@@ -172,7 +167,8 @@ impl Binder<'_> {
             Table::View(view) => self.view(&reference, view)?,
         };
         let mut item = self.as_from_item(result, label);
-        let later_columns = item.fields.split_off(item.fields.len() - later_count);
+        let is_hidden = |field: &mut Field| hidden.is_some_and(|names| names.contains(&field.name));
+        let later_columns = item.fields.extract_if(.., is_hidden).collect();
         if let Some(last) = item.fields.last_mut() {
             last.later_columns = later_columns;
         }
@@ -229,9 +225,7 @@ impl Binder<'_> {
         (self.view, self.levels, self.common_tables, self.parameters) = outer;
         let resolutions = std::mem::replace(&mut self.resolutions, outer_resolutions);
         let mut result = result?;
-        if view.resolutions.as_ref().is_some_and(|first| *first != resolutions) {
-            return Err(super::meaning_has_changed(name));
-        }
+        super::check_resolutions(name, view.resolutions.as_ref(), &resolutions)?;
         if let Some(rights) =
             self.context.rights.as_ref().filter(|rights| rights.guarded_views.contains(name))
         {

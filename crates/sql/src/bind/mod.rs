@@ -41,7 +41,7 @@ use crate::sugar::sets::literal_behind;
 use crate::tree::{Column, ColumnSet, Output, Scalar, Tree, scalar};
 use crate::typing::{self, TEXT};
 use crate::{Context, Description, Statement, StatementKind, limits, syntax};
-pub use resolutions::{Resolutions, meaning_has_changed};
+pub use resolutions::{Resolutions, check_resolutions, meaning_has_changed};
 pub use scales::declares_scale;
 use scope::Level;
 
@@ -203,7 +203,10 @@ impl<'a> Binder<'a> {
             }
         });
         let values = values.collect::<Result<Vec<_>>>()?;
-        if wanted.is_some_and(|types| types.len() != values.len()) {
+        let may_be_short = self.context.may_omit_last_columns;
+        if wanted
+            .is_some_and(|types| values.len() > types.len() || values.len() < types.len() && !may_be_short)
+        {
             return Err(ErrorKind::Syntax.with("INSERT must have as many expressions as target columns"));
         }
         let declared = |&column: &Column| {
@@ -216,7 +219,13 @@ impl<'a> Binder<'a> {
             }
         };
         let declarations = output.columns.iter().map(declared).collect();
-        self.tree.root = self.tree.columns.project(output.node, values);
+        if wanted.is_some() && self.untyped.is_some() {
+            // A parameter takes the type of the column that it is stored in only if nothing else gives it one.
+            self.consumed.extend(values);
+            self.tree.root = output;
+        } else {
+            self.tree.root = self.tree.columns.project(output.node, values);
+        }
         Ok((names, declarations))
     }
 

@@ -72,7 +72,9 @@ impl Binder<'_> {
                 binder.union(body, *set_quantifier == SetQuantifier::All)
             }
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
-                let (Named { output, names }, right) = (binder.body(left)?, binder.body(right)?);
+                let Named { output, names } = binder.body(left)?;
+                binder.note_compared_rows(right, names.len());
+                let right = binder.body(right)?;
                 binder.note_pairs(&names, &right.names);
                 let sides = vec![output, right.output];
                 let scales = binder.common_scales(&sides);
@@ -106,6 +108,9 @@ impl Binder<'_> {
         let Named { output, names } = self.body(body)?;
         let mut inputs = vec![output];
         for body in later.into_iter().rev() {
+            if !all {
+                self.note_compared_rows(body, names.len());
+            }
             let input = self.body(body)?;
             self.note_pairs(&names, &input.names);
             inputs.push(input.output);

@@ -1,10 +1,11 @@
 //! The binder's choices that a query's text leaves to the columns of its tables.
 //!
 //! A name without a table may mean a column of an outer query, `NATURAL` joins whatever names are shared, and
-//! some clauses count the columns that a `*` stands for. A stored query keeps these choices, and fails if a
+//! some clauses count or compare the columns that a `*` stands for. A stored query keeps these choices, and fails if a
 //! change to a table would make it choose otherwise. The words below are stored, so they must not change.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -20,7 +21,49 @@ pub fn meaning_has_changed(view: &TableRef) -> Error {
     ErrorKind::UndefinedColumn.with(message).with_hint("Create the view again.")
 }
 
+/// Fails unless a view's query has made the choices that it made `first`. It may compare more columns than it did,
+/// since a `*` gives all those of a table that has been replaced.
+pub fn check_resolutions(view: &TableRef, first: Option<&Resolutions>, now: &Resolutions) -> Result<()> {
+    let Some(first) = first else { return Ok(()) };
+    let is_choice = |note: &&String| width_in(note).is_none();
+    let widths: Vec<_> = now.iter().filter_map(|note| width_in(note)).collect();
+    let is_kept = |(place, width)| widths.iter().any(|now| now.0 == place && now.1 >= width);
+    if !first.iter().filter(is_choice).eq(now.iter().filter(is_choice)) {
+        return Err(meaning_has_changed(view));
+    }
+    if !first.iter().filter_map(|note| width_in(note)).all(is_kept) {
+        let message = format!("a column that view {view} reads has been dropped");
+        return Err(ErrorKind::UndefinedColumn.with(message).with_hint("Create the view again."));
+    }
+    Ok(())
+}
+
+/// The place and the number of columns, if [`Binder::note_width`] made the note.
+fn width_in(note: &str) -> Option<(&str, usize)> {
+    let (place, width) = note.strip_prefix("width of ")?.rsplit_once(": ")?;
+    Some((place, width.parse().ok()?))
+}
+
 impl Binder<'_> {
+    /// For a row whose every column counts, as in `DISTINCT *`. `place` tells it from the query's other such rows.
+    pub(super) fn note_width(&mut self, place: impl Display, width: usize) {
+        self.resolutions.insert(format!("width of {place}: {width}"));
+    }
+
+    /// For a set operation that compares rows, given the query on its right.
+    pub(super) fn note_compared_rows(&mut self, mut right: &ast::SetExpr, width: usize) {
+        let start = loop {
+            match right {
+                ast::SetExpr::Query(query) => right = &query.body,
+                ast::SetExpr::SetOperation { left, .. } => right = left,
+                ast::SetExpr::Select(select) => break select.select_token.0.span.start,
+                // `VALUES` keeps its width, so the other side cannot lose a column unnoticed.
+                _ => return,
+            }
+        };
+        self.note_width(format_args!("operand at {}", start.column), width);
+    }
+
     /// Call it for a name without a table, once that has been found.
     pub(super) fn note_scope_of(&mut self, name: &ast::Ident) {
         let (place, name) = (name.span.start.column, identifier(name));

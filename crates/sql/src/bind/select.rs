@@ -142,6 +142,12 @@ impl Binder<'_> {
                 keys.iter().map(|key| self.find_item(&mut clauses, key, "DISTINCT ON")).try_collect()?,
             ),
         };
+        if matches!(clauses.distinct, Distinct::Rows) || matches!(select.group_by, ast::GroupByExpr::All(_)) {
+            self.note_width(
+                format_args!("select at {}", select.select_token.0.span.start.column),
+                clauses.selected,
+            );
+        }
         self.check_distinct(&clauses)?;
         Ok(clauses)
     }

@@ -61,8 +61,10 @@ impl Binder<'_> {
         }
     }
 
-    pub(super) fn values_of(&self, table: &[String]) -> Result<Vec<Expression>> {
-        Ok(self.row_of(table)?.map(|field| field.value.clone()).collect())
+    pub(super) fn values_of(&mut self, table: &[String]) -> Result<Vec<Expression>> {
+        let values: Vec<_> = self.row_of(table)?.map(|field| field.value.clone()).collect();
+        self.note_width(format_args!("row {}", table.join(".")), values.len());
+        Ok(values)
     }
 
     /// Unlike `t.*` in a list, a view's whole row has the columns that the table has now.

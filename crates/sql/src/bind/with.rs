@@ -176,6 +176,9 @@ impl Binder<'_> {
     ) -> Result<Named> {
         let Named { output: seed, mut names } = self.body(seed)?;
         self.rename_columns(names.iter_mut(), alias)?;
+        if !all {
+            self.note_compared_rows(step, names.len());
+        }
         let mut types = self.tree.columns.types_of(&seed.columns);
         let (mut rows, is_recursive) = self.step(alias, &names, &types, step)?;
         if !is_recursive || rows.columns.len() != types.len() {

@@ -38,11 +38,30 @@ pub fn align(columns: &mut Columns, inputs: Vec<Output>, construct: &str) -> Res
     Ok(inputs.into_iter().zip(values).map(|(input, values)| columns.project(input.node, values)).collect())
 }
 
-/// A quoted literal in a select list takes its type from where its column is used.
+/// A quoted literal or an untyped parameter in a select list takes its type from where its column is used.
+/// While a statement is described, such a parameter is a column.
 pub fn literal_behind(output: &Output, position: usize) -> Option<Expression> {
-    let Operator::Map(added) = &output.node.operator else { return None };
-    let (_, value) = added.iter().find(|(column, _)| *column == output.columns[position])?;
-    (typing::is_untyped(value) && value.reads_nothing()).then(|| value.clone())
+    let mut node = &output.node;
+    let value = loop {
+        match &node.operator {
+            Operator::Map(added)
+                if let Some((_, value)) =
+                    added.iter().find(|(column, _)| *column == output.columns[position]) =>
+            {
+                break value;
+            }
+            // None of these can put a null in its place.
+            Operator::Map(_)
+            | Operator::Filter(_)
+            | Operator::Window { .. }
+            | Operator::Sort(_)
+            | Operator::Limit { .. }
+            | Operator::LimitBy(_) => node = &node.inputs[0],
+            _ => return None,
+        }
+    };
+    (typing::is_untyped(value) && (value.reads_nothing() || value.identity().is_some()))
+        .then(|| value.clone())
 }
 
 /// Gives the branches in turn, each in its own order. That is not stated if one is large and has no order,

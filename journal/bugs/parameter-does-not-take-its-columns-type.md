@@ -1,0 +1,13 @@
+# `UPDATE t SET due = $1` fails unless the client gives the parameter's type
+
+Broken promise. Fixed.
+
+**How it showed.** 42804, "column is of type date but expression is of type text", in `UPDATE`, `MERGE` and `INSERT ... SELECT`, from every driver that leaves
+types to the server. So did a quoted literal in `INSERT ... SELECT` before `ORDER BY` or `LIMIT`, and either in a branch of a `UNION`.
+
+**Cause.** A select item takes its type from where it is used only if the binder finds the literal behind it. It looked only in the query's topmost operator,
+and did not know a parameter, which is a column while a statement is described.
+
+**Fix.** It finds both, also below sorts and limits. As in PostgreSQL, any other use of a parameter decides its type before the column that it is stored in does.
+
+**Test.** `tests/test_changes.py::test_a_parameter_or_a_quoted_literal_takes_the_type_of_the_column_that_it_is_stored_in`
