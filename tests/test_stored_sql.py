@@ -300,3 +300,17 @@ def test_comments_on_schemas_cannot_grow_the_catalog_without_bound(start_cluster
             connection.execute("".join(map(schema, range(first, first + 100))))
         with pytest.raises(psycopg.Error, match="together may have at most"):
             connection.execute("COMMIT")
+
+
+def test_a_view_means_its_authors_tables_in_regclass_literals_and_in_arguments_of_catalog_functions(run):
+    [(schema,)] = run("CREATE TABLE t AS SELECT 23 AS type", "SELECT current_schema()")
+    run("CREATE VIEW v AS SELECT 'é', 't'::regclass::oid AS oid, format_type((TABLE t), NULL)", "SET search_path = public")
+    assert run(f"SELECT oid = '{schema}.t'::regclass::oid, format_type FROM {schema}.v") == [(True, "integer")]
+
+
+def test_a_temporary_table_hides_another_unless_the_search_path_puts_it_later(run):
+    [(schema,)] = run("CREATE TABLE t AS SELECT 1 AS n", "CREATE TEMP TABLE t AS SELECT 2 AS n", "SELECT current_schema()")
+    assert run("TABLE t") == [(2,)]
+    run(f"SET search_path = {schema}, pg_temp", "UPDATE t SET n = n + 10")
+    assert run("TABLE t") == run(f"TABLE {schema}.t") == [(11,)]
+    assert run(f"SELECT 't'::regclass::oid = '{schema}.t'::regclass::oid") == [(True,)]

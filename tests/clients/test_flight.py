@@ -42,6 +42,18 @@ def test_parameters(cursor):
     assert cursor.fetchall() == [values]
 
 
+def test_question_marks_cannot_be_mixed_with_numbered_parameters(cursor):
+    with pytest.raises(adbc.Error, match="42601"):
+        cursor.execute("SELECT $1, ?", (1, 2))
+
+
+def test_a_null_is_stored_wherever_the_text_beside_it_would_be(cluster, cursor):
+    cursor.execute("CREATE TABLE flown_dates (day date)")
+    cursor.executemany("INSERT INTO flown_dates VALUES (?)", [("2024-03-01",), (None,)])
+    assert cluster.query("SELECT day FROM flown_dates ORDER BY 1") == [(dt.date(2024, 3, 1),), (None,)]
+    cursor.execute("DROP TABLE flown_dates")
+
+
 def test_times_are_asked_for_in_the_milliseconds_that_the_jdbc_driver_sends(cursor):
     assert cursor.adbc_prepare("SELECT $1::time, $2::timestamp").types == [pyarrow.time32("ms"), pyarrow.timestamp("ms")]
 

@@ -1,4 +1,5 @@
-//! Finds the schema of a name that has none: the session's temporary one, or the first in its search path.
+//! Finds the schema of a name that has none: the first in the search path that has it. The session's temporary
+//! schema comes before them all, unless the path gives it a place.
 //!
 //! Only a statement's own text is looked at. A view is stored with the schemas written in, so what it reads
 //! does not depend on who reads it.
@@ -68,7 +69,7 @@ fn found(name: &ast::ObjectName, catalog: &Transaction, path: &[String]) -> Opti
     let [ast::ObjectNamePart::Identifier(name)] = name.0.as_slice() else { return None };
     let name = identifier(name);
     let temporary = TableRef::current(TEMPORARY_SCHEMA, &name);
-    if catalog.contains(&temporary) {
+    if catalog.contains(&temporary) && !path.iter().any(|schema| schema == TEMPORARY_SCHEMA) {
         return Some(temporary);
     }
     let mut candidates = path.iter().map(|schema| TableRef::current(schema, &name));

@@ -143,8 +143,13 @@ pub fn with_numbered_parameters(text: &str) -> String {
         // A question mark may stand right after an operator, as in `a>?`.
         if OPERATOR_CHARACTERS.contains(first) {
             lexer.take(1);
-        } else if lexer.token(first).is_err() {
-            break;
+            continue;
+        }
+        match lexer.token(first) {
+            // The two kinds cannot be mixed, or the first `?` and `$1` would be one parameter.
+            Ok(Token::Placeholder(_)) => return text.to_owned(),
+            Ok(_) => {}
+            Err(_) => break,
         }
     }
     numbered + &text[copied..]

@@ -110,6 +110,8 @@ impl Statement {
             ControlFlow::Continue(())
         });
         added.sort();
+        // A catalog function's argument is copied to each place that uses it.
+        added.dedup();
         let tokens = lexer::tokenize(self.text()).ok()?;
         // After a dot, even this word is a name.
         let [_, keyword] = tokens

@@ -313,6 +313,8 @@ pub fn assign(value: Expression, data_type: &DataType) -> Result<Expression> {
         .iter()
         .all(|side| matches!(Extension::of(side), Some(Extension::Json | Extension::Jsonb)));
     if is_untyped(&value)
+        // A parameter that is sent as text is taken for a quoted literal, unless it is null.
+        || value.as_literal() == Some(&ScalarValue::Utf8View(None))
         || strings::is_string(data_type)
         || are_json
         || common_type(&value.data_type, data_type).is_some()
