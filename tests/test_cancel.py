@@ -4,6 +4,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from harness import Reading, Running, wait_until
@@ -178,3 +179,23 @@ def test_every_statement_that_cancels_is_served_while_the_store_is_away(start_cl
         cluster.query(way.format(query=query, sql=sql, pid=job.connection.info.backend_pid))
         wait_until(job.is_done, "the statement to end")
         assert job.error and job.error.sqlstate in (None, "57014"), way
+
+
+def test_a_change_that_waits_for_a_store_outside_any_query_can_be_stopped_and_changes_nothing(start_cluster):
+    cluster = start_cluster(workers=1, stores=2)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS id")
+    gathering = {sql: cluster.connect() for sql in ("SELECT * FROM t", "SAVEPOINT s", "COMMIT")}
+    for connection in gathering.values():
+        connection.execute("BEGIN; INSERT INTO t VALUES (2); SET statement_timeout = '1s'")
+    cluster.stores[1].pause()
+    for sql, connection in gathering.items():
+        with connection, pytest.raises(psycopg.errors.QueryCanceled):
+            connection.execute(sql)
+    for sql in "TRUNCATE t", "ALTER TABLE t ADD COLUMN other int":
+        job = Running(cluster, sql)
+        job.wait_until(lambda: cluster.value("SELECT count(*) FROM pg_stat_activity WHERE query = %s", [sql]), "it to begin")
+        job.cancel()
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            job.rows()
+    cluster.stores[1].resume()
+    assert cluster.query("SELECT * FROM t") == [(1,)]

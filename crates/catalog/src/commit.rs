@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use crossdock_plan::TableRef;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -40,12 +40,20 @@ impl Transaction {
     /// Makes every change that is not temporary durable and visible. Whatever the outcome, those
     /// changes and the snapshot are then gone from this value, which may be used again.
     pub fn commit(&mut self) -> BoxFuture<'static, Result<()>> {
+        self.commit_unless(std::future::pending())
+    }
+
+    /// The same, but it fails with the `interruption` if that comes before the root is asked to change.
+    pub fn commit_unless(
+        &mut self,
+        interruption: impl Future<Output = Error> + Send + 'static,
+    ) -> BoxFuture<'static, Result<()>> {
         self.release_snapshot();
         let (catalog, changes) = (self.catalog.clone(), self.take_lasting_changes());
         let reads = std::mem::take(&mut *self.reads.lock()).versions;
         Box::pin(async move {
             let Some(changes) = changes else { return Ok(()) };
-            let outcome = catalog.commit(&changes, &reads).await;
+            let outcome = catalog.commit(&changes, &reads, interruption).await;
             if outcome
                 .as_ref()
                 .is_err_and(|error| matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Conflict))
@@ -83,15 +91,26 @@ impl Transaction {
 }
 
 impl Catalog {
-    async fn commit(&self, changes: &Changes, reads: &BTreeMap<String, String>) -> Result<()> {
+    async fn commit(
+        &self,
+        changes: &Changes,
+        reads: &BTreeMap<String, String>,
+        interruption: impl Future<Output = Error>,
+    ) -> Result<()> {
         let ledger = &self.shared.ledger;
-        let turn =
-            ledger.table_turn(changes.drafts.keys().chain(changes.watched.keys()).cloned().collect()).await?;
-        let root = ledger.root();
-        let preparations = changes.drafts.values().map(|draft| self.prepare(draft, changes, &root));
-        let preparations = stream::iter(preparations.collect::<Vec<_>>()).buffered(CONCURRENT_TABLES);
-        let tables: Vec<_> = preparations.try_collect().await?;
-        drop(root);
+        let prepare = async {
+            let folders = changes.drafts.keys().chain(changes.watched.keys()).cloned().collect();
+            let turn = ledger.table_turn(folders).await?;
+            let root = ledger.root();
+            let preparations = changes.drafts.values().map(|draft| self.prepare(draft, changes, &root));
+            let preparations = stream::iter(preparations.collect::<Vec<_>>()).buffered(CONCURRENT_TABLES);
+            Result::<_>::Ok((turn, preparations.try_collect::<Vec<_>>().await?))
+        };
+        let (turn, tables) = tokio::select! {
+            biased;
+            reason = interruption => return Err(reason),
+            prepared = prepare => prepared?,
+        };
 
         // From here on only the root can say whether the files are wanted.
         tables.iter().flat_map(|table| &table.writers).for_each(|writer| writer.leave_to_root());
@@ -302,7 +321,7 @@ impl Changes {
             if !is(&change.before) && !is_shared {
                 let name = TableRef::current(schema, name);
                 return Err(match change.before {
-                    None => crossdock_protocol::Error { kind: ErrorKind::Conflict, ..already_exists(&name) },
+                    None => Error { kind: ErrorKind::Conflict, ..already_exists(&name) },
                     Some(_) => changed_meanwhile(&name),
                 });
             }
@@ -328,6 +347,6 @@ impl Changes {
     }
 }
 
-fn schema_changed(schema: &str) -> crossdock_protocol::Error {
+fn schema_changed(schema: &str) -> Error {
     ErrorKind::Conflict.with(format!("schema \"{schema}\" was changed meanwhile"))
 }

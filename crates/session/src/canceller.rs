@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossdock_coordinator::QueryControl;
-use crossdock_protocol::Error;
+use crossdock_protocol::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 /// A cheap handle; clones share everything.
 #[derive(Clone, Default)]
 pub struct Canceller {
     activity: Arc<Mutex<Activity>>,
+    interrupted: Arc<Notify>,
     /// Leads to the protocol, for as long as that is answering a request.
     request: Arc<Mutex<Option<mpsc::Sender<Error>>>>,
 }
@@ -40,7 +41,26 @@ impl Canceller {
             query.cancel(reason.clone());
         }
         *interruption = Some(reason);
+        self.interrupted.notify_waiters();
         true
+    }
+
+    /// Resolves once the statement has been interrupted, which this does itself after `time_left`.
+    pub(crate) async fn interruption(self, time_left: Option<Duration>) -> Error {
+        let wait = async {
+            loop {
+                let notified = self.interrupted.notified();
+                if let Activity::Executing { interruption: Some(reason), .. } = &*self.activity.lock() {
+                    return reason.clone();
+                }
+                notified.await;
+            }
+        };
+        let Some(time_left) = time_left else { return wait.await };
+        tokio::time::timeout(time_left, wait).await.unwrap_or_else(|_| {
+            self.interrupt(timed_out());
+            timed_out()
+        })
     }
 
     /// For a protocol that is about to answer a request. Parsing it and sending its rows lie outside
@@ -90,6 +110,22 @@ impl Canceller {
             Activity::Idle => Duration::ZERO,
             Activity::Executing { since, .. } => since.elapsed(),
         }
+    }
+}
+
+pub(crate) fn timed_out() -> Error {
+    ErrorKind::Cancelled.with("canceling statement due to statement timeout")
+}
+
+/// For the parts of a statement that are no query, but may wait for a store. `work` must not commit anything.
+pub(crate) async fn unless<T>(
+    interruption: impl Future<Output = Error>,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    tokio::select! {
+        biased;
+        outcome = work => outcome,
+        reason = interruption => Err(reason),
     }
 }
 

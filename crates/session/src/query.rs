@@ -6,7 +6,7 @@ use std::time::Duration;
 use arrow::datatypes::DataType;
 use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle, planning};
 use crossdock_plan::{Assignment, FileFormat, Origin, TableColumn, TableRef};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, blocking_with_permit, spawn};
 use crossdock_sql::{
     Bound, ColumnStatistics, Context, ReadRights, Table, TableStatistics, View, ast, identifier,
@@ -16,6 +16,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::Semaphore;
 
+use crate::canceller::timed_out;
 use crate::pg_catalog::{self, Facts};
 use crate::statement::PrivateTable;
 use crate::table_builder::TableBuilder;
@@ -239,16 +240,26 @@ impl Session {
         self.details.queries.lock().push(handle.id());
         let (limits, longest) = self.database.users().limits_of(&self.user, &self.seat);
         handle.limit(limits);
-        let deadline = self.settings.statement_timeout().into_iter().chain(longest).min().map(|timeout| {
+        let deadline = self.time_left(longest).map(|time_left| {
             let control = handle.control();
-            // A statement may run several queries, and the time is for all of them.
-            let timeout = timeout.saturating_sub(self.canceller.elapsed());
             spawn(async move {
-                tokio::time::sleep(timeout).await;
-                control.cancel(ErrorKind::Cancelled.with("canceling statement due to statement timeout"));
+                tokio::time::sleep(time_left).await;
+                control.cancel(timed_out());
             })
         });
         Ok((handle, deadline))
+    }
+
+    /// `longest` is the user's own limit. A statement may run several queries, and the time is for all of them.
+    fn time_left(&self, longest: Option<Duration>) -> Option<Duration> {
+        let timeout = self.settings.statement_timeout().into_iter().chain(longest).min()?;
+        Some(timeout.saturating_sub(self.canceller.elapsed()))
+    }
+
+    /// Resolves if the statement is cancelled or runs out of time.
+    pub(crate) fn interruption(&self) -> impl Future<Output = Error> + use<> {
+        let (_, longest) = self.database.users().limits_of(&self.user, &self.seat);
+        self.canceller().interruption(self.time_left(longest))
     }
 
     /// With `result_types`, the query's columns are converted to them, as an `INSERT` needs.

@@ -15,6 +15,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use crate::audit::Details;
+use crate::canceller::unless;
 use crate::cursors::Cursors;
 use crate::query::Deadline;
 use crate::settings::Settings;
@@ -306,7 +307,10 @@ impl Session {
             Sql::ShowCreate {
                 obj_type: ast::ShowCreateObject::Table | ast::ShowCreateObject::View,
                 obj_name,
-            } => Ok(Outcome::Rows(Rows::of_batch("SHOW", self.show_create(obj_name).await?))),
+            } => {
+                let statements = unless(self.interruption(), self.show_create(obj_name)).await?;
+                Ok(Outcome::Rows(Rows::of_batch("SHOW", statements)))
+            }
 
             Sql::StartTransaction {
                 modes,
@@ -349,7 +353,7 @@ impl Session {
             // Pools send this to clean a connection. Nobody can listen, so there is nothing to undo.
             Sql::UNLISTEN { .. } => Outcome::done("UNLISTEN"),
 
-            Sql::Analyze(analyze) => self.analyze(analyze).await,
+            Sql::Analyze(analyze) => unless(self.interruption(), self.analyze(analyze)).await,
             Sql::Call(call) => self.call(call).await,
             _ => {
                 let words = statement.parsed.text().split_whitespace().take(2).collect::<Vec<_>>().join(" ");

@@ -17,6 +17,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{self, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
 use datafusion_common::ScalarValue;
 
+use crate::canceller::unless;
 use crate::query::MAX_TABLES;
 use crate::settings::Settings;
 use crate::{Outcome, Session, Statement};
@@ -221,7 +222,7 @@ impl Session {
     ) -> Result<Outcome> {
         if self.block.is_some() {
             self.catalog.check_watched_tables()?;
-            return self.change_tables(statement, parameters).await;
+            return unless(self.interruption(), self.change_tables(statement, parameters)).await;
         }
         let mut tries = 0;
         loop {
@@ -231,7 +232,8 @@ impl Session {
                 let _turn = self.wait_for_rivals(statement).await?;
                 self.take_snapshot()?;
                 self.watch_tables_read_for_update(statement)?;
-                let outcome = self.change_tables(statement, parameters.clone()).await?;
+                let outcome =
+                    unless(self.interruption(), self.change_tables(statement, parameters.clone())).await?;
                 self.commit_implicit_block().await.map(|()| outcome)
             };
             let error = match attempt.await {
@@ -357,7 +359,8 @@ impl Session {
     async fn commit_block(&mut self, block: Block) -> Result<()> {
         let commit = async {
             self.finish_ingestions().await?;
-            self.catalog.commit().await
+            let interruption = self.interruption();
+            self.catalog.commit_unless(interruption).await
         };
         if let Err(error) = commit.await {
             self.abort(block);

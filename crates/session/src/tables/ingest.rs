@@ -28,6 +28,7 @@ use tokio::sync::Semaphore;
 use super::missing;
 use super::slices::Slices;
 use super::write::{positions_of, written_files};
+use crate::canceller::unless;
 use crate::query::Deadline;
 use crate::{Entry, Session, blocking, in_zone};
 
@@ -186,8 +187,11 @@ impl Session {
 
     /// Writes out the rows that earlier statements have gathered, so that the transaction can read them.
     pub(crate) async fn finish_ingestions(&mut self) -> Result<()> {
-        let writes = self.ingestions.drain().map(|(_, ingestion)| ingestion.finish());
-        for append in futures::future::try_join_all(writes.collect::<Vec<_>>()).await? {
+        if self.ingestions.is_empty() {
+            return Ok(());
+        }
+        let writes: Vec<_> = self.ingestions.drain().map(|(_, ingestion)| ingestion.finish()).collect();
+        for append in unless(self.interruption(), futures::future::try_join_all(writes)).await? {
             self.catalog.add(append)?;
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! `INSERT` and `CREATE TABLE`: a query whose result is a list of files, which the transaction then takes.
 //!
 //! The result holds only the files of winning attempts, and ends only if the whole query succeeded.
-//! Until it has ended, a cancel stops the write. A commit that has begun is seen through.
+//! A cancel stops the write until its commit has been sent to the store, which is then seen through.
 
 use std::borrow::Cow;
 use std::sync::Arc;
