@@ -202,6 +202,20 @@ def test_the_tables_bucket_leads_nowhere_else(target):
         refused(bucket.delete_objects, Delete={"Objects": [{"Key": key}]})
 
 
+def test_a_backslash_gives_a_live_file_no_second_name_to_delete_it_by(start_cluster, bucket):
+    """SeaweedFS takes it for a slash. The coordinator serves that service's files if its bucket has the name of our own."""
+    bucket.client.create_bucket(Bucket="crossdock")
+    cluster = start_cluster(workers=1, **bucket.cluster_options | {"store_urls": ["s3://crossdock"]})
+    tables, login = f"{cluster.http_url}/iceberg/v1/namespaces/public/tables", new_user(cluster, "write")
+    creation = '{"name": "t", "schema": {"type": "struct", "fields": [{"id": 1, "name": "n", "type": "int", "required": false}]}}'
+    table = clients.http(tables, login, creation, {"Content-Type": "application/json"})[1]
+    client = s3(cluster.http_url, table["config"]["s3.access-key-id"], table["config"]["s3.secret-access-key"])
+    live = table["metadata-location"].removeprefix("s3://crossdock/")
+    with suppress(botocore.exceptions.ClientError):
+        client.delete_object(Bucket="crossdock", Key=live.replace("/metadata/", "/metadata/\\"))
+    assert "/metadata/" in live and client.get_object(Bucket="crossdock", Key=live)["Body"].read()
+
+
 def test_a_new_user_inherits_nothing_from_an_earlier_one_of_the_same_name(target):
     name, password = new_user(target, "read")
     token = token_of(target, (name, password))

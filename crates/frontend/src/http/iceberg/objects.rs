@@ -377,9 +377,11 @@ async fn copy(chunks: impl Stream<Item = Result<bytes::Bytes, Error>>, upload: &
 }
 
 fn check_readable(key: &str) -> S3Result<&str> {
+    // Some S3 services take a backslash for a slash, so a name that has one may be another file's.
+    let is_plain = |part: &&str| !matches!(*part, "" | "." | "..") && !part.contains('\\');
     let parts: Vec<_> = key.split('/').collect();
     match parts[..] {
-        [TABLES_FOLDER, _, ..] if parts.iter().all(|part| !matches!(*part, "" | "." | "..")) => Ok(key),
+        [TABLES_FOLDER, _, ..] if parts.iter().all(is_plain) => Ok(key),
         _ => Err(s3_error!(AccessDenied, "only the tables' files are served here")),
     }
 }
