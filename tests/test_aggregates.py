@@ -1,5 +1,6 @@
 """Aggregates on a cluster: exact however the work is divided, and refused when one value cannot fit."""
 import math
+from hashlib import md5
 
 import psycopg
 import pytest
@@ -39,6 +40,15 @@ def test_a_group_larger_than_a_worker_has_a_median_but_not_a_list(start_cluster)
         cluster.query(f"SELECT string_agg(repeat('x', 40), '') {rows}")
     assert cluster.value(f"SELECT count(*) {rows}") == 8000000
     cluster.check_no_node_crashed()
+
+
+def test_texts_are_joined_in_the_order_of_a_large_union_of_sorted_branches(start_cluster):
+    cluster = start_cluster(workers=1, memory_mib=512)
+    cluster.query("CREATE TABLE t AS SELECT n::int AS a, md5(n::text) AS digest, n::float8 AS f FROM generate_series(1, 300000) s(n)")
+    branches = " UNION ALL ".join(f"(SELECT digest FROM t ORDER BY {key})" for key in ["a DESC", "digest", "a % 1, a", "f"])
+    digests = [md5(str(n).encode()).hexdigest() for n in range(1, 300001)]
+    joined = ",".join(digests[::-1] + sorted(digests) + digests + digests)
+    assert cluster.value(f"SELECT md5(string_agg(digest, ',')) FROM ({branches}) u") == md5(joined.encode()).hexdigest()
 
 
 def test_lists_that_need_not_be_large_are_not(start_cluster):

@@ -71,6 +71,24 @@ def test_a_partly_sent_task_is_computed_again_by_a_smaller_worker(start_cluster)
     assert tasks(cluster, "cause = 'recomputation'")
 
 
+@pytest.mark.parametrize("sql, task_bytes, first, last", [
+    ("SELECT DISTINCT * FROM t", 32 << 20, 1, ROWS),
+    ("SELECT n / 3, max(repeat(digest, 6)) FROM t GROUP BY 1", 64 << 20, 0, ROWS // 3),
+    ("SELECT n, digest FROM t ORDER BY n % 3", 1 << 40, 1, ROWS),
+], ids=["an aggregate", "partial states", "ties"])
+def test_a_partly_sent_task_is_computed_again_by_a_worker_on_which_it_spills(start_cluster, sql, task_bytes, first, last):
+    cluster = start_cluster(workers=2, cores=1, memory_mib=1024)
+    assert Reading(cluster, f"CREATE TABLE t AS {EXPORT}", SMALL_TASKS).read_all().complete
+    client = paused_reader(cluster, sql, {"crossdock.task_bytes": task_bytes})
+    for worker in cluster.workers:
+        worker.options[worker.options.index("--memory") + 1] = "192MiB"
+    lose_the_spool_and_the_copies(cluster)
+    numbers, error = numbers_and_error(client)
+    assert error is None and sorted(numbers) == list(range(first, last + 1))
+    assert "ORDER BY" not in sql or numbers == sorted(numbers, key=lambda n: n % 3)
+    assert tasks(cluster, "cause = 'recomputation'")
+
+
 @pytest.mark.parametrize("statement", ["{}", "CREATE TABLE t AS {}"], ids=["a read", "a write"])
 def test_a_query_whose_client_has_no_row_yet_outlasts_a_loss_in_the_spool(start_cluster, statement):
     """Its one row comes at the very end, and its input cannot be drawn again."""

@@ -154,7 +154,8 @@ impl Control {
         let reaches_stores = !self.storage.is_cut_off(&unreachable_stores);
         let state = &mut *self.state.lock();
         state.peers.entry(worker).and_modify(|peer| peer.vitals = vitals);
-        let health = Health { reaches_stores, reaches_peers, draining };
+        let health =
+            Health { reaches_stores, missed_stores: unreachable_stores.len(), reaches_peers, draining };
         self.apply(state, Event::Heartbeat { worker, health }, None);
         for attempt in stalled {
             self.apply(state, Event::Stalled { worker, attempt }, None);
@@ -184,9 +185,16 @@ impl Control {
         unreadable_input: Option<AttemptId>,
     ) {
         let failure = |error: &Error| Failure { error: error.clone(), unreadable_input };
-        let summary = outcome.as_ref().map(summarise).map_err(failure);
-        let event = Event::Finished { worker, attempt, outcome: summary, cpu: usage.cpu };
+        let mut summary = outcome.as_ref().map(summarise).map_err(failure);
         let state = &mut *self.state.lock();
+        // Two runs may write different numbers of partial states for the same rows, so their counts prove nothing.
+        let writes_partial_states = |run: &Run| run.writes_partial_states(attempt.task.stage);
+        if let Ok(output) = &mut summary
+            && state.runs.get(&attempt.query()).is_some_and(writes_partial_states)
+        {
+            output.fingerprint.partition_rows = 0;
+        }
+        let event = Event::Finished { worker, attempt, outcome: summary, cpu: usage.cpu };
         if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::OutOfMemory) {
             state.change_run(attempt.query(), |run| run.lift_memory_cap(attempt.task));
         }

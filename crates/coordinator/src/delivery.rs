@@ -2,7 +2,7 @@
 //!
 //! Rows are sent only from committed output, and only once the scheduler has said that no loss of workers
 //! could call for it to be computed again. The store may still lose it. Then a task of which the client has
-//! no row simply runs again, and one of which it has some goes on only if it begins with those very rows.
+//! no row simply runs again, and one of which it has some goes on only if those very rows come again.
 //! So no retry can repeat or withdraw a row.
 
 use std::sync::Arc;
@@ -18,9 +18,9 @@ use crate::admission::Turn;
 use crate::control::Control;
 use crate::driver::Driver;
 use crate::limits::Permits;
-use crate::prefix::Prefix;
 use crate::rows::Rows;
 use crate::run::{Delivery, Run};
+use crate::sent_rows::{Prefix, RowBag, SentRows, hash_rows};
 use crate::{Coordinator, Pinned};
 
 /// For reading one client's result. Only a huge row needs it all, and gets more if `--client-memory` is large.
@@ -42,8 +42,10 @@ pub(crate) struct Delivering {
     has_sent_rows: bool,
     /// The first task that is not being read, and has not been.
     next_task: u32,
-    /// Set if the client has some rows of that task, from an output that was then lost.
-    partly_sent: Option<Prefix>,
+    /// What the client has of the first task that it does not have in full.
+    sent: SentRows,
+    /// Whether a task that runs again may give those rows in another order.
+    allows_any_order: bool,
     read_bytes: u64,
     reading: Option<Reading>,
     /// It ends at the first rows. From then on the client sets the pace, and must not keep others waiting.
@@ -57,11 +59,15 @@ pub(crate) struct Delivering {
 struct Reading {
     outputs: Vec<Arc<Manifest>>,
     rows: Rows,
-    /// How many of `outputs` have been read in full, and what has been read of the next.
+    /// How many of `outputs` have been sent in full.
     done: usize,
-    read: Prefix,
-    /// What an earlier reading has sent of the first output, until this one has got as far.
-    sent: Option<Prefix>,
+    repeated: Repeated,
+}
+
+/// The rows of an output that are still to be read, but which the client has from an earlier run of its task.
+enum Repeated {
+    Leading(u64),
+    Scattered(RowBag),
 }
 
 impl Delivering {
@@ -72,6 +78,7 @@ impl Delivering {
         tables: Pinned,
         permits: Option<Permits>,
     ) -> Self {
+        let allows_any_order = result.allows_any_order();
         Self {
             driver,
             stage: result.id,
@@ -81,7 +88,8 @@ impl Delivering {
             restarts: 0,
             has_sent_rows: false,
             next_task: 0,
-            partly_sent: None,
+            sent: SentRows::new(allows_any_order),
+            allows_any_order,
             read_bytes: 0,
             reading: None,
             turn,
@@ -95,7 +103,8 @@ impl Delivering {
             if let Some(mut reading) = self.reading.take() {
                 match reading.rows.next().await {
                     Ok(Some(batch)) if self.may_send() => {
-                        let unsent = reading.take_unsent(&batch)?;
+                        let unsent = reading.repeated.remove_from(&batch)?;
+                        self.note_sent(&mut reading, unsent.clone()).await?;
                         self.reading = Some(reading);
                         if unsent.num_rows() > 0 {
                             return Ok(Some(unsent));
@@ -104,7 +113,10 @@ impl Delivering {
                     }
                     Ok(Some(_)) => {}
                     Ok(None) => self.finish(&reading),
-                    Err(error) => self.have_recomputed(&reading, error)?,
+                    Err(error) => {
+                        self.have_recomputed(&reading.rows, error)?;
+                        self.next_task -= (reading.outputs.len() - reading.done) as u32;
+                    }
                 }
             }
             let results =
@@ -129,16 +141,77 @@ impl Delivering {
         self.has_sent_rows
     }
 
-    async fn begin(&mut self, outputs: Vec<Arc<Manifest>>) -> Result<()> {
-        let sent = self.partly_sent.take();
-        if sent.is_some_and(|sent| sent.rows > outputs[0].rows()) {
-            return Err(contradiction());
-        }
+    /// Begins nothing if the first output turns out to be lost.
+    async fn begin(&mut self, mut outputs: Vec<Arc<Manifest>>) -> Result<()> {
         self.turn = None;
+        let mut repeated = Repeated::Leading(0);
+        if self.sent.prefix.rows > 0 {
+            outputs.truncate(1);
+            let Some(found) = self.find_sent_rows(&outputs).await? else { return Ok(()) };
+            repeated = found;
+        }
         self.next_task += outputs.len() as u32;
         self.charge_for(&outputs).await?;
         let rows = read(&self.driver, &outputs, &self.types);
-        self.reading = Some(Reading { outputs, rows, done: 0, read: Prefix::default(), sent });
+        self.reading = Some(Reading { outputs, rows, done: 0, repeated });
+        Ok(())
+    }
+
+    /// Checks that a task's new output has all the rows that were sent, before any other is. `None` if it is lost too.
+    async fn find_sent_rows(&mut self, output: &[Arc<Manifest>]) -> Result<Option<Repeated>> {
+        let sent = self.sent.prefix;
+        let mut leading = Prefix::default();
+        let extend_leading = |batch: RecordBatch| {
+            let batch = batch.slice(0, batch.num_rows().min((sent.rows - leading.rows) as usize));
+            leading.extend(&hash_rows(batch.columns(), batch.num_rows())?);
+            Ok(leading.rows < sent.rows)
+        };
+        if !self.read_while(output, extend_leading).await? {
+            return Ok(None);
+        }
+        if leading == sent {
+            return Ok(Some(Repeated::Leading(sent.rows)));
+        }
+        let mut bag = self.sent.load(&self.driver.backlog.allowance).await?.ok_or_else(contradiction)?;
+        if !self.read_while(output, |batch| bag.take(&batch).map(|_| true)).await? {
+            return Ok(None);
+        }
+        if !bag.is_empty() {
+            return Err(contradiction());
+        }
+        bag.refill();
+        Ok(Some(Repeated::Scattered(bag)))
+    }
+
+    /// Gives batches to `wants_more` until it does not. Returns false if the output is lost.
+    async fn read_while(
+        &self,
+        output: &[Arc<Manifest>],
+        mut wants_more: impl FnMut(RecordBatch) -> Result<bool>,
+    ) -> Result<bool> {
+        let mut rows = read(&self.driver, output, &self.types);
+        loop {
+            let batch = match rows.next().await {
+                Ok(batch) => batch,
+                Err(error) => return self.have_recomputed(&rows, error).map(|()| false),
+            };
+            if !batch.map_or(Ok(false), &mut wants_more)? {
+                return Ok(true);
+            }
+        }
+    }
+
+    /// Only a task that is left partly sent needs its rows remembered.
+    async fn note_sent(&mut self, reading: &mut Reading, mut batch: RecordBatch) -> Result<()> {
+        while let Some(output) = reading.outputs.get(reading.done) {
+            let unsent = (output.rows() - self.sent.prefix.rows) as usize;
+            if batch.num_rows() < unsent {
+                return self.sent.extend(&batch, &self.driver.coordinator.0.scratch).await;
+            }
+            batch = batch.slice(unsent, batch.num_rows() - unsent);
+            reading.done += 1;
+            self.sent = SentRows::new(self.allows_any_order);
+        }
         Ok(())
     }
 
@@ -148,12 +221,10 @@ impl Delivering {
         self.control().consume(self.stage, self.restarts, self.next_task, self.next_task + lookahead);
     }
 
-    /// Asks for an unreadable output to be made again, and goes back to the first row that was not sent.
-    fn have_recomputed(&mut self, reading: &Reading, error: Error) -> Result<()> {
-        let Some(unreadable) = reading.rows.unreadable_input() else { return Err(error) };
+    /// Asks for the output that `rows` could not read to be made again. Returns any other error.
+    fn have_recomputed(&self, rows: &Rows, error: Error) -> Result<()> {
+        let Some(unreadable) = rows.unreadable_input() else { return Err(error) };
         self.control().report_unreadable_result(unreadable, error);
-        self.next_task -= (reading.outputs.len() - reading.done) as u32;
-        self.partly_sent = reading.sent.or(Some(reading.read).filter(|read| read.rows > 0));
         Ok(())
     }
 
@@ -173,38 +244,17 @@ impl Delivering {
     }
 }
 
-impl Reading {
-    /// The rows of the next batch that have not been sent. They count as sent from now on.
-    fn take_unsent(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let Some(sent) = self.sent else {
-            self.note_sent(batch.clone())?;
-            return Ok(batch.clone());
-        };
-        let repeated = batch.num_rows().min((sent.rows - self.read.rows) as usize);
-        self.read.extend(&batch.slice(0, repeated))?;
-        let rest = batch.slice(repeated, batch.num_rows() - repeated);
-        if self.read.rows < sent.rows {
-            return Ok(rest);
-        }
-        if self.read != sent {
-            return Err(contradiction());
-        }
-        self.sent = None;
-        self.take_unsent(&rest)
-    }
-
-    /// Only a task that is left partly sent needs its rows remembered.
-    fn note_sent(&mut self, mut batch: RecordBatch) -> Result<()> {
-        while let Some(output) = self.outputs.get(self.done) {
-            let unread = (output.rows() - self.read.rows) as usize;
-            if batch.num_rows() < unread {
-                return self.read.extend(&batch);
+impl Repeated {
+    /// Of equal rows the first are removed, so a sorted result stays sorted even by a key that it does not show.
+    fn remove_from(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
+        match self {
+            Self::Leading(rows) => {
+                let repeated = batch.num_rows().min(*rows as usize);
+                *rows -= repeated as u64;
+                Ok(batch.slice(repeated, batch.num_rows() - repeated))
             }
-            batch = batch.slice(unread, batch.num_rows() - unread);
-            self.done += 1;
-            self.read = Prefix::default();
+            Self::Scattered(bag) => bag.take(batch),
         }
-        Ok(())
     }
 }
 

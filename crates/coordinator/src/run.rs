@@ -163,6 +163,10 @@ impl Run {
         self.stages.insert(number, run);
     }
 
+    pub(crate) fn writes_partial_states(&self, id: StageId) -> bool {
+        self.stages.get(&id.number).is_some_and(|run| run.stage.writes_partial_states())
+    }
+
     /// Whether workers should keep their copies of the stage's output.
     pub(crate) fn needs_copies_of(&self, id: StageId) -> bool {
         let has_winners = self.stages.get(&id.number).is_some_and(|stage| !stage.winners.is_empty());

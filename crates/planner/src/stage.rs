@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::division::Portion;
 use crate::estimate::Estimate;
 use crate::leaf::{Leaf, Slice};
-use crate::placement::is_reproducible;
+use crate::placement::{is_partial_aggregate, is_repeatable_operator, is_reproducible};
 
 /// The winners' manifests of some stages, in task order.
 pub type Outputs = BTreeMap<StageId, Arc<[Arc<Manifest>]>>;
@@ -62,6 +62,22 @@ impl Stage {
     /// That is not enough for a shared relation: one reader may take its first rows, and another the rest.
     pub fn is_reproducible(&self) -> bool {
         !self.is_shared && is_reproducible(&self.fragment, &self.output)
+    }
+
+    /// Whether it writes an aggregate's partial states. How many stand for a group depends on the attempt's memory.
+    pub fn writes_partial_states(&self) -> bool {
+        is_partial_aggregate(&self.fragment)
+    }
+
+    /// Whether a reader that has some rows of one run of a task may take the rest from another run, which has those
+    /// rows in other places. If their order matters, the two runs must differ in nothing but the order of ties.
+    pub fn allows_any_order(&self) -> bool {
+        let makes_order = |node: &Relation| matches!(node, Relation::Sort { .. } | Relation::Recursion(_));
+        let keeps_rows = |node: &Relation| {
+            matches!(node, Relation::Sort { limit: None, .. }) || is_repeatable_operator(node)
+        };
+        let has_order = self.ordered || self.fragment.nodes().any(makes_order);
+        !has_order || self.fragment.nodes().all(keeps_rows)
     }
 
     /// Whether some of its tasks share out one input task's output by its segments.

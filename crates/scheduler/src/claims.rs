@@ -101,9 +101,14 @@ impl Scheduler {
         let Some(worker) = self.pool.get(id) else { return };
         let Some(Claim { task, need, .. }) = worker.claim else { return };
         let (grant, active) = (worker.grant_for(need), worker.state == WorkerState::Active);
-        let has_room = worker.has_room(grant);
+        // A worker may go in and out of doubt, and a claim that began anew each time would never reach its deadline.
+        let is_worth_waiting = match worker.state {
+            WorkerState::Active => !worker.has_room(grant),
+            WorkerState::Silent | WorkerState::CutOff => true,
+            WorkerState::Hanging | WorkerState::Draining => false,
+        };
         let wanted = self.may_start(task);
-        if wanted && active && !has_room {
+        if wanted && is_worth_waiting {
             return;
         }
         self.pool.change(id, |worker| worker.claim = None);

@@ -152,7 +152,6 @@ impl Scheduler {
         stage.history(id.number).attempts += 1;
         let task = query.task(id).expect("the task is wanted");
         let cause = task.wanted.take().expect("the task is wanted");
-        task.waiting_since = None;
         task.running.push((attempt, worker));
         query.running += 1;
         self.last_staffed = self.now;

@@ -45,12 +45,12 @@ const FULL_STORE_PAUSE: Duration = Duration::from_secs(5);
 
 /// For this long after a holder was silent, an uploader that misses a part may simply not have asked it.
 const SILENCE_MARGIN: Duration = Duration::from_secs(4);
-const MAX_TRIES_AFTER_SILENCE: usize = 20;
+const MAX_MISSES_AFTER_SILENCE: usize = 20;
 
 /// A worker that has uploads, and has completed none for this long, has them ordered from others too.
 const UPLOADER_PATIENCE: Duration = Duration::from_secs(5);
 
-/// So has a single upload that takes this long. Both double for each worker that has had its turn.
+/// So has a single upload that takes this long. Both double for each worker that has taken too long.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_DOUBLINGS: usize = 3;
 
@@ -76,6 +76,10 @@ pub(crate) struct Unstored {
     ordered: Instant,
     /// The workers that have failed to upload it, or took too long.
     tried: Vec<WorkerId>,
+    /// How many of them took too long.
+    slow_tries: usize,
+    /// How often a part was missed while a holder had been silent.
+    misses: usize,
     /// No other worker is asked before this time, unless the one that has it in hand is lost.
     paused_until: Instant,
     outage: Option<Outage>,
@@ -139,7 +143,7 @@ impl Unstored {
 
     /// Whether `uploader`, which has it in hand, is taking too long.
     fn is_overdue(&self, uploader: &Worker, now: Instant) -> bool {
-        let factor = 1 << self.tried.len().min(MAX_DOUBLINGS);
+        let factor = 1 << self.slow_tries.min(MAX_DOUBLINGS);
         match self.upload {
             Upload::Running(_) if is_stuck(uploader, now) => now - self.ordered > UPLOADER_PATIENCE * factor,
             Upload::Running(_) => now - self.ordered > UPLOAD_PATIENCE * factor,
@@ -189,6 +193,8 @@ impl Scheduler {
             upload: Upload::NotDue,
             ordered: self.now,
             tried: Vec::new(),
+            slow_tries: 0,
+            misses: 0,
             paused_until: self.now,
             outage: None,
             was_refused: false,
@@ -268,6 +274,7 @@ impl Scheduler {
         };
         if let Upload::Running(slow) = output.upload {
             output.tried.push(slow);
+            output.slow_tries += 1;
         }
         output.upload = Upload::Queued(uploader);
         self.pool.change(uploader, |worker| worker.queued_uploads.push_back(task));
@@ -368,10 +375,11 @@ impl Scheduler {
         }
         output.upload = Upload::NotDue;
         output.tried.push(worker);
-        let may_be_whole = output.tried.len() < MAX_TRIES_AFTER_SILENCE
+        let may_be_whole = output.misses < MAX_MISSES_AFTER_SILENCE
             && passed_over.iter().any(|&holder| holder != worker && output.is_held_by(holder));
         let is_fatal = match error.kind {
             ErrorKind::Corrupt if may_be_whole => {
+                output.misses += 1;
                 output.paused_until = now + UPLOAD_RETRY_PAUSE;
                 false
             }
@@ -382,7 +390,7 @@ impl Scheduler {
                 output.is_awaited || !output.is_readable()
             }
             _ => {
-                let outage = Outage::after_failure(output.outage, now);
+                let outage = Outage::after_failure(output.outage, now, None);
                 output.outage = Some(outage);
                 output.paused_until = now + UPLOAD_RETRY_PAUSE;
                 outage.exhausts_patience()

@@ -70,13 +70,16 @@ pub enum Event {
 /// What a worker says of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Health {
+    /// Still true if those that it misses are down for everyone, and others are left.
     pub reaches_stores: bool,
+    pub missed_stores: usize,
     pub reaches_peers: bool,
     pub draining: bool,
 }
 
 impl Health {
-    pub const WELL: Self = Self { reaches_stores: true, reaches_peers: true, draining: false };
+    pub const WELL: Self =
+        Self { reaches_stores: true, missed_stores: 0, reaches_peers: true, draining: false };
 }
 
 /// What a successful attempt wrote.

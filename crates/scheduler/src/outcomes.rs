@@ -52,6 +52,8 @@ impl Scheduler {
         let state = match outcome.as_ref().map_err(|failure| failure.error.kind) {
             _ if !may_win => AttemptState::Stopped,
             Ok(_) => AttemptState::Committed,
+            // That is no effect of a stop, and its task may not get to say so again for minutes.
+            Err(ErrorKind::StoreUnavailable) => AttemptState::Failed,
             // Whatever else it says will show again, if it was not an effect of the stop.
             Err(_) if attempt.preempted => AttemptState::Stopped,
             // We did not stop it, so its worker did: the lease ran out, or it is shutting down.
@@ -130,6 +132,9 @@ impl Scheduler {
         self.turns[query.lane as usize].charge(query.user, id.query(), billed, attempt.prepaid);
         if let Some(task) = query.task(id.task) {
             task.running.retain(|&(running, _)| running != id);
+            if attempt.preempted {
+                task.waiting_since = None;
+            }
         }
         self.forget_if_drained(id.query());
     }
@@ -232,8 +237,9 @@ impl Scheduler {
     /// An attempt has failed for want of a store, which may have held the output of `input`.
     fn wait_for_store(&mut self, id: TaskId, worker: WorkerId, input: Option<AttemptId>, error: Error) {
         let now = self.now;
+        let down_since = self.pool.get(worker).and_then(Worker::store_down_since);
         let task = self.task(id).expect("the task is unsettled");
-        let outage = Outage::after_failure(task.outage, now);
+        let outage = Outage::after_failure(task.outage, now, down_since);
         task.outage = Some(outage);
         // A worker that misses a store, and does not count as cut off for that, misses one that is down for everyone.
         let is_down = self.pool.get(worker).is_some_and(|worker| worker.health.reaches_stores);

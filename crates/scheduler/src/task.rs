@@ -25,7 +25,8 @@ const DEATHS_BEFORE_SUSPICION: u32 = 3;
 /// After this many it runs alone, so that further deaths harm no other task and implicate none.
 const DEATHS_BEFORE_QUARANTINE: u32 = 24;
 
-/// Failures for want of a store that are further apart than this belong to different outages.
+/// Failures for want of a store that are further apart than this belong to different outages, unless the store is
+/// known to have been down in between. A task may wait far longer than this for its next slot.
 const OUTAGE_GAP: Duration = Duration::from_secs(60);
 const MIN_OUTAGE_FAILURES: u32 = 4;
 
@@ -42,7 +43,8 @@ pub(crate) struct Task {
     stalls: BTreeMap<(u64, u64), Stall>,
     /// Set from when another attempt is asked for until it starts or proves unnecessary.
     pub(crate) wanted: Option<AttemptCause>,
-    /// Set while it has had trouble and waits for a suitable worker.
+    /// Set while it has had trouble and waits for a suitable worker. An attempt that fails does not end the
+    /// wait, or the task would queue anew, for every try, behind long ones that have started meanwhile.
     pub(crate) waiting_since: Option<Instant>,
     /// The largest grant that has proved too small.
     pub(crate) outgrown_bytes: Option<u64>,
@@ -168,18 +170,28 @@ pub(crate) struct Outage {
     last_failure: Instant,
     pub(crate) failures: u32,
     pub(crate) earlier_outages: u32,
+    /// Whether the store is known to have been down since the first failure, so that more tries would prove nothing.
+    is_certain: bool,
 }
 
 impl Outage {
     /// What `before` becomes with one more failure.
-    pub(crate) fn after_failure(before: Option<Self>, now: Instant) -> Self {
+    pub(crate) fn after_failure(before: Option<Self>, now: Instant, down_since: Option<Instant>) -> Self {
+        let was_down_at = |time| down_since.is_some_and(|since| since <= time);
         match before {
-            Some(outage) if now - outage.last_failure <= OUTAGE_GAP => {
-                Self { last_failure: now, failures: outage.failures + 1, ..outage }
+            Some(outage) if now - outage.last_failure <= OUTAGE_GAP || was_down_at(outage.last_failure) => {
+                let is_certain = was_down_at(outage.first_failure);
+                Self { last_failure: now, failures: outage.failures + 1, is_certain, ..outage }
             }
             _ => {
                 let earlier_outages = before.map_or(0, |outage| outage.earlier_outages + 1);
-                Self { first_failure: now, last_failure: now, failures: 1, earlier_outages }
+                Self {
+                    first_failure: now,
+                    last_failure: now,
+                    failures: 1,
+                    earlier_outages,
+                    is_certain: false,
+                }
             }
         }
     }
@@ -189,7 +201,7 @@ impl Outage {
     }
 
     pub(crate) fn exhausts_patience(self) -> bool {
-        (self.length() >= STORE_PATIENCE && self.failures >= MIN_OUTAGE_FAILURES)
+        (self.length() >= STORE_PATIENCE && (self.is_certain || self.failures >= MIN_OUTAGE_FAILURES))
             || self.earlier_outages >= MAX_OUTAGES
     }
 }

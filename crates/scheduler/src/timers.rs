@@ -34,12 +34,15 @@ impl Scheduler {
         let before = self.pool.change(id, |worker| {
             let before = (worker.state, worker.health);
             worker.last_heard = self.now;
+            if worker.health.missed_stores != health.missed_stores {
+                worker.stores_changed = self.now;
+            }
             worker.health = health;
             before
         });
         let Some(before) = before else { return false };
         let (state, reach) = match health {
-            Health { reaches_peers: false, draining, reaches_stores } => {
+            Health { reaches_peers: false, draining, reaches_stores, .. } => {
                 let state = match (reaches_stores && self.are_half_isolated(), draining) {
                     (false, _) => WorkerState::CutOff,
                     (true, true) => WorkerState::Draining,

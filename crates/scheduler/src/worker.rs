@@ -27,6 +27,8 @@ pub(crate) struct Worker {
     pub(crate) spec: WorkerSpec,
     pub(crate) state: WorkerState,
     pub(crate) health: Health,
+    /// When the number of stores that it misses last changed.
+    pub(crate) stores_changed: Instant,
     pub(crate) reach: Reach,
     pub(crate) last_heard: Instant,
     /// When it was last found silent. Other workers do not ask it for copies then, nor for a while after.
@@ -141,6 +143,7 @@ impl Worker {
             state: WorkerState::Active,
             health: Health::WELL,
             reach: Reach::Full,
+            stores_changed: now,
             last_heard: now,
             last_silent: None,
             has_stalled: false,
@@ -164,6 +167,11 @@ impl Worker {
 
     pub(crate) fn bulk_share_bytes(&self) -> u64 {
         self.layout.share_bytes[Lane::Bulk as usize]
+    }
+
+    /// Since when a store has been down for everyone, if this worker knows of one.
+    pub(crate) fn store_down_since(&self) -> Option<Instant> {
+        (self.health.reaches_stores && self.health.missed_stores > 0).then_some(self.stores_changed)
     }
 
     /// Whether its attempts can be expected to finish.

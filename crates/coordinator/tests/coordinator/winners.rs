@@ -248,15 +248,21 @@ async fn partly_sent_and_then(rerun: Relation) -> (Vec<i64>, Option<ErrorKind>) 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_partly_sent_task_goes_on_only_if_it_begins_with_the_rows_that_were_sent() {
+async fn a_partly_sent_task_goes_on_only_if_all_the_rows_that_were_sent_come_again() {
     assert!(partly_sent_and_then(series(1_000_000)).await == (counting(1_000_000), None));
 
+    let backwards = Relation::Series { start: 999_999, step: -1, count: 1_000_000 };
+    let (mut numbers, error) = partly_sent_and_then(backwards).await;
+    assert!(error.is_none() && !numbers.is_sorted());
+    numbers.sort_unstable();
+    assert!(numbers == counting(1_000_000));
+
     let shifted = Relation::Series { start: 1, step: 1, count: 1_000_000 };
-    let reordered_early = Relation::Union(vec![
-        Relation::Series { start: 1, step: -1, count: 2 },
-        Relation::Series { start: 2, step: 1, count: 999_998 },
+    let one_for_another = Relation::Union(vec![
+        Relation::Series { start: 1, step: 1, count: 1 },
+        Relation::Series { start: 1, step: 1, count: 999_999 },
     ]);
-    for rerun in [shifted, reordered_early, series(7)] {
+    for rerun in [shifted, one_for_another, series(7)] {
         let (numbers, error) = partly_sent_and_then(rerun).await;
         assert_eq!(error, Some(ErrorKind::Corrupt));
         assert!(!numbers.is_empty() && numbers == counting(numbers.len() as i64));

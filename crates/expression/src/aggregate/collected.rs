@@ -15,16 +15,22 @@ use crossdock_plan::{AggregateCall, SortKey};
 use crossdock_protocol::Result;
 use itertools::Itertools;
 
-use super::finish::{Finish, Members};
+use super::finish::{Finish, Members, join};
 use super::words::Words;
 use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
 use crate::stop;
 
-/// Finishing a group takes its rows, their decoded columns, the result and a copy of that...
-const COPIES_TO_FINISH: usize = 4;
+/// Besides its rows, finishing a group takes its decoded arguments, the result and a copy of that...
+const COPIES_TO_FINISH: usize = 3;
 
 /// ...and about this much for each row, to sort them.
 const INDEX_BYTES: usize = 48;
+
+/// Texts that are only joined are decoded this many bytes at a time, which saves one of the copies.
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// A larger group grows by an eighth at a time, since it may be most of the attempt's memory.
+const LARGE_GROUP_BYTES: usize = 1 << 20;
 
 const ENTRIES_BETWEEN_CHECKS: usize = 1 << 17;
 
@@ -42,45 +48,78 @@ pub(super) struct Collected {
     compared: Option<(Range<usize>, KeyEncoder)>,
     converter: RowConverter,
     groups: Vec<Vec<u8>>,
-    rows: usize,
-    row_bytes: usize,
+    size: Size,
 }
 
-/// One row: its encoded order columns, arguments and key, each after its length.
-#[derive(Clone, Copy)]
-struct Entry<'a> {
-    rank: &'a [u8],
-    arguments: &'a [u8],
-    /// What rows are compared by, if that is not simply their arguments.
-    key: Option<&'a [u8]>,
+/// Of some rows.
+#[derive(Default)]
+struct Size {
+    rows: usize,
+    bytes: usize,
+    /// The part of `bytes` that only gives their order, and is never decoded.
+    rank_bytes: usize,
 }
+
+impl Size {
+    fn of(bytes: &[u8], have_keys: bool) -> Self {
+        let (rows, rank_bytes) = entries(bytes, have_keys)
+            .fold((0, 0), |(rows, rank_bytes), entry| (rows + 1, rank_bytes + entry.rank().len()));
+        Self { rows, bytes: bytes.len(), rank_bytes }
+    }
+
+    fn add(&mut self, other: Self) {
+        self.rows += other.rows;
+        self.bytes += other.bytes;
+        self.rank_bytes += other.rank_bytes;
+    }
+
+    fn subtract(&mut self, other: Self) {
+        self.rows -= other.rows;
+        self.bytes -= other.bytes;
+        self.rank_bytes -= other.rank_bytes;
+    }
+}
+
+/// One row: its encoded order columns, its arguments, and what it is compared by if that is not simply its
+/// arguments. Each part follows its length.
+#[derive(Clone, Copy)]
+struct Entry<'a>(&'a [u8]);
 
 impl<'a> Entry<'a> {
-    fn parts(self) -> impl Iterator<Item = &'a [u8]> {
-        [self.rank, self.arguments].into_iter().chain(self.key)
+    fn rank(self) -> &'a [u8] {
+        split_part(self.0).0
     }
 
-    fn write(self, bytes: &mut Vec<u8>) {
-        for part in self.parts() {
-            bytes.extend((part.len() as u32).to_le_bytes());
-            bytes.extend(part);
+    fn arguments(self) -> &'a [u8] {
+        split_part(split_part(self.0).1).0
+    }
+
+    fn value(self) -> &'a [u8] {
+        match split_part(split_part(self.0).1) {
+            (arguments, []) => arguments,
+            (_, key) => split_part(key).0,
         }
     }
+}
 
-    fn value(&self) -> &'a [u8] {
-        self.key.unwrap_or(self.arguments)
-    }
+fn write_part(part: &[u8], bytes: &mut Vec<u8>) {
+    bytes.extend((part.len() as u32).to_le_bytes());
+    bytes.extend(part);
+}
+
+/// The first part, and what follows it.
+fn split_part(bytes: &[u8]) -> (&[u8], &[u8]) {
+    let split =
+        |(length, rest): (&[u8; 4], _)| <[u8]>::split_at_checked(rest, u32::from_le_bytes(*length) as usize);
+    bytes.split_first_chunk().and_then(split).unwrap_or_default()
 }
 
 fn entries(mut bytes: &[u8], have_keys: bool) -> impl Iterator<Item = Entry<'_>> {
-    let mut part = move || {
-        let (length, rest) = bytes.split_first_chunk()?;
-        let (part, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        bytes = rest;
-        Some(part)
-    };
     std::iter::from_fn(move || {
-        Some(Entry { rank: part()?, arguments: part()?, key: if have_keys { Some(part()?) } else { None } })
+        let rest = (0..2 + usize::from(have_keys)).fold(bytes, |rest, _| split_part(rest).1);
+        let entry = &bytes[..bytes.len() - rest.len()];
+        bytes = rest;
+        (!entry.is_empty()).then_some(Entry(entry))
     })
 }
 
@@ -105,7 +144,7 @@ fn sort<'a, Key: Ord>(entries: &mut Vec<Entry<'a>>, key: impl Fn(&Entry<'a>) -> 
 
 fn distinct_entries(bytes: &[u8], have_keys: bool) -> Vec<Entry<'_>> {
     let mut entries: Vec<_> = entries(bytes, have_keys).collect();
-    sort(&mut entries, |entry| (entry.value(), entry.rank));
+    sort(&mut entries, |entry| (entry.value(), entry.rank()));
     entries.dedup_by_key(|entry| entry.value());
     entries
 }
@@ -132,8 +171,7 @@ impl Collected {
             compared,
             converter,
             groups: Vec::new(),
-            rows: 0,
-            row_bytes: 0,
+            size: Size::default(),
         })
     }
 
@@ -141,18 +179,43 @@ impl Collected {
     fn append(&mut self, group: usize, length: usize, write: impl FnOnce(&mut Vec<u8>)) {
         let have_keys = self.compared.is_some();
         let bytes = &mut self.groups[group];
-        self.row_bytes -= bytes.len();
         if self.call.distinct && bytes.len() + length > bytes.capacity() {
             let mut kept = Vec::new();
-            distinct_entries(bytes, have_keys).into_iter().for_each(|entry| entry.write(&mut kept));
+            distinct_entries(bytes, have_keys).into_iter().for_each(|entry| kept.extend(entry.0));
             kept.reserve(kept.len() + length);
-            self.rows -= entries(bytes, have_keys).count() - entries(&kept, have_keys).count();
+            self.size.subtract(Size::of(bytes, have_keys));
+            self.size.add(Size::of(&kept, have_keys));
             *bytes = kept;
         }
         let start = bytes.len();
+        if start >= LARGE_GROUP_BYTES && start + length > bytes.capacity() {
+            bytes.reserve_exact(length.max(start / 8));
+        }
         write(bytes);
-        self.rows += entries(&bytes[start..], have_keys).count();
-        self.row_bytes += bytes.len();
+        self.size.add(Size::of(&bytes[start..], have_keys));
+    }
+
+    fn decode(&self, entries: &[Entry]) -> Result<Vec<ArrayRef>> {
+        stop::check()?;
+        let parser = self.converter.parser();
+        Ok(self.converter.convert_rows(entries.iter().map(|entry| parser.parse(entry.arguments())))?)
+    }
+
+    /// Group `n` has the entries `offsets[n]..offsets[n + 1]`.
+    fn join(&self, mut entries: &[Entry], offsets: &[usize]) -> Result<ArrayRef> {
+        let lengths = offsets.windows(2).map(|bounds| bounds[1] - bounds[0]);
+        let most_bytes = entries.iter().map(|entry| entry.arguments().len()).sum();
+        let chunks = std::iter::from_fn(|| {
+            let mut bytes = 0;
+            let is_full = |entry: &Entry| {
+                bytes += entry.0.len();
+                bytes >= CHUNK_BYTES
+            };
+            let count = entries.iter().position(is_full).map_or(entries.len(), |last| last + 1);
+            let chunk = entries.split_off(..count).filter(|chunk| !chunk.is_empty())?;
+            Some(self.decode(chunk))
+        });
+        join(chunks, lengths, most_bytes)
     }
 
     fn entries_in_order(&self, group: usize) -> Vec<Entry<'_>> {
@@ -165,8 +228,8 @@ impl Collected {
         };
         // The ranks are all empty if the call has no order. A final phase is not told whether it has.
         let by_value = self.finish.ranks_values();
-        if by_value || entries.first().is_some_and(|entry| !entry.rank.is_empty()) {
-            sort(&mut entries, |entry| (entry.rank, by_value.then_some(entry.value())));
+        if by_value || entries.first().is_some_and(|entry| !entry.rank().is_empty()) {
+            sort(&mut entries, |entry| (entry.rank(), by_value.then_some(entry.value())));
         }
         entries
     }
@@ -199,8 +262,9 @@ impl Function for Collected {
         for_each_row(groups, wanted.as_ref(), |row, group| {
             let rank = ranks.as_ref().map_or(&[][..], |ranks| ranks.row(row).data());
             let key = keys.as_ref().map(|keys| keys.row(row).data());
-            let entry = Entry { rank, arguments: arguments.row(row).data(), key };
-            self.append(group, entry.parts().map(|part| 4 + part.len()).sum(), |bytes| entry.write(bytes));
+            let parts = || [rank, arguments.row(row).data()].into_iter().chain(key);
+            let length = parts().map(|part| 4 + part.len()).sum();
+            self.append(group, length, |bytes| parts().for_each(|part| write_part(part, bytes)));
         });
         stop::check()
     }
@@ -220,23 +284,28 @@ impl Function for Collected {
     }
 
     fn results(&mut self, _: Words, groups: Range<usize>) -> Result<ArrayRef> {
-        let (mut rows, mut offsets) = (Vec::new(), vec![0]);
+        let (mut entries, mut offsets) = (Vec::new(), vec![0]);
         for group in groups {
-            rows.extend(self.entries_in_order(group).iter().map(|entry| entry.arguments));
-            offsets.push(rows.len());
+            entries.extend(self.entries_in_order(group));
+            offsets.push(entries.len());
         }
         stop::check()?;
-        let parser = self.converter.parser();
-        let arguments = self.converter.convert_rows(rows.into_iter().map(|bytes| parser.parse(bytes)))?;
-        self.finish.apply(&self.call, &Members { arguments, offsets })
+        if self.finish == Finish::Join {
+            return self.join(&entries, &offsets);
+        }
+        self.finish.apply(&self.call, &Members { arguments: self.decode(&entries)?, offsets })
     }
 
     fn clear(&mut self) {
-        (self.groups, self.rows, self.row_bytes) = (Vec::new(), 0, 0);
+        self.groups = Vec::new();
+        self.size = Size::default();
     }
 
+    /// A group's rows are there twice while it grows, and once beside the copies while it is finished.
     fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.groups) + COPIES_TO_FINISH * self.row_bytes + INDEX_BYTES * self.rows
+        let Size { rows, bytes, rank_bytes } = self.size;
+        let copies = COPIES_TO_FINISH - usize::from(self.finish == Finish::Join && !self.call.distinct);
+        capacity_bytes(&self.groups) + bytes + bytes.max(copies * (bytes - rank_bytes)) + INDEX_BYTES * rows
     }
 
     fn variable_bytes(&self, groups: Range<usize>) -> usize {
@@ -246,7 +315,8 @@ impl Function for Collected {
     fn largest_group_bytes(&self) -> usize {
         let largest = self.groups.iter().max_by_key(|bytes| bytes.len());
         largest.map_or(0, |bytes| {
-            COPIES_TO_FINISH * bytes.len() + INDEX_BYTES * entries(bytes, self.compared.is_some()).count()
+            (1 + COPIES_TO_FINISH) * bytes.len()
+                + INDEX_BYTES * entries(bytes, self.compared.is_some()).count()
         })
     }
 }

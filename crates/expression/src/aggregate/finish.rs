@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Float64Array, IntervalMonthDayNanoArray, ListArray,
-    StringViewBuilder, UInt32Array, make_comparator,
+    StringViewArray, StringViewBuilder, UInt32Array, make_comparator,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::nullif;
@@ -87,7 +87,7 @@ impl Finish {
             Self::List => {
                 list(members.groups().map(|rows| rows.len()), members.arguments[0].clone(), members)
             }
-            Self::Join => join(members),
+            Self::Join => unreachable!("texts are joined a chunk at a time"),
             Self::Mode => mode(members),
             Self::Percentile { interpolate } => percentiles(members, interpolate),
             Self::Replay => {
@@ -117,22 +117,34 @@ fn list(lengths: impl Iterator<Item = usize>, elements: ArrayRef, members: &Memb
     Ok(Arc::new(ListArray::try_new(field, OffsetBuffer::from_lengths(lengths), elements, Some(nulls))?))
 }
 
-fn join(members: &Members) -> Result<ArrayRef> {
-    let texts = members.arguments.iter().take(2).map(|argument| cast(argument, &DataType::Utf8View));
-    let texts = texts.collect::<Result<Vec<_>>>()?;
-    let (values, separators) = (texts[0].as_string_view(), texts.get(1).map(AsArray::as_string_view));
-    let (mut builder, mut joined) = (StringViewBuilder::new(), String::new());
-    for rows in members.groups() {
+/// Joins the texts of consecutive groups with so many rows. `chunks` has the rows' arguments, cut anywhere.
+/// No result is expected to have more than `most_bytes`.
+pub(super) fn join(
+    chunks: impl Iterator<Item = Result<Vec<ArrayRef>>>,
+    lengths: impl Iterator<Item = usize>,
+    most_bytes: usize,
+) -> Result<ArrayRef> {
+    let mut chunks = chunks.map(|arguments| -> Result<Vec<StringViewArray>> {
+        let text = |argument| Ok(cast(argument, &DataType::Utf8View)?.as_string_view().clone());
+        arguments?.iter().take(2).map(text).collect()
+    });
+    let (mut builder, mut joined) = (StringViewBuilder::new(), String::with_capacity(most_bytes));
+    let (mut texts, mut row) = (Vec::<StringViewArray>::new(), 0);
+    for length in lengths {
         joined.clear();
-        for row in rows.clone() {
-            if let Some(separators) =
-                separators.filter(|separators| row > rows.start && separators.is_valid(row))
+        for place in 0..length {
+            if texts.first().is_none_or(|values| row == values.len()) {
+                texts = chunks.next().expect("the chunks have every group's rows")?;
+                row = 0;
+            }
+            if let Some(separators) = texts.get(1).filter(|separators| place > 0 && separators.is_valid(row))
             {
                 joined.push_str(separators.value(row));
             }
-            joined.push_str(values.value(row));
+            joined.push_str(texts[0].value(row));
+            row += 1;
         }
-        if rows.is_empty() { builder.append_null() } else { builder.try_append_value(&joined)? }
+        if length == 0 { builder.append_null() } else { builder.try_append_value(&joined)? }
     }
     Ok(Arc::new(builder.finish()))
 }

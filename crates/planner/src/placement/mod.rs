@@ -158,8 +158,12 @@ fn side_by_side(flows: &[Flow]) -> Flow {
 
 /// Whether several tasks that each compute `relation` from the same input get the same rows.
 pub fn is_repeatable(relation: &Relation) -> bool {
+    relation.nodes().all(is_repeatable_operator)
+}
+
+pub(crate) fn is_repeatable_operator(node: &Relation) -> bool {
     let steady = |expression: &Expression| !expression.is_volatile();
-    relation.nodes().all(|node| match node {
+    match node {
         Relation::Values(_)
         | Relation::Exchange { .. }
         | Relation::Union(_)
@@ -168,6 +172,7 @@ pub fn is_repeatable(relation: &Relation) -> bool {
         Relation::Scan(scan) => scan.filter.iter().all(steady),
         Relation::Filter { predicate, .. } => steady(predicate),
         Relation::Project { columns, .. } => columns.iter().all(steady),
+        Relation::Expand { projections, .. } => projections.iter().flatten().all(steady),
         Relation::Join(join) => join.residual.iter().all(steady),
         Relation::Aggregate(aggregate) => aggregate.calls.iter().all(|call| {
             let ignores_order = matches!(
@@ -179,19 +184,23 @@ pub fn is_repeatable(relation: &Relation) -> bool {
                     || call.arguments.iter().chain(&call.filter).all(steady))
         }),
         _ => false,
+    }
+}
+
+/// Whether every run of a task that computes `fragment` puts the same rows in each partition of its output,
+/// or partial states of the same rows.
+pub(crate) fn is_reproducible(fragment: &Relation, output: &Partitioning) -> bool {
+    is_repeatable(match (fragment, output) {
+        // Ties may fall in another order, but each range of keys is read by only one task.
+        (Relation::Sort { input, limit: None, .. }, Partitioning::Sorted { .. }) => input,
+        (Relation::Aggregate(aggregate), _) if is_partial_aggregate(fragment) => &aggregate.input,
+        _ => fragment,
     })
 }
 
-/// Whether every run of a task that computes `fragment` puts the same rows in each partition of its output.
-pub(crate) fn is_reproducible(fragment: &Relation, output: &Partitioning) -> bool {
-    let rows = match (fragment, output) {
-        // Ties may fall in another order, but each range of keys is read by only one task.
-        (Relation::Sort { input, limit: None, .. }, Partitioning::Sorted { .. }) => input,
-        _ => fragment,
-    };
-    // How a partial aggregate groups its rows depends on their order and on the memory that it has.
-    let is_partial = |node: &Relation| matches!(node, Relation::Aggregate(aggregate) if matches!(aggregate.phase, AggregatePhase::Partial { .. }));
-    is_repeatable(rows) && !rows.nodes().any(is_partial)
+/// It is always the top of its fragment.
+pub(crate) fn is_partial_aggregate(relation: &Relation) -> bool {
+    matches!(relation, Relation::Aggregate(aggregate) if matches!(aggregate.phase, AggregatePhase::Partial { .. }))
 }
 
 /// Moves a subtree out, to be put back inside a new parent.

@@ -50,6 +50,7 @@ scripts! {
     error_in_the_statement
     store_outage
     two_outages_far_apart
+    one_outage_with_tries_far_apart
     no_workers
     out_of_memory
     short_query_passes_a_claim
@@ -104,13 +105,7 @@ fn run(path: &str) {
     for line in script.lines().filter(|line| !line.starts_with('>')) {
         transcript += &format!("{line}\n");
         if !line.is_empty() && !line.starts_with('#') {
-            for command in player.play(&line.split_whitespace().collect::<Vec<_>>()) {
-                if let Command::Start { worker, attempt, .. } = command {
-                    player.hosts.insert(attempt, worker);
-                }
-                if let Command::Upload { worker, attempt, scope } = &command {
-                    player.upload_orders.insert((*worker, *attempt), scope.clone());
-                }
+            for command in player.play_line(line) {
                 transcript += &format!("> {}\n", show(&command).replace("q1_", ""));
             }
         }
@@ -119,6 +114,32 @@ fn run(path: &str) {
         return std::fs::write(path, transcript).unwrap();
     }
     assert!(transcript == script, "the scheduler did this instead:\n{transcript}");
+}
+
+/// It would be too long as a script.
+#[test]
+fn uploads_that_failed_in_an_outage_do_not_turn_a_moments_silence_into_a_loss() {
+    let mut player = Player::new();
+    let mut play = |line: &str| player.play_line(line);
+    let lines = ["join w1", "join w2", "join w3", "query 1", "stage 1.1", "ok 1.1.0.0 copies=w2,w3"];
+    lines.into_iter().for_each(|line| _ = play(line));
+    let uploader = |commands: Vec<Command>| match commands[..] {
+        [Command::Upload { worker, .. }] => worker,
+        _ => panic!("{commands:?}"),
+    };
+    let mut worker = uploader(play("kill w1"));
+    for _ in 0..30 {
+        play(&format!("uploaded 1.1.0.0 by {worker} error=StoreUnavailable"));
+        worker = uploader(play("wait 300ms"));
+    }
+    let other = if worker == WorkerId(2) { "w3" } else { "w2" };
+    play(&format!("mute {other}"));
+    play("wait 600ms");
+    assert_eq!(play(&format!("uploaded 1.1.0.0 by {worker} error=Corrupt")), []);
+    play(&format!("heal {other}"));
+    uploader(play("wait 300ms"));
+    // Nor do they lengthen the wait for an uploader that hangs.
+    uploader(play("wait 6000ms"));
 }
 
 /// Kills each worker that the task starts on, and with `churn` an idle one too. Returns how many that took.
@@ -153,6 +174,8 @@ enum Health {
     Well,
     Mute,
     CutOff,
+    /// One of several, which is down for everyone.
+    MissesAStore,
     Isolated,
     /// Both cut off and isolated.
     Stranded,
@@ -179,6 +202,21 @@ impl Player {
         }
     }
 
+    /// Also notes the orders that later lines may answer.
+    fn play_line(&mut self, line: &str) -> Vec<Command> {
+        let commands = self.play(&line.split_whitespace().collect::<Vec<_>>());
+        for command in &commands {
+            match command {
+                Command::Start { worker, attempt, .. } => _ = self.hosts.insert(*attempt, *worker),
+                Command::Upload { worker, attempt, scope } => {
+                    self.upload_orders.insert((*worker, *attempt), scope.clone());
+                }
+                _ => {}
+            }
+        }
+        commands
+    }
+
     fn play(&mut self, words: &[&str]) -> Vec<Command> {
         let option = |name: &str| words.iter().find_map(|word| word.strip_prefix(name)?.strip_prefix('='));
         let number = |name: &str| option(name).map(|text| text.parse::<u64>().unwrap());
@@ -203,6 +241,7 @@ impl Player {
             ["kill", name] => Event::WorkerLeft(worker(name)),
             ["mute", name] => return self.set_health(worker(name), Health::Mute),
             ["cut", name] => return self.set_health(worker(name), Health::CutOff),
+            ["lose_store", name] => return self.set_health(worker(name), Health::MissesAStore),
             ["strand", name] => return self.set_health(worker(name), Health::Stranded),
             ["isolate", name] => return self.set_health(worker(name), Health::Isolated),
             ["drain", name] => return self.set_health(worker(name), Health::Draining),
@@ -271,6 +310,10 @@ impl Player {
         }
         let health = crossdock_scheduler::Health {
             reaches_stores: !matches!(health, Health::CutOff | Health::Stranded),
+            missed_stores: usize::from(matches!(
+                health,
+                Health::CutOff | Health::Stranded | Health::MissesAStore
+            )),
             reaches_peers: !matches!(health, Health::Isolated | Health::Stranded),
             draining: health == Health::Draining,
         };

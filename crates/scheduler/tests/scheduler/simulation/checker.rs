@@ -81,6 +81,7 @@ struct Running {
     memory_bytes: u64,
     started: Duration,
     stopped: bool,
+    stalled: bool,
 }
 
 struct Stage {
@@ -235,7 +236,10 @@ impl Checker {
                 self.unstored.remove(&attempt.task);
             }
             Event::RowsSent(query) => _ = self.sending.insert(*query),
-            Event::Stalled { .. } => self.count("stall"),
+            Event::Stalled { attempt, .. } => {
+                self.running.entry(*attempt).and_modify(|running| running.stalled = true);
+                self.count("stall");
+            }
             Event::ResultUnreadable { .. } => self.count("result lost"),
             Event::Tick
             | Event::FloorSet { .. }
@@ -257,15 +261,17 @@ impl Checker {
             }
             Command::Stop { worker, attempt } => {
                 // Wanted work may be stopped only to make room, and the last of a query's only if it is a long one
-                // and another query has a task to use the room for.
+                // and another query has a task to use the room for. Its own query may have the room of one that hangs.
                 let goes_on =
                     |(&other, running): (&AttemptId, &Running)| other != attempt && !running.stopped;
                 let is_long =
                     self.running.get(&attempt).is_some_and(|running| now - running.started > MIN_LONE_RUN);
                 let has_rival =
                     || self.queries.keys().any(|&id| id != attempt.query() && self.wants_a_slot(id));
+                let hangs = self.running.get(&attempt).is_some_and(|running| running.stalled);
                 let makes_room = matches!(event, Event::Tick)
-                    && (self.attempts_of(attempt.query()).any(goes_on) || (is_long && has_rival()));
+                    && (self.attempts_of(attempt.query()).any(goes_on)
+                        || (is_long && (hangs || has_rival())));
                 let is_discarded = self.stages[&attempt.task.stage].deleted;
                 assert!(
                     makes_room || is_discarded || !self.is_wanted(attempt.task),
@@ -332,7 +338,10 @@ impl Checker {
         let worker = worker.unwrap_or_else(|| panic!("{id} cannot take {attempt}"));
         assert!(memory_bytes <= worker.free_bytes, "{id} has no memory for {attempt}");
         worker.free_bytes -= memory_bytes;
-        self.running.insert(attempt, Running { worker: id, memory_bytes, started: now, stopped: false });
+        self.running.insert(
+            attempt,
+            Running { worker: id, memory_bytes, started: now, stopped: false, stalled: false },
+        );
     }
 
     fn wants_a_slot(&self, query: QueryId) -> bool {

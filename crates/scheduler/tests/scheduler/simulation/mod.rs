@@ -133,6 +133,34 @@ fn what_a_lost_store_held_is_computed_again_though_its_readers_seldom_get_a_slot
     World::new(Scenario::sparing_nobody(99_486), false).run();
 }
 
+/// In these runs a task that cannot do without a lost store waits for minutes for each try.
+#[test]
+fn a_query_that_needs_a_lost_store_fails_in_time_beside_endless_ones() {
+    for seed in [23_400, 72_029] {
+        World::new(Scenario::sparing_nobody(seed), false).run();
+    }
+}
+
+/// In these runs a task needs the only large worker, which is broken, and endless queries fill it between the tries.
+#[test]
+fn a_task_that_fails_keeps_its_place_before_endless_ones() {
+    for seed in [60_003_408, 60_021_438, 60_127_412] {
+        World::new(Scenario::sparing_nobody(seed), false).run();
+    }
+}
+
+/// In this run a worker keeps restarting, and each time the one that a task has claimed is in doubt for a moment.
+#[test]
+fn a_claim_reaches_its_deadline_on_a_worker_that_goes_in_and_out_of_doubt() {
+    World::new(Scenario::sparing_nobody(60_161_038), false).run();
+}
+
+/// In this run a query's attempts hang on the only large worker, which it needs to compute their input again.
+#[test]
+fn a_query_takes_the_room_of_its_own_attempts_that_hang() {
+    World::new(Scenario::sparing_nobody(60_033_955), false).run();
+}
+
 /// In these runs a lost store had many outputs of one stage, and each is missed only when it is read.
 #[test]
 fn inputs_are_not_computed_again_for_each_lost_output() {

@@ -503,7 +503,9 @@ impl World {
                 let notices = self.machines[index].feels_isolated || self.random.random_ratio(1, 10);
                 let reaches_peers = !notices || !self.is_isolated(index);
                 self.machines[index].feels_isolated = !reaches_peers;
-                let health = Health { reaches_stores, reaches_peers, draining };
+                let missed_stores =
+                    if reaches_stores { usize::from(self.partial.is_second_store_lost) } else { 2 };
+                let health = Health { reaches_stores, missed_stores, reaches_peers, draining };
                 self.send_up(index, Event::Heartbeat { worker, health });
             }
             (None, Some(Harm::Crashed | Harm::Unheard | Harm::Deaf | Harm::Isolated | Harm::Draining)) => {}
