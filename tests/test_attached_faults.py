@@ -224,6 +224,34 @@ def test_a_commit_that_was_sent_again_has_deleted_its_first_manifest_list_when_i
     assert not lake.files.rules and sum("/snap-" in key for key in lake.warehouse.keys()) == 2
 
 
+@pytest.mark.parametrize("arrives", ["never", "at once", "late"])
+def test_a_commit_whose_coordinator_dies_keeps_its_files_only_while_it_may_land(lake, arrives):
+    lake.make([1])
+    before, requests, is_dead = lake.warehouse.keys(), [], threading.Event()
+
+    def die(request):
+        requests.append(request)
+        assert arrives != "at once" or request.forward()[0] == 200
+        kill_coordinator(lake.cluster, is_dead)
+        return 504, {}, b"{}"
+
+    lake.catalog.once(is_commit, die)
+    assert error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (2)") and is_dead.wait(10)
+    ours = lake.warehouse.keys() - before
+    lake.cluster.restore()
+    wait_for_cleaning(lake)
+    assert len(ours) >= 3 and ours <= lake.warehouse.keys()
+    assert arrives != "late" or requests[0].forward()[0] == 200
+    lake.append([3])
+    if arrives == "never":
+        wait_until(lambda: not ours & lake.warehouse.keys(), "the files of a commit that can no longer land to be deleted")
+    else:
+        looks = lambda: sum(path.endswith("/tables/t") for _, path, _ in lake.catalog.seen)
+        earlier = looks()
+        wait_until(lambda: looks() >= earlier + 3, "the successor to look at the table again")
+    assert lake.their_numbers() == ([1, 3] if arrives == "never" else [1, 2, 3])
+
+
 FAILING_CREATION = "CREATE TABLE lake.sales.t AS SELECT 1 / (100 - n) AS n FROM generate_series(1::bigint, 100) g(n)"
 
 

@@ -5,6 +5,7 @@
 
 mod client;
 mod create;
+pub(super) mod doubt;
 mod rewind;
 mod vending;
 mod write;
