@@ -22,7 +22,7 @@ from pyiceberg.exceptions import CommitFailedException
 from pyiceberg.schema import Schema
 from pyiceberg.table.update import AddSchemaUpdate, RemoveSnapshotRefUpdate, SetCurrentSchemaUpdate
 from pyiceberg.types import NestedField, StringType
-from test_old_disks import refusal
+from test_old_disks import restore_from
 
 SEEDS = range(*map(int, os.environ.get("FAULTY_RUNS", "0:2").split(":")))
 
@@ -97,16 +97,34 @@ def test_the_audit_trail_names_an_attached_table_whatever_its_schema_is_called(l
 
 def test_restoring_a_backup_from_during_an_insert_deletes_none_of_its_files(lake, tmp_path):
     lake.make([1])
-    coordinator, [store] = lake.cluster.coordinator, lake.cluster.stores
+    [store] = lake.cluster.stores
     lake.files.once(lambda request: request.method in ("PUT", "POST") and ".parquet" in request.path,
                     lambda request: store.copy_disk(tmp_path / "backup") and request.forward())
     lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
-    coordinator.kill()
-    store.swap_disk(tmp_path / "backup").start()
-    coordinator.options = [*coordinator.options, "--restore-revision", refusal(coordinator.start())]
-    lake.cluster.restore()
+    restore_from(lake.cluster, tmp_path / "backup")
     wait_for_cleaning(lake)
     assert lake.their_numbers() == [1, 2]
+
+
+@pytest.mark.parametrize("is_completed", [True, False])
+def test_restoring_a_backup_from_during_a_creation_leaves_its_table_whole_or_not_at_all(lake, tmp_path, is_completed):
+    refuse_staging(lake)
+    cluster, is_dead = lake.cluster, threading.Event()
+
+    def back_up(request):
+        cluster.stores[0].copy_disk(tmp_path / "backup")
+        if not is_completed:
+            cluster.query("CREATE SCHEMA given_up")
+            kill_coordinator(cluster, is_dead)
+
+    lake.files.once(lambda request: request.method == "PUT" and ".parquet" in request.path, back_up)
+    error = error_of(cluster, "CREATE TABLE lake.sales.t AS SELECT 1::bigint AS n")
+    assert error is None if is_completed else is_dead.wait(10)
+    restore_from(cluster, tmp_path / "backup")
+    wait_for_cleaning(lake)
+    tables = lambda: {name for _, name in lake.theirs.list_tables("sales")} - {"later"}
+    wait_until(lambda: tables() == ({"t"} if is_completed else set()), "an unfinished table to be dropped")
+    assert not is_completed or lake.their_numbers() == [1]
 
 
 def test_replacing_an_attached_table_shows_no_row_that_a_view_hides(lake):

@@ -17,6 +17,7 @@ from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
 from lake.catalogs import KEYS
 from lake.parties import Place, admits_doubt, error_of, kill_coordinator
 from lake.proxy import Proxy, lose_the_answer, s3_error
+from test_old_disks import restore_from
 
 
 @pytest.fixture
@@ -191,6 +192,30 @@ def test_an_export_whose_coordinator_dies_is_read_whole_or_not_at_all(place):
     place.proxy.rules.clear()
     wait_until(lambda: len(place.keys()) == 4, "the first export's files to be deleted")
     assert cluster.value(count) == 100
+
+
+@pytest.mark.parametrize("is_completed", [True, False])
+def test_an_export_that_was_under_way_in_a_backup_is_read_whole_or_not_at_all(place, tmp_path, is_completed):
+    cluster, is_dead = place.cluster, threading.Event()
+
+    def back_up(request):
+        wait_until(lambda: len(place.visible()) == 3, "the other copies")
+        cluster.stores[0].copy_disk(tmp_path / "backup")
+        if not is_completed:
+            cluster.query("CREATE SCHEMA given_up")
+            kill_coordinator(cluster, is_dead)
+            return s3_error(500, "InternalError")
+
+    place.proxy.once(is_copy_to("k=3"), back_up)
+    error = error_of(cluster, EXPORT.format(place.url))
+    assert error is None if is_completed else is_dead.wait(10)
+    restore_from(cluster, tmp_path / "backup")
+    count = f"SELECT count(*) FROM '{place.url}/out'"
+    if is_completed:
+        assert cluster.value(count) == 100
+    else:
+        assert isinstance(error_of(cluster, count), psycopg.errors.UndefinedTable)
+        wait_until(lambda: not place.keys(), "the export's files to be deleted")
 
 
 def test_a_complete_export_gets_its_success_mark_from_the_next_coordinator(place):

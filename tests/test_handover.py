@@ -1,15 +1,19 @@
 """Clients that connect while a coordinator is draining. They can watch and cancel queries, and are passed on for all else."""
+import json
 import select
 import socket
 import ssl
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psycopg
+import pyarrow.parquet
 import pytest
+from adbc_driver_flightsql import dbapi
 from harness import Running, wait_until
-from harness.clients import Wire, http, message, silent_query, wait_for_state
+from harness.clients import Wire, http, message, open_http, silent_query, wait_for_state
 
 
 class Handover:
@@ -102,6 +106,63 @@ def test_latecomers_go_on_at_the_successor_as_they_had_set_themselves_up(handove
     assert idle.execute("SELECT usename::text FROM pg_stat_activity WHERE application_name = 'late'").fetchall() == [("ana",)]
     assert handover.at_successor().value("SELECT pid FROM pg_stat_activity WHERE application_name = 'late'") == busy.info.backend_pid
     idle.close(), busy.close()
+    assert cluster.coordinator.wait() == 0
+
+
+def wait_until_it_lingers(handover):
+    """The old coordinator's ports are then only for those whom it has passed on."""
+    def is_unhealthy():
+        try:
+            handover.http("/health")
+        except OSError:
+            return True
+
+    wait_until(lambda: "handed over" in handover.cluster.coordinator.log() and is_unhealthy(), "the old coordinator to fail its health check")
+
+
+def test_a_client_that_was_passed_on_can_cancel_at_the_old_address(handover):
+    cluster, sql = handover.cluster, silent_query()
+    latecomer = cluster.connect()
+    handover.job.cancel()
+    wait_until_it_lingers(handover)
+    with ThreadPoolExecutor() as threads:
+        others = threads.submit(psycopg.connect, host=f"{cluster.host},{handover.standby.host}", port=cluster.postgres_port,
+                                user="admin", password=cluster.password, dbname="crossdock")
+        for cancel in lambda query: latecomer.cancel_safe(), lambda query: handover.http(f"/api/queries/{query}/cancel", ""):
+            running = threads.submit(latecomer.execute, sql)
+            cancel(wait_until(lambda: handover.http("/api/queries")[1]["in_flight"], "the query")[0]["id"])
+            assert isinstance(running.exception(), psycopg.errors.QueryCanceled)
+        assert others.result().info.host == handover.standby.host
+    latecomer.close()
+    assert cluster.coordinator.wait() == 0
+
+
+def test_a_load_that_was_passed_on_can_go_on(start_cluster, tmp_path):
+    pyarrow.parquet.write_table(pyarrow.table({"n": [1]}), file := tmp_path / "rows.parquet")
+    handover = Handover(start_cluster)
+    cluster, login = handover.cluster, ("admin", handover.cluster.password)
+    threading.Timer(1, handover.job.cancel).start()
+    with open_http(f"{cluster.http_url}/api/loads?table=t", login, b"") as pulses:
+        load = json.loads(pulses.readline())["id"]
+        wait_until_it_lingers(handover)
+        open_http(f"{cluster.http_url}/api/loads/{load}/files/0", login, file.read_bytes(), method="PUT").close()
+        assert handover.http(f"/api/loads/{load}/commit?files=1", "")[1]["rows"] == 1
+    assert cluster.coordinator.wait() == 0
+
+
+def test_a_flight_connection_is_greeted_while_it_waits_for_the_successor(handover):
+    """gRPC gives up a server that sends no SETTINGS."""
+    cluster = handover.cluster
+    link = socket.create_connection((cluster.host, cluster.flight_port), timeout=20)
+    with handover.tls.wrap_socket(link) if handover.tls else link as link:
+        link.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
+        assert link.recv(9)[3] == 4
+    options = {"adbc.flight.sql.client_option.tls_skip_verify": "true"} if handover.tls else {}
+    url = f"grpc{'+tls' if handover.tls else ''}://{cluster.host}:{cluster.flight_port}"
+    threading.Timer(1, handover.job.cancel).start()
+    with dbapi.connect(url, {"username": "admin", "password": cluster.password, **options}, autocommit=True) as connection:
+        with connection.cursor() as cursor:
+            assert cursor.execute("SELECT n FROM sales.total").fetchall() == [(7,)]
     assert cluster.coordinator.wait() == 0
 
 

@@ -2,13 +2,13 @@
 import json
 import re
 import shutil
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import psycopg
 import pytest
 
-from harness import wait_until
+from harness import Relay, wait_until
 from harness.clock import ShiftedClock
 from harness.cluster import preloading
 from harness.tap import cluster_behind_a_tap
@@ -64,6 +64,14 @@ def refusal(coordinator):
     error, hint = coordinator.log().splitlines()[-2:]
     assert "gone back to an older copy" in error, coordinator.log()
     return re.search(r"--restore-revision (\d+)", hint)[1]
+
+
+def restore_from(cluster, backup):
+    coordinator, [store] = cluster.coordinator, cluster.stores
+    coordinator.kill()
+    store.swap_disk(backup).start()
+    coordinator.options = [*coordinator.options, "--restore-revision", refusal(coordinator.start())]
+    cluster.restore()
 
 
 @pytest.mark.parametrize("witness", ["coordinator", "worker", "store"])
@@ -122,6 +130,44 @@ def test_a_store_that_has_restarted_is_not_served_before_its_witnesses_are_heard
     assert "coordinating" not in this_life_of(cluster.coordinator)
 
 
+def test_a_copy_of_a_disk_is_not_served_however_late_the_only_witness_is(start_cluster, tmp_path):
+    cluster = only_an_absent_worker_remembers(start_cluster, tmp_path, witness_seconds=1)
+    wait_until(lambda: WAITING in this_life_of(cluster.coordinator), "the coordinator to say what it waits for")
+    with pytest.raises(AssertionError):
+        wait_until(lambda: "coordinating" in this_life_of(cluster.coordinator), "the old state", timeout_s=4)
+    cluster.workers[0].start()
+    refusal(cluster.coordinator)
+    assert "coordinating" not in this_life_of(cluster.coordinator)
+
+
+@pytest.mark.parametrize("witness", ["coordinator", "worker"])
+def test_a_copy_that_is_known_to_be_old_is_refused_without_the_other_witnesses(start_cluster, tmp_path, witness):
+    cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 2])
+    backup = cluster.stores[0].copy_disk(tmp_path / "backup")
+    set_version(cluster, 1)
+    wait_until_it_knows(cluster.workers[0], cluster)
+    cluster.coordinator.kill(wipe_disk=witness != "coordinator")
+    for worker in cluster.workers[witness == "worker":]:
+        worker.kill()
+    cluster.stores[0].swap_disk(backup).start()
+    refusal(cluster.coordinator.start())
+
+
+@pytest.mark.parametrize("event", ["a power cut", "a move to another folder"])
+def test_a_worker_that_is_gone_for_good_is_given_up(start_cluster, tmp_path, event):
+    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 1])
+    set_version(cluster, 1)
+    if event == "a power cut":
+        for node in cluster.nodes:
+            node.kill()
+        successor = cluster
+    else:
+        successor = start_cluster(start=False, workers=0, coordinator_options=["--witness-seconds", 1])
+        cluster.stores[0].copy_disk(successor.stores[0].dir)
+    successor.stores[0].start(), successor.coordinator.start()
+    wait_until(lambda: "without hearing from these workers" in this_life_of(successor.coordinator), "the wait to end")
+
+
 @pytest.mark.parametrize("host", ["the same", "0.0.0.0"])
 def test_one_worker_does_not_stand_in_for_another_that_was_given_its_host(start_cluster, tmp_path, host):
     cluster = start_cluster(start=False, workers=2, coordinator_options=["--witness-seconds", 600])
@@ -175,6 +221,54 @@ def test_a_witness_that_comes_late_is_still_believed(start_cluster, tmp_path, re
     cluster.workers[0].start()
     refusal(cluster.coordinator)
     refusal(cluster.coordinator.start())
+
+
+def test_a_worker_that_serves_another_coordinator_is_a_witness(start_cluster, tmp_path):
+    """That one is cut off from the store, whose disk is put back meanwhile."""
+    cluster = start_cluster(start=False, workers=1, coordinator_options=["--witness-seconds", 1])
+    [store], [worker] = cluster.stores, cluster.workers
+    relay, direct = Relay(store.host, cluster.store_port), list(cluster.coordinator.options)
+    cluster.coordinator.options[1] = f"http://{relay.address}"
+    cluster.restore()
+    successor = cluster.add_silent_successor(direct)
+    worker.options[1] += f",{successor.host}:{cluster.worker_port}"
+    worker.restart()
+    wait_until(lambda: "registered" in this_life_of(worker), "the worker")
+    set_version(cluster, 1)
+    backup = store.copy_disk(tmp_path / "backup")
+    set_version(cluster, 2)
+    relay.cut()
+    store.swap_disk(backup).start()
+    refusal(successor.start())
+    assert "coordinating" not in successor.log()
+
+
+@pytest.mark.parametrize("sql, stores", [(VERSION, 1), ("CREATE SCHEMA forked", 1), (VERSION, 2)])
+def test_a_replaced_coordinator_does_not_believe_a_disk_from_before_that(start_cluster, tmp_path, sql, stores):
+    """It was paused throughout. Only the worker knows that there has been a successor."""
+    cluster = start_cluster(workers=1, stores=stores, coordinator_options=["--witness-seconds", 600])
+    [worker], old = cluster.workers, cluster.coordinator
+    set_version(cluster, 1)
+    connection = cluster.connect()
+    old.pause()
+    backups = {store: store.copy_disk(tmp_path / store.name) for store in cluster.stores}
+    successor = cluster.add_silent_successor().start()
+    worker.options[1] += f",{successor.host}:{cluster.worker_port}"
+    worker.restart()
+    cluster.host = successor.host
+    cluster.wait_for_workers(1)
+    set_version(cluster, 2)
+    wait_until(lambda: remembered_by(worker) == remembered_by(successor), "the worker to hear of the commit")
+    worker.kill(), successor.kill()
+    for store, backup in backups.items():
+        store.swap_disk(backup).start()
+    old.resume()
+    with ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(connection.execute, sql)
+        wait([answer], timeout=3)
+        worker.start()
+        assert isinstance(answer.exception(), psycopg.OperationalError)
+    assert old.wait() != 0
 
 
 def test_a_worker_knows_of_each_commit_on_a_single_store_before_it_is_acknowledged(start_cluster):

@@ -10,9 +10,10 @@ import botocore.session
 import psycopg
 import pyarrow.parquet
 import pytest
+from pyiceberg.exceptions import BadRequestError
 
-from harness import Relay, wait_until
-from harness.clients import flight, http
+from harness import Relay, Running, wait_until
+from harness.clients import flight, http, silent_query, wait_for_state
 from harness.cluster import preloading
 from harness.tap import Tap, cluster_behind_a_tap
 from lake.daily_file import DailyFile
@@ -229,6 +230,33 @@ def test_one_that_is_cut_off_stops_showing_other_users_statements(start_cluster)
     wait_until(lambda: "the salaries" not in shown(), "the text to be hidden", interval_s=0.5)
 
 
+def test_whoever_logs_in_to_one_that_is_cut_off_sees_no_other_users_statement(start_cluster):
+    cluster, replace_and_run = behind_a_relay(start_cluster)
+    cluster.query(f"CREATE USER boss PASSWORD '{PASSWORD}' ROLE administer")
+    with cluster.connect() as other:
+        other.execute("SELECT 'the salaries'")
+        replace_and_run("DROP USER boss")
+        with cluster.connect("boss", PASSWORD) as boss:
+            for sql in "SELECT query FROM pg_stat_activity", "SELECT sql FROM system.queries":
+                assert "the salaries" not in str(boss.execute(sql).fetchall())
+
+
+@pytest.mark.parametrize("way", ["CANCEL QUERY", "pg_cancel_backend", "the console"])
+def test_a_query_can_be_cancelled_while_the_store_and_every_worker_are_away(start_cluster, way):
+    cluster, sql = start_cluster(workers=1), silent_query()
+    job = Running(cluster, sql)
+    query, pid = wait_for_state(cluster, sql, "running"), job.connection.info.backend_pid
+    cluster.workers[0].kill()
+    cluster.wait_for_workers(0)
+    cluster.stores[0].pause()
+    if way == "the console":
+        assert http(f"{cluster.http_url}/api/queries/{query}/cancel", ("admin", cluster.password), "")[1]["cancelled"]
+    else:
+        cluster.connect(connect_timeout=5).execute(f"CANCEL QUERY '{query}'" if way == "CANCEL QUERY" else f"SELECT {way}({pid})")
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        job.rows()
+
+
 def test_one_that_is_cut_off_and_has_lost_its_workers_lets_nobody_in(start_cluster):
     cluster, replace_and_run = behind_a_relay(start_cluster)
     cluster.query(f"CREATE USER eve PASSWORD '{PASSWORD}'")
@@ -300,3 +328,25 @@ def test_a_delete_that_arrives_late_spares_a_new_file_of_the_same_name(start_clu
     assert daily.cluster.query("SELECT n FROM t") == [(2,)]
     # A service that takes no such condition still deletes.
     daily.expire(lambda request: Tap.refusal(501, "NotImplemented") if "if-match" in map(str.lower, request.headers) else None)
+
+
+@pytest.mark.parametrize("cause", ["the network", "a successor"])
+def test_a_name_is_not_used_again_while_a_delete_of_it_may_be_on_its_way(start_cluster, seaweedfs, cause):
+    """S3 could not tell a new file from the old one, if it had the same bytes."""
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
+    daily, held = DailyFile(cluster, tap, seaweedfs), []
+    daily.add(1).expire()
+
+    def hold_the_first(request):
+        if not held:
+            held.append(request)
+            if cause == "a successor":
+                cluster.coordinator.restart()
+            return Tap.CUT
+
+    daily.add(1).expire(hold_the_first)
+    cluster.restore()
+    with pytest.raises(BadRequestError, match="could still take this file"):
+        daily.add(1)
+    held[0].forward()
+    assert cluster.query("SELECT n FROM t") == []

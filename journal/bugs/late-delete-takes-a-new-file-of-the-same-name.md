@@ -1,6 +1,6 @@
 # A replaced coordinator's late delete takes a new file of the same name
 
-Lost data. Partly fixed.
+Lost data. Fixed.
 
 **How it showed.** A delete of another tool's `today.parquet` was held up on its way. A successor deleted the file too, the tool wrote a new one under that name,
 and then the first delete arrived.
@@ -10,10 +10,11 @@ since a pause may follow it. Expiry, another tool's deletion and a store's catch
 
 **Fix.** The coordinator reads each such file's tag, then confirms its epoch, and deletes on the condition that the tag is the same. Our stores give each write a new tag.
 
-**What is left.** An S3 service's tag depends only on the bytes, so a file that is written again with the same ones is not spared. If a service refuses the condition, the delete
-is sent without it. The condition has been tried only on SeaweedFS.
+That was not enough on S3, whose tags depend only on the bytes, and where a service may refuse or ignore the condition. So there the root lists each name before it is deleted, unless it
+holds a UUID. The name is taken off once every request to delete it has been answered. If one was not, or the coordinator was replaced first, it stays, and a commit that brings it in is refused.
 
-**Cost.** One more request for each copy of such a file that is deleted.
+**Cost.** One more request for each copy of such a file that is deleted, and on S3 two commits for up to 256 of them. After an unanswered delete, that table can never have that name again.
+The root then has a new member.
 
-**Test.** `tests/test_replaced_coordinator.py::test_a_delete_that_arrives_late_spares_a_new_file_of_the_same_name`, and
-`a_late_delete_spares_a_new_file_of_the_same_name` in `crates/store/tests/store/conditions.rs`. What is left is in `tests/known_issues/test_disks.py`.
+**Test.** `tests/test_replaced_coordinator.py::test_a_delete_that_arrives_late_spares_a_new_file_of_the_same_name` and the test after it, and
+`a_late_delete_spares_a_new_file_of_the_same_name` in `crates/store/tests/store/conditions.rs`.

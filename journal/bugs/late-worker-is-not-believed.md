@@ -13,15 +13,19 @@ the workers. If the store has restarted since the last commit, a new coordinator
 A witness that is later still stops the coordinator when it comes. An old root may list no worker, or only some that have lost their disks. So until one is
 heard that remembers anything, the coordinator waits up to 12 s too.
 
-**What cannot be fixed.** A witness that is later than the limit. Take two runs: a power cut that destroys one worker for good, and one after which every other node has an
-old disk, copied at such a moment, while that worker is slow. The nodes in reach have the same disks and hear the same in both. The first must be served, since the cluster is
-promised to outlast the loss of workers, and so the second is too. An operator who prefers to wait can set `--witness-seconds` to years.
+A limit is needed because a worker may be gone for good after a power cut. But no power cut gives a file another inode or time of creation, and every program that copies a folder does.
+So a store's incarnation now tells of both, and of its folder's path. If the root's stores have been given copies in place, the wait has no limit, unless some node already shows that they are old.
 
-Nor is a worker waited for that joined after the old disks were copied, once the listed ones are heard with old disks of their own. No node in reach knows of it, so
-no option helps. Waiting 12 s at every start or failover that follows a restart of the store would narrow that, and not close it.
+**What cannot be fixed.** A snapshot of a volume, with a witness that is later than the limit. Take two runs: a power cut that destroys one worker for good, and one after which every other node is
+given a snapshot from such a moment, while that worker is slow. The nodes in reach have the same disks, bit for bit, and hear the same for any length of time, so they act alike. The first must be served
+in the end, reads and writes, since a new coordinator is promised to need only the stores. So the second is too, if the worker is slower than that. Refusing only writes, or waiting longer when no node has run
+throughout, just moves the line between the same two runs. An operator who prefers to wait can set `--witness-seconds` to years.
 
-**Cost.** Up to 12 s at a start that follows a restart of the store, if a listed worker is away or none remembers. An ordinary failover costs nothing.
-The root gains `lineage` and `workers`.
+Nor is a worker waited for that joined after the old disks were copied, once the listed ones are heard with old disks of their own. No node in reach knows of it. That run looks like the restore of a whole
+cluster from a backup, which must be served.
 
-**Test.** `tests/test_old_disks.py::test_a_store_that_has_restarted_is_not_served_before_its_witnesses_are_heard`, and
+**Cost.** Up to 12 s at a start that follows a restart of the store, if a listed worker is away or none remembers. If its folder is a copy and a listed worker is gone, the operator must start the coordinator
+once with `--witness-seconds 0`. An ordinary failover costs nothing. The root gains `lineage` and `workers`.
+
+**Test.** `tests/test_old_disks.py::test_a_store_that_has_restarted_is_not_served_before_its_witnesses_are_heard` and the three after it, and
 `test_a_witness_that_comes_late_is_still_believed`. What is left is in `tests/known_issues/test_disks.py`.

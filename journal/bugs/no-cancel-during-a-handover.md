@@ -13,7 +13,7 @@ other request, the connection is passed on inside the TLS that nodes use between
 session's `SET` and `BEGIN` statements again. Simply serving latecomers would have let new work hold up the drain, and then be cut short by its end.
 The successor's answers to those statements were at first ignored, so a setting that another build refuses would have been lost unnoticed. The session is now closed
 then. And a `Query` after a failed `Bind` gets no answer, for which the old coordinator waited for ever: such requests now wait for the successor.
-Once the handover is over, [another bug](passed-on-client-cannot-cancel-at-the-old-address.md) remains.
+Once the handover is over, cancels are [passed on](passed-on-client-cannot-cancel-at-the-old-address.md).
 
 **Cost.** The PostgreSQL and HTTPS ports take a new kind of connection from a predecessor, so handing over to an earlier version closes those clients' connections.
 A latecomer's `SET` is twice in the audit trail. A latecomer that has watched or cancelled gets 57P01 for anything else.

@@ -1,15 +1,19 @@
 # A client that was passed on in a handover cannot cancel at the old address
 
-Broken promise. Open.
+Broken promise. Fixed.
 
 **How it showed.** Two clients connected during a drain, and their endless queries ran at the successor. Their cancels went to the old coordinator's address, and were refused.
 Cancelling at the successor's address works, as does closing the connection.
 
 **Cause.** The old coordinator closes its ports a second after the successor's open, so that clients with a list of hosts move on and it can exit.
 
-**Fix.** Tried and undone. The PostgreSQL port stayed open while any passed-on session was left, sent cancel requests on to the successor, and answered logins with 57P03,
-as PostgreSQL does while it shuts down. Cancels then worked, also over TLS. But a client that tries its next host only when a connection is refused could not log in for
-as long: 273 logins failed in one run of five minutes under faults. That is worse. A login cannot be told from a cancel before the connection has been accepted. If logins were
-passed on too, new sessions would keep the old process alive, and be cut when it is killed.
+**Fix.** The ports stay open while a client that was passed on is left. Cancel requests go on to the successor, as do HTTP requests other than health checks.
 
-**Test.** `tests/known_issues/test_disks.py`
+A login cannot be told from a cancel before its connection has been accepted, so it must be answered somehow. Passing it on would let new sessions keep the old process alive
+until it is killed, and then be cut. A first fix answered 57P03 at once, as PostgreSQL does while it shuts down, and was undone: a client that tries its next host only when it
+gets no answer failed 273 logins in five minutes. So a login now gets no answer for 5 s, and then 57P03. Both kinds of client move on.
+
+**Cost.** While a passed-on session lasts, a login that tries the old address first takes its `connect_timeout` or 5 s longer, and no new process can have those ports.
+A predecessor has a new message for its successor.
+
+**Test.** `tests/test_handover.py::test_a_client_that_was_passed_on_can_cancel_at_the_old_address`

@@ -17,10 +17,13 @@ it has heard. It begins 1.5 s before its first commit. The old one then lets nob
 exited at once, but then a coordinator that was tried out on a copy of the stores deposed the original. A login no longer counts a pause of the coordinator's own as
 the store's silence, and `current_schema()` waits like any look at the catalog. Tokens, which were never checked, now wait for the same check as passwords unless one is recent.
 
-**What cannot be fixed.** A coordinator that is cut off from the store and from its successor, together with a worker. It sees exactly what it would see if the
-store were down and nobody had replaced it, and then `CANCEL QUERY` must work, which takes a login. A lease on logins does not help: it would have to last for the
-2 minutes that queries wait for a store, and the successor would have to hold back every `DROP USER` and new password for as long after each failover. What a
-dropped user gains is a list of the workers and of queries that can never end well, and the texts of those for 10 s.
+A dropped administrator could still read others' statements for 10 s, and through `pg_stat_activity` for good. Both now hide them from the moment that any login goes ahead unconfirmed.
+
+**What cannot be fixed.** The login itself, at a coordinator that is cut off from the store and from its successor, together with a worker. It sees exactly what it would see if the
+store were down and nobody had replaced it. Then logins must succeed, since a query from a new connection is promised to wait for the store, and `CANCEL QUERY` to work.
+A lease on logins does not help: it would have to last for the 2 minutes that queries wait for a store, and the successor would have to hold back every `DROP USER` and new password
+for as long after each failover. Without a worker, the same goes for [a user who has a query to cancel](isolated-coordinator-takes-no-cancel-by-statement.md).
+What a dropped user gains is a list of the workers, their own statements, and for an administrator a list of sessions and of queries that can never end well.
 
 **Cost.** A login, and each HTTP request with a password, reads the root. During an outage of the first store, administrators do not
 see others' SQL, and each login or token takes 0.3 s. The root and the workers' protocol have a new member each. A coordinator calls a predecessor that never answers every 2 s.

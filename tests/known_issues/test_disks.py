@@ -1,14 +1,8 @@
 """Known issues of old and empty disks, and of coordinators that have been replaced."""
-import threading
-import time
-
 import psycopg
 import pytest
 
-from harness import Relay, Running, wait_until
-from harness.clients import http, open_http, silent_query, wait_for_state
-from harness.tap import cluster_behind_a_tap
-from lake.daily_file import DailyFile
+from harness import Relay, wait_until
 
 
 @pytest.mark.xfail(strict=True, reason="unless founding is ruled out, emptied stores are taken for new once the time for witnesses is up")
@@ -25,8 +19,9 @@ def test_emptied_stores_are_not_served_however_late_the_only_witness_is(start_cl
         wait_until(lambda: "coordinating" in cluster.coordinator.log().rpartition("starting role")[2], "a new cluster", timeout_s=30)
 
 
-@pytest.mark.xfail(strict=True, reason="old disks are served once the time for witnesses is up, though a worker that remembers more is still away")
-def test_old_disks_are_not_served_however_late_the_only_witness_is(start_cluster, tmp_path):
+@pytest.mark.xfail(strict=True, reason="an old snapshot of a volume is served once the time for witnesses is up, though a worker that remembers more is still away")
+def test_an_old_snapshot_is_not_served_however_late_the_only_witness_is(start_cluster, tmp_path):
+    """Unlike a copy of a folder, a snapshot keeps the inode of the store's identity file."""
     cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 1])
     *put_back, witness = cluster.nodes
     cluster.query("CREATE SCHEMA kept")
@@ -34,7 +29,8 @@ def test_old_disks_are_not_served_however_late_the_only_witness_is(start_cluster
     cluster.query("CREATE TABLE t AS SELECT 1 AS id")
     witness.kill()
     for node, backup in zip(put_back, backups):
-        node.swap_disk(backup)
+        node.swap_disk(backup, keep_at=tmp_path / f"{node.name}-latest")
+    (tmp_path / f"{cluster.stores[0].name}-latest/identity").replace(cluster.stores[0].dir / "identity")
     for node in put_back:
         node.start()
     with pytest.raises(AssertionError):
@@ -56,17 +52,6 @@ def test_old_disks_are_not_served_before_a_worker_that_they_do_not_list_is_heard
         node.start()
     with pytest.raises(AssertionError):
         wait_until(lambda: "coordinating" in cluster.coordinator.log().rpartition("starting role")[2], "the old state", timeout_s=60)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="on S3, a delete that arrives late takes a new file that has the name and the very bytes of an expired one")
-def test_a_late_delete_on_s3_spares_a_file_that_was_written_again(start_cluster, seaweedfs):
-    daily = DailyFile(*cluster_behind_a_tap(start_cluster, seaweedfs), seaweedfs)
-    delete = daily.add(1).expire()
-    daily.add(1)
-    delete.forward()
-    if not daily.file.exists():
-        pytest.fail("the new file is gone")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
@@ -98,52 +83,3 @@ def test_a_late_file_of_a_committed_write_is_deleted_after_many_other_commits(st
     late = first.with_name("late.parquet")
     late.write_bytes(first.read_bytes())
     wait_until(lambda: not late.exists(), "the late file to go", timeout_s=10)
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.ConnectionTimeout,
-                   reason="a coordinator that has lost both the store and its workers lets nobody in, not even to cancel")
-def test_cancel_query_is_served_while_the_store_and_every_worker_are_away(start_cluster):
-    cluster = start_cluster(workers=1)
-    sql = silent_query()
-    Running(cluster, sql)
-    query = wait_for_state(cluster, sql, "running")
-    cluster.workers[0].kill()
-    cluster.wait_for_workers(0)
-    cluster.stores[0].pause()
-    cluster.connect(connect_timeout=5).execute(f"CANCEL QUERY '{query}'")
-
-
-@pytest.mark.xfail(strict=True, raises=OSError,
-                   reason="a coordinator that has handed over closes its ports, though a load that it passed on opens more connections")
-def test_a_load_that_was_passed_on_can_go_on(start_cluster):
-    cluster = start_cluster(workers=0, coordinator_options=["--standby", "--drain-seconds", 600])
-    cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
-    holder, idle, url = cluster.connect(autocommit=False), cluster.connect(), cluster.http_url
-    holder.execute("SELECT 1")
-    cluster.coordinator.terminate()
-    with pytest.raises(psycopg.errors.AdminShutdown):
-        wait_until(lambda: not idle.execute("SELECT 1"), "idle connections to be closed")
-    threading.Timer(1, holder.close).start()
-    with open_http(f"{url}/api/loads?table=t", ("admin", cluster.password), b"") as pulses:
-        assert b'"id"' in pulses.readline()
-        for _ in range(50):
-            http(f"{url}/health")
-            time.sleep(0.1)
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.OperationalError,
-                   reason="a coordinator that has handed over closes its ports, though clients that it passed on send their cancels there")
-def test_a_client_that_was_passed_on_can_cancel(start_cluster):
-    cluster = start_cluster(workers=0, coordinator_options=["--standby", "--drain-seconds", 600])
-    cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
-    holder, idle = cluster.connect(autocommit=False), cluster.connect()
-    holder.execute("SELECT 1")
-    cluster.coordinator.terminate()
-    with pytest.raises(psycopg.errors.AdminShutdown):
-        wait_until(lambda: not idle.execute("SELECT 1"), "idle connections to be closed")
-    latecomer = cluster.connect()
-    holder.close()
-    assert latecomer.execute("SELECT 1")
-    for _ in range(50):
-        latecomer.cancel_safe()
-        time.sleep(0.1)

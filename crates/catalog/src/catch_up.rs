@@ -136,7 +136,8 @@ async fn delete_waste(
             }
         }
     }
-    reused_names::delete(waste, async { RootStore::new(storage).read_ours(root).await.map(drop) }).await
+    let confirm = async { RootStore::new(storage).read_ours(root).await.map(drop) };
+    reused_names::delete(waste, confirm).await.map(drop)
 }
 
 /// Gives each store that `is_target` names the files that it should hold, and that only others have.

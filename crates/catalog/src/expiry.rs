@@ -80,8 +80,7 @@ impl Expired {
             let (foreign, own): (Vec<_>, _) =
                 paths.into_iter().partition(|path| reused_names::may_be_reused(path));
             files.delete(own).await?;
-            let foreign = foreign.into_iter().map(|path| (files.storage.clone(), path)).collect();
-            reused_names::delete(foreign, ledger.confirm_current()).await?;
+            reused_names::delete_expired(&files.storage, &foreign, ledger).await?;
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ use iceberg::spec::{ManifestFile, Snapshot, TableMetadata};
 use crate::Catalog;
 use crate::expiry::{Expired, unless_gone};
 use crate::foreign_files::FileSet;
+use crate::reused_names::check_not_being_deleted;
 use crate::sweep::{Chore, committed_files};
 use crate::version::CONCURRENT_READS;
 
@@ -124,7 +125,7 @@ impl Catalog {
                 return Err(ErrorKind::Conflict.with(message));
             }
         }
-        Ok(())
+        check_not_being_deleted(&self.shared.ledger.root(), &paths)
     }
 
     /// A file outside every location is not looked for. A query that needs it is refused.

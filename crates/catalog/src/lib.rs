@@ -143,7 +143,10 @@ impl Catalog {
         storage: Storage,
         remembered: impl IntoIterator<Item = Checkpoint>,
     ) -> BoxFuture<'static, Result<Self>> {
-        Self::open_as(storage, Candidate { remembered: remembered.into_iter().collect(), address: None })
+        Self::open_as(
+            storage,
+            Candidate { remembered: remembered.into_iter().collect(), ..Candidate::default() },
+        )
     }
 
     async fn take_over(storage: Storage, candidate: Candidate) -> Result<Self> {
@@ -175,6 +178,7 @@ impl Catalog {
             _background: Arc::new([background, commits]),
         };
         catalog.connections();
+        sources::staging::settle_restored(&catalog.shared).await?;
         Ok(catalog)
     }
 

@@ -3,13 +3,23 @@
 //! A coordinator can be paused just before a delete, and be replaced. Its successor may delete the same file, and another
 //! tool may then commit a new one under that name. So we first note which object each name stands for, then confirm that
 //! we still are the coordinator, and then delete only those objects.
+//!
+//! An S3 service cannot always tell the two objects apart. There, the root lists each such name for as long as a delete
+//! of it may be on its way, and no commit may bring in a name that is listed.
 
-use crossdock_protocol::Result;
+use std::collections::BTreeSet;
+
+use crossdock_protocol::{ErrorKind, Result};
 use crossdock_storage::{Sighting, Storage};
 use futures::{StreamExt, TryStreamExt, stream};
 use uuid::Uuid;
 
+use crate::root::{Ledger, Root};
+
 const CONCURRENT_REQUESTS: usize = 16;
+/// A crash leaves at most so many names listed.
+const NAMES_AT_ONCE: usize = 256;
+const UUID_CHARACTERS: usize = 36;
 
 /// Each of our own writes has a folder that is named by a UUID. Other tools may use a deleted file's name again.
 pub(crate) fn may_be_reused(path: &str) -> bool {
@@ -17,16 +27,60 @@ pub(crate) fn may_be_reused(path: &str) -> bool {
 }
 
 /// `files` gives each path with the stores to delete it from. `confirm` must fail if we have been replaced.
+/// Returns for each file whether a delete of it may yet arrive.
 pub(crate) async fn delete(
     files: Vec<(Storage, String)>,
     confirm: impl Future<Output = Result<()>>,
-) -> Result<()> {
+) -> Result<Vec<bool>> {
     if files.is_empty() {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let looks: Vec<_> = files.iter().map(|(storage, path)| storage.sight(path)).collect();
-    let seen: Vec<_> = stream::iter(looks).buffer_unordered(CONCURRENT_REQUESTS).try_collect().await?;
+    let seen: Vec<_> = stream::iter(looks).buffered(CONCURRENT_REQUESTS).try_collect().await?;
     confirm.await?;
     let deletions: Vec<_> = seen.iter().map(Sighting::delete).collect();
-    stream::iter(deletions).buffer_unordered(CONCURRENT_REQUESTS).try_collect().await
+    stream::iter(deletions).buffered(CONCURRENT_REQUESTS).try_collect().await
+}
+
+pub(crate) async fn delete_expired(storage: &Storage, paths: &[String], ledger: &Ledger) -> Result<()> {
+    for paths in paths.chunks(NAMES_AT_ONCE) {
+        let files = paths.iter().map(|path| (storage.clone(), path.clone())).collect();
+        // One that is listed already stays so, for the sake of an earlier delete.
+        let root = ledger.root();
+        let is_to_be_listed =
+            |path: &&String| storage.is_service() && !has_a_uuid(path) && !root.being_deleted.contains(*path);
+        let mut listed: BTreeSet<_> = paths.iter().filter(is_to_be_listed).cloned().collect();
+        drop(root);
+        if listed.is_empty() {
+            delete(files, ledger.confirm_current()).await?;
+            continue;
+        }
+        let list = ledger.commit_at_once(|root| {
+            root.being_deleted.extend(listed.iter().cloned());
+            Ok(())
+        });
+        let may_yet_arrive = delete(files, list).await?;
+        for (path, _) in paths.iter().zip(may_yet_arrive).filter(|(_, may_yet_arrive)| *may_yet_arrive) {
+            listed.remove(path);
+        }
+        let unlist = ledger.commit_at_once(|root| {
+            root.being_deleted.retain(|path| !listed.contains(path));
+            Ok(())
+        });
+        unlist.await?;
+    }
+    Ok(())
+}
+
+/// As the names do that Spark and PyIceberg choose. No second file gets such a name.
+fn has_a_uuid(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or_default();
+    name.as_bytes().windows(UUID_CHARACTERS).any(|part| Uuid::try_parse_ascii(part).is_ok())
+}
+
+pub(crate) fn check_not_being_deleted(root: &Root, paths: &[&str]) -> Result<()> {
+    let Some(path) = paths.iter().find(|path| root.being_deleted.contains(**path)) else { return Ok(()) };
+    let message =
+        format!("a request to delete an earlier {path} got no answer, and could still take this file");
+    Err(ErrorKind::InvalidArgument.with(message).with_hint("Give the file another name."))
 }

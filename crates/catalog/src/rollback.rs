@@ -18,6 +18,7 @@ use tokio::sync::{Notify, watch};
 use crate::lineage::Lineage;
 use crate::root::Root;
 use crate::root_store::{Latest, RootStore};
+use crate::sources::staging::Leftovers;
 use crate::stores::Marks;
 use crate::{Catalog, Shared, founding};
 
@@ -33,6 +34,9 @@ pub(crate) struct Witnesses {
     are_awaited: bool,
     /// The latest revision that a worker is known to remember. `None` while no worker answers.
     witnessed: watch::Sender<Option<u64>>,
+    /// The latest incarnation of the first store in which we know that we have not been replaced.
+    vouched: tokio::sync::Mutex<Option<u64>>,
+    patience: Duration,
     /// The names of the workers, which each commit takes into the root.
     pub workers: Mutex<BTreeSet<String>>,
     /// Asks for a commit that changes no table, because what is stored of the root is out of date.
@@ -47,17 +51,30 @@ pub enum Awaited {
     /// The stores are empty. A worker that remembers a cluster can say that they are not new. One that remembers
     /// nothing says nothing, since it may have lost its disk too.
     AnyWorker,
-    /// The names of the workers that may remember more than the stores do.
-    Workers(BTreeSet<String>),
+    /// These workers may remember more than the stores do. The stores have restarted.
+    /// If they are known to have been given copies of their folders, `copied_at` is the commit that those hold.
+    Workers { names: BTreeSet<String>, copied_at: Option<Checkpoint> },
+}
+
+impl Awaited {
+    /// Once any node remembers more than the copies hold, they will be refused whatever the others say.
+    pub fn note(&mut self, remembered: Checkpoint) {
+        if let Self::Workers { copied_at, .. } = self {
+            copied_at
+                .take_if(|held| held.cluster == remembered.cluster && held.revision < remembered.revision);
+        }
+    }
 }
 
 impl Witnesses {
-    pub fn new(root: &Root, storage: &Storage) -> Self {
+    pub fn new(root: &Root, storage: &Storage, patience: Duration) -> Self {
         Self {
             latest: watch::Sender::new(root.checkpoint()),
             file: Mutex::default(),
             are_awaited: storage.store_count() == 1 && !storage.is_service(),
             witnessed: watch::Sender::new(None),
+            vouched: root.incarnation.into(),
+            patience,
             workers: Mutex::new(root.workers.clone()),
             needs_commit: Notify::new(),
         }
@@ -77,6 +94,20 @@ impl Witnesses {
         {
             self.witnessed.send_replace(None);
         }
+    }
+
+    /// Stores that have restarted may have gone back to a time before we were replaced. So they are believed only
+    /// once a worker has answered since. One that knew a successor would have left us, and stops us when it returns.
+    pub async fn vouch_for(&self, known: &Root, incarnation: Option<u64>) {
+        let mut vouched = self.vouched.lock().await;
+        if *vouched != incarnation && !known.workers.is_empty() {
+            let mut witnessed = self.witnessed.subscribe();
+            // Workers answer whenever they are told of the latest commit.
+            self.latest.send_modify(|_| {});
+            let answer = async { while witnessed.changed().await.is_ok() && witnessed.borrow().is_none() {} };
+            tokio::time::timeout(self.patience, answer).await.ok();
+        }
+        *vouched = incarnation;
     }
 }
 
@@ -139,11 +170,15 @@ impl Catalog {
     }
 
     pub async fn awaited_witnesses(storage: &Storage) -> Result<Awaited> {
-        Ok(match RootStore::new(storage).latest().await? {
-            None => Awaited::AnyWorker,
-            Some(Latest { is_certain: true, .. }) => Awaited::Nobody,
-            Some(Latest { root, .. }) => Awaited::Workers(root.workers),
-        })
+        let mut awaited = match RootStore::new(storage).latest().await? {
+            None => return Ok(Awaited::AnyWorker),
+            Some(Latest { is_certain: true, .. }) => return Ok(Awaited::Nobody),
+            Some(Latest { root, is_put_back, .. }) => {
+                Awaited::Workers { copied_at: is_put_back.then(|| root.checkpoint()), names: root.workers }
+            }
+        };
+        Marks::read(storage).await?.checkpoints().for_each(|remembered| awaited.note(remembered));
+        Ok(awaited)
     }
 
     /// Whether a node that remembers `commit` proves that the first store has lost writes.
@@ -197,8 +232,7 @@ impl Catalog {
         root.revision = root.revision.max(given_up).max(microseconds) + 1;
         root.lineage = Some(Lineage::starting_at(root.revision));
         root.epoch = witnesses.iter().map(|witness| witness.epoch).fold(root.epoch, Ord::max);
-        // A write outside the cluster that was under way then may have finished since, and is not ours to give up.
-        root.leftovers.clear();
+        root.leftovers.values_mut().for_each(Leftovers::restore);
         roots.write_first(&root, version.as_ref()).await.map(drop)
     }
 }

@@ -100,6 +100,9 @@ pub(crate) struct Root {
     /// The same for writes outside the cluster, by the write's id.
     #[serde(default)]
     pub leftovers: BTreeMap<Uuid, Leftovers>,
+    /// The paths of other tools' files for which a delete may be on its way. See [`crate::reused_names`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub being_deleted: BTreeSet<String>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -151,6 +154,7 @@ impl Root {
             acls: Acls::default(),
             chores: BTreeMap::new(),
             leftovers: BTreeMap::new(),
+            being_deleted: BTreeSet::new(),
         }
     }
 
@@ -392,7 +396,7 @@ struct Seen {
 impl Ledger {
     pub async fn take_over(storage: &Storage, candidate: &Candidate) -> Result<Self> {
         let (root, version, reached) = takeover::take_over(storage, candidate).await?;
-        let witnesses = Witnesses::new(&root, storage);
+        let witnesses = Witnesses::new(&root, storage, candidate.witness_patience);
         if root.sequence.is_none() {
             // The stores have just been given their second copies.
             witnesses.needs_commit.notify_one();
@@ -597,7 +601,9 @@ impl Ledger {
             Err(error) if landed && error.kind == ErrorKind::Superseded => {
                 return self.roots.write_copy(next).await.map(|()| Landing::Landed).map_err(explain);
             }
-            checked => checked.map_err(explain)?,
+            Err(error) => return Err(explain(error)),
+            Ok(true) => {}
+            Ok(false) => self.witnesses.vouch_for(&known, found_version.incarnation()).await,
         }
         // Only a restart or one of our own abandoned writes can have changed the version, and then this one cannot land.
         let was_overtaken = found_version != *version;
@@ -638,7 +644,10 @@ impl Ledger {
     /// Asks only the first store, unless that has restarted since the last commit.
     pub async fn confirm_current(&self) -> Result<()> {
         let known = self.root();
-        let (_, version) = self.roots.read_ours(&known).await?;
+        let (version, is_certain) = self.roots.read_ours(&known).await?;
+        if !is_certain {
+            self.witnesses.vouch_for(&known, version.incarnation()).await;
+        }
         if version.incarnation() != known.incarnation {
             // A commit tells our successor that the store has come back with the right disk.
             self.witnesses.needs_commit.notify_one();

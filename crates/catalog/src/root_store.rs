@@ -6,6 +6,7 @@
 //! lost writes, and the copy takes its place at the next takeover.
 
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_storage::wire::was_put_back;
 use crossdock_storage::{Storage, Version};
 
 use crate::root::Root;
@@ -26,6 +27,8 @@ pub(crate) struct Latest {
     pub version: Option<Version>,
     /// Whether no later root can have been lost: a store that holds this one has not restarted since it was written.
     pub is_certain: bool,
+    /// Whether every store that holds a root has been given a copy of its folder since that was written.
+    pub is_put_back: bool,
 }
 
 impl RootStore {
@@ -39,6 +42,9 @@ impl RootStore {
         let stored = read(&self.first, PATH).await?;
         let is_certain =
             stored.iter().chain(&copy).any(|(root, version)| root.incarnation == version.incarnation());
+        let is_put_back = stored.iter().chain(&copy).all(|(root, version)| {
+            root.incarnation.zip(version.incarnation()).is_some_and(|(then, now)| was_put_back(then, now))
+        });
         let (stored, version) = stored.unzip();
         let root = match (stored, copy) {
             (Some(root), Some((copy, _)))
@@ -49,38 +55,50 @@ impl RootStore {
             (_, Some((root, _))) | (Some(root), None) => root,
             (None, None) => return Ok(None),
         };
-        Ok(Some(Latest { root, version, is_certain }))
+        Ok(Some(Latest { root, version, is_certain, is_put_back }))
     }
 
-    /// Reads the first store's root, and fails unless it is `known` or a later commit of the same coordinator.
-    pub async fn read_ours(&self, known: &Root) -> Result<(Root, Version)> {
+    /// Reads the first store's root, and checks it as [`Self::check_ours`] does.
+    pub async fn read_ours(&self, known: &Root) -> Result<(Version, bool)> {
         let (root, version) = self.read_first().await?.ok_or_else(|| stores::lost(0, known.cluster))?;
-        self.check_ours(known, &root, &version).await?;
-        Ok((root, version))
+        let is_certain = self.check_ours(known, &root, &version).await?;
+        Ok((version, is_certain))
     }
 
     pub async fn read_first(&self) -> Result<Option<(Root, Version)>> {
         read(&self.first, PATH).await
     }
 
-    /// `root` and `version` are what the first store held at some moment after `known` had been stored.
-    pub async fn check_ours(&self, known: &Root, root: &Root, version: &Version) -> Result<()> {
+    /// `root` and `version` are what the first store held at some moment after `known` had been stored. Fails unless that
+    /// is `known` or a later commit of the same coordinator.
+    ///
+    /// A store that has restarted may have gone back to a time before we were replaced. So this also returns whether
+    /// one that has not restarted says the same.
+    pub async fn check_ours(&self, known: &Root, root: &Root, version: &Version) -> Result<bool> {
         if root.coordinator != known.coordinator || root.revision < known.revision {
             return Err(divergence(0, known, root));
         }
-        // A store that has restarted may have gone back to a time before we were replaced.
-        if version.incarnation() != known.incarnation {
-            self.check_copy(known).await?;
+        if version.incarnation() == known.incarnation {
+            return Ok(true);
         }
-        Ok(())
+        Ok(self
+            .read_our_copy(known)
+            .await?
+            .is_some_and(|(copy, version)| copy.incarnation == version.incarnation()))
     }
 
     /// Returns whether the copy, if there should be one, has reached `known`. Fails if it is a successor's.
     pub async fn check_copy(&self, known: &Root) -> Result<bool> {
+        let copy = self.read_our_copy(known).await?;
+        Ok(self.second.is_none() || copy.is_some_and(|(copy, _)| copy.revision >= known.revision))
+    }
+
+    /// `None` also if it is a predecessor's.
+    async fn read_our_copy(&self, known: &Root) -> Result<Option<(Root, Version)>> {
         match self.read_copy().await? {
-            Some((copy, _)) if copy.coordinator == known.coordinator => Ok(copy.revision >= known.revision),
+            Some((copy, version)) if copy.coordinator == known.coordinator => Ok(Some((copy, version))),
             Some((copy, _)) if !known.includes(copy.checkpoint()) => Err(divergence(1, known, &copy)),
-            _ => Ok(self.second.is_none()),
+            _ => Ok(None),
         }
     }
 

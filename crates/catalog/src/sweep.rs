@@ -103,6 +103,7 @@ impl Root {
 
     fn note_drop(&mut self, folder: &str, revision: u64) {
         self.chores.retain(|_, chore| chore.expiry_in(folder).is_none());
+        self.being_deleted.retain(|path| !is_in(path, folder));
         self.chores.insert(folder.to_owned(), Chore::Dropped { revision });
     }
 

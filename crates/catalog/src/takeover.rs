@@ -27,6 +27,8 @@ pub struct Candidate {
     pub remembered: Vec<Checkpoint>,
     /// Where its successors can reach it, as `host:port`.
     pub address: Option<String>,
+    /// How long it waits for a worker, should the stores that hold the root restart.
+    pub witness_patience: Duration,
 }
 
 /// Returns our first root, its version on the first store, and the sequence that every store's mark has reached.

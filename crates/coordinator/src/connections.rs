@@ -37,6 +37,9 @@ const FIRST_WORKER_WAIT: Duration = Duration::from_millis(500);
 /// There may be no such worker, so this wait must end even if the operator would wait for ever for a listed one.
 const UNLISTED_WORKER_WAIT: Duration = Duration::from_secs(12);
 
+/// For listed workers, if the stores are known to have been given copies of their disks. No crash does that.
+const WITHOUT_END: Duration = Duration::from_hours(24 * 365 * 10);
+
 /// Encoding a task recurses through its plan. Only the pages that are used cost memory.
 const STACK_BYTES: usize = 64 << 20;
 
@@ -121,10 +124,22 @@ pub(crate) struct Reception {
     early: HashMap<u64, EarlyWorker>,
 }
 
+/// One that serves another coordinator has only inquired, and has no `connection`.
 struct EarlyWorker {
-    connection: Connection,
+    connection: Option<Connection>,
     registration: Registration,
     arrived: Instant,
+}
+
+impl EarlyWorker {
+    async fn hear(mut connection: Connection) -> Option<Self> {
+        let (connection, registration) = match first_message(&mut connection).await? {
+            ToCoordinator::Register(registration) => (Some(connection), registration),
+            ToCoordinator::Inquire(registration) => (None, registration),
+            _ => return None,
+        };
+        Some(Self { connection, registration, arrived: Instant::now() })
+    }
 }
 
 impl Reception {
@@ -138,7 +153,7 @@ impl Reception {
 
     /// A coordinator whose own disk is empty or old cannot tell that the stores' are too, but a worker can.
     /// Waits for the `awaited` workers for up to `patience`. It gives any other that remembers something a moment.
-    pub(crate) async fn hear_witnesses(mut self, awaited: Awaited, patience: Duration) -> Self {
+    pub(crate) async fn hear_witnesses(mut self, mut awaited: Awaited, patience: Duration) -> Self {
         let began = Instant::now();
         let mut last_arrival = began;
         let mut has_said_why = false;
@@ -152,9 +167,9 @@ impl Reception {
                 (false, true) => began + patience,
             };
             tokio::select! {
-                connection = self.listener.accept() => arriving.push(registration(connection, None)),
-                Some(arrived) = arriving.next() => if let Some((connection, registration)) = arrived {
-                    let worker = EarlyWorker { connection, registration, arrived: Instant::now() };
+                connection = self.listener.accept() => arriving.push(EarlyWorker::hear(connection)),
+                Some(arrived) = arriving.next() => if let Some(worker) = arrived {
+                    worker.registration.checkpoint.into_iter().for_each(|remembered| awaited.note(remembered));
                     if self.early.insert(worker.registration.incarnation, worker).is_none() {
                         last_arrival = Instant::now();
                     }
@@ -166,7 +181,7 @@ impl Reception {
                         }
                         return self;
                     }
-                    tracing::info!(?absent, ?patience, "waiting for workers, which may remember more than the stores");
+                    say_what_is_awaited(&absent, patience);
                     has_said_why = true;
                 }
             }
@@ -180,11 +195,13 @@ impl Reception {
         let is_absent =
             |name: &&str| !self.early.values().any(|worker| is_listed_as(&worker.registration, name));
         match awaited {
-            Awaited::Workers(names) if names.iter().any(|name| is_absent(&name.as_str())) => {
+            Awaited::Workers { names, copied_at } if names.iter().any(|name| is_absent(&name.as_str())) => {
+                let patience =
+                    if copied_at.is_some() && !patience.is_zero() { WITHOUT_END } else { patience };
                 (names.iter().map(String::as_str).filter(is_absent).collect(), patience)
             }
             // An old root does not list the workers that joined after it.
-            Awaited::Workers(_) if !self.has_heard_a_witness() => {
+            Awaited::Workers { .. } if !self.has_heard_a_witness() => {
                 (vec!["any that remembers this cluster"], patience.min(UNLISTED_WORKER_WAIT))
             }
             Awaited::AnyWorker if !self.has_heard_a_witness() => {
@@ -206,18 +223,13 @@ impl Reception {
         let mut workers = JoinSet::new();
         // A worker's first lease counts from when it asked. One that has waited for long had better ask again.
         for (_, worker) in self.early.drain().filter(|(_, worker)| worker.arrived.elapsed() < LEASE / 2) {
-            workers.spawn(essential(host.clone().attend(worker.connection, worker.registration)));
+            if let Some(connection) = worker.connection {
+                workers.spawn(essential(host.clone().attend(connection, worker.registration)));
+            }
         }
         loop {
             tokio::select! {
-                connection = self.listener.accept() => {
-                    let host = host.clone();
-                    workers.spawn(async move {
-                        if let Some((connection, registration)) = registration(connection, Some(&host)).await {
-                            essential(host.attend(connection, registration)).await;
-                        }
-                    });
-                }
+                connection = self.listener.accept() => drop(workers.spawn(host.clone().answer(connection))),
                 Some(_) = workers.join_next() => {}
                 // Closing every connection sends the workers looking for our successor.
                 _ = host.control.registry.closed() => return,
@@ -226,22 +238,20 @@ impl Reception {
     }
 }
 
-/// Other callers are answered here, once the catalog is open and there is a `host`.
-async fn registration(mut connection: Connection, host: Option<&Host>) -> Option<(Connection, Registration)> {
-    let announced = match timeout(REGISTRATION_TIMEOUT, connection.receiver.receive()).await {
-        Ok(Ok(ToCoordinator::Register(registration))) => return Some((connection, registration)),
-        Ok(Ok(ToCoordinator::Inquire)) => None,
-        Ok(Ok(ToCoordinator::Announce(theirs))) => Some(theirs),
-        _ => return None,
-    };
-    let host = host?;
-    let ours = *host.catalog.checkpoints().borrow();
-    connection.sender.send(&ToWorker::Remember(ours)).await.ok();
-    if announced.is_some_and(|theirs| theirs.cluster == ours.cluster && theirs.epoch > ours.epoch) {
-        tracing::warn!(peer = %connection.peer, "another coordinator says that it has replaced this one");
-        host.tenure.challenge().await;
+fn say_what_is_awaited(absent: &[&str], patience: Duration) {
+    if patience == WITHOUT_END {
+        tracing::warn!(
+            ?absent,
+            "waiting for workers without a limit, since the stores' disks are copies and may be old. \
+             If these workers are gone for good, start once with --witness-seconds 0"
+        );
+    } else {
+        tracing::info!(?absent, ?patience, "waiting for workers, which may remember more than the stores");
     }
-    None
+}
+
+async fn first_message(connection: &mut Connection) -> Option<ToCoordinator> {
+    timeout(REGISTRATION_TIMEOUT, connection.receiver.receive()).await.ok()?.ok()
 }
 
 /// What the workers' port needs of a coordinator whose catalog is open.
@@ -253,6 +263,33 @@ pub(crate) struct Host {
 }
 
 impl Host {
+    async fn answer(self: Arc<Self>, mut connection: Connection) {
+        let ours = *self.catalog.checkpoints().borrow();
+        match first_message(&mut connection).await {
+            Some(ToCoordinator::Register(registration)) => {
+                essential(self.attend(connection, registration)).await
+            }
+            Some(ToCoordinator::Inquire(worker)) => {
+                // The worker may take our checkpoint in place of its own.
+                let Some(theirs) = worker.checkpoint.filter(|theirs| theirs.cluster == ours.cluster) else {
+                    return;
+                };
+                match self.check_remembered(theirs).await {
+                    Ok(()) => _ = connection.sender.send(&ToWorker::Remember(ours)).await,
+                    Err(refusal) => self.doubt_the_stores(theirs, &worker.name, refusal),
+                }
+            }
+            Some(ToCoordinator::Announce(theirs)) => {
+                connection.sender.send(&ToWorker::Remember(ours)).await.ok();
+                if theirs.cluster == ours.cluster && theirs.epoch > ours.epoch {
+                    tracing::warn!(peer = %connection.peer, "another coordinator says that it has replaced this one");
+                    self.tenure.challenge().await;
+                }
+            }
+            _ => {}
+        }
+    }
+
     /// Lasts as long as the worker's registration.
     async fn attend(self: Arc<Self>, connection: Connection, mut registration: Registration) {
         let Connection { mut sender, receiver, peer } = connection;
@@ -346,7 +383,7 @@ impl Host {
                     self.control.finish_upload(worker, attempt, scope, outcome);
                 }
                 Ok(ToCoordinator::PartReceived) => _ = receipts.try_send(()),
-                Ok(ToCoordinator::Register(_) | ToCoordinator::Inquire | ToCoordinator::Announce(_)) => {
+                Ok(ToCoordinator::Register(_) | ToCoordinator::Inquire(_) | ToCoordinator::Announce(_)) => {
                     return ErrorKind::Protocol.with("it registered twice");
                 }
                 Ok(ToCoordinator::Part { .. }) => {

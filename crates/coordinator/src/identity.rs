@@ -33,7 +33,8 @@ pub(crate) async fn awaited_workers(
     file: &CheckpointFile,
     empty_stores: EmptyStores,
 ) -> Result<Awaited> {
-    let awaited = Catalog::awaited_witnesses(storage).await?;
+    let mut awaited = Catalog::awaited_witnesses(storage).await?;
+    file.read()?.into_iter().for_each(|remembered| awaited.note(remembered));
     if awaited != Awaited::AnyWorker {
         return Ok(awaited);
     }
@@ -59,6 +60,7 @@ pub(crate) async fn open_catalog(
     workers: &[Registration],
     restore_revision: Option<u64>,
     address: String,
+    witness_patience: Duration,
 ) -> Result<Catalog> {
     let of_workers = workers.iter().filter_map(|worker| worker.checkpoint);
     let mut remembered: Vec<Checkpoint> = file.read()?.into_iter().chain(of_workers).collect();
@@ -68,7 +70,8 @@ pub(crate) async fn open_catalog(
     if let Some(revision) = restore_revision {
         Catalog::restore(storage, revision, &remembered).await?;
     }
-    let catalog = Catalog::open_as(storage.clone(), Candidate { remembered, address: Some(address) }).await?;
+    let candidate = Candidate { remembered, address: Some(address), witness_patience };
+    let catalog = Catalog::open_as(storage.clone(), candidate).await?;
     catalog.record_checkpoints_in(file);
     Ok(catalog)
 }

@@ -174,8 +174,14 @@ impl Coordinator {
             let awaited = identity::awaited_workers(&storage, &file, empty_stores).await?;
             let reception = threads.run(reception.hear_witnesses(awaited, witness_patience)).await?;
             let workers = reception.early_workers();
-            let catalog =
-                identity::open_catalog(&storage, file, &workers, restore_revision, known_as.clone());
+            let catalog = identity::open_catalog(
+                &storage,
+                file,
+                &workers,
+                restore_revision,
+                known_as.clone(),
+                witness_patience,
+            );
             Ok((catalog.await?, reception))
         };
         let (catalog, reception) = match open.await {
@@ -259,22 +265,21 @@ impl Coordinator {
         })
     }
 
-    /// Call it before checking a password. While the first store is away it returns all the same, unless
-    /// the workers have left too.
-    pub fn confirm_epoch_for_login(&self) -> BoxFuture<'_, Result<()>> {
+    /// Call it before saying whether a password is right. While the first store is away it returns all the same, unless
+    /// the workers have left too and the user has no query to cancel.
+    pub fn confirm_epoch_for_login<'a>(
+        &'a self,
+        has_a_query_to_cancel: impl Fn() -> bool + Send + Sync + 'a,
+    ) -> BoxFuture<'a, Result<()>> {
         self.0.tenure.note_use();
-        Box::pin(
-            async move { self.0.tenure.confirm_for_login().await.map_err(|error| self.for_clients(error)) },
-        )
+        let confirm = self.0.tenure.confirm_for_login(has_a_query_to_cancel);
+        Box::pin(async move { confirm.await.map_err(|error| self.for_clients(error)) })
     }
 
-    /// The same before a token is accepted. It trusts a recent check, since tokens come with every request.
-    pub fn confirm_epoch_for_token(&self) -> BoxFuture<'_, Result<()>> {
+    /// Whether a check is so recent that a token needs none of its own.
+    pub fn is_epoch_confirmed(&self) -> bool {
         self.0.tenure.note_use();
-        match self.0.tenure.is_confirmed_recently() && !self.is_challenged() {
-            true => Box::pin(std::future::ready(Ok(()))),
-            false => self.confirm_epoch_for_login(),
-        }
+        self.0.tenure.is_confirmed_recently() && !self.is_challenged()
     }
 
     /// Whether another coordinator claims to have replaced this one, and the store has yet to say who is right.

@@ -21,6 +21,10 @@ pub enum QueryState {
 }
 
 impl QueryState {
+    pub fn is_in_flight(self) -> bool {
+        matches!(self, Self::Planning | Self::Queued | Self::Running)
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Planning => "planning",

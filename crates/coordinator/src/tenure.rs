@@ -5,7 +5,7 @@
 //! stand still. So a statement waits for a read of the root that began after the statement arrived.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant, SystemTime};
 
 use crossdock_catalog::{Catalog, EPOCH_TRUSTED_FOR};
@@ -41,6 +41,8 @@ pub(crate) struct Tenure {
     confirmed: Mutex<Option<(Instant, SystemTime)>>,
     /// When the first check since that one began.
     unanswered_since: Mutex<Option<Instant>>,
+    /// Whether a login has gone ahead since that one.
+    has_unconfirmed_login: AtomicBool,
     /// When a statement last needed the catalog.
     last_used: watch::Sender<Instant>,
 }
@@ -55,6 +57,7 @@ impl Tenure {
             challenge: 0.into(),
             unanswered_since: Mutex::default(),
             confirmed: Mutex::default(),
+            has_unconfirmed_login: false.into(),
             last_used: watch::Sender::new(Instant::now()),
         }
     }
@@ -106,6 +109,7 @@ impl Tenure {
             self.challenge.fetch_update(SeqCst, SeqCst, |needed| (needed <= number).then_some(0)).ok();
             *self.confirmed.lock() = Some(began);
             *self.unanswered_since.lock() = None;
+            self.has_unconfirmed_login.store(false, SeqCst);
             Ok(())
         };
         let silent = |_| ErrorKind::StoreUnavailable.with("the store that holds the catalog does not answer");
@@ -132,12 +136,21 @@ impl Tenure {
     }
 
     /// As [`Self::confirm_now`], but does not wait for a store that seems to be away for everyone.
-    pub(crate) async fn confirm_for_login(&self) -> Result<()> {
+    ///
+    /// If the workers have left too, we have very likely been replaced, and only one who has a query to cancel is let
+    /// in. That is harmless even if they have been dropped, since no query of a replaced coordinator can end well.
+    pub(crate) async fn confirm_for_login(&self, has_a_query_to_cancel: impl Fn() -> bool) -> Result<()> {
+        let must_wait = || {
+            self.silence() < LOGIN_PATIENCE
+                || self.is_challenged()
+                || self.has_lost_its_workers() && !has_a_query_to_cancel()
+        };
         let outage = async {
             tokio::time::sleep(LEAST_LOGIN_PATIENCE).await;
-            while self.silence() < LOGIN_PATIENCE || self.has_lost_its_workers() || self.is_challenged() {
+            while must_wait() {
                 tokio::time::sleep(LOGIN_PATIENCE / 20).await;
             }
+            self.has_unconfirmed_login.store(true, SeqCst);
         };
         tokio::select! {
             biased;
@@ -147,7 +160,7 @@ impl Tenure {
     }
 
     pub(crate) fn is_in_doubt(&self) -> bool {
-        self.silence() > DOUBT_LIMIT
+        self.silence() > DOUBT_LIMIT || self.has_unconfirmed_login.load(SeqCst)
     }
 
     fn silence(&self) -> Duration {

@@ -7,6 +7,9 @@
 //! The drain may be waiting for a query that someone wants to cancel. So a PostgreSQL or HTTP client that comes
 //! during it, a latecomer, is decrypted and listened to. What only watches or cancels queries is served. For anything
 //! else the connection is passed on as it then stands, inside TLS whose key comes from the cluster's secret.
+//!
+//! A client that was passed on knows only the old address, and comes back there to cancel, to send a load's next file or
+//! to fetch a result's next part. So a port lingers for as long as such a client may need it.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -57,6 +60,8 @@ pub(crate) struct Gate {
     pub closing: CancellationToken,
     /// Nothing more is done for latecomers, and new connections are held unread.
     leaving: CancellationToken,
+    /// The successor has its ports open, and ours are only for clients that were passed on.
+    lingering: CancellationToken,
     closed: CancellationToken,
     /// Loads, and results that are sent in parts. They open new connections as they go, and a successor would
     /// not know them. So new clients are served for as long as there is one.
@@ -65,6 +70,8 @@ pub(crate) struct Gate {
     /// Latecomers' logins and requests.
     served_late: TaskTracker,
     forwarded: TaskTracker,
+    /// Those of them for which the port lingers. If that were all, new clients could keep it open for ever.
+    lingered_for: TaskTracker,
     successor: Arc<SetOnce<String>>,
     acceptor: TlsAcceptor,
     connector: TlsConnector,
@@ -78,12 +85,9 @@ pub(crate) struct Admission {
 
 impl Handover {
     pub fn new(secret: &Secret) -> Self {
-        let flight = Gate::new(secret, "flight");
-        // One of its connections carries any kind of call.
-        flight.leaving.cancel();
         Self {
             postgres: Gate::new(secret, "postgres"),
-            flight,
+            flight: Gate::new(secret, "flight"),
             http: Gate::new(secret, "http"),
             audit: Arc::default(),
         }
@@ -109,7 +113,7 @@ impl Handover {
         }
     }
 
-    /// Passes waiting clients on, and closes the ports once the successor's are open.
+    /// Passes waiting clients on, and closes each port once none of them needs it.
     pub async fn forward_to(&self, successor: ClientAddresses) {
         let ClientAddresses { postgres, flight, http } = successor;
         tokio::join!(
@@ -117,6 +121,13 @@ impl Handover {
             self.flight.forward_to(flight),
             self.http.forward_to(http)
         );
+        let close_http = async {
+            // The console cancels any protocol's queries.
+            self.postgres.closed.cancelled().await;
+            self.flight.closed.cancelled().await;
+            self.http.close_when_unneeded().await;
+        };
+        tokio::join!(self.postgres.close_when_unneeded(), self.flight.close_when_unneeded(), close_http);
     }
 
     /// Returns once the clients that were passed on have all left.
@@ -137,11 +148,13 @@ impl Gate {
             draining: CancellationToken::new(),
             closing: CancellationToken::new(),
             leaving: CancellationToken::new(),
+            lingering: CancellationToken::new(),
             closed: CancellationToken::new(),
             under_way: TaskTracker::new(),
             served: TaskTracker::new(),
             served_late: TaskTracker::new(),
             forwarded: TaskTracker::new(),
+            lingered_for: TaskTracker::new(),
             successor: Arc::default(),
             acceptor: crossdock_link::tls::server_config(secret).into(),
             connector: crossdock_link::tls::client_config(secret).into(),
@@ -163,6 +176,9 @@ impl Gate {
             }
             match self.admit_late() {
                 Some(late) => return Some((client, peer, late)),
+                None if self.is_lingering() => {
+                    return Some((client, peer, Admission { is_late: true, ..usual }));
+                }
                 None => self.pass_on(Box::new(client), false),
             }
         }
@@ -174,6 +190,15 @@ impl Gate {
         (!self.leaving.is_cancelled()).then_some(admission)
     }
 
+    pub fn is_lingering(&self) -> bool {
+        self.lingering.is_cancelled()
+    }
+
+    /// Keeps the port open for as long as the result is held.
+    pub fn linger(&self) -> TaskTrackerToken {
+        self.lingered_for.token()
+    }
+
     pub async fn until_drained(&self) {
         self.leaving.cancelled().await;
     }
@@ -183,14 +208,18 @@ impl Gate {
     }
 
     /// Joins `client` to the successor, once there is one. `is_decrypted` says that its own TLS ends here.
-    pub fn pass_on(&self, mut client: Socket, is_decrypted: bool) {
-        self.forward(move |gate| async move {
-            let mut successor = match is_decrypted {
-                true => gate.connect_as_predecessor().await?,
-                false => Box::new(gate.connect().await?),
-            };
-            Ok(copy_bidirectional(&mut client, &mut successor).await.map(drop)?)
-        });
+    pub fn pass_on(&self, client: Socket, is_decrypted: bool) {
+        self.forward(move |gate| async move { gate.join(client, is_decrypted).await });
+    }
+
+    /// The same as a part of some [`Self::forward`].
+    pub async fn join(&self, mut client: Socket, is_decrypted: bool) -> Result<()> {
+        let mut successor = self.connect_for(is_decrypted).await?;
+        Ok(copy_bidirectional(&mut client, &mut successor).await.map(drop)?)
+    }
+
+    pub async fn connect_for(&self, is_decrypted: bool) -> Result<Socket> {
+        if is_decrypted { self.connect_as_predecessor().await } else { Ok(Box::new(self.connect().await?)) }
     }
 
     /// Runs `work` even after the ports have closed. The process stays until it has ended.
@@ -198,7 +227,12 @@ impl Gate {
         &self,
         work: impl FnOnce(Self) -> Work,
     ) {
-        self.forwarded.spawn(work(self.clone()));
+        let lingering = (!self.is_lingering()).then(|| self.linger());
+        let work = work(self.clone());
+        self.forwarded.spawn(async move {
+            let _until_the_end = lingering;
+            work.await
+        });
     }
 
     pub async fn connect_as_predecessor(&self) -> Result<Socket> {
@@ -235,6 +269,12 @@ impl Gate {
         self.successor.set(successor).ok();
         self.connect().await.ok();
         sleep(LAST_CALL).await;
+        self.lingering.cancel();
+    }
+
+    async fn close_when_unneeded(&self) {
+        self.lingered_for.close();
+        self.lingered_for.wait().await;
         self.closed.cancel();
     }
 

@@ -24,7 +24,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             .concat(),
         [vec![1], requests.concat()].concat(),
         [vec![2], postcard::to_stdvec(&refusal).unwrap()].concat(),
-        [vec![3], postcard::to_stdvec(&ToCoordinator::Inquire).unwrap()].concat(),
+        [vec![3], postcard::to_stdvec(&ToCoordinator::PartReceived).unwrap()].concat(),
     ]
 }
 

@@ -22,8 +22,9 @@ pub const LEASE: Duration = Duration::from_secs(3);
 pub enum ToCoordinator {
     /// Always first, but for an `Inquire` or an `Announce`.
     Register(Registration),
-    /// From a worker that serves another coordinator. The answer is a `Remember`, and then the connection closes.
-    Inquire,
+    /// From a worker that serves another coordinator, and is a witness all the same. The answer is a `Remember` that
+    /// includes the worker's checkpoint, or nothing. The connection then closes.
+    Inquire(Registration),
     /// From a coordinator that has taken over, to its predecessors. It is answered like an `Inquire`.
     Announce(Checkpoint),
     Heartbeat(Heartbeat),

@@ -1,5 +1,6 @@
 //! What all sessions share, and the one place that decides whose queries a user may see.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -75,6 +76,25 @@ impl Database {
         Session::new(self.clone(), user, wanted_pid)
     }
 
+    /// For protocols that send the password itself.
+    pub async fn log_in(&self, name: &str, password: Secret, address: IpAddr) -> Result<User> {
+        let proved = self.users().check_password(name, password).await?;
+        self.confirm_login(proved.as_ref()).await?;
+        self.users().conclude_login(name, proved, address).await
+    }
+
+    /// Call it before saying whether a password is right. `proved` is the user whose it is, if it is.
+    pub async fn confirm_login(&self, proved: Option<&User>) -> Result<()> {
+        let is_in_flight = |query: &QueryStatus| query.state.is_in_flight();
+        let has_a_query_to_cancel = || proved.is_some_and(|user| self.queries(user).iter().any(is_in_flight));
+        self.coordinator.confirm_epoch_for_login(has_a_query_to_cancel).await
+    }
+
+    /// The same for a token. It trusts a recent check, since tokens come with every request.
+    pub async fn confirm_token(&self, holder: Option<&User>) -> Result<()> {
+        if self.coordinator.is_epoch_confirmed() { Ok(()) } else { self.confirm_login(holder).await }
+    }
+
     /// Oldest first.
     pub fn queries(&self, user: &User) -> Vec<QueryStatus> {
         let is_doubted = self.coordinator.may_have_been_replaced();
@@ -126,9 +146,11 @@ impl Database {
     }
 }
 
+/// Stands for another user's statement, if the administrator who asks may have been dropped without our knowing.
+pub(crate) const HIDDEN: &str = "<hidden while the catalog cannot be read>";
+
 /// `is_doubted` says that an administrator may have been dropped without our knowing.
 fn as_seen_by(user: &User, query: QueryStatus, is_doubted: bool) -> Option<QueryStatus> {
-    const HIDDEN: &str = "<hidden while the catalog cannot be read>";
     match user.role {
         Role::Administer if is_doubted && query.user_id != user.id => {
             let error = query.error.as_ref().map(|error| error.kind.with(HIDDEN));

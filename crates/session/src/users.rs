@@ -270,11 +270,11 @@ impl Users {
         }
     }
 
-    /// For protocols that send the password itself.
-    pub async fn log_in(&self, name: &str, password: Secret, address: IpAddr) -> Result<User> {
+    /// Returns the user if the password is right.
+    pub(crate) async fn check_password(&self, name: &str, password: Secret) -> Result<Option<User>> {
         let (user, verifier) = self.challenge(name);
         let accepted = blocking(move || Ok(verifier.accepts(password.reveal()))).await?;
-        self.conclude_login(name, user.filter(|_| accepted), address).await
+        Ok(user.filter(|_| accepted))
     }
 
     /// Every check of a password ends here. `proved` is the user of [`Self::challenge`] if the password was right.

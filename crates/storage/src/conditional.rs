@@ -10,12 +10,14 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
 use http::header::IF_MATCH;
 use object_store::client::HttpRequestBody;
 use object_store::{ObjectStoreExt, PutMode, UpdateVersion};
 
+use crate::shard::Shard;
 use crate::{Storage, parse};
 
 /// Identifies one write of an object.
@@ -39,28 +41,45 @@ pub struct Sighting {
 
 impl Sighting {
     /// Spares an object that has been written under the same name since. An S3 service cannot tell one with the same
-    /// bytes, and some take no condition on a delete.
-    pub async fn delete(&self) -> Result<()> {
+    /// bytes, and some take no condition on a delete. Returns whether a try went unanswered, and so may yet arrive.
+    pub async fn delete(&self) -> Result<bool> {
+        let was_unanswered = AtomicBool::new(false);
         let deletions = self.copies.iter().map(|(position, tag)| {
-            let deletion = self.delete_copy(*position, tag.as_deref());
-            self.storage.unless_lost(&self.storage.shards[*position], deletion)
+            let shard = &self.storage.shards[*position];
+            self.storage.unless_lost(shard, self.delete_copy(shard, tag.as_deref(), &was_unanswered))
         });
-        join_all(deletions).await.into_iter().collect()
+        join_all(deletions).await.into_iter().collect::<Result<()>>()?;
+        Ok(was_unanswered.into_inner())
     }
 
-    async fn delete_copy(&self, position: usize, tag: Option<&str>) -> Result<()> {
-        let (shard, store) = (&self.storage.shards[position], self.storage.store(position));
-        let Some((bucket, tag)) = shard.bucket.as_ref().zip(tag) else {
-            return store.delete(&self.path).await;
-        };
-        let location = parse(&format!("{}{}", bucket.key_prefix, self.path))?;
-        let request = http::Request::delete("/").header(IF_MATCH, tag).body(HttpRequestBody::empty());
-        let request = request.map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
-        let delete = || bucket.send(shard, request.clone(), &location, Vec::new());
-        match shard.retry(self.storage.write(0), &self.path, delete).await {
-            Err(error) if error.kind == ErrorKind::Configuration => store.delete(&self.path).await,
-            outcome => outcome.map(drop),
+    async fn delete_copy(&self, shard: &Shard, tag: Option<&str>, was_unanswered: &AtomicBool) -> Result<()> {
+        let explain = |error| shard.explain_and_note(&self.path, &error, was_unanswered);
+        if let Some((bucket, tag)) = shard.bucket.as_ref().zip(tag) {
+            let location = parse(&format!("{}{}", bucket.key_prefix, self.path))?;
+            let request = http::Request::delete("/").header(IF_MATCH, tag).body(HttpRequestBody::empty());
+            let request = request.map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
+            let delete = || bucket.send(shard, request.clone(), &location, Vec::new()).map_err(explain);
+            match shard.persist(self.storage.write(0), delete).await {
+                Err(error) if error.kind == ErrorKind::Configuration => {}
+                outcome => return outcome.map(drop),
+            }
         }
+        let location = parse(&self.path)?;
+        shard.persist(self.storage.write(0), || shard.objects.delete(&location).map_err(explain)).await
+    }
+}
+
+impl Shard {
+    /// Sets `was_unanswered` if the request that failed may still take effect.
+    fn explain_and_note(
+        &self,
+        path: &str,
+        error: &object_store::Error,
+        was_unanswered: &AtomicBool,
+    ) -> Error {
+        let error = self.explain(path, error);
+        was_unanswered.fetch_or(error.kind == ErrorKind::StoreUnavailable, Relaxed);
+        error
     }
 }
 
@@ -137,9 +156,7 @@ impl Storage {
         let was_unanswered = AtomicBool::new(false);
         let write = || async {
             let written = shard.objects.put_opts(&location, bytes.clone().into(), mode.clone().into()).await;
-            written.map_err(|error| shard.explain(path, &error)).inspect_err(|error| {
-                was_unanswered.fetch_or(error.kind == ErrorKind::StoreUnavailable, Relaxed);
-            })
+            written.map_err(|error| shard.explain_and_note(path, &error, &was_unanswered))
         };
         let error = match shard.persist(self.write(0), write).await {
             Ok(written) => return Ok(Version(UpdateVersion { e_tag: written.e_tag, version: None })),

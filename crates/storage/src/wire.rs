@@ -41,8 +41,20 @@ pub const IDENTITY_HEADER: &str = "x-crossdock-store";
 /// The most that an HTTP port takes for a request's line and headers, which it holds before it knows who sent them.
 pub const MAX_HEADER_BYTES: usize = 16 << 10;
 
-/// The ETag of an object under `catalog/` begins with the store's incarnation: a random number that it chooses
-/// each time it starts. So a conditional write fails if the store has restarted since the object was read.
+/// The number that a store chooses each time it starts. Its first 16 bits stand for the path of its folder, and the
+/// next 16 for that folder's files as the file system knows them, which differ in a copy. The rest is random.
+pub fn new_incarnation(path: u16, files: u16, random: u32) -> u64 {
+    u64::from(path) << 48 | u64::from(files) << 32 | u64::from(random)
+}
+
+/// Whether a store's folder has been replaced by a copy between these two incarnations. A snapshot of a whole
+/// volume does not show.
+pub fn was_put_back(earlier: u64, later: u64) -> bool {
+    earlier >> 48 == later >> 48 && earlier >> 32 != later >> 32
+}
+
+/// The ETag of an object under `catalog/` begins with the store's incarnation.
+/// So a conditional write fails if the store has restarted since the object was read.
 pub fn tag_in_incarnation(incarnation: u64, tag: &str) -> String {
     format!("{incarnation:016x}@{tag}")
 }

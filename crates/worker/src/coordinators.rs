@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use crossdock_protocol::messages::{LEASE, ToCoordinator, ToWorker};
+use crossdock_protocol::messages::{LEASE, Registration, ToCoordinator, ToWorker};
 use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -75,12 +75,14 @@ pub(crate) async fn successor(
     config: &WorkerConfig,
     connected: SocketAddr,
     current: Checkpoint,
+    registration: impl Fn() -> Registration,
 ) -> Checkpoint {
     loop {
         sleep(INQUIRY_INTERVAL).await;
         for address in resolve(config).await.unwrap_or_default() {
             if address != connected
-                && let Ok(Ok(ToWorker::Remember(other))) = timeout(LEASE, inquire(config, address)).await
+                && let Ok(Ok(ToWorker::Remember(other))) =
+                    timeout(LEASE, inquire(config, address, registration())).await
                 && other.cluster == current.cluster
                 && other.epoch > current.epoch
             {
@@ -90,9 +92,9 @@ pub(crate) async fn successor(
     }
 }
 
-async fn inquire(config: &WorkerConfig, address: SocketAddr) -> Result<ToWorker> {
+async fn inquire(config: &WorkerConfig, address: SocketAddr, registration: Registration) -> Result<ToWorker> {
     let mut connection: Connection = crossdock_link::connect(&address.to_string(), &config.secret).await?;
-    connection.sender.send(&ToCoordinator::Inquire).await?;
+    connection.sender.send(&ToCoordinator::Inquire(registration)).await?;
     connection.receiver.receive().await
 }
 

@@ -35,7 +35,7 @@ pub(crate) async fn serve(worker: &Worker) -> Result<Ending> {
         let connected = registered.connection.peer;
         let outcome = tokio::select! {
             outcome = lease::hold(worker, registered, &stores) => outcome,
-            later = coordinators::successor(&worker.config, connected, checkpoint) => {
+            later = coordinators::successor(&worker.config, connected, checkpoint, || registrar.registration()) => {
                 worker.checkpoint.send_replace(Some(later));
                 Err(ErrorKind::Superseded.with(format!("the coordinator has been replaced by epoch {}", later.epoch)))
             }
@@ -97,9 +97,9 @@ impl<'a> Registrar<'a> {
         !self.has_served && (error.kind == ErrorKind::Authentication || is_other_build)
     }
 
-    async fn introduce(&self, mut connection: Connection) -> Result<Registered> {
+    fn registration(&self) -> Registration {
         let Worker { config, budget, port, .. } = self.worker;
-        let registration = Registration {
+        Registration {
             host: config.host.clone(),
             name: config.name.clone(),
             machine: config.machine.clone(),
@@ -109,9 +109,12 @@ impl<'a> Registrar<'a> {
             budget_bytes: config.memory_bytes,
             grantable_bytes: budget.grantable_bytes,
             checkpoint: *self.worker.checkpoint.borrow(),
-        };
+        }
+    }
+
+    async fn introduce(&self, mut connection: Connection) -> Result<Registered> {
         let asked_at = Instant::now();
-        connection.sender.send(&ToCoordinator::Register(registration)).await?;
+        connection.sender.send(&ToCoordinator::Register(self.registration())).await?;
         match timeout(LEASE, connection.receiver.receive()).await {
             Ok(Ok(ToWorker::Welcome(welcome))) => Ok(Registered { connection, welcome, asked_at }),
             Ok(Ok(ToWorker::Refused(error)) | Err(error)) => Err(error),

@@ -157,8 +157,12 @@ pub(super) fn author_of(url: &str) -> Option<Uuid> {
     Uuid::try_parse(rest.split('.').next()?).ok()
 }
 
+pub(super) fn success_marker(folder: &str) -> String {
+    format!("{folder}/_SUCCESS")
+}
+
 pub(super) async fn mark_success(storage: &Storage, folder: &str) -> Result<()> {
-    let marker = format!("{folder}/_SUCCESS");
+    let marker = success_marker(folder);
     let (store, path) = storage.resolve(&marker)?;
     store.put(path, Default::default()).await
 }

@@ -33,6 +33,7 @@ const WATCH: Duration = Duration::from_secs(60 * 60);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10 * 60);
 /// Keeps the root small when writes are frequent: the oldest are then watched for less long.
 const MAX_WATCHED: usize = 256;
+const RESTORE_PATIENCE: Duration = Duration::from_secs(30);
 
 /// What is left to do once a write has ended, which is mostly to delete. The members are URLs.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -55,6 +56,22 @@ pub(crate) struct Leftovers {
     pub sent: Option<SentCommit>,
     /// Set once the writer has gone. Any change of the record that it sent has then landed, or never will.
     pub has_ended: bool,
+    /// The record is from a backup, and its export may have been completed since. See [`settle_restored`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_complete: bool,
+}
+
+impl Leftovers {
+    /// For a root that is restored from a backup. A write that was under way then may have finished since, and is not
+    /// ours to give up. What stays is waste either way: a hidden folder, losing attempts and a temporary name.
+    pub fn restore(&mut self) {
+        self.unmarked = None;
+        if !self.has_ended {
+            self.may_be_complete = self.destination.is_some();
+            self.files.clear();
+            self.folder.take_if(|_| self.table.is_some() && self.manifests.is_empty());
+        }
+    }
 }
 
 /// The writes of this process.
@@ -128,6 +145,37 @@ impl Drop for Staging {
     }
 }
 
+/// Finds out from their folders which of a backup's exports were completed. It comes before any query, since those pass
+/// over the files of the others. Where a folder cannot be read, its files are kept.
+pub(crate) async fn settle_restored(shared: &Arc<Shared>) -> Result<()> {
+    let records = shared.ledger.root().leftovers.clone();
+    for (id, record) in records.iter().filter(|(_, record)| record.may_be_complete) {
+        let has_failed = tokio::time::timeout(RESTORE_PATIENCE, export_has_failed(shared, *id, record)).await;
+        let destination = record.destination.clone().filter(|_| matches!(has_failed, Ok(Ok(true))));
+        let settled = Leftovers { destination, may_be_complete: false, has_ended: true, ..record.clone() };
+        shared.ledger.commit(|root| Ok(root.leftovers.insert(*id, settled.clone()))).await?;
+    }
+    Ok(())
+}
+
+/// A complete export has written `_SUCCESS` after its files. Its owner may have deleted that, so a failure also takes
+/// something left in the hidden folder.
+async fn export_has_failed(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<bool> {
+    let Some((folder, destination)) = record.folder.as_ref().zip(record.destination.as_ref()) else {
+        return Ok(false);
+    };
+    let storage = storage_for(shared, record, folder).await?;
+    let (store, path) = storage.resolve(destination)?;
+    let files = store.list(path).await?;
+    let latest = |is_wanted: &dyn Fn(&str) -> bool| {
+        files.iter().filter(|file| is_wanted(&file.path)).map(|file| file.modified).max()
+    };
+    let hidden = latest(&|file| file.contains(file_name(folder)));
+    let published = latest(&|file| export::author_of(file) == Some(id));
+    let marked = latest(&|file| file == export::success_marker(path));
+    Ok(hidden.is_some() && published > marked)
+}
+
 struct Watch {
     since: Instant,
     due: Instant,
@@ -171,7 +219,8 @@ async fn pass(shared: &Arc<Shared>, watched: &mut HashMap<Uuid, Watch>) -> Resul
     let (records, now) = (shared.ledger.root().leftovers.clone(), Instant::now());
     watched.retain(|id, _| records.contains_key(id));
     let is_due = |id| watched.get(id).is_none_or(|watch: &Watch| watch.due <= now);
-    let due = records.iter().filter(|(id, record)| record.has_ended && is_due(*id));
+    let due =
+        records.iter().filter(|(id, record)| record.has_ended && !record.may_be_complete && is_due(*id));
     let cleanings: Vec<_> =
         due.map(|(&id, record)| async move { (id, settle_and_clean(shared, id, record).await) }).collect();
     let mut cleanings = stream::iter(cleanings).buffer_unordered(CONCURRENT_READS);

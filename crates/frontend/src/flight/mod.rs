@@ -11,6 +11,7 @@ mod endpoints;
 mod handle;
 mod ingest;
 mod keys;
+mod latecomer;
 mod metadata;
 mod options;
 mod results;
@@ -60,10 +61,17 @@ struct Door {
 
 /// Serves until dropped, which closes every connection.
 pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, gate: &Gate) {
-    let closing = gate.closing.clone();
+    let (own_gate, has_tls) = (gate.clone(), tls.is_some());
     let parted = Arc::new(PartedResults::new(gate.under_way.clone()));
-    serve_each(listener, tls, b"h2", gate, move |socket, peer, _| {
-        attend(socket, peer, database.clone(), parted.clone(), closing.clone())
+    serve_each(listener, tls, b"h2", gate, move |socket, peer, is_late| {
+        let (gate, database, parted) = (own_gate.clone(), database.clone(), parted.clone());
+        async move {
+            if is_late {
+                gate.forward(|gate| latecomer::pass_on(socket, gate, has_tls));
+                return Ok(());
+            }
+            attend(socket, peer, database, parted, gate.closing).await
+        }
     })
     .await;
 }
@@ -104,7 +112,7 @@ impl Door {
         if let Some((user, expiry)) = token.and_then(|token| self.database.users().holder_of_expired(token))
             && self.parted.has_one_from_before(user.id, expiry)
         {
-            return self.database.coordinator().confirm_epoch_for_token().await.map(|()| (user, false));
+            return self.database.confirm_token(Some(&user)).await.map(|()| (user, false));
         }
         Ok((authenticate(headers, self.peer, &self.database).await?, true))
     }

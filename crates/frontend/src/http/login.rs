@@ -97,14 +97,14 @@ impl FromRequestParts<Database> for LoggedIn {
 /// Takes a name and password, or a token that was issued for them.
 pub(crate) async fn authenticate(headers: &HeaderMap, peer: IpAddr, database: &Database) -> Result<User> {
     if let Some(token) = bearer_token(headers) {
-        database.coordinator().confirm_epoch_for_token().await?;
-        return database.users().redeem_token(token, peer);
+        let holder = database.users().redeem_token(token, peer);
+        database.confirm_token(holder.as_ref().ok()).await?;
+        return holder;
     }
     let (name, password) = authorization(headers).and_then(basic_credentials).ok_or_else(|| {
         ErrorKind::Authentication.with("a login is required").with_hint("Use HTTP Basic authentication.")
     })?;
-    database.coordinator().confirm_epoch_for_login().await?;
-    let user = database.users().log_in(&name, password, peer).await;
+    let user = database.log_in(&name, password, peer).await;
     user.inspect_err(|error| tracing::warn!(%peer, error = ?error.message, "refused a login"))
 }
 

@@ -36,7 +36,7 @@ use self::login::Peer;
 pub(crate) use self::login::{LoggedIn, authenticate, bearer_token};
 use crate::Handover;
 use crate::handover::Gate;
-use crate::sockets::{Socket, Tls, serve_each};
+use crate::sockets::{Socket, Tls, serve_each, too_late_to_log_in};
 
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -105,6 +105,10 @@ async fn attend_latecomer(
     has_tls: bool,
 ) -> Result<()> {
     let mut socket = BufReader::new(socket);
+    if gate.is_lingering() {
+        gate.forward(|gate| pass_on_after_the_handover(socket, gate, has_tls));
+        return Ok(());
+    }
     let start = tokio::select! {
         biased;
         () = gate.until_drained() => &[],
@@ -117,6 +121,19 @@ async fn attend_latecomer(
     let closing = CancellationToken::new();
     closing.cancel();
     attend(Box::new(socket), peer, router, closing).await
+}
+
+async fn pass_on_after_the_handover(mut socket: BufReader<Socket>, gate: Gate, has_tls: bool) -> Result<()> {
+    let start = tokio::select! {
+        start = socket.fill_buf() => start?,
+        error = too_late_to_log_in() => return Err(error),
+    };
+    // A load balancer must send nobody else here.
+    if start.starts_with(b"GET /health") || start.starts_with(b"GET /ready") {
+        return Ok(());
+    }
+    let _until_the_end = start.starts_with(b"POST /api/loads?").then(|| gate.linger());
+    gate.join(Box::new(socket), has_tls).await
 }
 
 async fn attend(socket: Socket, peer: IpAddr, router: Router, closing: CancellationToken) -> Result<()> {

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use crossdock_coordinator::{AttemptStatus, QueryState, QueryStatus, StageStatus};
+use crossdock_coordinator::{AttemptStatus, QueryStatus, StageStatus};
 use crossdock_plan::type_name;
 use crossdock_session::{Column, Database, RelationKind, blocking};
 use serde_json::{Value, json};
@@ -19,9 +19,8 @@ type Answer = Result<Json<Value>, HttpError>;
 
 /// Newest first.
 pub(super) async fn queries(State(database): State<Database>, LoggedIn(user): LoggedIn) -> Answer {
-    let (in_flight, ended): (Vec<_>, Vec<_>) = database.queries(&user).into_iter().rev().partition(|query| {
-        matches!(query.state, QueryState::Planning | QueryState::Queued | QueryState::Running)
-    });
+    let (in_flight, ended): (Vec<_>, Vec<_>) =
+        database.queries(&user).into_iter().rev().partition(|query| query.state.is_in_flight());
     let summary = |query| query_json(query, LISTED_SQL_BYTES);
     let in_flight: Vec<_> = in_flight.iter().map(summary).collect();
     let ended: Vec<_> = ended.iter().take(LISTED_ENDED_QUERIES).map(summary).collect();

@@ -3,10 +3,13 @@
 //! It may watch and cancel queries here, and may set itself up, as drivers do unasked. Any other statement waits for
 //! the successor. That is then told who has logged in, is sent the setting up again, and takes over the connection.
 //! A session that has watched or cancelled cannot be repeated like that, so it is closed like those that came earlier.
+//!
+//! While a session that was passed on lasts, the port stays open for its cancel requests, and logins are turned away.
 
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -23,8 +26,20 @@ use crate::sockets::Socket;
 /// For the requests that are looked at together, and for all that are to be repeated.
 const MAX_BYTES: usize = 32 << 10;
 
-/// What a successor needs to go on with a session that has logged in to its predecessor.
+/// How long a login is left unanswered before it is turned away. Some clients take any answer for final, and try their
+/// next host only when one does not answer.
+const TURN_AWAY_DELAY: Duration = Duration::from_secs(5);
+
+/// What a predecessor says first.
 #[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum PassedOn {
+    Session(Introduction),
+    Cancel(CancelKey),
+}
+
+/// What a successor needs to go on with a session that has logged in to its predecessor.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Introduction {
     pub user: String,
     /// See [`crossdock_session::Users::vouch_for`].
@@ -35,12 +50,33 @@ pub struct Introduction {
     pub key: CancelKey,
 }
 
-impl Introduction {
+impl PassedOn {
     pub async fn read(predecessor: &mut Socket) -> Result<Self> {
         let mut json = vec![0; predecessor.read_u32().await? as usize];
         predecessor.read_exact(&mut json).await?;
         serde_json::from_slice(&json).map_err(|error| ErrorKind::Protocol.with(error.to_string()))
     }
+
+    fn encode(&self) -> Bytes {
+        let json = serde_json::json!(self).to_string();
+        [&(json.len() as u32).to_be_bytes(), json.as_bytes()].concat().into()
+    }
+}
+
+/// Returns once the successor has acted on it.
+pub async fn pass_on_cancel(gate: &Gate, key: CancelKey) -> Result<()> {
+    let mut successor = gate.connect_as_predecessor().await?;
+    successor.write_all(&PassedOn::Cancel(key).encode()).await?;
+    successor.flush().await?;
+    Ok(successor.read(&mut [0]).await.map(drop)?)
+}
+
+/// With PostgreSQL's error for a server that is shutting down, after which libpq and JDBC try their next host.
+pub async fn turn_away(mut wire: Wire) -> Result<()> {
+    if let Ok(hung_up) = tokio::time::timeout(TURN_AWAY_DELAY, wire.input.hung_up()).await {
+        return Err(hung_up);
+    }
+    wire.output.refuse(ErrorKind::CannotConnectNow.with("this coordinator has handed over to another")).await
 }
 
 pub struct Latecomer {
@@ -155,9 +191,8 @@ impl Latecomer {
     async fn resume_at_successor(&self, gate: &Gate) -> Result<BufReader<Socket>> {
         let answered = self.answered.as_ref().ok_or_else(handed_over)?;
         let mut successor = BufReader::new(gate.connect_as_predecessor().await?);
-        let json = serde_json::json!(self.introduction).to_string();
-        let greeting = [&(json.len() as u32).to_be_bytes(), json.as_bytes()].concat();
-        let login = Answered { requests: greeting.into(), has_failed: false };
+        let login =
+            Answered { requests: PassedOn::Session(self.introduction.clone()).encode(), has_failed: false };
         for batch in [&login].into_iter().chain(answered) {
             successor.write_all(&batch.requests).await?;
             successor.flush().await?;

@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 
 use super::Server;
 use super::cancel::CancelKey;
-use super::latecomer::Introduction;
+use super::latecomer::{Introduction, PassedOn};
 use super::wire::{Wire, malformed};
 use crate::sockets::Socket;
 
@@ -24,13 +24,18 @@ const EXTENSION_PREFIX: &str = "_pq_.";
 pub enum Greeting {
     Session(Wire, Box<Session>, Box<Introduction>),
     Cancel(CancelKey, Wire),
+    /// A login, after this coordinator has handed over.
+    TooLate(Wire),
 }
 
 pub async fn greet(server: &Server, socket: TcpStream) -> Result<Greeting> {
     let peer = socket.peer_addr()?;
-    let (socket, is_passed_on) = server.gate.recognize(socket).await?;
+    let (mut socket, is_passed_on) = server.gate.recognize(socket).await?;
     if is_passed_on {
-        return resume_session(server, socket).await;
+        return match PassedOn::read(&mut socket).await? {
+            PassedOn::Cancel(key) => Ok(Greeting::Cancel(key, Wire::new(socket))),
+            PassedOn::Session(introduction) => resume_session(server, socket, introduction).await,
+        };
     }
     let (mut wire, encrypted) = negotiate_encryption(server, socket).await?;
     let session = match wire.input.next().await {
@@ -38,6 +43,7 @@ pub async fn greet(server: &Server, socket: TcpStream) -> Result<Greeting> {
             let key = CancelKey { process: request.pid, secret: request.secret_key.as_i32().unwrap_or(0) };
             return Ok(Greeting::Cancel(key, wire));
         }
+        Ok(Request::Startup(_)) if server.gate.is_lingering() => return Ok(Greeting::TooLate(wire)),
         Ok(Request::Startup(_)) if server.tls.is_some() && !encrypted => Err(ErrorKind::Authentication
             .with("this server requires TLS")
             .with_hint("Set sslmode=verify-full.")),
@@ -51,9 +57,12 @@ pub async fn greet(server: &Server, socket: TcpStream) -> Result<Greeting> {
     }
 }
 
-async fn resume_session(server: &Server, mut predecessor: Socket) -> Result<Greeting> {
-    let mut introduction = Introduction::read(&mut predecessor).await?;
-    server.database.coordinator().confirm_epoch_for_token().await?;
+async fn resume_session(
+    server: &Server,
+    predecessor: Socket,
+    mut introduction: Introduction,
+) -> Result<Greeting> {
+    server.database.confirm_token(None).await?;
     let user = server.database.users().accept_voucher(&introduction.user, &introduction.voucher)?;
     let user = user.at(Some(introduction.client.ip()));
     let mut session = server.database.session_numbered(user, Some(introduction.key.process));
@@ -142,7 +151,6 @@ async fn authenticate(server: &Server, wire: &mut Wire, name: &str, peer: IpAddr
     if server.tls.as_ref().is_some_and(|tls| scram.configure_certificate(tls.certificate_pem()).is_ok()) {
         mechanisms.insert(0, "SCRAM-SHA-256-PLUS".to_owned());
     }
-    server.database.coordinator().confirm_epoch_for_login().await?;
     let (user, verifier) = server.database.users().challenge(name);
     let secret = ScramSecret::Verifier {
         salt: verifier.salt,
@@ -157,8 +165,9 @@ async fn authenticate(server: &Server, wire: &mut Wire, name: &str, peer: IpAddr
     let proof = ask(wire, Authentication::SASLContinue(challenge.into())).await?;
     let proof = proof.into_sasl_response().map_err(malformed)?.data;
     let signature = scram.on_client_final_message(&proof).ok();
-    let user =
-        server.database.users().conclude_login(name, user.filter(|_| signature.is_some()), peer).await?;
+    let proved = user.filter(|_| signature.is_some());
+    server.database.confirm_login(proved.as_ref()).await?;
+    let user = server.database.users().conclude_login(name, proved, peer).await?;
     wire.output.send(Authentication::SASLFinal(signature.unwrap_or_default().into()))?;
     wire.output.send(Authentication::Ok)?;
     Ok(user)

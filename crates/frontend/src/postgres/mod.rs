@@ -87,8 +87,15 @@ impl Server {
         let (mut wire, session, introduction) = match greeting {
             Greeting::Session(wire, session, introduction) => (wire, session, introduction),
             Greeting::Cancel(key, mut wire) => {
-                self.cancel_keys.cancel(key).await;
+                match self.gate.is_lingering() {
+                    true => latecomer::pass_on_cancel(&self.gate, key).await?,
+                    false => self.cancel_keys.cancel(key).await,
+                }
                 return wire.output.close().await;
+            }
+            Greeting::TooLate(wire) => {
+                self.gate.forward(|_| latecomer::turn_away(wire));
+                return Ok(());
             }
         };
         let Ok(_place) = self.sessions.try_acquire() else {

@@ -10,6 +10,8 @@ use crossdock_sql::ast;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{SCHEMAS, keys};
+use crate::User;
+use crate::database::HIDDEN;
 use crate::table_builder::TableBuilder;
 use crate::tables::declarations::{Key, KeyKind, quoted};
 use crate::tables::schema_comment_key;
@@ -221,6 +223,8 @@ fn receiver_of(listed: &Definition) -> String {
 fn sessions(session: &Session) -> Result<RecordBatch> {
     let backends = session.database.backends().visible_to(&session.user);
     let rows: Vec<_> = backends.iter().map(|backend| (backend, backend.status.lock().clone())).collect();
+    let is_doubted = session.database.coordinator().may_have_been_replaced();
+    let is_hidden = |user: &User| is_doubted && user.id != session.user.id;
     TableBuilder::new(&rows)
         .integer("_pid", |(backend, _)| backend.pid())
         .integer("_user", |(backend, _)| backend.user.id.0)
@@ -233,6 +237,6 @@ fn sessions(session: &Session) -> Result<RecordBatch> {
         .time("_statement_started", |(_, status)| status.statement_started)
         .text("_state", |(backend, _)| backend.state())
         .optional_text("_query", |(_, status)| Some(status.query.as_ref()?.id()))
-        .text("_sql", |(_, status)| &status.sql)
+        .text("_sql", |(backend, status)| if is_hidden(&backend.user) { HIDDEN } else { &status.sql })
         .finish()
 }

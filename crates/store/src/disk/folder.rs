@@ -2,11 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use crossdock_storage::wire::new_incarnation;
 use tempfile::NamedTempFile;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Failure, Outcome, ignore_missing, sync_folder};
 
@@ -24,6 +26,15 @@ pub fn claim(folder: &Path) -> Outcome<u64> {
     sync_folder(folder)?;
     check_times_are_exact(&File::open(folder.join(IDENTITY_FILE))?)?;
     Ok(identity)
+}
+
+/// No program that copies a file can give it the same inode and time of creation.
+pub fn incarnation(folder: &Path) -> Outcome<u64> {
+    let identity = fs::metadata(folder.join(IDENTITY_FILE))?;
+    let created = identity.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+    let file = xxh3_64_with_seed(&created.unwrap_or_default().as_nanos().to_le_bytes(), identity.ino());
+    let path = xxh3_64(folder.as_os_str().as_encoded_bytes());
+    Ok(new_incarnation(path as u16, file as u16, xxh3_64(uuid::Uuid::new_v4().as_bytes()) as u32))
 }
 
 fn found(folder: &Path) -> Outcome<u64> {

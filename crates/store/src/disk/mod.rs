@@ -86,7 +86,7 @@ impl Disk {
         folder::remove_drafts(&incoming)?;
         let disk = Self {
             identity,
-            incarnation: xxh3_64(uuid::Uuid::new_v4().as_bytes()),
+            incarnation: folder::incarnation(&folder)?,
             space: Space::new(folder, spool_limit_bytes),
             objects,
             incoming,

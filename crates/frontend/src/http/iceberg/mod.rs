@@ -127,7 +127,7 @@ async fn issue_token(
         Err(rejection) => return rejection.into_response(),
     };
     let user = match form.client_id.zip(form.client_secret) {
-        Some((name, password)) => database.users().log_in(&name, Secret::new(&password), peer).await,
+        Some((name, password)) => database.log_in(&name, Secret::new(&password), peer).await,
         None => authenticate(&headers, peer, &database).await,
     };
     match user {

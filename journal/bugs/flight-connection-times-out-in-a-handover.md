@@ -1,0 +1,11 @@
+# A Flight connection that is opened during a handover times out
+
+Broken promise. Fixed.
+
+**How it showed.** A statement failed with "error reading server preface" while its coordinator drained.
+
+**Cause.** The connection was held unread for the successor. A gRPC client counts the wait for the server's first HTTP/2 frame as part of connecting, which it gives 20 s or less.
+
+**Fix.** The old coordinator ends the connection's TLS and sends an empty `SETTINGS` at once. When it passes the connection on, it leaves out the client's acknowledgement of that.
+
+**Test.** `tests/test_handover.py::test_a_flight_connection_is_greeted_while_it_waits_for_the_successor`
