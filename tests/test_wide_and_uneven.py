@@ -360,6 +360,18 @@ def test_distinct_pairs_are_counted_beside_other_calls(cluster):
     assert cluster.query(sql) == [(len({row for row in rows if row[0] == k and row[1]}), 6, 6, 50) for k in (0, 1)]
 
 
+@pytest.mark.parametrize("sql", [
+    "SELECT count(*) FROM (SELECT row_number() OVER (ORDER BY repeat(md5(n::text), 30)) AS place FROM {}) q WHERE place > 0",
+    "SELECT count(*) FROM (SELECT DISTINCT repeat(md5(n::text), 30) FROM {}) q",
+], ids=["a sort", "an aggregate"])
+def test_an_operator_that_could_spill_leaves_room_for_a_long_row(watched, sql):
+    """The long rows come so often that one meets the operator when that has nearly filled the memory."""
+    cluster = watched(memory_mib=256)
+    rows = "generate_series(1, 200000) s(n) WHERE cardinality(string_to_array(repeat('x', (n % 5000 = 0)::int * 500000), NULL)) >= 0"
+    with cluster.connect(options="-c crossdock.task_bytes=1099511627776") as connection:
+        assert connection.execute(sql.format(rows)).fetchall() == [(200000,)]
+
+
 def test_a_running_string_agg_over_small_partitions(watched):
     """The largest result has under 1 MB."""
     cluster = watched(memory_mib=256)

@@ -196,7 +196,7 @@ impl Control {
         }
         let event = Event::Finished { worker, attempt, outcome: summary, cpu: usage.cpu };
         if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::OutOfMemory) {
-            state.change_run(attempt.query(), |run| run.lift_memory_cap(attempt.task));
+            state.change_run(attempt.query(), |run| run.note_out_of_memory(attempt.task));
         }
         self.apply(state, event, Some(Report { outcome: outcome.map(Arc::new), usage, profile }));
         self.enforce_limits(state, attempt.query());
@@ -431,6 +431,7 @@ impl State {
         let (stage, inline_bytes) = run.attempt_started(attempt);
         let memory_bytes = run.usable_bytes(attempt, cause, granted_bytes);
         let seed = run.seed_for(attempt);
+        let keeps_headroom = run.has_run_out_of_memory(attempt.task);
         run.record.attempt_started(attempt, worker, cause, memory_bytes);
         if cause == AttemptCause::Recomputation {
             run.note_recomputation(stage.id);
@@ -440,6 +441,7 @@ impl State {
             attempt,
             task: Default::default(),
             memory_bytes,
+            keeps_headroom,
             seed,
             inline_bytes: if may_inline { inline_bytes } else { 0 },
             placement: self.placement(&stage),

@@ -1,7 +1,7 @@
 //! What the coordinator holds for a query that runs on workers: its stages and their winners'
 //! manifests, with an account of the memory and the spool that they take.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
@@ -66,6 +66,8 @@ struct StageRun {
     winning_bytes: HashMap<u32, u64>,
     /// Likewise its seed.
     winning_seeds: HashMap<u32, u128>,
+    /// The tasks that have ever run out of memory.
+    out_of_memory: HashSet<u32>,
     /// Known once it has been complete.
     tasks: Option<u32>,
     held_bytes: u64,
@@ -155,6 +157,7 @@ impl Run {
             output: None,
             winning_bytes: HashMap::new(),
             winning_seeds: HashMap::new(),
+            out_of_memory: HashSet::new(),
             tasks: None,
             held_bytes: 0,
             spooled_bytes: 0,
@@ -248,10 +251,15 @@ impl Run {
     }
 
     /// An attempt has run out of memory, so the task's next ones may use their whole grants.
-    pub(crate) fn lift_memory_cap(&mut self, task: TaskId) {
+    pub(crate) fn note_out_of_memory(&mut self, task: TaskId) {
         if let Some(stage) = self.stages.get_mut(&task.stage.number) {
             stage.winning_bytes.remove(&task.number);
+            stage.out_of_memory.insert(task.number);
         }
+    }
+
+    pub(crate) fn has_run_out_of_memory(&self, task: TaskId) -> bool {
+        self.stages[&task.stage.number].out_of_memory.contains(&task.number)
     }
 
     pub(crate) fn attempt_ended(&mut self, attempt: AttemptId, winner: Option<Arc<Manifest>>) {

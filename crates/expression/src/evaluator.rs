@@ -60,7 +60,7 @@ impl Projection {
 
     /// For one row that needs more room than a whole batch is given. It may have whatever `memory` can.
     pub fn evaluate_large_row(&self, row: &RecordBatch, memory: &Reservation) -> Result<Vec<ArrayRef>> {
-        self.evaluate(row, memory.available() / COPIES_OF_A_VALUE)
+        self.evaluate(row, memory.most() / COPIES_OF_A_VALUE)
     }
 }
 

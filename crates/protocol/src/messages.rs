@@ -188,6 +188,8 @@ pub struct Assignment {
     /// An encoded `crossdock_plan::Task`.
     pub task: Bytes,
     pub memory_bytes: u64,
+    /// Set if an earlier attempt ran out of memory, perhaps only because operators that could spill had filled it.
+    pub keeps_headroom: bool,
     /// Decides what `random()` and its like draw.
     pub seed: u128,
     /// An output no larger than this rides in `Finished`.

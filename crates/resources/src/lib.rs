@@ -100,6 +100,11 @@ impl Resources {
         self.0.share.limit()
     }
 
+    /// Keeps operators that could spill from filling the memory, so that there is room for a large row.
+    pub fn keep_headroom(&self) {
+        self.0.share.keep_headroom();
+    }
+
     /// Registers a consumer of memory. Do so before any rows flow, so that others leave it room.
     pub fn reservation(&self, consumer: &'static str) -> Reservation {
         let operator = self.0.profiler.lock().running();

@@ -2,7 +2,8 @@
 //!
 //! An operator cannot make another spill, so the first to grow must not take everything. Half of
 //! the share is split evenly into floors, which only their owners may grow into. The other half
-//! goes to whoever asks first.
+//! goes to whoever asks first. So a row that needs much memory for a moment may find none left, however large the share.
+//! When such work is tried again, a part of its share is kept for what cannot be done without.
 
 use std::sync::Arc;
 
@@ -18,6 +19,8 @@ pub(crate) struct Share {
 struct Ledger {
     /// Bytes held by each consumer; `None` once it is gone.
     held: Vec<Option<usize>>,
+    /// Only [`Reservation::resize`] may take this much of the share.
+    headroom: usize,
     peak: usize,
     /// For the profile: what the consumers of each operator hold together.
     operators: Vec<OperatorMemory>,
@@ -36,6 +39,10 @@ impl Share {
 
     pub(crate) fn limit(&self) -> usize {
         self.limit
+    }
+
+    pub(crate) fn keep_headroom(&self) {
+        self.ledger.lock().headroom = self.limit / 4;
     }
 
     pub(crate) fn peak(&self) -> usize {
@@ -87,7 +94,13 @@ impl Reservation {
     /// The largest size that `try_resize` would grant now.
     pub fn available(&self) -> usize {
         let ledger = self.share.ledger.lock();
-        ledger.room(self.slot, self.share.limit, ledger.floor(self.share.limit)).max(self.bytes)
+        let limit = self.share.limit - ledger.headroom;
+        ledger.room(self.slot, limit, ledger.floor(limit)).max(self.bytes)
+    }
+
+    /// The largest size that `resize` would grant now.
+    pub fn most(&self) -> usize {
+        self.share.ledger.lock().room(self.slot, self.share.limit, 0).max(self.bytes)
     }
 
     /// For memory that the consumer can do without. On `false`, nothing changed: spill or flush.
@@ -102,8 +115,8 @@ impl Reservation {
 
     /// For memory that the consumer cannot go on without. It may take from the others' floors.
     pub fn resize(&mut self, bytes: usize) -> Result<()> {
-        let room = self.share.ledger.lock().room(self.slot, self.share.limit, 0);
-        if bytes > room.max(self.bytes) {
+        let room = self.most();
+        if bytes > room {
             let (needed, room) = (bytes.div_ceil(1 << 20), room >> 20);
             let message =
                 format!("out of memory: {} needs {needed} MiB and can have {room} MiB", self.consumer);

@@ -266,9 +266,9 @@ impl Scheduler {
                 .filter(|running| running.id == attempt)
                 .for_each(|running| running.preempted = true);
         });
-        let now = self.now;
-        if let Some(task) = self.task(attempt.task) {
-            task.note_preemption(attempt, now - started, now);
+        let task = self.queries.get_mut(&attempt.query()).and_then(|query| query.task(attempt.task));
+        if let (Some(task), Some(host)) = (task, self.pool.get(worker)) {
+            task.note_preemption(attempt, &host.spec, self.now - started, self.now);
         }
         self.stop(attempt, worker);
     }

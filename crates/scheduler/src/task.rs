@@ -115,10 +115,19 @@ impl Task {
         *stall = Stall { length, attempt, reported: now };
     }
 
-    /// An attempt that was not computing says nothing of how long the task takes.
-    pub(crate) fn note_preemption(&mut self, attempt: AttemptId, elapsed: Duration, now: Instant) {
+    /// An attempt that was not computing says nothing of how long the task takes. But its worker may hang, and
+    /// the next attempt there might again be preempted before it counts as late.
+    pub(crate) fn note_preemption(
+        &mut self,
+        attempt: AttemptId,
+        worker: &WorkerSpec,
+        elapsed: Duration,
+        now: Instant,
+    ) {
         let is_its_stall = |stall: &Stall| stall.attempt == attempt && now - stall.reported <= STALL_GAP;
-        if !self.stalls.values().any(is_its_stall) {
+        if self.stalls.values().any(is_its_stall) {
+            self.note_setback(worker);
+        } else {
             self.longest_preempted = self.longest_preempted.max(elapsed);
         }
     }

@@ -54,6 +54,9 @@ impl Attempts {
         let id = assignment.attempt;
         let resources =
             Resources::new(assignment.memory_bytes as usize, self.scratch.clone(), self.io.clone());
+        if assignment.keeps_headroom {
+            resources.keep_headroom();
+        }
         let attempt =
             Arc::new(Attempt { id, resources, account: Account::open()?, thread: OnceLock::new(), outbox });
         self.running.lock().insert(id, attempt.clone());

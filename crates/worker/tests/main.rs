@@ -112,6 +112,7 @@ fn assignment(number: u32, task: Bytes) -> Assignment {
         attempt: attempt(number),
         task,
         memory_bytes: 64 << 20,
+        keeps_headroom: false,
         seed: 0,
         inline_bytes: 1 << 20,
         placement: Placement::Store,

@@ -161,6 +161,12 @@ fn a_query_takes_the_room_of_its_own_attempts_that_hang() {
     World::new(Scenario::sparing_nobody(60_033_955), false).run();
 }
 
+/// In this run a task hangs on one worker, and is preempted there each time just before it would count as late.
+#[test]
+fn a_task_that_is_preempted_while_it_hangs_goes_to_another_worker() {
+    World::new(Scenario::with_partial_faults(71_243_912), false).run();
+}
+
 /// In these runs a lost store had many outputs of one stage, and each is missed only when it is read.
 #[test]
 fn inputs_are_not_computed_again_for_each_lost_output() {
