@@ -277,13 +277,17 @@ def test_what_a_query_scans_tells_nothing_of_hidden_rows(scene, view):
         assert scanned[0] == scanned[1], attack
 
 
-def test_the_order_of_rows_tells_nothing_of_a_masked_value(scene):
+@pytest.mark.parametrize("hidden, view, rows", [
+    (["300", "9000"], "SELECT least(pay, 199) AS n FROM {s}.staff", "SELECT DISTINCT n FROM {s}.v"),
+    (["0", "NULL"], "SELECT n, pay FROM {s}.staff WHERE n + 0 <= 200", "SELECT n FROM {s}.v WHERE pay IS NOT NULL"),
+], ids=["the greatest value", "the number of nulls"])
+def test_the_order_of_rows_tells_nothing_of_hidden_values(scene, hidden, view, rows):
     orders = []
-    for greatest in 300, 9000:
-        scene.admin(f"CREATE OR REPLACE TABLE {{s}}.staff AS SELECT CASE n WHEN 77 THEN {greatest} ELSE n % 200 END AS pay FROM generate_series(1, 20000) AS g(n)",
-                    "CREATE OR REPLACE VIEW {s}.v AS SELECT least(pay, 199) AS pay FROM {s}.staff", "GRANT SELECT ON {s}.v TO {user}")
-        rows = scene.sql("SELECT n FROM (SELECT DISTINCT pay FROM {s}.v) AS d JOIN generate_series(2000, 1, -1) AS g(n) ON n = pay")
-        orders.append(rows == sorted(rows, reverse=True))
+    for value in hidden:
+        scene.admin(f"CREATE OR REPLACE TABLE {{s}}.staff AS SELECT n, CASE WHEN n > 200 THEN {value} ELSE n END AS pay FROM generate_series(1, 20000) AS g(n)",
+                    f"CREATE OR REPLACE VIEW {{s}}.v AS {view}", "GRANT SELECT ON {s}.v TO {user}")
+        joined = scene.sql(f"SELECT m FROM ({rows}) AS shown JOIN generate_series(1000, 1, -1) AS g(m) ON m = n")
+        orders.append(joined == sorted(joined, reverse=True))
     assert orders[0] == orders[1]
 
 

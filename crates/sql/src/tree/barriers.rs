@@ -16,9 +16,9 @@ impl Tree {
     pub fn conceal_hidden_values(&mut self, view: &mut Node) {
         let (_, definitions) = self.all_below([&*view]);
         for id in definitions {
-            self.shared[id].output.node.for_each_operator(&mut forget_bounds);
+            self.shared[id].output.node.for_each_operator(&mut forget_values);
         }
-        view.for_each_operator(&mut forget_bounds);
+        view.for_each_operator(&mut forget_values);
         self.conceal_dropped_rows(view);
     }
 
@@ -102,13 +102,14 @@ fn has_computed_fraction(call: &AggregateCall) -> bool {
         && call.arguments.iter().skip(1).any(|argument| argument.as_literal().is_none())
 }
 
-/// Estimates choose the order of joins, which shows in the order of the result's rows. A column's bounds cover the rows
-/// that a view drops, and the values that it masks.
-fn forget_bounds(operator: &mut Operator) {
+/// Estimates choose the order of joins, which shows in the order of the result's rows. A column's bounds and its
+/// count of nulls cover the rows that a view drops, and the values that it masks. Only the table's size is left to go by.
+fn forget_values(operator: &mut Operator) {
     if let Operator::Read { source: Source::Table(table), .. } = operator {
         for column in &mut Arc::make_mut(&mut Arc::make_mut(table).statistics).columns {
             column.min = None;
             column.max = None;
+            column.nulls = None;
         }
     }
 }
