@@ -124,6 +124,9 @@ def test_a_whole_row_in_a_view_has_the_columns_that_are_added_later(run):
     ("SELECT id FROM t WHERE id IN (SELECT id FROM u)", "ALTER TABLE u DROP COLUMN id"),
     ("SELECT id FROM t WHERE id IN (SELECT id FROM u)", "CREATE OR REPLACE TABLE u AS SELECT 1 AS other"),
     *((query, f"ALTER TABLE {table} ADD COLUMN {column} int; CREATE OR REPLACE TABLE {table} AS TABLE {table}") for query, table, column in ADDITIONS),
+    ("SELECT cost::text FROM t AS cost", "ALTER TABLE t RENAME price TO cost"),
+    ("SELECT price::text FROM t AS price", "ALTER TABLE t RENAME price TO cost"),
+    ("SELECT id FROM t WHERE (id, price) IN (SELECT * FROM u)", "CREATE OR REPLACE TABLE u AS SELECT size, id FROM u"),
     ("SELECT * FROM t EXCEPT SELECT * FROM u", "CREATE OR REPLACE TABLE u AS SELECT size, id FROM u"),
 ])
 def test_a_view_fails_rather_than_take_a_name_or_a_position_for_another_column(run, query, change):

@@ -142,7 +142,7 @@ impl Binder<'_> {
         let left = self.row(left)?;
         let right = match right {
             Expr::Subquery(query) if left.len() > 1 => {
-                self.subquery(query, |tree, pending, rows| Ok(subqueries::only_row(tree, pending, rows)))?
+                self.row_subquery(query, |tree, pending, rows| Ok(subqueries::only_row(tree, pending, rows)))?
             }
             _ => self.row(right)?,
         };
@@ -191,7 +191,7 @@ impl Binder<'_> {
 
     fn any_row(&mut self, left: &Expr, operator: BinaryOperator, query: &ast::Query) -> Result<Expression> {
         let row = self.row(left)?;
-        self.subquery(query, |tree, pending, rows| subqueries::any(tree, pending, row, operator, rows))
+        self.row_subquery(query, |tree, pending, rows| subqueries::any(tree, pending, row, operator, rows))
     }
 
     /// `left operator ANY (right)`, over a subquery or an array.

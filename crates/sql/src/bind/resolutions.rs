@@ -1,8 +1,9 @@
 //! The binder's choices that a query's text leaves to the columns of its tables.
 //!
-//! A name without a table may mean a column of an outer query, `NATURAL` joins whatever names are shared, and
-//! some clauses count or compare the columns that a `*` stands for. A stored query keeps these choices, and fails if a
-//! change to a table would make it choose otherwise. The words below are stored, so they must not change.
+//! A name without a table may mean a column of an outer query or a whole row, `NATURAL` joins whatever names
+//! are shared, and some clauses count or compare the columns that a `*` stands for. A stored query keeps these
+//! choices, and fails if a change to a table would make it choose otherwise. The words below are stored,
+//! so they must not change.
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -25,17 +26,17 @@ pub fn meaning_has_changed(view: &TableRef) -> Error {
 /// since a `*` gives all those of a table that has been replaced.
 pub fn check_resolutions(view: &TableRef, first: Option<&Resolutions>, now: &Resolutions) -> Result<()> {
     let Some(first) = first else { return Ok(()) };
-    let is_choice = |note: &&String| width_in(note).is_none();
     let widths: Vec<_> = now.iter().filter_map(|note| width_in(note)).collect();
-    let is_kept = |(place, width)| widths.iter().any(|now| now.0 == place && now.1 >= width);
-    if !first.iter().filter(is_choice).eq(now.iter().filter(is_choice)) {
-        return Err(meaning_has_changed(view));
+    for lost in first.difference(now) {
+        let (place, width) = width_in(lost).ok_or_else(|| meaning_has_changed(view))?;
+        if !widths.iter().any(|now| now.0 == place && now.1 >= width) {
+            let message = format!("a column that view {view} reads has been dropped");
+            return Err(ErrorKind::UndefinedColumn.with(message).with_hint("Create the view again."));
+        }
     }
-    if !first.iter().filter_map(|note| width_in(note)).all(is_kept) {
-        let message = format!("a column that view {view} reads has been dropped");
-        return Err(ErrorKind::UndefinedColumn.with(message).with_hint("Create the view again."));
-    }
-    Ok(())
+    // These notes are made whatever is chosen, so a change loses one too. Older views have none of them.
+    let is_new_choice = |note: &String| width_in(note).is_none() && !note.starts_with("always ");
+    if now.difference(first).any(is_new_choice) { Err(meaning_has_changed(view)) } else { Ok(()) }
 }
 
 /// The place and the number of columns, if [`Binder::note_width`] made the note.
@@ -73,6 +74,17 @@ impl Binder<'_> {
             Some(depth) => _ = self.resolutions.insert(format!("{name} at {place}: outer {depth}")),
             None => _ = self.resolutions.insert(format!("{name} at {place}: alias")),
         }
+    }
+
+    /// For a name that a table has, and so stands for its whole row unless a column has it too.
+    pub(super) fn note_kind_of(&mut self, name: &ast::Ident, is_column: bool) {
+        let kind = if is_column { "column" } else { "row" };
+        self.resolutions.insert(format!("always {kind} at {}", name.span.start.column));
+    }
+
+    /// For the columns of a subquery that is compared with a row.
+    pub(super) fn note_order_of(&mut self, names: &[String]) {
+        self.resolutions.extend((names.len() > 1).then(|| format!("always in order: {}", names.join(", "))));
     }
 
     pub(super) fn note_natural_join(&mut self, names: &[String]) {

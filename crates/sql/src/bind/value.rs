@@ -319,6 +319,25 @@ impl Binder<'_> {
         join: impl FnOnce(&mut Tree, &mut Pending, Output) -> Result<T>,
     ) -> Result<T> {
         let rows = self.query(query)?.output;
+        self.join_subquery(rows, join)
+    }
+
+    /// As [`Self::subquery`], for one whose columns are compared with the fields of a row.
+    pub(super) fn row_subquery<T>(
+        &mut self,
+        query: &ast::Query,
+        join: impl FnOnce(&mut Tree, &mut Pending, Output) -> Result<T>,
+    ) -> Result<T> {
+        let rows = self.query(query)?;
+        self.note_order_of(&rows.names);
+        self.join_subquery(rows.output, join)
+    }
+
+    fn join_subquery<T>(
+        &mut self,
+        rows: Output,
+        join: impl FnOnce(&mut Tree, &mut Pending, Output) -> Result<T>,
+    ) -> Result<T> {
         let runs_each_round = self.is_in_step();
         let is_nested = self.levels.len() > 1 || self.view.is_some();
         let (tree, pending) = self.tree_and_pending();

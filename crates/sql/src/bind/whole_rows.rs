@@ -48,15 +48,17 @@ impl Binder<'_> {
     }
 
     /// The table whose row `syntax` stands for, if any. A column of the same name comes first.
-    pub(super) fn table_named_by(&self, syntax: &Expr) -> Option<Vec<String>> {
-        let is_column = |name: &String| {
-            self.levels.iter().flat_map(|level| &level.fields).any(|field| field.name == *name)
-        };
+    pub(super) fn table_named_by(&mut self, syntax: &Expr) -> Option<Vec<String>> {
         match syntax {
             Expr::Nested(inner) => self.table_named_by(inner),
             Expr::QualifiedWildcard(table, _) => Some(name_parts(table)),
-            Expr::Identifier(name) => Some(vec![identifier(name)])
-                .filter(|name| !is_column(&name[0]) && self.fields_of(name).is_ok()),
+            Expr::Identifier(name) => {
+                let table = Some(vec![identifier(name)]).filter(|table| self.fields_of(table).is_ok())?;
+                let mut fields = self.levels.iter().flat_map(|level| &level.fields);
+                let is_column = fields.any(|field| field.name == table[0]);
+                self.note_kind_of(name, is_column);
+                (!is_column).then_some(table)
+            }
             _ => None,
         }
     }
@@ -103,7 +105,7 @@ impl Binder<'_> {
     }
 
     /// The value that `call` counts, if it counts a table's rows. Only `DISTINCT` needs their columns.
-    pub(super) fn counted_row(&self, call: &Call) -> Result<Option<Expression>> {
+    pub(super) fn counted_row(&mut self, call: &Call) -> Result<Option<Expression>> {
         let table = match (call.name.as_str(), &call.arguments[..]) {
             ("count", [argument]) => self.table_named_by(argument),
             _ => call.starred.clone(),

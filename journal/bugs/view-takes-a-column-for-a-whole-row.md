@@ -1,0 +1,12 @@
+# A view takes a renamed column for a whole row, or compares a subquery's columns in another order
+
+Wrong answer. Fixed.
+
+**How it showed.** `SELECT d::text FROM t AS d` gave a column in place of the row once that was renamed to `d`, and the other way round.
+`(a, b) IN (SELECT * FROM u)` compared the wrong columns after `u` was replaced by a table that had them in another order.
+
+**Cause.** A view keeps the binder's choices that depend on its tables' columns, and these two were not among them.
+
+**Fix.** They are noted too, so the view fails. One that was stored without these notes is not held to them.
+
+**Test.** `tests/test_stored_sql.py::test_a_view_fails_rather_than_take_a_name_or_a_position_for_another_column`
