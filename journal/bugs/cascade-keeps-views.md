@@ -10,5 +10,7 @@ Broken promise. Open.
 so it cannot be refused. Nor can it simply be obeyed: dbt learns from `pg_depend`, which is empty here, which views go, and fails when it
 renames one that it believes to exist. We tried it with a hook that drops a seed's view: `dbt build --full-refresh` then fails.
 If `pg_depend` were filled, dbt would expect views to follow a renamed table, which they do not.
+To agree with dbt, `CASCADE` would also have to drop the views that were written on a table that has since been renamed. dbt replaces a model by renaming it
+and dropping it with `CASCADE`, so each run would then delete the analysts' own views of that model, which today go on working. That loses more than it mends.
 
 **Test.** `tests/known_issues/test_views.py::test_cascade_drops_the_views_that_read_a_table`

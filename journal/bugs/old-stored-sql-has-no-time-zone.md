@@ -7,6 +7,8 @@ Wrong answer. Open.
 **Cause.** Its author's zone was never stored: not in the root, the table's properties or the audit trail.
 
 **Fix.** None can restore it. Taking UTC would change the answers of a team that works in one other zone, for whom they are right today.
-Refusing would break the same views. To settle the zone, create the view again or set the default again.
+An error only where the zone matters was weighed too. The binder knows that place: a quoted literal without an offset that becomes a `timestamptz`.
+But that is every `WHERE created_at >= '2024-01-01'`, so an upgrade would stop such views, and inserts that use such a default, also where author and reader
+share a zone and the answer is right. Sparing readers in UTC leaves the wrong answer for them, and still stops the other teams. To settle the zone, create the view again or set the default again.
 
 **Test.** `tests/known_issues/test_views.py::test_a_literal_in_an_old_view_is_one_moment_for_all_readers`
