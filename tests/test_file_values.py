@@ -1,4 +1,5 @@
 """Files that are queried where they lie, and exports, give each value whole and in its own column, or an error."""
+import gzip
 import json
 import os
 from datetime import datetime, timezone
@@ -278,6 +279,12 @@ def test_the_delimiter_is_that_of_the_first_record(lake, table, tmp_path, text):
     lake.load(table, file := write(tmp_path / "a.csv", text))
     for source in table, f"'{file}'":
         assert lake.query(f"SELECT * FROM {source} WHERE b = 2") == [("1,5", 2)]
+
+
+def test_the_delimiter_is_not_guessed_from_a_file_that_is_empty(lake, tmp_path):
+    write(tmp_path / "a.csv.gz", gzip.compress(b""))
+    write(tmp_path / "b.csv.gz", gzip.compress(b"a;b\n1;2\n"))
+    assert lake.query(f"SELECT * FROM '{tmp_path}'") == [(1, 2)]
 
 
 @pytest.mark.parametrize("name, options", [

@@ -277,3 +277,18 @@ def test_the_defaults_in_a_schema_are_widened_and_dropped_with_their_columns(clu
     cluster.query(f"ALTER TABLE {t} ALTER i DROP DEFAULT")
     cluster.query(f"INSERT INTO {t} (id) VALUES (3)")
     assert cluster.query(f"SELECT * FROM {t} ORDER BY id") == [(1, 7, 1.5, key), (2, 7, 1.5, key), (3, None, 1.5, key)]
+
+
+def test_a_time_whose_version_has_expired_does_not_give_an_earlier_one(cluster, folder, t):
+    """PyIceberg leaves the earlier version in the table's log."""
+    table = local_catalog(folder).create_table("n.t", pa.schema({"n": pa.int64()}))
+    for number in range(3):
+        table.append(pa.table({"n": [number]}))
+    *_, second, third = table.history()
+    table.maintenance.expire_snapshots().by_id(second.snapshot_id).commit()
+    cluster.query(f"CALL register_table({t}, '{table.refresh().metadata_location}')")
+    count_at = lambda entry: cluster.value(
+        f"SELECT count(*) FROM {t} FOR TIMESTAMP AS OF '{datetime.datetime.fromtimestamp((entry.timestamp_ms + 0.5) / 1000, datetime.UTC)}'")
+    assert count_at(third) == 3
+    with pytest.raises(psycopg.errors.UndefinedObject, match="expired"):
+        count_at(second)

@@ -2,13 +2,13 @@
 
 Wrong answer. Fixed.
 
-**How it showed.** A loaded `.tsv` file whose header had more commas than tabs was cut at the commas. A file with semicolons that began with
-an empty line, or had a line break in its first name, gave one column, in place and loaded.
+**How it showed.** A loaded `.tsv` file whose header had more commas than tabs was cut at the commas. A file with semicolons gave one column
+if it began with an empty line, had a line break in its first name, or came after an empty compressed file.
 
-**Cause.** The guess went by the text before the first line feed, which need not be the header. Loads had a copy of it that ignored the
-file's name.
+**Cause.** The guess went by the first file's text before its first line feed, which need not be a header. Loads had a copy of it that
+ignored the file's name.
 
-**Fix.** One function guesses from the first record. A `.tsv` file that has tabs is cut at them.
+**Fix.** One function guesses from the first record that there is. A `.tsv` file that has tabs is cut at them.
 
-**Test.** `tests/test_file_values.py::test_the_delimiter_is_that_of_the_first_record`,
+**Test.** `tests/test_file_values.py::test_the_delimiter_is_that_of_the_first_record` and the one after it,
 `tests/test_loading_text.py::test_a_tsv_file_is_cut_at_tabs_though_its_header_has_more_commas`

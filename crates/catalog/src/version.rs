@@ -303,5 +303,16 @@ fn snapshot_at(metadata: &TableMetadata, moment: i64) -> Result<Option<&Snapshot
             "its version at that time is unknown, since a wrong clock has dated the next one in the future";
         return Err(ErrorKind::UndefinedObject.with(message).with_hint("Use FOR VERSION AS OF."));
     }
-    Ok(log[..next].last().and_then(|entry| metadata.snapshot_by_id(entry.snapshot_id)))
+    let [found, following] =
+        [log[..next].last(), log.get(next)].map(|entry| metadata.snapshot_by_id(entry?.snapshot_id));
+    Ok(found
+        .filter(|found| following.is_none_or(|following| !has_expired_between(metadata, found, following))))
+}
+
+/// For two neighbours in a table's log. Some catalogs take an expired snapshot out of it, and leave the earlier ones in.
+fn has_expired_between(metadata: &TableMetadata, earlier: &SnapshotRef, later: &SnapshotRef) -> bool {
+    let numbers = earlier.sequence_number().saturating_add(1)..later.sequence_number();
+    let kept = metadata.snapshots().filter(|snapshot| numbers.contains(&snapshot.sequence_number()));
+    later.parent_snapshot_id() != Some(earlier.snapshot_id())
+        && (kept.count() as i64) < numbers.end.saturating_sub(numbers.start)
 }

@@ -115,7 +115,7 @@ impl Shape {
         while let Some((file, sample)) = reads.try_next().await? {
             match &mut format.csv {
                 Some(dialect) => {
-                    if bytes == 0 && given.text("delimiter").is_none() && !is_tsv(&file.id.url) {
+                    if inferences.is_empty() && given.text("delimiter").is_none() && !is_tsv(&file.id.url) {
                         dialect.delimiter = sample.likely_delimiter();
                     }
                     is_multiline |= dialect.escape.is_some()
