@@ -75,7 +75,9 @@ def test_a_file_outside_the_sample_may_not_contradict_a_folder_that_filters_beli
                    "a.csv": ",".join(row) + "\n" + ",".join(map(str, row.values()))}[name]
         os.utime(write(tmp_path / f"in/day={number}" / name, content), (1_700_000_000 + number,) * 2)
     assert lake.query(f"SELECT v, day FROM '{tmp_path}/in' WHERE day = 102") == [(102, 102)]
-    for condition in "v = 101", "day = 101":
+    # DuckDB and pyarrow too take the file's rows to be of day 101.
+    assert lake.query(f"SELECT v FROM '{tmp_path}/in' WHERE day = 7") == []
+    for condition in "v = 101", "day = 101", "v = 101 OR day = 7":
         with pytest.raises(psycopg.errors.BadCopyFileFormat, match="is 7 in the file, and 101 by its folder"):
             lake.query(f"SELECT day FROM '{tmp_path}/in' WHERE {condition}")
 

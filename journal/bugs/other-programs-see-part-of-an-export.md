@@ -7,7 +7,9 @@ fails, they stay until they are cleaned up. Another Crossdock cluster is such a 
 
 **Cause.** The files appear one by one. Only our own cluster's queries know, from the root, to pass over them.
 
-**Why it is open.** S3 cannot make several objects appear at once, and a plain folder has no pointer to swap. Readers should wait for
+**Why it is open.** No fix is possible. Each request to S3 makes at most one object appear, and a plain folder has no pointer to swap. So an
+export of two files takes two requests, a listing can fall between them, and the second can fail. Preparing every copy as an unfinished upload
+would only shorten that time. Readers should wait for
 `_SUCCESS`, or the rows should go to one file or to an Iceberg table. A lock object would keep two clusters apart, but one that a dead
 cluster left could be broken only by trusting clocks.
 

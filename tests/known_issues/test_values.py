@@ -1,10 +1,9 @@
 """Values that are not yet stored whole."""
-import os
 from decimal import Decimal
 
 import pyarrow as pa
 import pytest
-from lake.files import REFUSED, answer, catalog_of, lake, table, write  # noqa: F401
+from lake.files import REFUSED, answer, catalog_of, lake, table  # noqa: F401
 
 
 @pytest.mark.xfail(strict=True, reason="a numeric column that an earlier version made from a query rounds as if its scale had been declared")
@@ -54,11 +53,3 @@ def test_a_tiny_term_counts_beside_a_plain_numeric_column(lake, table):
 def test_a_quotient_that_was_shown_can_be_stored(lake, table):
     lake.query(f"CREATE TABLE {table} (v numeric)")
     lake.query(f"INSERT INTO {table} VALUES (%s)", [lake.value("SELECT 1 / 3.0")])
-
-
-@pytest.mark.xfail(strict=True, reason="a filter skips a file by its folder, though it alone holds that column, with another value")
-def test_a_filter_finds_the_only_file_that_holds_its_folders_column(lake, tmp_path):
-    for number in range(100, 300):
-        file = write(tmp_path / f"in/day={number}/a.parquet", {"v": [number]} | ({"day": [7]} if number == 101 else {}))
-        os.utime(file, (1_700_000_000 + number,) * 2)
-    assert answer(lake, f"SELECT v FROM '{tmp_path}/in' WHERE day = 7") in (REFUSED, [(101,)])
