@@ -533,6 +533,17 @@ def test_a_writer_gains_no_row_of_the_audit_trail_through_the_iceberg_catalog(sc
         scene.sql("TABLE {s}.trail")
 
 
+def test_a_schemas_former_owner_shows_no_hidden_row_by_making_it_again(scene):
+    scene.admin("GRANT CREATE ON CATALOG crossdock TO {user}")
+    scene.sql("CREATE SCHEMA {s}_lists; GRANT ALTER ON SCHEMA {s}_lists TO {user}")
+    scene.admin("ALTER SCHEMA {s}_lists OWNER TO admin", "CREATE TABLE {s}_lists.allowed AS SELECT 1 AS n",
+                "CREATE VIEW {s}.v AS SELECT * FROM {t} WHERE n IN (TABLE {s}_lists.allowed)", "GRANT SELECT ON {s}.v TO {user}")
+    scene.sql("DROP SCHEMA {s}_lists CASCADE; CREATE SCHEMA {s}_lists; CREATE TABLE {s}_lists.allowed AS SELECT 2 AS n")
+    with pytest.raises(errors.InsufficientPrivilege, match="has been replaced"):
+        scene.sql("TABLE {s}.v")
+    scene.admin("DROP SCHEMA {s}_lists CASCADE")
+
+
 def test_a_user_goes_on_replacing_tables_in_a_schema_that_they_made_before_the_view(scene):
     scene.admin("GRANT CREATE ON CATALOG crossdock TO {group}")
     scene.sql("CREATE SCHEMA {s}_lists")

@@ -147,7 +147,7 @@ fn one_or_many<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Placer>
     })
 }
 
-/// See [`Acl::placed_by`]. An administrator is never one.
+/// See [`Acl::placed_by`]. An administrator is never one for a relation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum Placer {
@@ -407,6 +407,10 @@ impl Transaction {
         let takes_over = acl.owner.is_none_or(|before| !self.acts_for(before));
         if takes_over {
             acl.add_placers(self.placer());
+        }
+        // Views know a schema by its latest placer. Its maker must not pass a new one off as the one that they gave away.
+        if object.kind() == "schema" && !acl.placed_by.is_empty() {
+            acl.add_placers(vec![Placer::Restricted(owner)]);
         }
         self.change_acl(object, Acl { owner: Some(owner), ..acl })
     }

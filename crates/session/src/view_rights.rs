@@ -165,9 +165,9 @@ impl Session {
         }
         // Whoever makes a schema again has every right on the new one, which says nothing of the old.
         let schema = Object::relation(name).parent();
-        let maker = self.catalog.acl(&schema).placed_by.pop();
-        let is_same_schema =
-            maker.is_none_or(|maker| then.schemas_placed_by.get(&name.schema) == Some(&maker.id()));
+        let (placers, known) =
+            (self.catalog.acl(&schema).placed_by, then.schemas_placed_by.get(&name.schema));
+        let is_same_schema = placers.is_empty() || placers.iter().any(|placer| known == Some(&placer.id()));
         let scope = if is_same_schema { schema } else { Object::own_catalog() };
         !then.views_read.contains(&name.to_string())
             && [Privilege::Insert, Privilege::Delete]
