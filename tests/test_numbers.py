@@ -35,7 +35,7 @@ def test_copy_a_cursor_and_the_console_have_them_too(lake):
     assert DIGITS[0] in str(http(f"{lake.http_url}/api/sql", ("admin", lake.password), SHARES))
 
 
-def test_arrow_clients_tables_and_exports_get_a_tiny_quotient_rounded_but_never_to_zero(lake, table, tmp_path):
+def test_arrow_clients_tables_and_exports_get_a_tiny_quotient_rounded_but_never_to_few_digits(lake, table, tmp_path):
     rounded = [(round(Decimal(digits), 16),) for digits in DIGITS]
     with flight(lake) as connection, connection.cursor() as cursor:
         cursor.execute(SHARES)
@@ -44,8 +44,10 @@ def test_arrow_clients_tables_and_exports_get_a_tiny_quotient_rounded_but_never_
     assert lake.query(f"SELECT * FROM '{tmp_path}/shares.parquet' ORDER BY 1") == rounded
     lake.query(f"CREATE TABLE {table} AS {SHARES}")
     assert lake.query(f"SELECT * FROM {table} ORDER BY 1") == rounded
-    with pytest.raises(NumericValueOutOfRange):
-        lake.query(f"COPY (SELECT 1 / x FROM (VALUES (3e20)) AS t(x)) TO '{tmp_path}/nothing.parquet'")
+    for tiny in "1 / x", "0.5 / x * y", "exp(-30 * y)", "power(0.5, 44 * y)", "avg(0.00000000001 * (y - 1)) OVER ()":
+        with pytest.raises(NumericValueOutOfRange, match="too small"):
+            rows = "(VALUES (3e13, 1.0), (3e13, 1.0), (3e13, 1.1)) AS t(x, y)"
+            lake.query(f"COPY (SELECT {tiny} AS v FROM {rows}) TO '{tmp_path}/nothing.parquet'")
 
 
 def test_an_arrow_client_finds_a_row_by_the_value_that_it_was_given(lake):

@@ -133,10 +133,29 @@ def test_an_ingested_instant_has_the_local_time_that_an_insert_gives_it(cluster,
 def test_an_ingested_float_keeps_all_its_digits_as_a_decimal(cluster, table):
     cluster.query(f"CREATE TABLE {table} (id numeric, amount numeric(20, 4), cents numeric(5, 2), parts STRUCT(exact numeric[], rough float8))")
     ingest(cluster, table, id=[1234567890123456.0], amount=[123456789012.3456], cents=[0.1 + 0.2], parts=[{"rough": 0.5, "exact": [1 / 3]}])
-    with pytest.raises(FlightError, match="0.30000000000000004"):
-        ingest(cluster, table, id=[0.1 + 0.2])
+    with pytest.raises(FlightError, match="1.5e-16"):
+        ingest(cluster, table, id=[1.5e-16])
     assert cluster.query(f"SELECT id, amount, cents, parts.exact FROM {table}") == [
         (1234567890123456, Decimal("123456789012.3456"), Decimal("0.3"), [Decimal("0.3333333333333333")])]
+
+
+def test_a_plain_numeric_rounds_the_last_digits_of_an_ingested_float(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (v numeric)")
+    ingest(cluster, table, v=[0.1 + 0.2, 1 / 300])
+    assert cluster.query(f"SELECT v::text FROM {table} ORDER BY 1 DESC") == [("0.3",), ("0.0033333333333333",)]
+
+
+def test_an_array_column_rounds_to_its_digits_of_a_second(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (ats timestamp(0)[]); INSERT INTO {table} VALUES ('{{2024-01-01 10:00:00.6,NULL}}')")
+    assert cluster.value(f"SELECT ats::text FROM {table}") == '{"2024-01-01 10:00:01",NULL}'
+    assert "timestamp(0)[]" in cluster.value(f"SHOW CREATE TABLE {table}")
+
+
+def test_current_time_can_be_stored_as_a_time(cluster, table):
+    with cluster.connect() as connection, connection.transaction():
+        connection.execute(f"CREATE TABLE {table} (a time DEFAULT current_time, b time, c time)")
+        connection.execute(f"INSERT INTO {table} (b) VALUES (current_time); UPDATE {table} SET c = current_time")
+        assert connection.execute(f"SELECT count(*) FROM {table} WHERE localtime = ALL (ARRAY[a, b, c])").fetchone() == (1,)
 
 
 def test_no_map_is_stored_with_a_key_twice(cluster, table, tmp_path):

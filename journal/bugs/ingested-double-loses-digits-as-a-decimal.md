@@ -7,7 +7,6 @@ Lost data. Fixed.
 **Cause.** Ingestion used SQL's cast, which keeps 15 digits of a double.
 
 **Fix.** It converts the shortest text that stands for the float, at any depth. A declared scale rounds that. `INSERT` still casts as PostgreSQL does.
-
-**Cost.** A plain `numeric` now refuses a double with over 16 places, such as 0.30000000000000004, which it used to store as 0.3.
+At first a plain `numeric` then refused 0.30000000000000004: see [what it takes now](plain-numeric-refuses-computed-values.md).
 
 **Test.** `tests/test_stored_values.py::test_an_ingested_float_keeps_all_its_digits_as_a_decimal`

@@ -15,6 +15,9 @@ The digits that it rounded away are in no file.
   And the snapshot expires, so the table would later round again.
 - By the statement's text in the audit trail. It does not say whether the columns that the statement copied had declared scales, and they may be gone.
 
+To refuse a rounding write to every older `numeric(p, s)` column would end the loss. But it would break the declared ones, which are far commoner,
+and for which `SET price = price * 1.1` must round.
+
 Making the table again, with `CREATE OR REPLACE TABLE t AS SELECT v::numeric AS v, ... FROM t`, gives a column that does not round.
 
 **Test.** `tests/known_issues/test_values.py::test_a_numeric_column_that_an_earlier_version_made_from_a_query_does_not_round`

@@ -12,9 +12,17 @@ and `UNION` allowed for that.
 **Fix.** One test, `is_beside_stored`, now decides for comparisons and subtractions. A difference is zero where the fixed forms are equal. `CASE`,
 `coalesce` and their kin note that some rows may be stored ones. A constant with the places of the fixed form is compared with that.
 
-The text, a cast to a float, and a product of a stored quotient still show that it has 16 places. To use the fixed form beside every plain `numeric`
-would hide that, but would bring back the wrong digits of `round(amount / 3 * 1e12, 6)`.
-In turn, a term below 10⁻¹⁶ does not count in a comparison with such a column, as in `v + exp(-50.0) > v`.
+A term below 10⁻¹⁶ then did not count beside such a column, so `v + exp(-50.0) > v` was false. Now the fixed form of a sum moves by one in its
+last place if rounding left nothing of a term, and a column is compared exactly with a formula that reads it.
+
+Two things are open. The text, a cast to a float, and a product of a stored quotient show that it has 16 places, as they would in a `numeric(38, 16)`
+of PostgreSQL. And a plain `numeric` refuses the 20 places that a client was shown for a third. Each way out is worse:
+
+- Without exact forms, or without them beside a plain `numeric`, `round(amount / 3 * 1e12, 6)` is wrong in digits that reports print, and a tiny share cannot be shown.
+- A shown quotient cannot be told from a number that somebody meant. To round it is to [store 1.000000000000000001 as 1](undeclared-numeric-scale-rounds.md).
+- With 20 places, a plain `numeric` could not hold every `bigint`, and a quotient below 10⁻⁴ has still more.
+
+Only a stored type with a scale for each value would do, and Iceberg has none.
 
 **Test.** `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py::test_an_arrow_client_finds_a_row_by_the_value_that_it_was_given`, and for what is left,
-`tests/known_issues/test_values.py::test_a_stored_quotient_is_in_every_way_like_a_new_one` and `test_a_tiny_term_counts_beside_a_plain_numeric_column`
+`tests/known_issues/test_values.py::test_a_stored_quotient_is_in_every_way_like_a_new_one` and `test_a_quotient_that_was_shown_can_be_stored`

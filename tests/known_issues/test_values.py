@@ -20,17 +20,6 @@ def test_the_text_of_a_plain_numeric_keeps_written_zeros(lake, table):
     assert lake.value(f"SELECT price::text FROM {table}") == "1.50"
 
 
-@pytest.mark.xfail(strict=True, reason="a quotient has only 16 places in a table, a recursion, a percentile or a key of grouping sets")
-@pytest.mark.parametrize("query", [
-    "WITH RECURSIVE r(v) AS (SELECT 1.0 UNION ALL SELECT v / 3 FROM r WHERE v = 1) SELECT min(v) FROM r",
-    "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n / 3.0) FROM generate_series(1, 1) AS s(n)",
-    "SELECT n / 3.0 FROM generate_series(1, 1) AS s(n) GROUP BY ROLLUP (1) ORDER BY 1 LIMIT 1",
-    "SELECT v FROM {table}"], ids=["recursion", "percentile", "grouping sets", "table"])
-def test_a_quotient_keeps_postgresqls_digits(lake, table, query):
-    lake.query(f"CREATE TABLE {table} AS SELECT 1 / 3.0 AS v")
-    assert lake.value(query.format(table=table)) == Decimal("0.33333333333333333333")
-
-
 @pytest.mark.xfail(strict=True, reason="a stored quotient has 16 places, and one that is computed or shown may have more")
 @pytest.mark.parametrize("condition", ["v::text = (a / b)::text", "v * b = a / b * b", "v = 0.33333333333333333333"], ids=["text", "product", "shown"])
 def test_a_stored_quotient_is_in_every_way_like_a_new_one(lake, table, condition):
@@ -38,18 +27,12 @@ def test_a_stored_quotient_is_in_every_way_like_a_new_one(lake, table, condition
     assert lake.value(f"SELECT {condition} FROM {table}")
 
 
-@pytest.mark.xfail(strict=True, reason="rounding looks at only 16 places of a quotient")
-def test_the_last_digits_of_a_quotient_decide_how_it_is_rounded(lake):
-    assert lake.value("SELECT round(1 / 7.0 * 3.5)") == 0
-
-
-@pytest.mark.xfail(strict=True, reason="a plain numeric column is compared with only 16 places of a computed value")
-def test_a_tiny_term_counts_beside_a_plain_numeric_column(lake, table):
-    lake.query(f"CREATE TABLE {table} AS SELECT 1::numeric AS v, -50.0 AS x")
-    assert lake.value(f"SELECT v + exp(x) > v FROM {table}")
-
-
 @pytest.mark.xfail(strict=True, reason="a plain numeric refuses a quotient that a client was shown with 20 places")
 def test_a_quotient_that_was_shown_can_be_stored(lake, table):
     lake.query(f"CREATE TABLE {table} (v numeric)")
     lake.query(f"INSERT INTO {table} VALUES (%s)", [lake.value("SELECT 1 / 3.0")])
+
+
+@pytest.mark.xfail(strict=True, reason="an interval holds only 292 years of hours, and counts more as days")
+def test_a_long_sum_of_hours_stays_in_hours(lake):
+    assert lake.value("SELECT sum(interval '1000000 hours')::text FROM generate_series(1, 3)") == "3000000:00:00"

@@ -152,7 +152,11 @@ pub(crate) fn type_property_names(field_id: i32) -> [String; 4] {
 fn second_digits_of(field: &NestedField, metadata: &TableMetadata) -> Option<u8> {
     use PrimitiveType::{Time, Timestamp, Timestamptz};
     let digits = metadata.properties().get(&digits_property_name(field.id))?.parse().ok()?;
-    matches!(field.field_type.as_primitive_type()?, Time | Timestamp | Timestamptz).then_some(digits)
+    let mut element = &*field.field_type;
+    while let Type::List(list) = element {
+        element = &list.element_field.field_type;
+    }
+    matches!(element.as_primitive_type()?, Time | Timestamp | Timestamptz).then_some(digits)
 }
 
 pub(crate) fn extension_of(field: &NestedField, metadata: &TableMetadata) -> Option<Extension> {

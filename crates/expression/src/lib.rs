@@ -23,17 +23,18 @@ mod stop;
 mod value;
 
 pub use cast::{
-    canonical_type, cast, cast_bytes, cast_exactly, check_escapes, check_map_keys, finer_than_microseconds,
-    has_digits, has_nanoseconds, parsing_bytes, refuse_finer_times, refuse_invalid_values, shown, unwrapped,
-    with_floats_as_text, write_date, write_timestamp, zone_abbreviation, zone_label, zone_spelling,
+    canonical_type, cast, cast_bytes, cast_exactly, cast_with_all_digits, check_escapes, check_map_keys,
+    finer_than_microseconds, has_digits, has_nanoseconds, parsing_bytes, refuse_finer_times,
+    refuse_invalid_values, shown, unwrapped, write_date, write_timestamp, zone_abbreviation, zone_label,
+    zone_spelling,
 };
 pub use evaluator::{Evaluator, Projection, fold, only_value};
 pub use functions::seed_draws;
 pub use functions::{
-    AS_CHAR, AS_NAME, AS_NUMERIC, AS_OID, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM,
-    Function, Functions, NEAR_FRACTION, ORDER_BUCKET, RANK_MARGIN, ROUGH_AVERAGE, ROUGH_EXP, ROUGH_POWER,
-    ROUGH_QUOTIENT, Resolved, SERIES_PART, SERIES_PART_VALUES, TO_CHAR_IN_FIXED_ZONE, WITH_PADDING,
-    WITH_SECOND_DIGITS, functions, with_second_digits,
+    AS_CHAR, AS_NAME, AS_NUMERIC, AS_OID, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_CAST,
+    EXACT_FORM, Function, Functions, NEAR_FRACTION, ORDER_BUCKET, RANK_MARGIN, ROUGH_AVERAGE, ROUGH_EXP,
+    ROUGH_POWER, ROUGH_QUOTIENT, Resolved, SERIES_PART, SERIES_PART_VALUES, TO_CHAR_IN_FIXED_ZONE,
+    WITH_PADDING, WITH_SECOND_DIGITS, functions, with_second_digits,
 };
 pub use kernels::decimal::MIN_SIGNIFICANT_DIGITS;
 pub use kernels::membership::pack_long_list;

@@ -19,7 +19,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use super::count::Count;
 use super::words::Words;
 use super::{Function, capacity_bytes, few_groups, for_each_row, moments, wanted_rows};
-use crate::kernels::decimal::{Shape, scaled_quotient, vanished};
+use crate::kernels::decimal::{Shape, is_exact_quotient, is_tiny, scaled_quotient, vanished};
 use crate::kernels::out_of_range;
 use crate::kernels::temporal::{INTERVAL, interval_of_parts, scale_interval};
 
@@ -287,7 +287,13 @@ impl Function for Average {
                 let total = self.sum.total(words.starting_at(1), group);
                 match scaled_quotient(total, exponent, count.into()) {
                     // As for a quotient, which is what an average in two levels is.
-                    Some(0) if !self.is_rough && total != i256::ZERO => Err(vanished(shape)),
+                    Some(average)
+                        if !self.is_rough
+                            && is_tiny(average)
+                            && !is_exact_quotient(total, exponent, count.into(), average) =>
+                    {
+                        Err(vanished(shape))
+                    }
                     Some(average) if shape.holds(average) => Ok(Some(average)),
                     _ => Err(out_of_range(&data_type)),
                 }

@@ -5,13 +5,17 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
 use arrow::compute::kernels::cmp::distinct;
-use arrow::datatypes::{DataType, Field, Float64Type, Int64Type};
-use crossdock_plan::{Extension, matching_members, type_name};
+use arrow::datatypes::{DataType, Decimal128Type, Field, Float64Type, Int64Type};
+use crossdock_plan::{Extension, NUMERIC, PLAIN_SCALE, matching_members, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::moment::{Reading, parse_timestamp};
 use super::{Zone, canonical_type, cast, shown, try_cast};
+use crate::kernels::decimal::has_enough_digits;
 use crate::kernels::temporal::DAY_MICROSECONDS;
+
+/// A number with more digits than this is not a printed double, so all of them are meant.
+const MAX_DOUBLE_DIGITS: usize = 17;
 
 /// As [`cast`], but a value that would not arrive whole is an error. With `may_round`, a fraction may still be
 /// rounded to the digits that `target` has after its point.
@@ -21,9 +25,18 @@ pub fn cast_exactly(array: &ArrayRef, target: &DataType, may_round: bool) -> Res
     Ok(converted)
 }
 
-/// The type `given`, with text for each float whose place in `target` is a decimal. A float's text has all its digits,
-/// while its cast to a decimal keeps only 15, as in PostgreSQL.
-pub fn with_floats_as_text(given: &DataType, target: &DataType) -> DataType {
+/// As [`cast_exactly`], but a float that becomes a decimal has all the digits of its text, where a cast keeps only 15.
+pub fn cast_with_all_digits(array: &ArrayRef, target: &DataType, may_round: bool) -> Result<ArrayRef> {
+    let canonical = canonical_type(array.data_type());
+    let readable = with_floats_as_text(&canonical, target);
+    let converted =
+        if readable == canonical { cast(array, target)? } else { cast(&cast(array, &readable)?, target)? };
+    check(array, &converted, may_round)?;
+    Ok(converted)
+}
+
+/// The type `given`, with text for each float whose place in `target` is a decimal.
+fn with_floats_as_text(given: &DataType, target: &DataType) -> DataType {
     use DataType::{Decimal128, Float32, Float64, List, Map, Struct, Utf8View};
     let part = |field: &Field, target: &Field| {
         field.clone().with_data_type(with_floats_as_text(field.data_type(), target.data_type()))
@@ -43,36 +56,77 @@ pub fn with_floats_as_text(given: &DataType, target: &DataType) -> DataType {
     }
 }
 
+/// As [`cast`], but a plain `numeric` in `target` may lose only the last digits of a double, and only while enough are left.
+pub(crate) fn cast_to_plain_numeric(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
+    let converted = cast(array, target)?;
+    let is_long = |text: &str| {
+        let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
+        mantissa.trim_matches(|letter| !matches!(letter, '1'..='9')).replace('.', "").len()
+            > MAX_DOUBLE_DIGITS
+    };
+    for_each_leaf(array, &converted, &|given, numbers| {
+        if *numbers.data_type() != NUMERIC {
+            return Ok(());
+        }
+        let given =
+            if given.data_type().is_nested() { cast(given, &DataType::Utf8View)? } else { given.clone() };
+        let texts = given.as_string_view_opt();
+        for (row, units) in numbers.as_primitive::<Decimal128Type>().iter().enumerate() {
+            let is_meant =
+                || given.data_type().is_decimal() || texts.is_some_and(|texts| is_long(texts.value(row)));
+            if units.is_some_and(|units| !has_enough_digits(units) || is_meant()) {
+                check(&given.slice(row, 1), &numbers.slice(row, 1), false)?;
+            }
+        }
+        Ok(())
+    })?;
+    Ok(converted)
+}
+
 fn check(given: &ArrayRef, converted: &ArrayRef, may_round: bool) -> Result<()> {
+    for_each_leaf(given, converted, &|given, converted| {
+        let (source, target) = (given.data_type(), converted.data_type());
+        let lost = match source {
+            _ if Extension::of(source).or(Extension::of(target)).is_some() => None,
+            DataType::Utf8View => first_cut_text(given.as_string_view(), converted, may_round)?,
+            _ => first_changed_value(given, converted, may_round)?,
+        };
+        lost.map_or(Ok(()), |row| Err(not_whole(&given.slice(row, 1), target)))
+    })
+}
+
+/// Pairs the plain values at every depth with what they were converted to, unless that cannot have changed them.
+fn for_each_leaf(
+    given: &ArrayRef,
+    converted: &ArrayRef,
+    visit: &dyn Fn(&ArrayRef, &ArrayRef) -> Result<()>,
+) -> Result<()> {
     use DataType::{List, Map, Null, Struct, Utf8View};
     let (source, target) = (given.data_type(), converted.data_type());
-    let lost = match (source, target) {
-        _ if source == target || Extension::of(source).or(Extension::of(target)).is_some() => None,
-        (Null, _) | (_, Utf8View) => None,
+    match (source, target) {
+        _ if source == target => Ok(()),
+        (Null, _) | (_, Utf8View) => Ok(()),
+        _ if Extension::of(source).or(Extension::of(target)).is_some() => visit(given, converted),
         _ if *source != canonical_type(source) => {
-            return check(&cast(given, &canonical_type(source))?, converted, may_round);
+            for_each_leaf(&cast(given, &canonical_type(source))?, converted, visit)
         }
         (Utf8View, List(_)) => {
-            return check(&cast(given, &DataType::new_list(Utf8View, true))?, converted, may_round);
+            for_each_leaf(&cast(given, &DataType::new_list(Utf8View, true))?, converted, visit)
         }
-        (List(_), List(_)) => {
-            return check(&elements(given), &elements(converted), may_round);
-        }
+        (List(_), List(_)) => for_each_leaf(&elements(given), &elements(converted), visit),
         (Map(..), Map(..)) => {
-            check(given.as_map().keys(), converted.as_map().keys(), may_round)?;
-            return check(given.as_map().values(), converted.as_map().values(), may_round);
+            for_each_leaf(given.as_map().keys(), converted.as_map().keys(), visit)?;
+            for_each_leaf(given.as_map().values(), converted.as_map().values(), visit)
         }
         (Struct(_), Struct(_)) => {
             let places = matching_members(source, target).unwrap_or_default();
             // What lies under a null is no value.
             let [given, converted] = [given, converted].map(|structs| structs.as_struct().flatten().1);
             let mut members = places.into_iter().zip(&converted);
-            return members.try_for_each(|(place, member)| check(&given[place], member, may_round));
+            members.try_for_each(|(place, member)| for_each_leaf(&given[place], member, visit))
         }
-        (Utf8View, _) => first_cut_text(given.as_string_view(), converted, may_round)?,
-        _ => first_changed_value(given, converted, may_round)?,
-    };
-    lost.map_or(Ok(()), |row| Err(not_whole(&given.slice(row, 1), target)))
+        _ => visit(given, converted),
+    }
 }
 
 /// Those of these lists alone, which may be a slice of more.
@@ -158,9 +212,14 @@ fn first_changed_value(given: &ArrayRef, converted: &ArrayRef, may_round: bool) 
     };
     match (given.data_type(), converted.data_type()) {
         (_, Decimal128(..)) | (Float64, Float32) if may_round => Ok(None),
-        // As in PostgreSQL, a float stands for as many digits as it is sure of.
-        (Float32, &Decimal128(_, scale)) => first_float(&|value| fits_scale(&format!("{value:.5e}"), scale)),
-        (Float64, &Decimal128(_, scale)) => first_float(&|value| fits_scale(&format!("{value:.14e}"), scale)),
+        (float @ (Float32 | Float64), &Decimal128(_, scale)) => first_float(&|value| {
+            // As in PostgreSQL, a float stands for as many digits as it is sure of.
+            let places = if *float == Float32 { 5 } else { 14 };
+            // Like a cast to plain `numeric`, such a column may round the last of them.
+            let keeps_enough =
+                scale >= PLAIN_SCALE && has_enough_digits((value * 10_f64.powi(scale.into())) as i128);
+            keeps_enough || fits_scale(&format!("{value:.places$e}"), scale)
+        }),
         (Float32 | Float64, integer) if integer.is_integer() => first_float(&|value| value.fract() == 0.0),
         // A decimal without a fraction may be an id, as an integer may.
         (Float32 | Decimal128(_, 1..), Float32 | Float64) | (Date32 | Timestamp(..), Timestamp(..)) => {

@@ -271,6 +271,10 @@ fn usual_timestamp(text: &str, reading: Reading, is_bc: bool) -> Result<i64, Fai
     let mut scanner = Scanner(text);
     let mut time = None;
     let midnight = NaiveDateTime::from(scanner.date(&mut time, is_bc)?);
+    // The end of `2024-01-01-05` is more likely an hour than a zone.
+    if scanner.0.starts_with('-') && time.is_none() && !scanner.0.contains(':') {
+        return Err(Malformed);
+    }
     scanner.take(|byte| b" ,".contains(&byte));
     if time.is_none()
         && scanner.0.trim_start_matches(['T', 't']).starts_with(|first: char| first.is_ascii_digit())
@@ -402,8 +406,8 @@ pub(super) fn parse_interval(text: &str) -> Result<IntervalMonthDayNano, Failure
             }
             span.add(amount * 12 + sign * i128::from(months) * ONE, "months")?;
         } else if is_iso {
-            let unit =
-                ["Y", "M", "W", "D", "H", "S"].into_iter().find(|unit| scanner.eat(unit)).ok_or(Malformed)?;
+            let units: &[_] = if in_iso_date { &["Y", "M", "W", "D"] } else { &["H", "M", "S"] };
+            let unit = *units.iter().find(|unit| scanner.eat(unit)).ok_or(Malformed)?;
             span.add(amount, if unit == "M" && in_iso_date { "months" } else { unit })?;
         } else {
             scanner.skip_spaces();

@@ -156,7 +156,8 @@ fn parse_bytes(text: &str) -> Option<Vec<u8>> {
 }
 
 pub(crate) fn parse_hex(digits: &str) -> Option<Vec<u8>> {
-    hex::decode(digits.split_ascii_whitespace().collect::<String>()).ok()
+    let runs = digits.split_ascii_whitespace().map(|pairs| hex::decode(pairs).ok());
+    runs.collect::<Option<Vec<_>>>().map(|runs| runs.concat())
 }
 
 /// A backslash comes before another, or before three octal digits.
@@ -166,7 +167,7 @@ pub(crate) fn parse_escaped_bytes(mut text: &str) -> Option<Vec<u8>> {
         let (byte, length) = if rest.starts_with('\\') {
             (b'\\', 1)
         } else {
-            (u8::from_str_radix(rest.get(..3)?, 8).ok()?, 3)
+            (u8::from_str_radix(rest.get(..3).filter(|digits| !digits.starts_with('+'))?, 8).ok()?, 3)
         };
         bytes.extend(plain.bytes().chain([byte]));
         text = &rest[length..];

@@ -282,15 +282,17 @@ pub(super) fn rounded_moment(microseconds: i64, digits: i64, data_type: &DataTyp
     rounded(microseconds.saturating_sub(origin), digits).saturating_add(origin)
 }
 
-/// Rounds times or timestamps to so many digits after the point.
+/// Rounds times or timestamps, or arrays of them, to so many digits after the point.
 pub fn with_second_digits(moments: &ArrayRef, digits: u8) -> Result<ArrayRef> {
-    let data_type = moments.data_type();
-    let microseconds = arrow::compute::cast(moments, &DataType::Int64)?;
-    let round = |value| rounded_moment(value, digits.into(), data_type);
-    Ok(arrow::compute::cast(
-        &microseconds.as_primitive::<Int64Type>().unary::<_, Int64Type>(round),
-        data_type,
-    )?)
+    super::conversions::map_elements(moments, &|moments| {
+        let data_type = moments.data_type();
+        let microseconds = arrow::compute::cast(moments, &DataType::Int64)?;
+        let round = |value| rounded_moment(value, digits.into(), data_type);
+        Ok(arrow::compute::cast(
+            &microseconds.as_primitive::<Int64Type>().unary::<_, Int64Type>(round),
+            data_type,
+        )?)
+    })
 }
 
 fn round_interval(arguments: &Arguments) -> Result<ArrayRef> {

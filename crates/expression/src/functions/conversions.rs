@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray};
-use arrow::datatypes::{DataType, Decimal128Type, Int64Type};
+use arrow::datatypes::Int64Type;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::Arguments;
 use super::calendar::with_second_digits;
+use super::numeric::whole;
 use super::signature::Parameter::{Any, Integer};
 use super::signature::{Function, Returns, builtin, overload};
 use super::strings::skip_characters;
-use crate::cast::{cast, cast_exactly, with_padding};
-use crate::kernels::decimal::has_enough_digits;
+use crate::cast::{cast_exactly, cast_to_plain_numeric, with_padding};
 
 /// `(value, length)`: a cast to `varchar(length)`, or to an array of that.
 pub const AS_VARCHAR: &str = "cast.varchar";
@@ -26,11 +26,11 @@ pub const AS_OID: &str = "cast.oid";
 pub const WITH_PADDING: &str = "cast.with_padding";
 /// `(value, digits)`: rounds the seconds of the times in an array.
 pub const WITH_SECOND_DIGITS: &str = "cast.second_digits";
-/// `(value)`: text, JSON or a float as a plain `numeric`, which has only so many digits after the point.
+/// `(value)`: a cast to a plain `numeric`, which has only so many digits after the point, or to a type with one in it.
 pub const AS_NUMERIC: &str = "cast.numeric";
+/// `(value)`: a cast that fails rather than round.
+pub const EXACT_CAST: &str = "cast.exact";
 
-/// A number with more digits than this is not a printed double, so all of them are meant.
-const MAX_DOUBLE_DIGITS: usize = 17;
 const MAX_NAME_BYTES: usize = 63;
 
 pub(super) fn all() -> Vec<Function> {
@@ -52,13 +52,15 @@ pub(super) fn all() -> Vec<Function> {
                 modify(times, |times, digits| with_second_digits(times, digits as u8))
             })],
         ),
+        builtin(WITH_PADDING, [overload(&[Any], SAME, |texts| with_padding(&whole(texts)?))]),
         builtin(
-            WITH_PADDING,
-            [overload(&[Any], SAME, |arguments| {
-                with_padding(&arguments.values[0].clone().into_array(arguments.rows)?)
-            })],
+            AS_NUMERIC,
+            [overload(&[Any], SAME, |values| cast_to_plain_numeric(&whole(values)?, &values.result))],
         ),
-        builtin(AS_NUMERIC, [overload(&[Any], SAME, plain_numeric)]),
+        builtin(
+            EXACT_CAST,
+            [overload(&[Any], SAME, |values| cast_exactly(&whole(values)?, &values.result, false))],
+        ),
     ]
 }
 
@@ -69,12 +71,17 @@ fn modify(arguments: &Arguments, apply: fn(&ArrayRef, usize) -> Result<ArrayRef>
 }
 
 fn for_elements(arguments: &Arguments, apply: &dyn Fn(&ArrayRef) -> Result<ArrayRef>) -> Result<ArrayRef> {
-    fn elements(values: &ArrayRef, apply: &dyn Fn(&ArrayRef) -> Result<ArrayRef>) -> Result<ArrayRef> {
-        let Some(lists) = values.as_list_opt::<i32>() else { return apply(values) };
-        let (field, offsets, values, nulls) = lists.clone().into_parts();
-        Ok(Arc::new(ListArray::try_new(field, offsets, elements(&values, apply)?, nulls)?))
-    }
-    elements(&arguments.values[0].clone().into_array(arguments.rows)?, apply)
+    map_elements(&whole(arguments)?, apply)
+}
+
+/// Changes plain values, or the elements of arrays of any number of dimensions.
+pub(super) fn map_elements(
+    values: &ArrayRef,
+    apply: &dyn Fn(&ArrayRef) -> Result<ArrayRef>,
+) -> Result<ArrayRef> {
+    let Some(lists) = values.as_list_opt::<i32>() else { return apply(values) };
+    let (field, offsets, values, nulls) = lists.clone().into_parts();
+    Ok(Arc::new(ListArray::try_new(field, offsets, map_elements(&values, apply)?, nulls)?))
 }
 
 fn names(texts: &ArrayRef) -> Result<ArrayRef> {
@@ -97,27 +104,4 @@ fn cut(texts: &ArrayRef, characters: usize, padding: &[char]) -> Result<ArrayRef
     let kept = texts
         .map(|text| text.map(|text| text[..skip_characters(text, characters)].trim_end_matches(padding)));
     Ok(Arc::new(kept.collect::<StringViewArray>()))
-}
-
-/// Only the last digits of a double may be rounded away, and only while enough are left.
-fn plain_numeric(arguments: &Arguments) -> Result<ArrayRef> {
-    let mut given = arguments.values[0].clone().into_array(arguments.rows)?;
-    let numbers = cast(&given, &arguments.result)?;
-    if given.data_type().is_nested() {
-        given = cast(&given, &DataType::Utf8View)?;
-    }
-    let is_long = |text: &str| {
-        let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
-        mantissa.trim_matches(|letter| !matches!(letter, '1'..='9')).replace('.', "").len()
-            > MAX_DOUBLE_DIGITS
-    };
-    for (row, units) in numbers.as_primitive::<Decimal128Type>().iter().enumerate() {
-        let Some(units) = units else { continue };
-        if !has_enough_digits(units)
-            || given.as_string_view_opt().is_some_and(|texts| is_long(texts.value(row)))
-        {
-            cast_exactly(&given.slice(row, 1), &arguments.result, false)?;
-        }
-    }
-    Ok(numbers)
 }

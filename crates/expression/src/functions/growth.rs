@@ -98,7 +98,9 @@ pub(super) fn result_bytes(
             _,
         ) => all_arguments(),
         ("extension", _) if !matches!(Extension::of(result), Some(Extension::Char(_))) => 0,
-        ("extension" | "exact.cast", [value]) => cast_bytes(&value.array, result) as i128,
+        ("extension" | super::EXACT_CAST | super::AS_NUMERIC, [value]) => {
+            cast_bytes(&value.array, result) as i128
+        }
         ("get_field", _) => 0,
         _ if let Some(bytes) = array_bytes(function, arguments, rows)? => bytes,
         _ if rows > 1 => {

@@ -13,8 +13,8 @@ use super::arguments::Arguments;
 use super::powers::exact;
 use super::signature::Parameter::{Any, Integer};
 use super::signature::{Function, Returns, builtin, overload};
-use crate::cast::{cast, wrapped};
-use crate::kernels::decimal::{Shape, vanished};
+use crate::cast::{cast, cast_exactly, unwrapped, wrapped};
+use crate::kernels::decimal::{Shape, is_tiny, vanished};
 use crate::kernels::out_of_range;
 use crate::number::{Number, Rounding};
 
@@ -35,6 +35,7 @@ pub(super) fn all() -> Vec<Function> {
         unary("numeric.fixed", fixed),
         unary("numeric.beside", beside),
         builtin("numeric.zero_if", [overload(&[Any, Any, Any], GIVEN, zero_if)]),
+        builtin("numeric.keep_terms", [overload(&[Any, Any, Any], GIVEN, keep_terms)]),
         binary("numeric.add", |values| apply(values, |left, right| Ok(left.plus(right)))),
         binary("numeric.subtract", |values| apply(values, |left, right| Ok(left.minus(right)))),
         binary("numeric.multiply", |values| apply(values, |left, right| Ok(left.times(right)))),
@@ -61,7 +62,7 @@ pub(super) fn all() -> Vec<Function> {
 }
 
 /// The first argument, with a value for each row.
-fn whole(arguments: &Arguments) -> Result<ArrayRef> {
+pub(super) fn whole(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.values[0].clone().into_array(arguments.rows)
 }
 
@@ -109,16 +110,36 @@ fn zero_if(arguments: &Arguments) -> Result<ArrayRef> {
     })
 }
 
-/// Rounds to the scale of the result's type, but never to zero.
+/// Rounds to the scale of the result's type, but never to few digits.
 fn fixed(arguments: &Arguments) -> Result<ArrayRef> {
     let exact = whole(arguments)?;
     let decimals = cast(&exact, &arguments.result)?;
     for (row, units) in decimals.as_primitive::<Decimal128Type>().iter().enumerate() {
-        if units == Some(0) && !Number::all_of(&exact.slice(row, 1))?.iter().flatten().all(Number::is_zero) {
+        if units.is_some_and(is_tiny)
+            && cast_exactly(&unwrapped(&exact.slice(row, 1))?, &arguments.result, false).is_err()
+        {
             return Err(vanished(Shape::of(&arguments.result)?));
         }
     }
     Ok(decimals)
+}
+
+/// The first argument, which is the rounded sum of the other two. If rounding left nothing of one term, the sum
+/// moves by one in its last place, so that it still differs from the other term.
+fn keep_terms(arguments: &Arguments) -> Result<ArrayRef> {
+    let scale = Shape::of(&arguments.result)?.scale.into();
+    let numbers = numbers_of(arguments)?;
+    let kept = |row| {
+        let [sum, left, right] =
+            [0, 1, 2].map(|index| numbers[index][arguments.values[index].index(row)].as_ref());
+        let (sum, left, right) = (sum?, left?, right?);
+        let is_sum =
+            |term: &Number| !sum.is_zero() && term.rounded(scale, Rounding::Nearest).units == sum.units;
+        let lost = [(left, right), (right, left)].into_iter().find(|(term, _)| is_sum(term));
+        i128::try_from(&sum.units + lost.map_or(0, |(_, other)| other.sign())).ok()
+    };
+    let sums: Decimal128Array = (0..arguments.rows).map(kept).collect();
+    Ok(Arc::new(sums.with_data_type(arguments.result.clone())))
 }
 
 /// A decimal that compares as the number does with any that has fewer places: if digits are cut off, its last is not zero.

@@ -13,7 +13,7 @@ use datafusion_common::ScalarValue;
 use super::arguments::Arguments;
 use super::signature::Parameter::{Any, List, Map, Rest, Text};
 use super::signature::{Function, Returns, builtin, overload};
-use crate::cast::{cast, cast_exactly, check_map_keys, wrapped};
+use crate::cast::{cast, check_map_keys, wrapped};
 use crate::take;
 
 pub(super) fn all() -> Vec<Function> {
@@ -23,7 +23,6 @@ pub(super) fn all() -> Vec<Function> {
         // The binder gives this call its type. It takes stored text or bytes for a value of that type, unchecked.
         builtin("extension", [overload(&[Any], Returns::SameAs(0), extension)]),
         // The binder gives this call its type too. It is a cast that fails where another would round.
-        builtin("exact.cast", [overload(&[Any], Returns::SameAs(0), exact_cast)]),
         builtin("map", [overload(&[List, List], Returns::Computed(map_type), make_map)]),
         builtin(
             "map_keys",
@@ -70,10 +69,6 @@ fn field(arguments: &Arguments) -> Result<ArrayRef> {
         }
         _ => Ok(member.clone()),
     }
-}
-
-fn exact_cast(arguments: &Arguments) -> Result<ArrayRef> {
-    cast_exactly(&arguments.values[0].clone().into_array(arguments.rows)?, &arguments.result, false)
 }
 
 fn extension(arguments: &Arguments) -> Result<ArrayRef> {

@@ -104,8 +104,11 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result_type: &DataType) 
             let result = in_general(operator, left, right, shapes).filter(|&result| shapes[2].holds(result));
             match result {
                 None => Err(out_of_range(result_type)),
-                Some(0) if left != 0 && right != 0 && matches!(operator, Multiply | Divide) => {
-                    Err(vanished(shapes[2]))
+                Some(0) if left != 0 && right != 0 && operator == Multiply => Err(vanished(shapes[2])),
+                Some(result) if operator == Divide && is_tiny(result) => {
+                    let shift = shapes[2].scale + shapes[1].scale - shapes[0].scale;
+                    let is_exact = is_exact_quotient(i256::from_i128(left), shift, right, result);
+                    if is_exact { Ok(result) } else { Err(vanished(shapes[2])) }
                 }
                 Some(result) => Ok(result),
             }
@@ -129,10 +132,28 @@ pub fn has_enough_digits(units: i128) -> bool {
     units.unsigned_abs() >= POWERS_OF_TEN[MIN_SIGNIFICANT_DIGITS as usize - 1] as u128
 }
 
+/// A quotient, an average or a power that is rounded to fit its type must keep this many digits. With 16 places,
+/// that leaves room for a cent's share of ten billion.
+const MIN_QUOTIENT_DIGITS: usize = 5;
+
+/// Whether a result has so few digits that it must not be a rounded one.
+pub fn is_tiny(units: i128) -> bool {
+    units.unsigned_abs() < POWERS_OF_TEN[MIN_QUOTIENT_DIGITS - 1] as u128
+}
+
+/// Whether [`scaled_quotient`] gave `quotient` without rounding.
+pub fn is_exact_quotient(numerator: i256, exponent: i32, denominator: i128, quotient: i128) -> bool {
+    let scaled = |value: i256, exponent: i32| {
+        value.checked_mul(i256::from_i128(10).checked_pow(exponent.max(0) as u32)?)
+    };
+    let product = i256::from_i128(quotient).wrapping_mul(i256::from_i128(denominator));
+    scaled(product, -exponent) == scaled(numerator, exponent)
+}
+
 /// PostgreSQL would keep the significant digits of such a result, so ours would be another answer.
 pub fn vanished(result: Shape) -> Error {
     let hint = format!(
-        "This value has {} digits after the point. Cast an operand to double precision, or to a numeric with more.",
+        "This value can have only {0} digits after the point here. Use round(value, {0}), or cast it to double precision.",
         result.scale
     );
     ErrorKind::OutOfRange.with("numeric value is too small to hold").with_hint(hint)

@@ -91,6 +91,14 @@ fn results_are_rounded_once_or_are_errors() {
             Ok(0) if matches!(operator, Multiply | Divide) && !values.contains(&0) => {
                 Err(ErrorKind::OutOfRange)
             }
+            // A quotient that is rounded must keep five digits.
+            Ok(-9_999..=9_999)
+                if operator == Divide
+                    && values[0] * ten(shapes[1].1) * ten(shapes[2].1) % (values[1] * ten(shapes[0].1))
+                        != BigInt::ZERO =>
+            {
+                Err(ErrorKind::OutOfRange)
+            }
             other => other,
         };
         assert_eq!(actual, expected, "{operator:?} of {values:?} as {shapes:?}");

@@ -12,8 +12,8 @@ use crossdock_catalog::{Append, NewColumn, Object, Privilege, Table, TableDefini
 use crossdock_coordinator::{Allowance, Charge, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::{
-    Evaluator, canonical_type, cast, cast_bytes, cast_exactly, refuse_finer_times, refuse_invalid_values,
-    with_floats_as_text,
+    Evaluator, canonical_type, cast, cast_bytes, cast_exactly, cast_with_all_digits, refuse_finer_times,
+    refuse_invalid_values,
 };
 use crossdock_operators::detach_column;
 use crossdock_plan::{
@@ -148,11 +148,10 @@ impl LoadColumn {
         }
         let mut sent = sent.clone();
         let canonical = canonical_type(sent.data_type());
-        let readable = with_floats_as_text(&canonical, &self.data_type);
-        if readable != canonical || has_instants(&canonical) {
-            sent = cast(&sent, &in_zone(&readable, self.zone.as_deref()))?;
+        if has_instants(&canonical) {
+            sent = cast(&sent, &in_zone(&canonical, self.zone.as_deref()))?;
         }
-        cast(&cast_exactly(&sent, &self.data_type, self.may_round)?, &in_zone(&self.data_type, None))
+        cast(&cast_with_all_digits(&sent, &self.data_type, self.may_round)?, &in_zone(&self.data_type, None))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use crossdock_expression::{AS_CHAR, AS_NAME, AS_NUMERIC, AS_OID, AS_VARCHAR, WITH_SECOND_DIGITS};
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension, PLAIN_SCALE};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension, PLAIN_SCALE, has_plain_numeric};
 use crossdock_protocol::Result;
 use sqlparser::ast::{self, ArrayElemTypeDef, DateTimeField, ExactNumberInfo};
 
@@ -23,17 +23,15 @@ impl Binder<'_> {
         if arrays::dimensions(&data_type) > 0
             && arrays::dimensions(&value.data_type) + usize::from(typing::untyped_text(&value).is_some()) > 0
         {
-            let element = std::iter::successors(Some(&data_type), |list| {
-                if let DataType::List(element) = list { Some(element.data_type()) } else { None }
-            })
-            .last();
-            let element = element.cloned().unwrap_or(DataType::Null);
+            let element = arrays::innermost(&data_type).clone();
             data_type = arrays::nested(element, arrays::dimensions(&value.data_type).max(1));
         }
-        if data_type == typing::list_of(names::NUMERIC) {
+        let is_plain = names::has_plain_numeric(name);
+        if is_plain && arrays::innermost(&data_type).is_decimal() && data_type.is_nested() {
             literals::read_as_numbers(&mut value)?;
-            if let Some((precision, scale)) = typing::digits(&arrays::element_type(&value)) {
-                data_type = typing::list_of(DataType::Decimal128(precision, scale));
+            if let Some((precision, scale)) = typing::digits(arrays::innermost(&value.data_type)) {
+                data_type =
+                    arrays::nested(DataType::Decimal128(precision, scale), arrays::dimensions(&data_type));
             }
         }
         match name {
@@ -62,7 +60,15 @@ impl Binder<'_> {
                 if names::string_type(name) == Some(Extension::Char(None)) {
                     value = strings::with_padding(value);
                 }
-                let value = with_modifier(typing::convert(value, &data_type).map(typing::settled)?, name)?;
+                let mut converted = typing::settled(typing::convert(value.clone(), &data_type)?);
+                if is_plain
+                    && has_plain_numeric(&data_type)
+                    && value.data_type != data_type
+                    && !value.is_null_literal()
+                {
+                    converted = scalar::call(AS_NUMERIC, vec![typing::zone::local(value)], data_type);
+                }
+                let value = with_modifier(converted, name)?;
                 Ok(self.with_string_type(value, names::string_type(name)))
             }
         }
@@ -75,6 +81,14 @@ impl Binder<'_> {
         let operand = typing::zone::local(typing::settled(operand));
         let data_type = typing::convert(operand.clone(), &names::data_type(name)?)?.data_type;
         let kind = ExpressionKind::Cast { null_on_failure: true };
+        if data_type.is_decimal() && names::has_plain_numeric(name) {
+            // Every digit is kept, as by the usual cast.
+            let operand = self.repeatable(vec![operand]).remove(0);
+            let number = self.cast(operand.clone(), name)?;
+            let is_number = scalar::is_not_null(Expression { kind, operands: vec![operand], data_type });
+            let null = scalar::null(&number.data_type);
+            return Ok(scalar::when(is_number, number, null));
+        }
         let read_as = if is_literal { typing::zone::literal_type(&data_type) } else { data_type.clone() };
         let value =
             scalar::cast(Expression { kind, operands: vec![operand], data_type: read_as }, &data_type);

@@ -177,6 +177,7 @@ impl Binder<'_> {
     }
 
     fn select_item<'a>(&mut self, item: &'a SelectItem, items: &mut Vec<Item<'a>>) -> Result<()> {
+        self.is_zoned_time = false;
         match item {
             SelectItem::UnnamedExpr(syntax) if let Some(unit) = unit_or_alias(syntax) => {
                 let hint = "PostgreSQL would take the unit for the column's name. Put it inside the quotes.";
@@ -201,6 +202,9 @@ impl Binder<'_> {
                 items.extend(self.wildcard(Some(name_parts(table)), options)?);
             }
             _ => return Err(unsupported(item)),
+        }
+        if self.is_zoned_time && self.context.result_types.is_none() {
+            return Err(super::current_time::zone_would_be_seen());
         }
         if items.len() > limits::MAX_SELECTED_COLUMNS {
             return Err(ErrorKind::TooComplex

@@ -16,12 +16,12 @@ use arrow::datatypes::DataType;
 use crossdock_expression::ROUGH_AVERAGE;
 use crossdock_expression::aggregate::{NEVER_CARRIES_DIGITS, NUMERIC_SUM};
 use crossdock_plan::{
-    AggregateCall, Expression, Extension, FrameBound, FrameUnits, SortKey, WindowCall, WindowFunction,
-    has_plain_numeric,
+    AggregateCall, Expression, Extension, FrameBound, FrameUnits, PLAIN_SCALE, SortKey, WindowCall,
+    WindowFunction, has_plain_numeric,
 };
-use itertools::Itertools;
-use values::{Difference, Exact, Known, exact_type, exact_value, mend, numeric, sort_key};
-pub(super) use values::{ZERO_IF, alone, fold};
+use itertools::{Itertools, izip};
+use values::{Difference, Exact, Known, exact_type, exact_value, mend, numeric, rounded_once, sort_key};
+pub(super) use values::{FIXED, ZERO_IF, alone, fold};
 
 use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
 use crate::typing::{calls, digits};
@@ -72,7 +72,17 @@ impl Forms<'_> {
         node.inputs.iter_mut().for_each(|input| self.visit(input, known));
         let earlier_columns = self.columns.count();
         let mut replaced_keys = Vec::new();
+        let mut fixed_forms = Vec::new();
         let defined = match &mut node.operator {
+            Operator::Read { source: Source::PreviousRound, columns } => {
+                let columns = columns.iter_mut().map(|(column, _)| column);
+                columns.filter_map(|column| self.carry_exactly(column, &mut fixed_forms)).collect()
+            }
+            Operator::Recursion { columns, .. } => {
+                self.recursion(columns, &mut node.inputs, &mut fixed_forms, known)
+            }
+            Operator::Expand(columns) => self.expand(columns, known),
+            Operator::Unnest(lists) => self.unnest(lists, known),
             Operator::Read { source, columns } => self.read(source, columns),
             Operator::Map(columns) => self.map(columns, known),
             Operator::Aggregate { keys, calls } => self.aggregate(keys, calls, &mut replaced_keys, known),
@@ -85,8 +95,12 @@ impl Forms<'_> {
                 self.sort_exactly(keys, known);
                 Vec::new()
             }
-            operator => self.other(operator, known),
+            operator => {
+                operator.expressions_mut().into_iter().for_each(|value| drop(mend(value, known)));
+                Vec::new()
+            }
         };
+        *node = node.take().map(fixed_forms);
         self.make_results(replaced_keys, node);
         // A rounded value gets columns, so that it is computed once and every sort by it has the same key.
         let mut added = Vec::new();
@@ -299,15 +313,28 @@ impl Forms<'_> {
                 }
                 Some(Exact {
                     value,
-                    difference: Difference { is_padded: false, ..difference.and(Difference::QUOTIENT) },
+                    difference: Difference {
+                        is_padded: false,
+                        ..difference.summed().and(Difference::QUOTIENT)
+                    },
                 })
             }
             "sum" | "min" | "max" | "array_agg" | "any_value" | "first_value" | "last_value"
                 if difference.is_rounded() && !is_volatile =>
             {
-                let function = if call.function == "sum" { NUMERIC_SUM } else { &call.function };
+                let (function, difference) = match call.function.as_str() {
+                    "sum" => (NUMERIC_SUM, difference.summed()),
+                    other => (other, difference),
+                };
                 let exact =
                     like(function, exact_values(&call.arguments, &forms), exact_type(&call.data_type));
+                Some(Exact { value: add(self, exact), difference })
+            }
+            "mode" if difference.is_mixed => difference.without_digits(&self.columns.value(column)),
+            "percentile_disc" | "mode" if difference.is_rounded() && !is_volatile => {
+                let mut exact = like(&call.function, call.arguments.clone(), exact_type(&call.data_type));
+                exact.arguments[0] = exact_value(&call.arguments[0], forms[0].as_ref());
+                self.sort_exactly(&mut exact.order, known);
                 Some(Exact { value: add(self, exact), difference })
             }
             "avg" => None,
@@ -327,9 +354,11 @@ impl Forms<'_> {
             let fixed = self.columns.value(column);
             let forms = sources.iter().map(|source| known.get(source).cloned()).collect_vec();
             let mut difference = Difference::of(&forms);
-            difference.is_mixed |= forms.iter().any(|form| {
-                form.as_ref().is_none_or(|form| form.difference.is_padded && !form.difference.is_rounded())
-            });
+            difference.is_mixed |=
+                izip!(&forms, &sources, &*inputs).any(|(form, source, input)| match form {
+                    Some(form) => form.difference.is_padded && !form.difference.is_rounded(),
+                    None => !defines_as_null(input, *source),
+                });
             if !difference.is_rounded() {
                 defined.extend(difference.without_digits(&fixed).map(|form| (column, form)));
                 continue;
@@ -345,33 +374,91 @@ impl Forms<'_> {
         defined
     }
 
-    /// The other operators that add columns cannot drop those that nothing reads, so they get no second ones.
-    fn other(&mut self, operator: &mut Operator, known: &Known) -> Vec<(Column, Exact)> {
-        let of_all = |values: &mut [Expression]| {
-            Difference::of(&values.iter_mut().map(|value| mend(value, known)).collect_vec())
-        };
-        let differences = match operator {
-            Operator::Expand(columns) => {
-                columns.iter_mut().map(|(column, values)| (*column, of_all(values))).collect()
+    /// Roundings would add up from round to round, so a recursion carries only the exact forms of its wide decimals.
+    fn recursion(
+        &mut self,
+        columns: &mut [(Column, Vec<Column>)],
+        inputs: &mut [Node],
+        fixed_forms: &mut Vec<(Column, Expression)>,
+        known: &Known,
+    ) -> Vec<(Column, Exact)> {
+        let mut defined = Vec::new();
+        let mut added = vec![Vec::new(); inputs.len()];
+        for (column, sources) in columns {
+            defined.extend(self.carry_exactly(column, fixed_forms));
+            for (source, added) in sources.iter_mut().zip(&mut added) {
+                if is_wide(self.columns.type_of(*source)) {
+                    *source =
+                        self.define(exact_value(&self.columns.value(*source), known.get(source)), added);
+                }
             }
-            Operator::Unnest(columns) => columns
-                .iter_mut()
-                .map(|(column, list)| (*column, of_all(std::slice::from_mut(list))))
-                .collect(),
-            Operator::Recursion { columns, .. } => {
-                let plain =
-                    columns.iter().filter(|(column, _)| has_plain_numeric(self.columns.type_of(*column)));
-                plain.map(|(column, _)| (*column, Difference::PADDED)).collect()
-            }
-            _ => {
-                operator.expressions_mut().into_iter().for_each(|value| drop(mend(value, known)));
-                Vec::new()
-            }
-        };
-        let form = |(column, difference): (Column, Difference)| {
-            Some((column, difference.without_digits(&self.columns.value(column))?))
-        };
-        differences.into_iter().filter_map(form).collect()
+        }
+        inputs.iter_mut().zip(added).for_each(|(input, added)| *input = input.take().map(added));
+        defined
+    }
+
+    /// Replaces a wide decimal `column` of a recursion by its exact form, from which it is then made.
+    fn carry_exactly(
+        &mut self,
+        column: &mut Column,
+        fixed_forms: &mut Vec<(Column, Expression)>,
+    ) -> Option<(Column, Exact)> {
+        let (fixed, data_type) = (*column, self.columns.type_of(*column).clone());
+        if !is_wide(&data_type) {
+            let form = Difference::PADDED.without_digits(&self.columns.value(fixed));
+            return form.filter(|_| has_plain_numeric(&data_type)).map(|form| (fixed, form));
+        }
+        *column = self.columns.add(exact_type(&data_type));
+        let value = self.columns.value(*column);
+        fixed_forms.push((fixed, rounded_once(&value, Difference::ANY, &data_type)));
+        Some((fixed, Exact { value, difference: Difference::ANY }))
+    }
+
+    fn expand(
+        &mut self,
+        columns: &mut Vec<(Column, Vec<Expression>)>,
+        known: &Known,
+    ) -> Vec<(Column, Exact)> {
+        let mut defined = Vec::new();
+        for index in 0..columns.len() {
+            let (column, values) = &mut columns[index];
+            let column = *column;
+            let (form, exact) = self.second_column(column, values, known);
+            columns.extend(exact);
+            defined.extend(form.map(|form| (column, form)));
+        }
+        defined
+    }
+
+    fn unnest(&mut self, lists: &mut Vec<(Column, Expression)>, known: &Known) -> Vec<(Column, Exact)> {
+        let mut defined = Vec::new();
+        for index in 0..lists.len() {
+            let (column, list) = &mut lists[index];
+            let column = *column;
+            let (form, exact) = self.second_column(column, std::slice::from_mut(list), known);
+            lists.extend(exact.map(|(column, mut list)| (column, list.remove(0))));
+            defined.extend(form.map(|form| (column, form)));
+        }
+        defined
+    }
+
+    /// The exact form of a `column` that is taken from `values`, and the column and the values that it needs, if any.
+    fn second_column(
+        &mut self,
+        column: Column,
+        values: &mut [Expression],
+        known: &Known,
+    ) -> (Option<Exact>, Option<(Column, Vec<Expression>)>) {
+        let forms = values.iter_mut().map(|value| mend(value, known)).collect_vec();
+        let (fixed, difference) = (self.columns.value(column), Difference::of(&forms));
+        if !difference.is_rounded() || values.iter().any(Expression::is_volatile) {
+            return (difference.without_digits(&fixed), None);
+        }
+        let exact = self.columns.add(exact_type(&fixed.data_type));
+        (
+            Some(Exact { value: self.columns.value(exact), difference }),
+            Some((exact, exact_values(values, &forms))),
+        )
     }
 
     fn sort_exactly(&self, keys: &mut [SortKey], known: &Known) {
@@ -388,6 +475,15 @@ impl Forms<'_> {
     fn exact_key(&self, key: Column, known: &Known) -> Option<Column> {
         self.sort_key_of(key, known).filter(|_| known[&key].difference.is_compared_exactly())
     }
+}
+
+/// Whether it is a decimal with the many places of a quotient.
+pub(super) fn is_wide(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Decimal128(_, PLAIN_SCALE..))
+}
+
+fn defines_as_null(node: &Node, column: Column) -> bool {
+    matches!(&node.operator, Operator::Map(columns) if columns.iter().any(|(defined, value)| *defined == column && value.is_null_literal()))
 }
 
 fn least(value: Expression) -> AggregateCall {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use arrow::datatypes::{DataType, Field};
-use crossdock_expression::{AS_NUMERIC, ROUGH_QUOTIENT};
+use crossdock_expression::{AS_NUMERIC, EXACT_CAST, ROUGH_QUOTIENT};
 use crossdock_plan::BinaryOperator::{Add, Divide, Multiply, Remainder, Subtract};
 use crossdock_plan::{
     BinaryOperator, Expression, ExpressionKind, Extension, PLAIN_SCALE, UnaryOperator, has_part,
@@ -11,9 +11,10 @@ use crossdock_plan::{
 };
 use itertools::Itertools;
 
+use super::is_wide;
 use crate::tree::{Column, Scalar, scalar};
 use crate::typing::literals::magnitude;
-use crate::typing::{TEXT, digits, extensions, is_constant, list_of};
+use crate::typing::{TEXT, decimal, digits, extensions, is_constant, list_of, untyped_text};
 
 /// A constant factor up to this, as for a percentage, leaves an error far below the places that reports keep.
 const MAX_HARMLESS_FACTOR: f64 = 1000.0;
@@ -22,6 +23,8 @@ const TINY: f64 = 1e-9;
 /// The length of a number's shortest text, with its exponent, beyond which it is no everyday threshold.
 const MANY_DIGITS: usize = 12;
 
+/// Rounds an exact form to a fixed one, and fails if that leaves few digits.
+pub const FIXED: &str = "numeric.fixed";
 /// See [`zero_if_equal`].
 pub const ZERO_IF: &str = "numeric.zero_if";
 
@@ -46,6 +49,9 @@ const WRITING: [&str; 8] = [
 pub enum Loss {
     #[default]
     None,
+    /// It is the true value, rounded once. So to round it further, or to compare it with a short number, is safe.
+    OneRounding,
+    /// Roundings may have added up, or been multiplied, which decides on which side of a half `1 / 7.0 * 3.5` lies.
     LastPlaces,
     /// A rounded value was multiplied, was a divisor or may have been a tiny term, or text may have had any number of digits.
     Any,
@@ -57,7 +63,7 @@ pub struct Difference {
     pub loss: Loss,
     /// Whether it comes from a plain `numeric`, and so ends in zeros that nobody wrote.
     pub is_padded: bool,
-    /// If not, digits that are lost are ones that somebody gave.
+    /// Whether it has a quotient, or a product of what may be a stored one. If not, somebody gave all its digits.
     pub has_quotient: bool,
     /// Whether everyday data can make it so small that the fixed form has few digits.
     pub may_be_tiny: bool,
@@ -81,7 +87,9 @@ impl Difference {
         is_mixed: false,
     };
     pub const PADDED: Self = Self { is_padded: true, ..Self::NONE };
-    pub const QUOTIENT: Self = Self { loss: Loss::LastPlaces, has_quotient: true, ..Self::NONE };
+    pub const QUOTIENT: Self = Self { loss: Loss::OneRounding, has_quotient: true, ..Self::NONE };
+    /// That of a value about which nothing is known.
+    pub const ANY: Self = Self { loss: Loss::Any, may_be_tiny: true, is_mixed: true, ..Self::QUOTIENT };
 
     /// That of a value which is made from several.
     pub fn of<'a>(forms: impl IntoIterator<Item = &'a Option<Exact>>) -> Self {
@@ -100,6 +108,11 @@ impl Difference {
         }
     }
 
+    /// That of a sum of such values.
+    pub fn summed(self) -> Self {
+        if self.loss == Loss::OneRounding { Self { loss: Loss::LastPlaces, ..self } } else { self }
+    }
+
     pub fn is_rounded(self) -> bool {
         self.loss != Loss::None
     }
@@ -111,7 +124,6 @@ impl Difference {
 
     /// What is left of an exact form where only the fixed one, `value`, can be had.
     pub fn without_digits(self, value: &Expression) -> Option<Exact> {
-        let is_wide = |part: &DataType| matches!(part, DataType::Decimal128(_, PLAIN_SCALE..));
         (self.is_padded && has_part(&value.data_type, &is_wide)).then(|| Exact {
             value: scalar::call("numeric.trimmed", vec![value.clone()], exact_type(&value.data_type)),
             difference: Self { has_stored_part: true, ..Self::PADDED },
@@ -161,6 +173,15 @@ pub fn numeric(function: &str, operands: Vec<Expression>) -> Expression {
     scalar::call(&format!("numeric.{function}"), operands.collect(), Extension::Jsonb.data_type())
 }
 
+fn negated(value: Expression) -> Expression {
+    numeric("subtract", vec![scalar::bigint(0), value])
+}
+
+/// Empty if `value` is no call.
+fn function_of(value: &Expression) -> &str {
+    if let ExpressionKind::Call { function, .. } = &value.kind { function } else { "" }
+}
+
 /// Bytes that are equal and sort as an exact number does.
 pub fn sort_key(exact: Expression) -> Expression {
     scalar::call("json.sort_key", vec![extensions::unwrap(exact)], DataType::BinaryView)
@@ -178,11 +199,7 @@ pub fn mend(value: &mut Expression, known: &Known) -> Option<Exact> {
         Some(Exact { value: exact, difference })
             if difference.loss == Loss::Any && difference.has_quotient && is_computed(value) =>
         {
-            *value = if difference.may_cancel {
-                scalar::cast(exact.clone(), &value.data_type)
-            } else {
-                scalar::call("numeric.fixed", vec![exact.clone()], value.data_type.clone())
-            };
+            *value = rounded_once(exact, *difference, &value.data_type);
         }
         Some(form) if form.difference.may_cancel && value.kind == ExpressionKind::Binary(Divide) => {
             value.kind = ExpressionKind::Call { function: ROUGH_QUOTIENT.to_owned(), volatile: false };
@@ -191,6 +208,24 @@ pub fn mend(value: &mut Expression, known: &Known) -> Option<Exact> {
         _ => {}
     }
     form
+}
+
+/// The fixed form that is made from an `exact` one.
+pub fn rounded_once(exact: &Expression, difference: Difference, data_type: &DataType) -> Expression {
+    let fixed = if difference.may_cancel {
+        scalar::cast(exact.clone(), data_type)
+    } else {
+        scalar::call(FIXED, vec![exact.clone()], data_type.clone())
+    };
+    let sum = if function_of(exact) == ZERO_IF { &exact.operands[0] } else { exact };
+    let terms = match (function_of(sum), &sum.operands[..]) {
+        _ if sum.is_volatile() => return fixed,
+        ("numeric.add", [left, right]) => [left.clone(), right.clone()],
+        ("numeric.subtract", [left, right]) => [left.clone(), negated(right.clone())],
+        _ => return fixed,
+    };
+    // Otherwise `v + exp(-50.0) > v` would be false wherever fixed forms are compared.
+    scalar::call("numeric.keep_terms", [fixed].into_iter().chain(terms).collect(), data_type.clone())
 }
 
 fn is_computed(value: &Expression) -> bool {
@@ -205,13 +240,13 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
     let operand =
         |index: usize| forms[index].as_ref().map_or(&value.operands[index], |form| &form.value).clone();
     let derived = |value| Some(Exact { value, difference });
-    let function = match &value.kind {
-        ExpressionKind::Call { function, .. } => function.as_str(),
-        _ => "",
-    };
+    let function = function_of(value);
     match &value.kind {
+        _ if function == AS_NUMERIC && value.data_type.is_nested() => {
+            Difference::PADDED.without_digits(value)
+        }
         _ if function == AS_NUMERIC => {
-            let loss = if value.operands[0].data_type.is_floating() { Loss::LastPlaces } else { Loss::Any };
+            let loss = if value.operands[0].data_type.is_floating() { Loss::OneRounding } else { Loss::Any };
             Some(Exact {
                 value: numeric("of", vec![operand(0)]),
                 difference: Difference { loss, ..Difference::PADDED },
@@ -222,19 +257,23 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
         }
         // Such a cast only lets values share a column. One that a statement writes is followed by a rounding.
         ExpressionKind::Cast { null_on_failure: false } if widens_to_plain(value) => derived(operand(0)),
+        // Nor does one that narrows the result of a recursion's step to the scale of its column.
+        ExpressionKind::Cast { null_on_failure: false }
+            if value.operands[0].data_type.is_decimal() && scale_of(value) >= Some(PLAIN_SCALE) =>
+        {
+            Some(Exact { value: operand(0), difference: difference.and(Difference::QUOTIENT) })
+        }
         ExpressionKind::Cast { .. } if !has_part(&value.operands[0].data_type, &DataType::is_decimal) => {
             Difference::PADDED.without_digits(value).filter(|_| has_plain_numeric(&value.data_type))
         }
         _ if POWERS.contains(&function) && value.data_type.is_decimal() => {
-            let loss = if difference.is_rounded() { Loss::Any } else { Loss::LastPlaces };
+            let loss = if difference.is_rounded() { Loss::Any } else { Loss::OneRounding };
             let difference =
                 Difference { loss, is_padded: false, has_quotient: true, may_be_tiny: true, ..difference };
             Some(Exact { value: numeric(function, (0..forms.len()).map(operand).collect()), difference })
         }
         _ if forms.iter().all(Option::is_none) => None,
-        ExpressionKind::Unary(UnaryOperator::Negate) => {
-            derived(numeric("subtract", vec![scalar::bigint(0), operand(0)]))
-        }
+        ExpressionKind::Unary(UnaryOperator::Negate) => derived(negated(operand(0))),
         _ if function == "abs" => derived(numeric("abs", vec![operand(0)])),
         // The result's type has the right scale only if that is a constant.
         _ if matches!(function, "round" | "trunc")
@@ -246,8 +285,8 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
             let operands =
                 value.operands.iter().zip(forms).map(|(operand, form)| exact_value(operand, form.as_ref()));
             let data_type = exact_type(&value.data_type);
-            let is_mixed =
-                value.operands.iter().zip(forms).any(|(operand, form)| may_be_stored(operand, form));
+            let is_mixed = difference.is_rounded()
+                && value.operands.iter().zip(forms).any(|(operand, form)| may_be_stored(operand, form));
             Some(Exact {
                 value: Expression { kind: kind.clone(), operands: operands.collect(), data_type },
                 difference: Difference { is_mixed, ..difference },
@@ -263,11 +302,8 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
 /// Whether some rows of `value` may be quotients that have only their fixed form, as those in a table do.
 fn may_be_stored(value: &Expression, form: &Option<Exact>) -> bool {
     let difference = Difference::of([form]);
-    let has_many_places = |part: &DataType| matches!(part, DataType::Decimal128(_, PLAIN_SCALE..));
     difference.is_mixed
-        || !difference.is_rounded()
-            && !is_constant(value)
-            && has_part(&unwidened(value).data_type, &has_many_places)
+        || !difference.is_rounded() && !is_constant(value) && has_part(&unwidened(value).data_type, &is_wide)
 }
 
 /// `value` without the cast that only gives it the scale of another.
@@ -314,17 +350,27 @@ fn arithmetic(value: &Expression, operator: BinaryOperator, forms: &[Option<Exac
         return None;
     }
     let mut difference = Difference::of(forms);
+    let moves_the_point = |factor| magnitude(factor).is_some_and(|size| size.log10().fract() == 0.0);
+    let compounds = match operator {
+        Multiply => left_is_rounded && !moves_the_point(right) || right_is_rounded && !moves_the_point(left),
+        Divide => left_is_rounded && !moves_the_point(right),
+        _ => left_is_rounded && right_is_rounded,
+    };
     let loss = if magnifies {
         Loss::Any
-    } else if is_rounded {
+    } else if compounds {
         Loss::LastPlaces
+    } else if is_rounded {
+        Loss::OneRounding
     } else {
         Loss::None
     };
     difference.loss = difference.loss.max(loss);
     // A quotient keeps its zeros, as it does in PostgreSQL.
     difference.is_padded &= operator != Divide;
-    difference.has_quotient |= operator == Divide;
+    let have_usual_places = scale_of(left).max(scale_of(right)) <= PLAIN_SCALE;
+    difference.has_quotient |=
+        operator == Divide || operator == Multiply && difference.has_stored_part && have_usual_places;
     difference.may_be_tiny |= operator == Divide && !is_constant(right);
     difference.may_cancel |=
         matches!(operator, Subtract | Remainder) && (left_is_rounded || right_is_rounded);
@@ -350,8 +396,7 @@ fn is_beside_stored(operands: &[Expression], forms: &[Option<Exact>]) -> bool {
 /// A stored quotient equals the fixed form of a new one, so their `difference` must be zero.
 fn zero_if_equal(difference: Expression, left: &Expression, right: &Expression) -> Expression {
     fn has_one(value: &Expression) -> bool {
-        matches!(&value.kind, ExpressionKind::Call { function, .. } if function == ZERO_IF)
-            || value.operands.iter().any(has_one)
+        function_of(value) == ZERO_IF || value.operands.iter().any(has_one)
     }
     // Each repeats its operands, so one inside another would double the expression at every level.
     if has_one(left) || has_one(right) {
@@ -375,11 +420,20 @@ fn use_forms(value: &mut Expression, forms: &[Option<Exact>]) {
             };
             value.operands = (0..forms.len()).map(written).collect();
         }
+        // A column with the places of a quotient refuses only to round digits that somebody gave.
+        ExpressionKind::Call { function, .. }
+            if function == EXACT_CAST
+                && difference.has_quotient
+                && is_number
+                && is_wide(&value.data_type) =>
+        {
+            *value = rounded_once(&exact(0), difference, &value.data_type)
+        }
         _ if loss == Loss::None || !is_number => {}
         ExpressionKind::Cast { .. } => {
             let needs_digits = match scale_of(value).cmp(&scale_of(&value.operands[0])) {
                 _ if value.data_type.is_floating() => true,
-                std::cmp::Ordering::Less => loss == Loss::Any,
+                std::cmp::Ordering::Less => loss > Loss::OneRounding,
                 std::cmp::Ordering::Equal => false,
                 std::cmp::Ordering::Greater => true,
             };
@@ -388,10 +442,18 @@ fn use_forms(value: &mut Expression, forms: &[Option<Exact>]) {
             }
         }
         ExpressionKind::Call { function, .. } => match function.as_str() {
-            "to_char" if loss == Loss::Any => {
-                value.operands[0] = scalar::cast(exact(0), &value.operands[0].data_type)
+            "to_char" => {
+                let fraction = untyped_text(&value.operands[1])
+                    .and_then(|template| template.split_once(['.', 'D', 'd']));
+                let places =
+                    fraction.map_or(0, |(_, fraction)| fraction.matches(['0', '9']).count().min(38) as i8);
+                if Some(places) >= scale_of(&value.operands[0]) {
+                    value.operands[0] = scalar::cast(exact(0), &decimal(38, places));
+                } else if loss > Loss::OneRounding {
+                    value.operands[0] = beside(exact(0), &value.operands[0]);
+                }
             }
-            "round" if loss == Loss::LastPlaces && scale_of(value) < Some(PLAIN_SCALE) => {}
+            "round" if loss == Loss::OneRounding && scale_of(value) < Some(PLAIN_SCALE) => {}
             function @ ("round" | "trunc" | "floor" | "ceil") => {
                 let places = value.operands.get(1).cloned().unwrap_or(scalar::bigint(0));
                 *value = scalar::cast(numeric(function, vec![exact(0), places]), &value.data_type);
@@ -426,9 +488,13 @@ fn compare(operands: &mut [Expression], forms: &[Option<Exact>]) {
     let (side, other) = if differences[0].is_rounded() { (0, 1) } else { (1, 0) };
     let is_exact = if differences[other].is_rounded() {
         !is_beside_stored(operands, forms)
+    } else if is_constant(&operands[other]) {
+        is_compared_with_exact_form(&operands[other], &operands[side], differences[side].loss)
     } else {
-        is_constant(&operands[other])
-            && is_compared_with_exact_form(&operands[other], &operands[side], differences[side].loss)
+        // A column cannot hold the rounded result of a formula that reads it, as in `v * (1 + tiny) > v`.
+        !differences[side].is_mixed
+            && !differences[side].may_cancel
+            && operands[other].identity().is_some_and(|column| operands[side].reads().contains(&column))
     };
     let has_few_places = forms[other]
         .as_ref()
@@ -436,13 +502,27 @@ fn compare(operands: &mut [Expression], forms: &[Option<Exact>]) {
     if is_exact {
         let keys = [0, 1].map(|side| sort_key(exact(side)));
         operands.clone_from_slice(&keys);
-    } else if (differences[side].may_be_tiny || differences[side].loss == Loss::Any)
+    } else if (differences[side].may_be_tiny || differences[side].loss > Loss::OneRounding)
         && has_few_places
         && !is_constant(&operands[other])
     {
         // The other side stays as it is, so that its bounds can still skip files.
-        operands[side] = scalar::call("numeric.beside", vec![exact(side)], operands[side].data_type.clone());
+        operands[side] = beside(exact(side), &operands[side]);
+    } else if let stored = &unwidened(&operands[other]).data_type
+        && is_wide(stored)
+        && differences[side].has_quotient
+        && !is_constant(&operands[other])
+        && scale_of(unwidened(&operands[other])) < scale_of(unwidened(&operands[side]))
+    {
+        // As it would have been stored there.
+        operands[side] =
+            scalar::cast(rounded_once(&exact(side), differences[side], stored), &operands[side].data_type);
     }
+}
+
+/// A stand-in for `fixed` that lies on the same side as `exact` of any number with fewer places.
+fn beside(exact: Expression, fixed: &Expression) -> Expression {
+    scalar::call("numeric.beside", vec![exact], fixed.data_type.clone())
 }
 
 /// A constant with many digits may be one that a client was shown for the rounded `value`. That was the fixed form if
@@ -453,7 +533,7 @@ fn is_compared_with_exact_form(constant: &Expression, value: &Expression, loss: 
     if format!("{size:e}").len() > MANY_DIGITS {
         return written != fixed;
     }
-    loss == Loss::Any || written > Some(PLAIN_SCALE) || size < TINY
+    loss > Loss::OneRounding || written > Some(PLAIN_SCALE) || size < TINY
 }
 
 fn scale_of(value: &Expression) -> Option<i8> {

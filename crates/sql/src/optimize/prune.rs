@@ -79,6 +79,10 @@ impl Pruning<'_> {
                 }
             }
             Operator::Map(columns) => columns.retain(|(column, _)| needed(column)),
+            // Its values say how often a row is repeated, so one column must stay.
+            Operator::Expand(columns) if columns.iter().any(|(column, _)| needed(column)) => {
+                columns.retain(|(column, _)| needed(column))
+            }
             Operator::Unnest(lists) => {
                 lists.retain(|(column, _)| needed(column) || !self.columns.is_ordinal(*column))
             }

@@ -1,7 +1,7 @@
 //! Lets a tiny decimal be rounded to zero where the query cannot see the digits that it loses.
 //!
 //! The fixed forms of a quotient, an average, a power and a cast to plain `numeric` (see `exact`) have too few places
-//! for a tiny result. So they fail rather than give zero for it. But `round(part / total, 4)` and
+//! for a tiny result. So they fail rather than keep few digits of it. But `round(part / total, 4)` and
 //! `part / total > 0.5` read only a few places, and get the right answer however small the part is.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use crossdock_plan::{
     AggregateCall, BinaryOperator, Expression, ExpressionKind, UnaryOperator, WindowFunction,
 };
 
-use crate::exact::ZERO_IF;
+use crate::exact::{FIXED, ZERO_IF};
 use crate::tree::{Column, Node, Operator, Scalar, Source, Tree, safety, scalar};
 use crate::typing::literals::magnitude;
 use crate::typing::{digits, untyped_text, whole_digits};
@@ -97,7 +97,12 @@ impl Wanted {
 
     fn aggregate(&mut self, call: &mut AggregateCall, places: Places) {
         let passes_on = !call.distinct && ["sum", "avg", "min", "max"].contains(&call.function.as_str());
-        call.arguments.iter_mut().for_each(|value| self.value(value, if passes_on { places } else { ALL }));
+        let of_argument = match call.function.as_str() {
+            "count" if !call.distinct => rounded(0.0),
+            _ if passes_on => places,
+            _ => ALL,
+        };
+        call.arguments.iter_mut().for_each(|value| self.value(value, of_argument));
         call.filter.iter_mut().for_each(|filter| self.value(filter, ALL));
         call.order.iter().for_each(|key| self.note(Column(key.column), ALL));
         if call.function == "avg"
@@ -136,6 +141,7 @@ fn rough_form(value: &Expression, places: Places) -> Option<ExpressionKind> {
         ExpressionKind::Call { function, .. } => match function.as_str() {
             "exp" => ROUGH_EXP,
             "power" => ROUGH_POWER,
+            FIXED => return Some(ExpressionKind::Cast { null_on_failure: false }),
             // Text may have too many digits without being tiny, and then the last can decide a comparison.
             AS_NUMERIC if !places.is_compared || value.operands[0].data_type.is_floating() => {
                 return Some(ExpressionKind::Cast { null_on_failure: false });
@@ -155,6 +161,7 @@ fn wanted_of_operand(value: &Expression, index: usize, places: Places) -> Option
     let beside = |constant| Some(f64::from(MIN_SIGNIFICANT_DIGITS) - power_of_ten(constant)?);
     match &value.kind {
         ExpressionKind::Case | ExpressionKind::Unary(UnaryOperator::Negate) => Some(places),
+        ExpressionKind::Unary(UnaryOperator::IsNull | UnaryOperator::IsNotNull) => Some(rounded(0.0)),
         ExpressionKind::Binary(Add | Subtract) => (!places.is_compared).then_some(places),
         ExpressionKind::Binary(Multiply) => {
             shifted(power_of_ten(other()).or_else(|| Some(whole_digits(digits(&other().data_type)?).into()))?)

@@ -164,3 +164,8 @@ pub fn series_arguments(list: &Expression) -> Option<[Expression; 3]> {
         _ => None,
     }
 }
+
+/// The type of the values in an array of any number of dimensions. Any other type is handed back as it is.
+pub fn innermost(data_type: &DataType) -> &DataType {
+    if let DataType::List(element) = data_type { innermost(element.data_type()) } else { data_type }
+}

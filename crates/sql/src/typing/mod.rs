@@ -13,7 +13,7 @@ pub mod strings;
 pub mod zone;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, IntervalUnit, TimeUnit};
-use crossdock_expression::{Evaluator, canonical_type};
+use crossdock_expression::{EXACT_CAST, Evaluator, canonical_type};
 use crossdock_plan::{
     Assignment, Expression, ExpressionKind, Extension, batch_of, map_of, map_parts, matching_members,
     member_names, schema_of, type_name,
@@ -303,7 +303,7 @@ pub fn assign_to_column(value: Expression, column: &Assignment) -> Result<Expres
     if column.may_round || value.data_type.is_null() || value.data_type == column.data_type {
         return Ok(assigned);
     }
-    let exact = scalar::call("exact.cast", vec![zone::local(value)], zone::local_type(&column.data_type));
+    let exact = scalar::call(EXACT_CAST, vec![zone::local(value)], zone::local_type(&column.data_type));
     Ok(scalar::cast(exact, &column.data_type))
 }
 

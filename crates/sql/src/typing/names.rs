@@ -12,9 +12,9 @@ use crate::references::{identifier, name_parts};
 /// Of a `char(n)`, as in PostgreSQL.
 const MAX_LENGTH: u64 = 10 << 20;
 
-/// The digits after the point that a time or a timestamp keeps, if they are fewer than six.
+/// The digits after the point that a time or a timestamp keeps, or an array of them, if they are fewer than six.
 pub fn second_digits(name: &ast::DataType) -> Option<u8> {
-    match name {
+    match element_name(name) {
         ast::DataType::Timestamp(Some(digits @ ..6), _) | ast::DataType::Time(Some(digits @ ..6), _) => {
             Some(*digits as u8)
         }
@@ -45,6 +45,17 @@ fn element_name(name: &ast::DataType) -> &ast::DataType {
             ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _),
         ) => element_name(element),
         _ => name,
+    }
+}
+
+/// Whether a name is that of a `numeric` without a scale, or has one in it.
+pub fn has_plain_numeric(name: &ast::DataType) -> bool {
+    use ast::DataType::{Dec, Decimal, Map, Numeric, Struct};
+    match element_name(name) {
+        Numeric(digits) | Decimal(digits) | Dec(digits) => *digits == ExactNumberInfo::None,
+        Map(key, value, _) => has_plain_numeric(key) || has_plain_numeric(value),
+        Struct(members, _) => members.iter().any(|member| has_plain_numeric(&member.field_type)),
+        _ => false,
     }
 }
 

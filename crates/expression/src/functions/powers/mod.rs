@@ -15,7 +15,7 @@ use num_bigint::{BigInt, Sign};
 
 use super::arguments::Arguments;
 use super::signature::Returns;
-use crate::kernels::decimal::{Shape, vanished};
+use crate::kernels::decimal::{Shape, is_tiny, vanished};
 use crate::kernels::{division_by_zero, out_of_range};
 use crate::stop;
 
@@ -84,11 +84,15 @@ pub(super) fn power(arguments: &Arguments) -> Result<ArrayRef> {
     })
 }
 
-/// For a result that is not zero, and must not be rounded to that.
+/// For a result that is not zero, and must not be rounded to few digits.
 fn not_vanished(value: BigInt, arguments: &Arguments) -> Result<BigInt> {
     let shape = Shape::of(&arguments.result)?;
-    let doubled_units = &value * BigInt::from(10).pow(shape.scale.unsigned_abs()) * 2_u8;
-    if doubled_units.bits() > u64::from(BITS) { Ok(value) } else { Err(vanished(shape)) }
+    let scaled = &value * BigInt::from(10).pow(shape.scale.unsigned_abs());
+    let units: BigInt = (&scaled + (&*ONE >> 1)) >> BITS;
+    // A binary fraction only comes close to a decimal one, such as `power(0.1, 15)`.
+    let is_exact =
+        || units.sign() != Sign::NoSign && (&scaled - (&units << BITS)).bits() < u64::from(BITS / 2);
+    if i128::try_from(&units).is_ok_and(is_tiny) && !is_exact() { Err(vanished(shape)) } else { Ok(value) }
 }
 
 fn raised(base: BigInt, exponent: BigInt) -> Result<BigInt> {

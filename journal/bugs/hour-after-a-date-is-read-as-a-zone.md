@@ -1,0 +1,12 @@
+# The hour in `2024-01-01-05` is read as a zone
+
+Wrong answer. Fixed.
+
+**How it showed.** That text, which is how hourly folders are often named, was midnight as a `timestamp`, and midnight five hours west of Greenwich as a `timestamptz`.
+`PT1D` was an interval, and `\+12` and `\x4 1` were bytes. PostgreSQL refuses all four.
+
+**Cause.** Each reader took a little more than its format has.
+
+**Fix.** They are errors.
+
+**Test.** `crates/sql/tests/logic/time_zones.slt`, `crates/sql/tests/logic/text.slt`
