@@ -78,6 +78,15 @@ def test_a_column_that_a_query_made_rounds_where_postgresql_would(cluster, table
     assert cluster.value(f"SELECT v FROM {table}") == Decimal(stored)
 
 
+def test_a_column_that_an_ingestion_made_does_not_round_later_values(cluster, table):
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        cursor.adbc_ingest(table, pa.table({"v": [Decimal("1.5")]}))
+    with pytest.raises(FlightError, match="1.25"):
+        ingest(cluster, table, v=[Decimal("1.25")])
+    ingest(cluster, table, v=[Decimal("2.50")])
+    assert cluster.query(f"SELECT v FROM {table} ORDER BY v") == [(Decimal("1.5"),), (Decimal("2.5"),)]
+
+
 def test_a_declared_scale_rounds_even_if_it_is_that_of_plain_numeric(cluster, table):
     cluster.query(f"CREATE TABLE {table} (v numeric(38, 16)); INSERT INTO {table} VALUES (1.000000000000000001)")
     assert cluster.value(f"SELECT v FROM {table}") == 1

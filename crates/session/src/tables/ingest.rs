@@ -265,8 +265,11 @@ impl Session {
             if if_exists == IfExists::Replace {
                 self.drop_to_replace(name).await?;
             }
-            let columns =
-                schema.fields().iter().map(|field| NewColumn::new(field.name(), field.data_type().clone()));
+            // Clients infer a decimal's scale from the values at hand, so nobody has asked for later ones to be rounded.
+            let columns = schema.fields().iter().map(|field| NewColumn {
+                has_derived_scale: has_part(&canonical_type(field.data_type()), &DataType::is_decimal),
+                ..NewColumn::new(field.name(), field.data_type().clone())
+            });
             self.catalog.create_table(
                 name,
                 &TableDefinition { columns: columns.collect(), ..TableDefinition::default() },

@@ -21,7 +21,7 @@ use crossdock_plan::{
 };
 use itertools::{Itertools, izip};
 use values::{Difference, Exact, Known, exact_type, exact_value, mend, numeric, rounded_once, sort_key};
-pub(super) use values::{FIXED, ZERO_IF, alone, fold};
+pub(super) use values::{FIXED, ZERO_IF, alone, fold, is_strict};
 
 use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
 use crate::typing::{calls, digits};

@@ -173,6 +173,11 @@ pub fn numeric(function: &str, operands: Vec<Expression>) -> Expression {
     scalar::call(&format!("numeric.{function}"), operands.collect(), Extension::Jsonb.data_type())
 }
 
+/// Whether it is one of the functions on exact forms that give null if any operand is.
+pub fn is_strict(function: &str) -> bool {
+    function.starts_with("numeric.") && function != ZERO_IF
+}
+
 fn negated(value: Expression) -> Expression {
     numeric("subtract", vec![scalar::bigint(0), value])
 }

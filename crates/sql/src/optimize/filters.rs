@@ -9,6 +9,7 @@ use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use super::simplify::conditions_of;
+use crate::exact;
 use crate::limits::MAX_EXPRESSION_HEIGHT;
 use crate::sugar::as_of;
 use crate::tree::safety::{cannot_fail, tells_variants_apart};
@@ -413,6 +414,9 @@ fn is_null_with(value: &Expression, side: &ColumnSet) -> bool {
         | ExpressionKind::Unary(UnaryOperator::Not | UnaryOperator::Negate)
         | ExpressionKind::Cast { .. }
         | ExpressionKind::Like { .. } => value.operands.iter().any(|operand| is_null_with(operand, side)),
+        ExpressionKind::Call { ref function, .. } if exact::is_strict(function) => {
+            value.operands.iter().any(|operand| is_null_with(operand, side))
+        }
         _ => false,
     }
 }
