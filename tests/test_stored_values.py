@@ -167,6 +167,26 @@ def test_current_time_can_be_stored_as_a_time(cluster, table):
         assert connection.execute(f"SELECT count(*) FROM {table} WHERE localtime = ALL (ARRAY[a, b, c])").fetchone() == (1,)
 
 
+def test_an_ingested_list_is_an_array_in_a_json_column(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (n int, v jsonb)")
+    ingest(cluster, table, n=[1], v=pa.array([[]], pa.list_(pa.string())))
+    ingest(cluster, table, n=[2], v=[["a", None]])
+    assert cluster.query(f"SELECT v FROM {table} ORDER BY n") == [([],), (["a", None],)]
+
+
+@pytest.mark.parametrize("sign, text", [(1, b"infinity"), (-1, b"-infinity")])
+def test_an_infinity_from_another_system_is_sent_as_one(cluster, table, sign, text):
+    cluster.query(f"CREATE TABLE {table} (day date, at timestamp)")
+    ingest(cluster, table, day=pa.array([sign * (2**31 - 1)], pa.date32()), at=pa.array([sign * (2**63 - 1)], pa.timestamp("us")))
+    with cluster.connect() as connection:
+        def sent(binary):
+            result = connection.execute(f"SELECT day, at, day::text, at::text FROM {table}", binary=binary).pgresult
+            return [result.get_value(0, column) for column in range(4)]
+
+        assert sent(False) == [text] * 4
+        assert sent(True)[:2] == [(b"\x7f" if sign > 0 else b"\x80").ljust(size, b"\xff" if sign > 0 else b"\0") for size in (4, 8)]
+
+
 def test_no_map_is_stored_with_a_key_twice(cluster, table, tmp_path):
     cluster.query(f"CREATE TABLE {table} (m MAP(bigint, bigint))")
     twice = pa.array([[(1, 1), (1, 2)], [(1, 3)]], pa.map_(pa.int64(), pa.int64()))

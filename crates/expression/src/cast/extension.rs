@@ -75,7 +75,11 @@ pub(super) fn to_extension(array: &ArrayRef, target: Extension, on_failure: OnFa
         let invalid = |_| ErrorKind::InvalidText.with("a uuid has 16 bytes");
         return wrapped(on_failure.check(array, Arc::new(fitting), invalid)?, target);
     }
-    let texts = convert(array, &DataType::Utf8View, on_failure)?;
+    let texts = match (array.data_type(), target) {
+        // The text of an array is no JSON, or other JSON: `{}` if it is empty.
+        (DataType::List(_), Extension::Json | Extension::Jsonb) => Arc::new(json::to_json(array)?),
+        _ => convert(array, &DataType::Utf8View, on_failure)?,
+    };
     let texts = texts.as_string_view();
     let valid =
         texts.iter().map(|text| text.filter(|text| target == Extension::Uuid || json::is_valid(text)));

@@ -29,7 +29,7 @@ pub use extension::unwrapped;
 pub(crate) use extension::{with_padding, wrapped};
 pub use foreign::{check_map_keys, finer_than_microseconds, refuse_finer_times, refuse_invalid_values};
 pub use growth::{cast_bytes, parsing_bytes};
-pub use moment_text::{write_date, write_timestamp};
+pub use moment_text::{is_infinite_date, is_infinite_timestamp, write_date, write_timestamp};
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
 pub use text::shown;
 pub(crate) use zone::{Zone, offset_text};

@@ -3,13 +3,33 @@
 
 use crate::kernels::temporal::DAY_MICROSECONDS;
 
+/// Other systems store their infinite dates as the largest number of days, or its negative.
+pub fn is_infinite_date(days: i32) -> bool {
+    days.saturating_abs() == i32::MAX
+}
+
+/// The same for microseconds.
+pub fn is_infinite_timestamp(microseconds: i64) -> bool {
+    microseconds.saturating_abs() == i64::MAX
+}
+
+fn write_infinity(is_negative: bool, out: &mut Vec<u8>) {
+    out.extend_from_slice(if is_negative { b"-infinity" } else { b"infinity" });
+}
+
 pub fn write_date(days: i32, out: &mut Vec<u8>) {
+    if is_infinite_date(days) {
+        return write_infinity(days < 0, out);
+    }
     let era = calendar_date(days.into(), out);
     out.extend_from_slice(era);
 }
 
 /// Writes a local time, and its offset in seconds east of Greenwich if it has one.
 pub fn write_timestamp(microseconds: i64, offset: Option<i64>, out: &mut Vec<u8>) {
+    if is_infinite_timestamp(microseconds) {
+        return write_infinity(microseconds < 0, out);
+    }
     let era = calendar_date(microseconds.div_euclid(DAY_MICROSECONDS), out);
     out.push(b' ');
     time(microseconds.rem_euclid(DAY_MICROSECONDS) as u64, out);

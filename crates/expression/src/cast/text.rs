@@ -9,7 +9,6 @@ use arrow::datatypes::{
     DataType, Date32Type, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     Time64MicrosecondType, TimestampMicrosecondType,
 };
-use arrow::temporal_conversions::timestamp_us_to_datetime;
 use crossdock_protocol::Result;
 use itertools::Itertools;
 
@@ -55,9 +54,8 @@ pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
             let zone = super::Zone::of(array.data_type());
             let timestamps = array.as_primitive::<TimestampMicrosecondType>();
             each_in_ascii(array, |row, text| match timestamps.value(row) {
-                // Other systems store their infinities as values far beyond any calendar.
-                timestamp if timestamp_us_to_datetime(timestamp).is_none() => {
-                    text.extend_from_slice(if timestamp < 0 { b"-infinity" } else { b"infinity" })
+                timestamp if super::is_infinite_timestamp(timestamp) => {
+                    write_timestamp(timestamp, None, text)
                 }
                 timestamp => {
                     let local = zone.local(timestamp);

@@ -1,6 +1,7 @@
 //! The parts of PostgreSQL's binary format that are more than a big-endian number.
 
 use arrow::datatypes::IntervalMonthDayNano;
+use crossdock_expression::{is_infinite_date, is_infinite_timestamp};
 
 /// PostgreSQL counts from 2000-01-01, and Arrow from 1970-01-01.
 pub const EPOCH_DAYS: i32 = 10_957;
@@ -10,6 +11,17 @@ pub const EPOCH_MICROSECONDS: i64 = EPOCH_DAYS as i64 * 86_400_000_000;
 pub const JSONB_VERSION: u8 = 1;
 pub const NUMERIC_POSITIVE: u16 = 0;
 pub const NUMERIC_NEGATIVE: u16 = 0x4000;
+
+/// PostgreSQL's infinities are the largest and the smallest number. The smallest is reached by saturating.
+pub fn date(days: i32) -> i32 {
+    if days > 0 && is_infinite_date(days) { days } else { days.saturating_sub(EPOCH_DAYS) }
+}
+
+/// As [`date`].
+pub fn timestamp(microseconds: i64) -> i64 {
+    let is_largest = microseconds > 0 && is_infinite_timestamp(microseconds);
+    if is_largest { microseconds } else { microseconds.saturating_sub(EPOCH_MICROSECONDS) }
+}
 
 /// Digits of base 10,000, aligned on the decimal point, with none wasted at either end.
 pub fn numeric(value: i128, scale: usize, out: &mut Vec<u8>) {

@@ -218,10 +218,8 @@ impl Values {
                 out.extend([binary::JSONB_VERSION].iter().chain(values.value(row).as_bytes()))
             }
             Self::Bytes(values) => out.extend_from_slice(values.value(row)),
-            Self::Date(values) => out.extend(values[row].saturating_sub(binary::EPOCH_DAYS).to_be_bytes()),
-            Self::Timestamp(values) => {
-                out.extend(values[row].saturating_sub(binary::EPOCH_MICROSECONDS).to_be_bytes())
-            }
+            Self::Date(values) => out.extend(binary::date(values[row]).to_be_bytes()),
+            Self::Timestamp(values) => out.extend(binary::timestamp(values[row]).to_be_bytes()),
             Self::Interval(values) => binary::interval(values[row], out),
             Self::Array { offsets, elements, element_oid } => {
                 let indexes = offsets[row] as usize..offsets[row + 1] as usize;
