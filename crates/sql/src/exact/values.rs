@@ -383,7 +383,11 @@ fn arithmetic(value: &Expression, operator: BinaryOperator, forms: &[Option<Exac
         value.operands.iter().zip(forms).map(|(fixed, form)| form.as_ref().map_or(fixed, |form| &form.value));
     let mut exact = numeric(function, operands.cloned().collect());
     if operator == Subtract && difference.has_quotient && is_beside_stored(&value.operands, forms) {
-        exact = zero_if_equal(exact, left, right);
+        let [left, right] = [(0, 1), (1, 0)].map(|(side, other)| {
+            let operand = &value.operands[side];
+            as_stored_in(&value.operands[other], operand, &forms[side]).unwrap_or_else(|| operand.clone())
+        });
+        exact = zero_if_equal(exact, &left, &right);
     }
     Some(Exact { value: exact, difference })
 }
@@ -400,11 +404,12 @@ fn is_beside_stored(operands: &[Expression], forms: &[Option<Exact>]) -> bool {
 
 /// A stored quotient equals the fixed form of a new one, so their `difference` must be zero.
 fn zero_if_equal(difference: Expression, left: &Expression, right: &Expression) -> Expression {
-    fn has_one(value: &Expression) -> bool {
-        function_of(value) == ZERO_IF || value.operands.iter().any(has_one)
+    const MAX_DEPTH: usize = 2;
+    fn depth(value: &Expression) -> usize {
+        usize::from(function_of(value) == ZERO_IF) + value.operands.iter().map(depth).max().unwrap_or(0)
     }
-    // Each repeats its operands, so one inside another would double the expression at every level.
-    if has_one(left) || has_one(right) {
+    // Each repeats its operands, so the expression doubles at every level.
+    if depth(&difference) >= MAX_DEPTH {
         return difference;
     }
     let data_type = difference.data_type.clone();
@@ -513,16 +518,18 @@ fn compare(operands: &mut [Expression], forms: &[Option<Exact>]) {
     {
         // The other side stays as it is, so that its bounds can still skip files.
         operands[side] = beside(exact(side), &operands[side]);
-    } else if let stored = &unwidened(&operands[other]).data_type
-        && is_wide(stored)
-        && differences[side].has_quotient
-        && !is_constant(&operands[other])
-        && scale_of(unwidened(&operands[other])) < scale_of(unwidened(&operands[side]))
-    {
-        // As it would have been stored there.
-        operands[side] =
-            scalar::cast(rounded_once(&exact(side), differences[side], stored), &operands[side].data_type);
+    } else if let Some(rounded) = as_stored_in(&operands[other], &operands[side], &forms[side]) {
+        operands[side] = scalar::cast(rounded, &operands[side].data_type);
     }
+}
+
+/// `value` as it would have been stored in `column`, if that has fewer places than its fixed form.
+fn as_stored_in(column: &Expression, value: &Expression, form: &Option<Exact>) -> Option<Expression> {
+    let (column, difference) = (unwidened(column), form.as_ref()?.difference);
+    let rounds =
+        is_wide(&column.data_type) && !is_constant(column) && scale_of(column) < scale_of(unwidened(value));
+    (rounds && difference.has_quotient)
+        .then(|| rounded_once(&exact_value(value, form.as_ref()), difference, &column.data_type))
 }
 
 /// A stand-in for `fixed` that lies on the same side as `exact` of any number with fewer places.
