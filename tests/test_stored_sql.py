@@ -233,6 +233,17 @@ def test_a_view_that_an_earlier_version_stored_reads_no_column_that_takes_the_na
         cluster.query("SELECT * FROM old")
 
 
+def test_a_view_that_an_earlier_version_stored_compares_neither_more_nor_fewer_columns(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT * FROM (VALUES (1, 1), (1, 2)) AS x(a, b); CREATE VIEW below AS SELECT a FROM t")
+    store_as_an_earlier_version_did(cluster, "old", "SELECT (SELECT count(*) FROM (SELECT DISTINCT * FROM below) x), count(*) AS n FROM (SELECT DISTINCT * FROM t) y")
+    cluster.query("CREATE OR REPLACE VIEW below AS SELECT a, random() FROM t")
+    assert cluster.query("TABLE old") == [(1, 2)]
+    cluster.query("ALTER TABLE t DROP COLUMN b")
+    with pytest.raises(psycopg.errors.UndefinedColumn, match="has been dropped"):
+        cluster.query("TABLE old")
+
+
 def test_a_view_of_an_earlier_version_reads_no_column_that_another_tool_has_renamed_into_place(start_cluster, monkeypatch):
     monkeypatch.setenv("no_proxy", "*")
     cluster = start_cluster(workers=1)

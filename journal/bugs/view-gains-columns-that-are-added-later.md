@@ -14,7 +14,7 @@ Columns that `CREATE OR REPLACE VIEW` appends to a view were still taken in by t
 that it reads, and hides the later ones for as long as that view begins with those.
 
 **Cost.** A view's environment has the new members `last_field_ids` and `columns_of_views`, and keeps its own columns' names. A view that has an environment without them behaves as before until it is created again.
-One that was stored as bare text keeps the columns that it has when its table is next altered.
+One that was stored as bare text keeps the columns that it has when its table is next altered, or a view that it reads is replaced.
 
 **Test.** `tests/test_stored_sql.py::test_a_view_does_not_see_a_column_that_is_added_later`, `test_a_whole_row_in_a_view_has_the_columns_that_are_added_later`,
 `test_a_view_does_not_see_a_column_that_is_appended_to_a_view_that_it_reads`

@@ -57,6 +57,9 @@ impl Session {
         if create.materialized {
             return self.create_materialized_view(statement, &name, query, &environment).await.map(drop);
         }
+        if create.or_replace && self.catalog.view(&name).is_some() {
+            self.settle_old_views_of(&name).await?;
+        }
         let comments = self.catalog.view(&name).map(|old| old.comments.clone()).unwrap_or_default();
         self.catalog.create_view(
             &name,
@@ -132,7 +135,7 @@ impl Session {
         Ok(environment)
     }
 
-    /// An earlier version kept only the text of a view's query. Before the columns of `table` change, each such
+    /// An earlier version kept only the text of a view's query. Before the columns of a table or a view change, each such
     /// view that may read it, materialized or not, is told which columns it reads now.
     pub(super) async fn settle_old_views_of(&mut self, table: &TableRef) -> Result<()> {
         for (name, query) in self.catalog.views_without_environment().await? {
