@@ -279,6 +279,13 @@ def test_copy_reads_every_line_or_none(cluster, table, options, data, rows):
     assert [name for name, in cluster.query(f"SELECT name FROM {table} ORDER BY name")] == rows
 
 
+@pytest.mark.parametrize("null", [",", '""'])
+def test_copy_refuses_a_null_marker_that_it_could_not_find(cluster, table, null):
+    cluster.query(f"CREATE TABLE {table} (a text, b text)")
+    with pytest.raises(psycopg.errors.InvalidParameterValue):
+        copy(cluster, f"COPY {table} FROM STDIN (FORMAT csv, NULL '{null}')", b'a,""\n')
+
+
 def test_binary_copy_reads_an_array_of_uuids(cluster, table):
     cluster.query(f"CREATE TABLE {table} (keys uuid[])")
     key = uuid.uuid4()
@@ -298,7 +305,9 @@ def test_a_date_parameter_is_read_to_its_end(cluster, table):
 @pytest.mark.parametrize("oid, value", [
     (1082, struct.pack("!i", -2**31)), (1114, struct.pack("!q", -2**63)), (1083, struct.pack("!q", -5_000_000)),
     (869, bytes([2, 32, 1, 4, 10, 1, 1, 1])), (1007, struct.pack("!9i", 1, 0, 23, 2, 0, 4, 70, 4, 80)),
-], ids=["an infinite date", "an infinite timestamp", "a negative time", "an inet", "an array that counts from 0"])
+    (1700, struct.pack("!6h", 1, 1, 0, 0, 12, 3456)),
+], ids=["an infinite date", "an infinite timestamp", "a negative time", "an inet", "an array that counts from 0",
+        "a numeric with more digits than it counts"])
 def test_a_binary_parameter_that_would_become_another_value_is_refused(cluster, oid, value):
     with Wire(cluster) as wire:
         wire.send(with_parameter(b"SELECT $1", value, oid, binary=True))

@@ -193,11 +193,11 @@ fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
 
 fn numeric_text(mut bytes: &[u8]) -> Option<String> {
     const MAX_DIGITS: i16 = 32;
-    let (count, weight) = (bytes.try_get_i16().ok()?, bytes.try_get_i16().ok()?);
+    let (count, weight) = (bytes.try_get_u16().ok()?, bytes.try_get_i16().ok()?);
     let (sign, scale) = (bytes.try_get_u16().ok()?, usize::from(bytes.try_get_u16().ok()?));
     let digits = (0..count).map(|_| bytes.try_get_u16().ok().filter(|&digit| digit < 10_000));
     let digits: Vec<u16> = digits.collect::<Option<_>>()?;
-    if !(-MAX_DIGITS..MAX_DIGITS).contains(&weight) || scale > 4 * MAX_DIGITS as usize {
+    if !bytes.is_empty() || !(-MAX_DIGITS..MAX_DIGITS).contains(&weight) || scale > 4 * MAX_DIGITS as usize {
         return None;
     }
     let digit_at =

@@ -140,6 +140,12 @@ impl LineFormat {
         if delimiter.is_alphanumeric() || "\n\r\\.".contains(delimiter) || delimiter == format.quote() {
             return Err(ErrorKind::InvalidArgument.with("that delimiter could not be told from the data"));
         }
+        if format.null().contains([delimiter, '\n', '\r'])
+            || format.csv && format.null().contains(format.quote())
+        {
+            return Err(ErrorKind::InvalidArgument
+                .with("COPY's NULL must not contain the delimiter, the quote or a line break"));
+        }
         if ![delimiter, format.quote(), format.escape()].iter().all(char::is_ascii) {
             return Err(
                 ErrorKind::Unsupported.with("COPY's delimiter, quote and escape must each be one byte")

@@ -140,7 +140,10 @@ impl Binder<'_> {
         let (mut columns, mut level) =
             self.in_level(Level::new(Vec::new(), Clause::Plain("VALUES")), |binder| {
                 let column = |position: usize| {
-                    let values = binder.values(rows.rows.iter().map(|row| &row[position]))?;
+                    let stored = wanted.or(binder.context.result_types.as_deref()).unwrap_or_default();
+                    let values = binder.column_values(stored, |binder| {
+                        binder.values(rows.rows.iter().map(|row| &row[position]))
+                    })?;
                     match wanted.and_then(|types| types.get(position)) {
                         Some(column) => {
                             values.into_iter().map(|value| typing::assign_to_column(value, column)).collect()

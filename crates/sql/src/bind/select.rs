@@ -177,7 +177,7 @@ impl Binder<'_> {
     }
 
     fn select_item<'a>(&mut self, item: &'a SelectItem, items: &mut Vec<Item<'a>>) -> Result<()> {
-        self.is_zoned_time = false;
+        let stored = self.context.result_types.as_deref().unwrap_or_default();
         match item {
             SelectItem::UnnamedExpr(syntax) if let Some(unit) = unit_or_alias(syntax) => {
                 let hint = "PostgreSQL would take the unit for the column's name. Put it inside the quotes.";
@@ -186,11 +186,11 @@ impl Binder<'_> {
             }
             SelectItem::UnnamedExpr(syntax) => items.push(Item {
                 name: column_name(syntax),
-                value: self.value(syntax)?,
+                value: self.column_values(stored, |binder| binder.value(syntax))?,
                 syntax: Some(syntax),
             }),
             SelectItem::ExprWithAlias { expr, alias } => {
-                let value = self.value(expr)?;
+                let value = self.column_values(stored, |binder| binder.value(expr))?;
                 self.level().aliases.push((identifier(alias), value.clone()));
                 items.push(Item { name: identifier(alias), value, syntax: Some(expr) })
             }
@@ -202,9 +202,6 @@ impl Binder<'_> {
                 items.extend(self.wildcard(Some(name_parts(table)), options)?);
             }
             _ => return Err(unsupported(item)),
-        }
-        if self.is_zoned_time && self.context.result_types.is_none() {
-            return Err(super::current_time::zone_would_be_seen());
         }
         if items.len() > limits::MAX_SELECTED_COLUMNS {
             return Err(ErrorKind::TooComplex
