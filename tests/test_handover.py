@@ -126,14 +126,27 @@ def test_a_client_that_was_passed_on_can_cancel_at_the_old_address(handover):
     handover.job.cancel()
     wait_until_it_lingers(handover)
     with ThreadPoolExecutor() as threads:
-        others = threads.submit(psycopg.connect, host=f"{cluster.host},{handover.standby.host}", port=cluster.postgres_port,
-                                user="admin", password=cluster.password, dbname="crossdock")
         for cancel in lambda query: latecomer.cancel_safe(), lambda query: handover.http(f"/api/queries/{query}/cancel", ""):
             running = threads.submit(latecomer.execute, sql)
             cancel(wait_until(lambda: handover.http("/api/queries")[1]["in_flight"], "the query")[0]["id"])
             assert isinstance(running.exception(), psycopg.errors.QueryCanceled)
-        assert others.result().info.host == handover.standby.host
     latecomer.close()
+    assert cluster.coordinator.wait() == 0
+
+
+def test_a_login_after_a_handover_is_sent_on_in_the_way_that_its_client_understands(start_cluster):
+    handover = Handover(start_cluster)
+    cluster = handover.cluster
+    latecomer = cluster.connect()
+    handover.job.cancel()
+    wait_until_it_lingers(handover)
+    # Left to itself, libpq tries the next host after no other error.
+    link = psycopg.pq.PGconn.connect(cluster.url().replace(cluster.host, f"{cluster.host}:{cluster.postgres_port},{handover.standby.host}").encode())
+    assert link.status == psycopg.pq.ConnStatus.OK and link.host.decode() == handover.standby.host
+    with cluster.connect(sslmode="disable", gssencmode="disable") as bare:
+        latecomer.close()
+        assert bare.execute("SELECT n FROM sales.total").fetchall() == [(7,)]
+        bare.cancel_safe()
     assert cluster.coordinator.wait() == 0
 
 

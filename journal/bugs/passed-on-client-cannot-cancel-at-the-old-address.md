@@ -11,9 +11,11 @@ Cancelling at the successor's address works, as does closing the connection.
 
 A login cannot be told from a cancel before its connection has been accepted, so it must be answered somehow. Passing it on would let new sessions keep the old process alive
 until it is killed, and then be cut. A first fix answered 57P03 at once, as PostgreSQL does while it shuts down, and was undone: a client that tries its next host only when it
-gets no answer failed 273 logins in five minutes. So a login now gets no answer for 5 s, and then 57P03. Both kinds of client move on.
+gets no answer failed 273 logins in five minutes. Giving 57P03 after 5 s of silence still failed those that waited longer. libpq and JDBC understand that error, and by default begin by asking for TLS,
+so now only such logins get it. Any other gets no answer for 5 s, in which most move on, and is then passed on.
 
-**Cost.** While a passed-on session lasts, a login that tries the old address first takes its `connect_timeout` or 5 s longer, and no new process can have those ports.
+**Cost.** While a passed-on session lasts, a login of the second kind at the old address takes up to 5 s longer, or is closed if the port closes first,
+and no new process can have those ports.
 A predecessor has a new message for its successor.
 
-**Test.** `tests/test_handover.py::test_a_client_that_was_passed_on_can_cancel_at_the_old_address`
+**Test.** `tests/test_handover.py::test_a_client_that_was_passed_on_can_cancel_at_the_old_address`, and the test after it.

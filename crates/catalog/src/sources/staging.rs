@@ -66,6 +66,8 @@ impl Leftovers {
     /// ours to give up. What stays is waste either way: a hidden folder, losing attempts and a temporary name.
     pub fn restore(&mut self) {
         self.unmarked = None;
+        // By now its table may show no trace of a commit that did land.
+        self.sent = None;
         if !self.has_ended {
             self.may_be_complete = self.destination.is_some();
             self.files.clear();

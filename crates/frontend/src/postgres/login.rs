@@ -24,8 +24,6 @@ const EXTENSION_PREFIX: &str = "_pq_.";
 pub enum Greeting {
     Session(Wire, Box<Session>, Box<Introduction>),
     Cancel(CancelKey, Wire),
-    /// A login, after this coordinator has handed over.
-    TooLate(Wire),
 }
 
 pub async fn greet(server: &Server, socket: TcpStream) -> Result<Greeting> {
@@ -43,7 +41,9 @@ pub async fn greet(server: &Server, socket: TcpStream) -> Result<Greeting> {
             let key = CancelKey { process: request.pid, secret: request.secret_key.as_i32().unwrap_or(0) };
             return Ok(Greeting::Cancel(key, wire));
         }
-        Ok(Request::Startup(_)) if server.gate.is_lingering() => return Ok(Greeting::TooLate(wire)),
+        Ok(Request::Startup(_)) if server.gate.is_lingering() => {
+            Err(ErrorKind::CannotConnectNow.with("this coordinator has handed over to another"))
+        }
         Ok(Request::Startup(_)) if server.tls.is_some() && !encrypted => Err(ErrorKind::Authentication
             .with("this server requires TLS")
             .with_hint("Set sslmode=verify-full.")),

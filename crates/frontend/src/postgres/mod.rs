@@ -80,6 +80,10 @@ impl Server {
         login: OwnedSemaphorePermit,
         admission: Admission,
     ) -> Result<()> {
+        if self.gate.is_lingering() && latecomer::is_bare_login(&socket).await? {
+            latecomer::pass_on_if_it_waits(&self.gate, socket).await;
+            return Ok(());
+        }
         let greeting = tokio::select! {
             greeting = login::greet(self, socket) => greeting?,
             error = too_late_to_log_in() => return Err(error),
@@ -92,10 +96,6 @@ impl Server {
                     false => self.cancel_keys.cancel(key).await,
                 }
                 return wire.output.close().await;
-            }
-            Greeting::TooLate(wire) => {
-                self.gate.forward(|_| latecomer::turn_away(wire));
-                return Ok(());
             }
         };
         let Ok(_place) = self.sessions.try_acquire() else {
