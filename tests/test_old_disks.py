@@ -246,7 +246,7 @@ def test_a_worker_that_serves_another_coordinator_is_a_witness(start_cluster, tm
 @pytest.mark.parametrize("sql, stores", [(VERSION, 1), ("CREATE SCHEMA forked", 1), (VERSION, 2)])
 def test_a_replaced_coordinator_does_not_believe_a_disk_from_before_that(start_cluster, tmp_path, sql, stores):
     """It was paused throughout. Only the worker knows that there has been a successor."""
-    cluster = start_cluster(workers=1, stores=stores, coordinator_options=["--witness-seconds", 600])
+    cluster = start_cluster(workers=1, stores=stores, coordinator_options=["--witness-seconds", 1])
     [worker], old = cluster.workers, cluster.coordinator
     set_version(cluster, 1)
     connection = cluster.connect()

@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result};
 use crossdock_resources::CheckpointFile;
 use crossdock_storage::Storage;
+use crossdock_storage::wire::was_put_back;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -105,7 +106,10 @@ impl Witnesses {
             // Workers answer whenever they are told of the latest commit.
             self.latest.send_modify(|_| {});
             let answer = async { while witnessed.changed().await.is_ok() && witnessed.borrow().is_none() {} };
-            tokio::time::timeout(self.patience, answer).await.ok();
+            let is_copy =
+                known.incarnation.zip(incarnation).is_some_and(|(then, now)| was_put_back(then, now));
+            let patience = if is_copy && !self.patience.is_zero() { Duration::MAX } else { self.patience };
+            tokio::time::timeout(patience, answer).await.ok();
         }
         *vouched = incarnation;
     }

@@ -265,7 +265,9 @@ impl Gate {
     }
 
     async fn forward_to(&self, successor: String) {
+        // The drain may have run out of time before it got this far.
         self.draining.cancel();
+        self.closing.cancel();
         self.successor.set(successor).ok();
         self.connect().await.ok();
         sleep(LAST_CALL).await;
