@@ -55,6 +55,29 @@ def test_old_disks_are_not_served_before_a_worker_that_they_do_not_list_is_heard
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a paused coordinator believes a disk from before its successor, on the word of a worker that never knew that one")
+def test_a_replaced_coordinator_does_not_believe_an_old_disk_on_the_word_of_one_worker(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2)
+    [store], [_, witness], old = cluster.stores, cluster.workers, cluster.coordinator
+    cluster.query("CREATE SCHEMA kept")
+    connection = cluster.connect()
+    old.pause()
+    backup = store.copy_disk(tmp_path / "backup")
+    successor = cluster.add_silent_successor().start()
+    witness.options[1] += f",{successor.host}:{cluster.worker_port}"
+    witness.restart()
+    cluster.host = successor.host
+    cluster.wait_for_workers(1)
+    cluster.query("CREATE SCHEMA lost")
+    witness.kill(), successor.kill()
+    store.swap_disk(backup).start()
+    old.resume()
+    connection.execute("SET statement_timeout = '20s'")
+    with pytest.raises(psycopg.OperationalError):
+        connection.execute("CREATE SCHEMA lost")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
                    reason="a replaced coordinator that is cut off, with a worker, from both the store and its successor lets in a dropped user")
 def test_a_replaced_coordinator_that_nobody_can_tell_lets_in_no_dropped_user(start_cluster):
     cluster = start_cluster(workers=1, start=False)
