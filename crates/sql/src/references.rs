@@ -155,9 +155,16 @@ pub(crate) fn names_read(query: &ast::Query) -> HashSet<String> {
 
 #[derive(Default)]
 struct NamesRead {
-    /// Those that each enclosing query defines.
-    defined: Vec<HashSet<String>>,
+    /// One for each enclosing query.
+    scopes: Vec<Scope>,
     read: HashSet<String>,
+}
+
+/// The names that one `WITH` defines. Without `RECURSIVE`, each is hidden until its own query has been read.
+struct Scope {
+    visible: HashSet<String>,
+    /// The next is last.
+    hidden: Vec<String>,
 }
 
 impl Visitor for NamesRead {
@@ -165,19 +172,25 @@ impl Visitor for NamesRead {
 
     fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Self::Break> {
         let tables = query.with.iter().flat_map(|with| &with.cte_tables);
-        self.defined.push(tables.map(|table| identifier(&table.alias.name)).collect());
+        let mut hidden: Vec<_> = tables.rev().map(|table| identifier(&table.alias.name)).collect();
+        let visible = if is_recursive(query) { hidden.drain(..).collect() } else { HashSet::new() };
+        self.scopes.push(Scope { visible, hidden });
         ControlFlow::Continue(())
     }
 
+    // The queries of a `WITH` are visited before any others.
     fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<Self::Break> {
-        self.defined.pop();
+        self.scopes.pop();
+        if let Some(scope) = self.scopes.last_mut() {
+            scope.visible.extend(scope.hidden.pop());
+        }
         ControlFlow::Continue(())
     }
 
     fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Self::Break> {
         if let ast::TableFactor::Table { name, args: None, .. } = factor
             && let [name] = name_parts(name).as_slice()
-            && !self.defined.iter().any(|defined| defined.contains(name))
+            && !self.scopes.iter().any(|scope| scope.visible.contains(name))
         {
             self.read.insert(name.clone());
         }

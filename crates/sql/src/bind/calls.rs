@@ -196,6 +196,10 @@ impl Binder<'_> {
         }
         if call.name == "nullif" {
             arguments = self.repeatable(arguments);
+            if let [value, other] = &arguments[..] {
+                let test = operators::binary(value.clone(), BinaryOperator::Equal, other.clone());
+                self.level().implied_tests.extend(test);
+            }
         }
         match lists_of(&call.name, &arguments)? {
             Some(lists) => self.set_returning(lists),

@@ -202,6 +202,12 @@ impl Binder<'_> {
     ) -> Result<Node> {
         let mut calls = std::mem::take(&mut level.aggregates);
         check_direct_arguments(&calls, &group_by, &input, level)?;
+        // Such a test would be taken for the key, though it reads a column that a set may lack.
+        let is_implied = group_by.keys.iter().any(|key| level.implied_tests.contains(key));
+        refuse([(
+            is_implied && group_by.sets.len() > 1,
+            "CASE or nullif that tests a key of grouping sets",
+        )])?;
         let mut needed: ColumnSet = group_by.keys.iter().flat_map(Scalar::reads).collect();
         needed.extend(Operator::Aggregate { keys: Vec::new(), calls: calls.clone() }.reads());
         let lists = level.lists.extract_if(.., |(element, _)| needed.contains(element)).collect_vec();
@@ -337,6 +343,14 @@ fn has_subquery(key: &ast::Expr) -> bool {
 
         fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
             ControlFlow::Break(())
+        }
+
+        // An array may be searched as a subquery is.
+        fn pre_visit_expr(&mut self, value: &ast::Expr) -> ControlFlow<()> {
+            match value {
+                ast::Expr::AnyOp { .. } | ast::Expr::AllOp { .. } => ControlFlow::Break(()),
+                _ => ControlFlow::Continue(()),
+            }
         }
     }
     ast::Visit::visit(key, &mut Search).is_break()

@@ -53,6 +53,8 @@ pub struct Level {
     pub aggregates: Vec<(Column, AggregateCall)>,
     /// The arguments of `rank(..) WITHIN GROUP` and its kin.
     pub hypothetical_values: Vec<Expression>,
+    /// The tests that `CASE x WHEN` and `nullif` stand for.
+    pub implied_tests: Vec<Expression>,
     /// Calls of `GROUPING`, with their arguments.
     pub groupings: Vec<(Column, Vec<Expression>)>,
     pub named_windows: Vec<ast::NamedWindowDefinition>,

@@ -299,11 +299,11 @@ impl Binder<'_> {
             node = level.pending.filter(&self.tree.columns, node, having.value);
         }
         if let Distinct::On(keys) = &clauses.distinct {
-            // PostgreSQL would expand it after choosing rows.
-            let is_late = |(element, _): &(Column, _)| {
-                !keys.iter().any(|&key| clauses.items[key].value.reads().contains(element))
-            };
-            refuse([(level.lists.iter().any(is_late), "a set-returning function beside DISTINCT ON")])?;
+            // Unless some key reads one, PostgreSQL would expand them after choosing rows.
+            let elements = level.lists.iter().map(|(element, _)| *element).collect();
+            let mut sorted = keys.iter().chain(clauses.order.iter().map(|(index, _)| index));
+            let is_late = !sorted.any(|&key| clauses.items[key].value.reads_some_of(&elements));
+            refuse([(is_late && !level.lists.is_empty(), "a set-returning function beside DISTINCT ON")])?;
         }
         node = self.stack_windows(node, &mut level, &mut clauses.items);
         if let Some(qualify) = clauses.qualify.take() {

@@ -277,7 +277,9 @@ impl Binder<'_> {
                     } else {
                         BinaryOperator::Equal
                     };
-                    subqueries::compare_rows(operand, operator, candidate)
+                    let test = subqueries::compare_rows(operand, operator, candidate)?;
+                    binder.level().implied_tests.push(test.clone());
+                    Ok(test)
                 }
                 None => binder.condition(&branch.condition, "CASE/WHEN"),
             })?;

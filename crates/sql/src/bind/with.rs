@@ -50,9 +50,10 @@ impl Binder<'_> {
         }
         for table in in_order_of_use(with)? {
             let query = &*table.query;
+            let reads_itself = with.recursive && names_read(query).contains(&identifier(&table.alias.name));
             let Named { mut output, mut names } = match &*query.body {
                 SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right }
-                    if with.recursive && is_unordered(query) =>
+                    if reads_itself && is_unordered(query) =>
                 {
                     let outer_tables = self.common_tables.len();
                     query.with.iter().try_for_each(|inner| self.with(inner, query))?;
@@ -65,7 +66,7 @@ impl Binder<'_> {
                     self.common_tables.truncate(outer_tables);
                     result
                 }
-                _ if with.recursive && names_read(query).contains(&identifier(&table.alias.name)) => {
+                _ if reads_itself => {
                     return Err(unsupported(
                         "a recursive query that is not a UNION, or has ORDER BY or LIMIT,",
                     ));

@@ -200,7 +200,13 @@ fn stop_after(node: &mut Node, mut quota: Quota, columns: &mut Columns) -> Resul
         })
     };
     if !wanted_of(recursion.clone()).free().is_empty() || !quota.row.free().is_empty() {
-        let recursion = (0..above.len()).fold(node, |node, _| &mut node.inputs[0]);
+        // A condition on the outer row alone rejects every row or none, so the count might never be reached.
+        let (depth, own) = (above.len(), node.defined());
+        let filters = selection.iter().filter(|step| matches!(step.operator, Operator::Filter(_)));
+        let gates =
+            filters.flat_map(|filter| filter.operator.expressions()).filter(|test| !test.reads_some_of(&own));
+        let recursion = (0..depth).fold(node, |node, _| &mut node.inputs[0]);
+        recursion.inputs[0] = recursion.inputs[0].take().filter(gates.cloned().collect());
         count_in_step(recursion, quota, wanted_of, columns);
     }
     Ok(())
@@ -250,6 +256,11 @@ fn selection(path: &[&Node]) -> Option<(Vec<Node>, i64)> {
                 .iter()
                 .try_fold(0, |most: i64, (_, call)| Some(most.max(call.rows_ahead()?.try_into().ok()?))),
             Operator::Join { kind: JoinKind::Mark | JoinKind::Single, .. } if is_unread => Some(0),
+            Operator::Join { kind: JoinKind::Inner, conditions, .. }
+                if is_unread && conditions.is_empty() && step.inputs[0].has_exactly_one_row() =>
+            {
+                Some(0)
+            }
             Operator::Map(added) => {
                 added.retain(|(column, _)| needed.contains(column));
                 None

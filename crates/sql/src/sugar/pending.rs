@@ -99,7 +99,7 @@ impl Pending {
                 }
             });
             if !outer.is_empty() {
-                step.inputs.iter_mut().for_each(|rows| spare_recursions(rows, &is_reached));
+                step.inputs.iter_mut().for_each(|rows| spare_recursions(rows, false, &is_reached, columns));
             }
             // Reading the flag makes an uncorrelated subquery run once for each of its values, so it is kept for the likely failures.
             if !is_reached.reads_nothing() && !step.is_volatile() {
@@ -281,12 +281,26 @@ fn spare(value: &mut Expression, outer: &ColumnSet, is_reached: &Expression) {
     }
 }
 
-/// A recursion might never end for a row that is not reached, so it gets no seed there.
-fn spare_recursions(node: &mut Node, is_reached: &Expression) {
-    match node.operator {
-        Operator::Recursion { .. } => node.inputs[0] = node.inputs[0].take().filter(vec![is_reached.clone()]),
-        _ => node.inputs.iter_mut().for_each(|input| spare_recursions(input, is_reached)),
-    }
+/// A recursion might never end for a row that is not reached, so it gets no seed there. The rows of a shared one are
+/// filtered instead, where a correlated limit may give each outer row a copy of it.
+fn spare_recursions(node: &mut Node, mut is_limited: bool, is_reached: &Expression, columns: &Columns) {
+    let rows = match &node.operator {
+        Operator::Recursion { .. } => &mut node.inputs[0],
+        Operator::Read { columns: read, .. }
+            if is_limited && read.iter().any(|&(column, _)| columns.is_ordinal(column)) =>
+        {
+            node
+        }
+        operator => {
+            is_limited |=
+                matches!(operator, Operator::Limit { .. } | Operator::LimitBy(_)) && !node.free().is_empty();
+            return node
+                .inputs
+                .iter_mut()
+                .for_each(|input| spare_recursions(input, is_limited, is_reached, columns));
+        }
+    };
+    *rows = rows.take().filter(vec![is_reached.clone()]);
 }
 
 /// Whether the last step of `value` is one that ordinary data makes fail, such as a division or a cast from text.
