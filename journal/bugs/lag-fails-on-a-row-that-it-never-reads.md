@@ -11,6 +11,9 @@ default of either, `first_value`, `last_value` and `nth_value`, and with an aggr
 lose the bound on memory that computing them in slices gives.
 
 A subquery in the argument was a join below the window, and so ran for every row. If it can fail, the window now fetches the columns that it reads,
-and it runs above the window: `lag(f(x))` becomes `f(lag(x))`, for the rows that have a neighbour.
+and it runs above the window: `lag(f(x))` becomes `f(lag(x))`, for the rows that have a neighbour. That join mixed up rows which used to leave in the window's
+order, so a sort now restores it after any subquery above a single window without partitions.
+
+**Cost.** That sort, unless the query has an order of its own.
 
 **Test.** `crates/sql/tests/logic/frames.slt`

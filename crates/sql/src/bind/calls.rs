@@ -196,9 +196,10 @@ impl Binder<'_> {
         }
         if call.name == "nullif" {
             arguments = self.repeatable(arguments);
-            if let [value, other] = &arguments[..] {
-                let test = operators::binary(value.clone(), BinaryOperator::Equal, other.clone());
-                self.level().implied_tests.extend(test);
+            if let [value, other] = &arguments[..]
+                && let Ok(test) = operators::binary(value.clone(), BinaryOperator::Equal, other.clone())
+            {
+                self.level().note_implied_test(&test);
             }
         }
         match lists_of(&call.name, &arguments)? {

@@ -53,7 +53,7 @@ pub struct Level {
     pub aggregates: Vec<(Column, AggregateCall)>,
     /// The arguments of `rank(..) WITHIN GROUP` and its kin.
     pub hypothetical_values: Vec<Expression>,
-    /// The tests that `CASE x WHEN` and `nullif` stand for.
+    /// The tests that `CASE x WHEN` and `nullif` stand for, in the clauses that come after grouping.
     pub implied_tests: Vec<Expression>,
     /// Calls of `GROUPING`, with their arguments.
     pub groupings: Vec<(Column, Vec<Expression>)>,
@@ -112,6 +112,12 @@ impl Level {
             .map(|window| window.result)
             .chain(self.lists.iter().map(|(element, _)| *element))
             .collect()
+    }
+
+    pub fn note_implied_test(&mut self, test: &Expression) {
+        if !matches!(self.clause, Clause::Plain(_)) {
+            self.implied_tests.push(test.clone());
+        }
     }
 
     pub fn new(fields: Vec<Field>, clause: Clause) -> Self {

@@ -273,6 +273,10 @@ impl Binder<'_> {
                     }
                     return Ok(index);
                 }
+                // Bound again, a subquery would be another value.
+                None if let Some(index) = clauses.items.iter().position(|item| item.syntax == Some(key)) => {
+                    return Ok(index);
+                }
                 None => self.value(key)?,
             };
         Ok(clauses.items.iter().position(|item| item.value == value).unwrap_or_else(|| {

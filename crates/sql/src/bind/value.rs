@@ -278,7 +278,7 @@ impl Binder<'_> {
                         BinaryOperator::Equal
                     };
                     let test = subqueries::compare_rows(operand, operator, candidate)?;
-                    binder.level().implied_tests.push(test.clone());
+                    binder.level().note_implied_test(&test);
                     Ok(test)
                 }
                 None => binder.condition(&branch.condition, "CASE/WHEN"),

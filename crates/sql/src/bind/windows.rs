@@ -255,7 +255,15 @@ impl Binder<'_> {
             call: window.call,
         };
         let mut calls = windows.into_iter().map(with_keys).collect_vec();
-        let order = inherit_order(&mut self.tree.columns, &mut node, &mut calls);
+        let mut order = inherit_order(&mut self.tree.columns, &mut node, &mut calls);
+        // Rows leave a single window in its order, which a subquery above it must not change.
+        if order.is_empty()
+            && level.pending.subqueries(0).next().is_some()
+            && let Ok((true, own)) =
+                calls.iter().map(|call| (call.partition.is_empty(), &call.order)).all_equal_value()
+        {
+            order.clone_from(own);
+        }
         stack_calls(node, calls).sort(order)
     }
 }

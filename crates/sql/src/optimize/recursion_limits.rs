@@ -92,8 +92,10 @@ fn first_inputs(node: &Node) -> impl Iterator<Item = &Node> {
 }
 
 fn recursion_below(node: &Node) -> Option<&Node> {
-    let passes_rows =
-        |node: &Node| takes_rows_singly(node) || matches!(node.operator, Operator::Window { .. });
+    let passes_rows = |node: &Node| {
+        takes_rows_singly(node)
+            || matches!(node.operator, Operator::Window { .. } | Operator::Limit { fetch: None, .. })
+    };
     first_inputs(node)
         .find(|node| !passes_rows(node))
         .filter(|node| matches!(node.operator, Operator::Recursion { .. }))

@@ -9,7 +9,7 @@ use crossdock_plan::{
 };
 use itertools::Itertools;
 
-use super::{Column, ColumnSet, Node, Operator, Source, ascending, depends_on_order};
+use super::{Column, ColumnSet, Node, Operator, Source, ascending, depends_on_order, numbering};
 
 impl Node {
     /// Returns whether every copy will now give the same values in `results`. If not, nothing is changed.
@@ -81,14 +81,34 @@ fn is_round(node: &Node) -> bool {
     })
 }
 
+/// Whether `node` is sorted by the numbers that a recursion or a window has given its rows.
+fn has_no_ties(node: &Node) -> bool {
+    let Some(first) = node.order().first().map(|key| Column(key.column)) else { return false };
+    let passes_rows = |node: &Node| {
+        matches!(
+            node.operator,
+            Operator::Map(_) | Operator::Filter(_) | Operator::Sort(_) | Operator::Limit { .. }
+        )
+    };
+    match node.nodes().find(|node| !passes_rows(node)).map(|node| &node.operator) {
+        Some(Operator::Recursion { ordinal, .. }) => *ordinal == Some(first),
+        Some(Operator::Window { partition, calls, .. }) => {
+            partition.is_empty() && calls.contains(&(first, numbering("row_number")))
+        }
+        _ => false,
+    }
+}
+
 fn settled(mut node: Node, read: &ColumnSet) -> Node {
     let total = |order: &[SortKey], input: &Node| -> Vec<SortKey> {
         let rest = input.visible().into_iter().filter(|column| read.contains(column));
         order.iter().copied().chain(rest.map(ascending)).unique_by(|key| key.column).collect()
     };
     let settle = |input: &mut Node| {
-        let order = total(input.order(), input);
-        *input = input.take().sort(order);
+        if !has_no_ties(input) {
+            let order = total(input.order(), input);
+            *input = input.take().sort(order);
+        }
     };
     if matches!(
         node.operator,
@@ -105,7 +125,7 @@ fn settled(mut node: Node, read: &ColumnSet) -> Node {
         }
         // All readers of a round get its rows in one order.
         Operator::Window { partition, order, .. }
-            if partition.is_empty() && order.is_empty() && is_round(input) => {}
+            if partition.is_empty() && order.is_empty() && (is_round(input) || has_no_ties(input)) => {}
         Operator::Window { partition, order, calls } => {
             let picking: Vec<_> = calls.extract_if(.., |(_, call)| picks_among_ties(call)).collect();
             if !picking.is_empty() {
