@@ -98,7 +98,7 @@ impl Binder<'_> {
                     table.materialized == Some(ast::CteAsMaterialized::Materialized) && !is_recursion;
                 Rows::Shared { id: self.tree.share(output, materialized), order }
             } else {
-                let is_repeatable = output.node.settle_ties(&output.columns);
+                let is_repeatable = output.node.settle_ties(&output.columns, &self.tree.columns);
                 Rows::Correlated { output, is_repeatable, is_read: false }
             };
             self.common_tables.push(CommonTable {

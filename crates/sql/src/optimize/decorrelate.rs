@@ -308,8 +308,8 @@ impl<'a> Domain<'a> {
         if self.needs_the_very_rows() && self.left.can_be_shared() {
             self.left = self.tree.materialize(self.left.take());
         }
-        let visible = self.origin().visible();
-        if self.origin().is_unrepeatable() && !self.origin().settle_ties(&visible) {
+        let rows = origin(&mut self.left, &self.outer.iter().copied().collect());
+        if rows.is_unrepeatable() && !rows.settle_ties(&rows.visible(), &self.tree.columns) {
             let message = "a correlated subquery over random rows in a recursive query is not supported";
             return Err(ErrorKind::Unsupported.with(message));
         }

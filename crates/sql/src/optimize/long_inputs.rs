@@ -41,11 +41,11 @@ pub fn read_only_as_needed(tree: &mut Tree) -> Result<()> {
     }
     let ordered: HashSet<_> =
         search.limited.iter().copied().filter(|id| has_one_order(&tree.shared[id.0].output, tree)).collect();
-    sharing::inline(tree, |id, Output { node, columns }, pays| {
+    sharing::inline(tree, |id, Output { node, columns }, pays, all| {
         if search.is_always_limited(id) {
             // Computed once for all its readers, it would have to end first.
             let may_copy = ordered.contains(&id) && node.nodes().count() <= MAX_COPIED_OPERATORS;
-            pays || (may_copy && node.settle_ties(columns))
+            pays || (may_copy && node.settle_ties(columns, all))
         } else {
             // It would count as read many times once it is joined to blocks.
             pays && !node.is_unrepeatable()
@@ -249,7 +249,7 @@ fn input_at(node: &mut Node, depth: usize) -> &mut Node {
 fn depth_of_body(mut node: &Node) -> Option<usize> {
     let is_repeatable = |node: &Node| {
         !node.operator.expressions().into_iter().any(Expression::is_volatile)
-            && node.inputs[1..].iter().all(|right| right.can_be_shared() || right.clone().settle_ties(&[]))
+            && node.inputs[1..].iter().all(|right| right.can_be_shared() || right.can_settle_ties())
     };
     let (mut depth, mut has_join) = (0, false);
     while takes_rows_singly(node)

@@ -43,7 +43,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     each_output(tree, decorrelate::spell_out_limits);
     long_inputs::read_only_as_needed(tree)?;
     decorrelate::decorrelate(tree)?;
-    sharing::inline(tree, |_, _, pays| pays)?;
+    sharing::inline(tree, |_, _, pays, _| pays)?;
     // What a needless sort reads would keep filters from moving down.
     prune::prune(tree);
     each_output(tree, sorts::drop_needless_sorts);

@@ -26,9 +26,9 @@ pub fn stop_at_limits(tree: &mut Tree) -> Result<()> {
         return Ok(());
     }
     // It may never end for an outer row that is not wanted, so filters and limits must reach those rows first.
-    sharing::inline(tree, |id, Output { node, columns }, pays| {
+    sharing::inline(tree, |id, Output { node, columns }, pays, all| {
         let stops_early = is_endless(node) || (searched.contains(&id) && !node.is_volatile());
-        (stops_early && (pays || node.settle_ties(columns)))
+        (stops_early && (pays || node.settle_ties(columns, all)))
             || (pays && has_correlated_recursion(node) && !node.is_unrepeatable())
     })?;
     let mut outcome = Ok(());

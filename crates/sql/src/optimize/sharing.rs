@@ -10,7 +10,7 @@ use crossdock_protocol::Result;
 
 use super::recursion_limits::is_endless;
 use crate::limits;
-use crate::tree::{Column, Node, Operator, Output, Source, Tree};
+use crate::tree::{Column, Columns, Node, Operator, Output, Source, Tree};
 
 pub fn shared_reads(node: &Node) -> impl Iterator<Item = SharedId> {
     node.nodes().filter_map(|node| match node.operator {
@@ -36,7 +36,10 @@ pub fn readers_first(tree: &Tree) -> Vec<SharedId> {
 }
 
 /// `is_copied` decides for each definition, and is told whether copies are as good as computing it once.
-pub fn inline(tree: &mut Tree, is_copied: impl Fn(SharedId, &mut Output, bool) -> bool) -> Result<()> {
+pub fn inline(
+    tree: &mut Tree,
+    is_copied: impl Fn(SharedId, &mut Output, bool, &Columns) -> bool,
+) -> Result<()> {
     let live = readers_first(tree);
     let nodes = live.iter().map(|id| &tree.shared[id.0].output.node).chain([&tree.root.node]);
     let mut readers: HashMap<SharedId, usize> = HashMap::new();
@@ -53,7 +56,9 @@ pub fn inline(tree: &mut Tree, is_copied: impl Fn(SharedId, &mut Output, bool) -
         let mut output = std::mem::take(&mut tree.shared[id.0].output);
         copy_in(&mut output, &copied, tree)?;
         let pays = readers[&id] == 1 || is_cheap(&output.node);
-        if (!tree.shared[id.0].materialized || is_endless(&output.node)) && is_copied(id, &mut output, pays) {
+        if (!tree.shared[id.0].materialized || is_endless(&output.node))
+            && is_copied(id, &mut output, pays, &tree.columns)
+        {
             copied.insert(id, output);
         } else {
             tree.shared[id.0].output = output;

@@ -70,7 +70,7 @@ pub fn any(
         [value] if operator != BinaryOperator::Equal => {
             compare_with_extremes(tree, pending, value, operator, subquery)?
         }
-        _ if may_fail_on_unmatched_rows(&subquery.node) || !can_be_read_twice(&mut subquery) => {
+        _ if may_fail_on_unmatched_rows(&subquery.node) || !can_be_read_twice(&mut subquery, tree) => {
             let comparison = compare(tree, &subquery)?;
             compare_in_one_pass(tree, pending, comparison, subquery.node)
         }
@@ -117,8 +117,8 @@ fn read_twice(tree: &mut Tree, subquery: Output) -> [Output; 2] {
     tree.duplicate(subquery)
 }
 
-fn can_be_read_twice(subquery: &mut Output) -> bool {
-    subquery.node.can_be_shared() || subquery.node.settle_ties(&subquery.columns)
+fn can_be_read_twice(subquery: &mut Output, tree: &Tree) -> bool {
+    subquery.node.can_be_shared() || subquery.node.settle_ties(&subquery.columns, &tree.columns)
 }
 
 /// Whether `comparison` is true of some row, and whether it is null of some. Every row meets the value.

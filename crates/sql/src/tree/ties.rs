@@ -9,19 +9,23 @@ use crossdock_plan::{
 };
 use itertools::Itertools;
 
-use super::{Column, ColumnSet, Node, Operator, Source, ascending, depends_on_order, numbering};
+use super::{Column, ColumnSet, Columns, Node, Operator, Source, ascending, depends_on_order, numbering};
 
 impl Node {
     /// Returns whether every copy will now give the same values in `results`. If not, nothing is changed.
     #[must_use]
-    pub fn settle_ties(&mut self, results: &[Column]) -> bool {
-        if self.nodes().any(|node| is_left_to_chance(&node.operator)) {
+    pub fn settle_ties(&mut self, results: &[Column], columns: &Columns) -> bool {
+        if !self.can_settle_ties() {
             return false;
         }
         let read: ColumnSet =
             self.nodes().flat_map(|node| node.operator.reads()).chain(results.iter().copied()).collect();
-        *self = self.take().rewrite(&mut |node| settled(node, &read));
+        *self = self.take().rewrite(&mut |node| settled(node, &read, columns));
         true
+    }
+
+    pub fn can_settle_ties(&self) -> bool {
+        !self.nodes().any(|node| is_left_to_chance(&node.operator))
     }
 }
 
@@ -82,7 +86,7 @@ fn is_round(node: &Node) -> bool {
 }
 
 /// Whether `node` is sorted by the numbers that a recursion or a window has given its rows.
-fn has_no_ties(node: &Node) -> bool {
+fn has_no_ties(node: &Node, columns: &Columns) -> bool {
     let Some(first) = node.order().first().map(|key| Column(key.column)) else { return false };
     let passes_rows = |node: &Node| {
         matches!(
@@ -92,6 +96,7 @@ fn has_no_ties(node: &Node) -> bool {
     };
     match node.nodes().find(|node| !passes_rows(node)).map(|node| &node.operator) {
         Some(Operator::Recursion { ordinal, .. }) => *ordinal == Some(first),
+        Some(Operator::Read { .. }) => node.order().len() == 1 && columns.is_ordinal(first),
         Some(Operator::Window { partition, calls, .. }) => {
             partition.is_empty() && calls.contains(&(first, numbering("row_number")))
         }
@@ -99,13 +104,13 @@ fn has_no_ties(node: &Node) -> bool {
     }
 }
 
-fn settled(mut node: Node, read: &ColumnSet) -> Node {
+fn settled(mut node: Node, read: &ColumnSet, columns: &Columns) -> Node {
     let total = |order: &[SortKey], input: &Node| -> Vec<SortKey> {
         let rest = input.visible().into_iter().filter(|column| read.contains(column));
         order.iter().copied().chain(rest.map(ascending)).unique_by(|key| key.column).collect()
     };
     let settle = |input: &mut Node| {
-        if !has_no_ties(input) {
+        if !has_no_ties(input, columns) {
             let order = total(input.order(), input);
             *input = input.take().sort(order);
         }
@@ -125,7 +130,9 @@ fn settled(mut node: Node, read: &ColumnSet) -> Node {
         }
         // All readers of a round get its rows in one order.
         Operator::Window { partition, order, .. }
-            if partition.is_empty() && order.is_empty() && (is_round(input) || has_no_ties(input)) => {}
+            if partition.is_empty()
+                && order.is_empty()
+                && (is_round(input) || has_no_ties(input, columns)) => {}
         Operator::Window { partition, order, calls } => {
             let picking: Vec<_> = calls.extract_if(.., |(_, call)| picks_among_ties(call)).collect();
             if !picking.is_empty() {
