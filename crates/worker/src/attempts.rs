@@ -134,7 +134,10 @@ impl Attempts {
             tracing::warn!(query = %id.query(), attempt = %id, kind = ?error.kind, %error, "an attempt failed");
         }
         // A thread that has crashed may have overwritten any memory, so no output is trusted after it.
-        let outcome = outcome.and_then(|manifest| crashes::check().map(|()| manifest));
+        let outcome = outcome.and_then(|manifest| match crashes::has_happened() {
+            true => Err(ErrorKind::Cancelled.with("another attempt has crashed the worker")),
+            false => Ok(manifest),
+        });
         let outcome = outcome.and_then(check_size);
         let may_name_input = outcome
             .as_ref()

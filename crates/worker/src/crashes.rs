@@ -52,11 +52,15 @@ pub(crate) fn expect_on_this_thread() {
     RUNS_AN_ATTEMPT.set(true);
 }
 
-/// Fails once any attempt has crashed.
-pub(crate) fn check() -> Result<()> {
-    match THREAD.load(SeqCst) {
-        0 => Ok(()),
-        _ => Err(ErrorKind::Cancelled.with("another attempt has crashed the worker")),
+/// Whether any attempt has crashed.
+pub(crate) fn has_happened() -> bool {
+    THREAD.load(SeqCst) != 0
+}
+
+/// Notes that this thread has crashed, unless another did first.
+pub(crate) fn record(signal: i32) {
+    if THREAD.compare_exchange(0, KernelThread::current().id(), SeqCst, SeqCst).is_ok() {
+        SIGNAL.store(signal, SeqCst);
     }
 }
 
@@ -73,10 +77,7 @@ pub(crate) fn of_thread(thread: KernelThread) -> Option<Error> {
 
 extern "C" fn handle(signal: i32) {
     if RUNS_AN_ATTEMPT.get() {
-        let claim = THREAD.compare_exchange(0, KernelThread::current().id(), SeqCst, SeqCst);
-        if claim.is_ok() {
-            SIGNAL.store(signal, SeqCst);
-        }
+        record(signal);
         std::thread::sleep(RESTART_PATIENCE);
     }
     // SAFETY: both calls are safe in a handler. The signal is delivered again when this one returns.

@@ -65,7 +65,14 @@ impl Drop for Account {
     }
 }
 
-/// Records what this thread is waiting for. Returns whether it is an attempt's.
-pub(super) fn declare_wanted(bytes: u64) -> bool {
-    CHARGED.get().inspect(|ledger| ledger.wanted_bytes.store(bytes, SeqCst)).is_some()
+/// Whether this thread is running an attempt.
+pub(super) fn is_charged() -> bool {
+    CHARGED.get().is_some()
+}
+
+/// Records what this thread is waiting for, if it is an attempt's.
+pub(super) fn declare_wanted(bytes: u64) {
+    if let Some(ledger) = CHARGED.get() {
+        ledger.wanted_bytes.store(bytes, SeqCst);
+    }
 }

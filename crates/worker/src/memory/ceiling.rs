@@ -6,11 +6,12 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::{LazyLock, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{LazyLock, Mutex, MutexGuard, OnceLock, PoisonError, TryLockError};
 use std::thread::Thread;
 use std::time::Duration;
 
 use super::{Budget, account, jemalloc};
+use crate::crashes;
 
 /// Close to a line, memory is measured again after no less than this has been allocated.
 const MIN_HEADROOM_BYTES: u64 = 2 << 20;
@@ -18,6 +19,9 @@ const MIN_HEADROOM_BYTES: u64 = 2 << 20;
 /// A waiting allocation looks less and less often, since each look empties the cache of free pages.
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
+/// About as long as a measurement takes.
+const LOCK_PAUSE: Duration = Duration::from_micros(50);
 
 static CEILING: OnceLock<Ceiling> = OnceLock::new();
 
@@ -64,16 +68,17 @@ impl Drop for Admission {
 #[cold]
 pub(super) fn admit(bytes: u64) -> Option<Admission> {
     let ceiling = CEILING.get()?;
+    let can_wait = account::is_charged();
     let mut pause = FIRST_PAUSE;
     loop {
-        let mut state = ceiling.lock();
+        let mut state = if can_wait { ceiling.lock() } else { ceiling.lock_unless_crashed()? };
         let fits = if bytes <= state.headroom_bytes {
             state.headroom_bytes -= bytes;
             true
         } else {
             ceiling.measure(&mut state, bytes) <= ceiling.wait_line_bytes
         };
-        let can_wait = account::declare_wanted(if fits { 0 } else { bytes });
+        account::declare_wanted(if fits { 0 } else { bytes });
         if state.is_short || !fits {
             ceiling.watchdog.unpark();
         }
@@ -90,16 +95,28 @@ pub(super) fn admit(bytes: u64) -> Option<Admission> {
 /// Whether an attempt has to go, given that waiting ones want `wanted_bytes` more. If so, the
 /// accounts have just been brought up to date.
 pub(crate) fn is_short(wanted_bytes: u64) -> bool {
-    CEILING.get().is_some_and(|ceiling| {
-        let mut state = ceiling.lock();
-        (state.is_short || wanted_bytes > 0)
-            && ceiling.measure(&mut state, wanted_bytes) > ceiling.stop_line_bytes
-    })
+    let Some(ceiling) = CEILING.get() else { return false };
+    let Some(mut state) = ceiling.lock_unless_crashed() else { return false };
+    (state.is_short || wanted_bytes > 0)
+        && ceiling.measure(&mut state, wanted_bytes) > ceiling.stop_line_bytes
 }
 
 impl Ceiling {
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// For the threads that report a crash and restart the worker. The attempt that crashed may hold
+    /// this lock for good, or one of jemalloc's that a measurement needs.
+    fn lock_unless_crashed(&self) -> Option<MutexGuard<'_, State>> {
+        while !crashes::has_happened() {
+            match self.state.try_lock() {
+                Ok(state) => return Some(state),
+                Err(TryLockError::Poisoned(poisoned)) => return Some(poisoned.into_inner()),
+                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
+            }
+        }
+        None
     }
 
     /// The footprint with `bytes` more, after giving free pages back if that is needed.
@@ -140,4 +157,20 @@ fn kernel_bytes() -> (u64, u64) {
     let mut next = || fields.next().and_then(|field| field.parse::<u64>().ok()).unwrap_or(0);
     let page_bytes = rustix::param::page_size() as u64;
     (next() * page_bytes, next() * page_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crash_while_memory_is_measured_holds_up_neither_the_watchdog_nor_the_report() {
+        enforce(&Budget::divide(1 << 40).unwrap(), std::thread::current());
+        let _held_for_good = CEILING.get().unwrap().lock();
+        let watchdog = std::thread::spawn(|| is_short(0));
+        let reporter = std::thread::spawn(|| admit(1).is_some());
+        crashes::record(libc::SIGABRT);
+        assert!(!watchdog.join().unwrap());
+        assert!(!reporter.join().unwrap());
+    }
 }
