@@ -3,6 +3,8 @@ import pytest
 
 from harness import Reading, Running, wait_until
 from harness.exchange import ANSWER, JOIN, ROWS, SMALL_TASKS, kill_and_resume, paused_before_the_end_of, paused_in_the_first_stage, paused_when, tasks
+from harness.tap import ROOT_DOCUMENT
+from lake.proxy import Proxy
 
 # Each run of the first stage deals the rows differently. The answer is the same only if its readers all read one run.
 DEALT = f"""SELECT count(*), sum(n) FROM (
@@ -17,12 +19,17 @@ def assert_no_copies_soon(cluster):
 
 
 def test_a_short_query_leaves_the_store_alone_and_its_copies_go_with_it(start_cluster, bucket):
-    cluster = start_cluster(workers=3, cores=1, **bucket.cluster_options)
-    bucket.requests(reset=True)
+    proxy, written = Proxy(bucket.url), []
+    proxy.always(lambda request: request.method == "PUT", lambda request: written.append(request.path))
+    cluster = start_cluster(workers=3, cores=1, store_urls=bucket.cluster_options["store_urls"],
+                            environment=bucket.environment | {"AWS_ENDPOINT_URL": proxy.url})
+    assert written, "the proxy did not see the cluster being founded"
+    written.clear()
     small = JOIN.replace(str(ROWS), "200000")
     assert Running(cluster, small, SMALL_TASKS).rows() == [(200_000, 200_000 * 200_001 // 2)]
     assert cluster.value("SELECT max(spooled_bytes) FROM system.queries") > 1 << 20, "too small to have been pushed"
-    assert not any(method == "PUT" for method, _ in bucket.requests())
+    # The coordinator lists its workers in the root, and writes the audit trail, in its own time.
+    assert [path for path in written if not path.endswith(ROOT_DOCUMENT) and "/history/" not in path] == []
     assert_no_copies_soon(cluster)
 
     job = paused_in_the_first_stage(cluster, JOIN)
@@ -30,6 +37,7 @@ def test_a_short_query_leaves_the_store_alone_and_its_copies_go_with_it(start_cl
     kill_and_resume(cluster, [])
     job.cancel()
     assert_no_copies_soon(cluster)
+    proxy.stop()
 
 
 @pytest.mark.parametrize("sql", [JOIN, DEALT], ids=["join", "dealt"])
