@@ -31,6 +31,6 @@ One difference is deliberate. PostgreSQL rounds an average beyond 10¹⁶ to a w
 **Cost.** Exact arithmetic is 7 to 20 times slower, which matters where it is done for every row that is read. On two million rows and a busy machine,
 `sum(a / b)` went from 0.07 s to 0.9 s, `ORDER BY a / b LIMIT 5` from 0.06 s to 1.3 s, and a moving average of a plain `numeric` from 0.8 s to 10 s.
 `round(a / b, 2)` and `a / b > 0.5` use the fixed form, and doubles are unaffected. A sum of plain `numeric`s in grouping sets is computed in one level.
-A quotient below 10⁻¹² must be rounded before it is stored, exported or sent by Flight. A number is rounded at 400 places.
+A quotient below 10⁻¹² must be rounded before it is stored, exported or sent by Flight, or given to `unnest`, a `RANGE` frame or another function without an exact form. A number is rounded at 400 places.
 
 **Test.** `crates/sql/tests/logic/numbers.slt`, `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py`

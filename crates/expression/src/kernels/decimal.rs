@@ -117,12 +117,13 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result_type: &DataType) 
     Ok(Arc::new(results.with_data_type(result_type.clone())))
 }
 
-/// A quotient whose small digits nothing reads, and which may therefore be rounded to zero.
+/// A quotient whose small digits nothing reads, and which may therefore keep few. It keeps its sign.
 pub fn rough_quotient(dividend: i128, divisor: i128, shapes: [Shape; 3]) -> Result<Option<i128>> {
     if divisor == 0 {
         return Err(division_by_zero());
     }
-    Ok(in_general(Divide, dividend, divisor, shapes).filter(|&result| shapes[2].holds(result)))
+    let quotient = in_general(Divide, dividend, divisor, shapes).filter(|&result| shapes[2].holds(result));
+    Ok(quotient.map(|units| if units == 0 { dividend.signum() * divisor.signum() } else { units }))
 }
 
 /// A float or a text that is rounded to become a plain `numeric` must keep at least this many.

@@ -25,13 +25,18 @@ struct Places {
     count: f64,
     /// Any digit may decide a comparison once another number is added, as in `1 + tiny > 1`.
     is_compared: bool,
+    /// Whether a tiny value must still differ from zero, as only a rough quotient does.
+    needs_sign: bool,
 }
 
 const ALL: Places = rounded(f64::INFINITY);
 
 const fn rounded(count: f64) -> Places {
-    Places { count, is_compared: false }
+    Places { count, is_compared: false, needs_sign: false }
 }
+
+/// What a comparison with a column needs. If that holds a quotient, it is not a tiny one.
+const SIGN: Places = Places { count: 0.0, is_compared: true, needs_sign: true };
 
 /// The average of values with fewer places is never tiny, short of billions of rows.
 const MIN_PLACES_FOR_TINY_AVERAGE: i8 = 3;
@@ -60,6 +65,7 @@ impl Wanted {
         let known = self.places.entry(column).or_insert(places);
         known.count = known.count.max(places.count);
         known.is_compared |= places.is_compared;
+        known.needs_sign |= places.needs_sign;
     }
 
     fn of(&self, column: Column) -> Places {
@@ -107,6 +113,7 @@ impl Wanted {
         call.order.iter().for_each(|key| self.note(Column(key.column), ALL));
         if call.function == "avg"
             && !call.distinct
+            && !places.needs_sign
             && has_spare_places(&call.data_type, places)
             && matches!(call.arguments[0].data_type, DataType::Decimal128(_, MIN_PLACES_FOR_TINY_AVERAGE..))
         {
@@ -138,7 +145,7 @@ fn has_spare_places(data_type: &DataType, places: Places) -> bool {
 fn rough_form(value: &Expression, places: Places) -> Option<ExpressionKind> {
     let function = match &value.kind {
         ExpressionKind::Binary(BinaryOperator::Divide) if !safety::step_cannot_fail(value) => ROUGH_QUOTIENT,
-        ExpressionKind::Call { function, .. } => match function.as_str() {
+        ExpressionKind::Call { function, .. } if !places.needs_sign => match function.as_str() {
             "exp" => ROUGH_EXP,
             "power" => ROUGH_POWER,
             FIXED => return Some(ExpressionKind::Cast { null_on_failure: false }),
@@ -168,7 +175,10 @@ fn wanted_of_operand(value: &Expression, index: usize, places: Places) -> Option
         }
         ExpressionKind::Binary(Divide) if index == 0 => shifted(-power_of_ten(other())?),
         ExpressionKind::Binary(operator) if scalar::negated(*operator).is_some() => {
-            Some(Places { count: beside(other())?, is_compared: true })
+            match other().as_literal() {
+                Some(_) => Some(Places { is_compared: true, ..rounded(beside(other())?) }),
+                None => (value.operands[index].data_type.is_decimal()).then_some(SIGN),
+            }
         }
         ExpressionKind::Cast { .. } if value.data_type.is_floating() => Some(places),
         ExpressionKind::Cast { .. } => {
@@ -180,11 +190,15 @@ fn wanted_of_operand(value: &Expression, index: usize, places: Places) -> Option
             ("round" | "trunc", kept) if index == 0 => {
                 let count = kept.first().map_or(Some(0.0), magnitude)?;
                 // To cut a number off is to compare it with the next that has so many places.
-                Some(Places { count, is_compared: function == "trunc" })
+                Some(Places { is_compared: function == "trunc", ..rounded(count) })
             }
             ("to_char", [template]) => untyped_text(template)
                 .filter(|template| !template.contains(['E', 'e']))
                 .map(|template| rounded(template.matches(['0', '9']).count() as f64)),
+            ("width_bucket", [low, high, _]) if index == 0 && value.operands[0].data_type.is_decimal() => {
+                let width = (magnitude(high)? - magnitude(low)?).abs();
+                (width >= 1.0).then_some(SIGN)
+            }
             // It ignores operands that are zero, so a tiny one may become that.
             (ZERO_IF, _) => Some(rounded(0.0)),
             ("abs" | "coalesce" | "greatest" | "least", _) => Some(places),
