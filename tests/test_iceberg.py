@@ -321,3 +321,23 @@ def test_metadata_that_is_being_registered_counts_towards_its_users_memory(start
     for name in "packed", "large":
         with pytest.raises(psycopg.errors.TooManyConnections):
             cluster.query(f"CALL register_table(t, '{tmp_path}/{name}.json')")
+
+
+def test_a_file_that_takes_the_name_of_a_deleted_one_is_not_answered_from_a_readers_cache(cluster, start_cluster):
+    owner = start_cluster(workers=1, stores=2)
+    owner.query("CREATE TABLE t (n bigint)")
+    table = catalog_of(owner).load_table("public.t")
+    keys, folder = table.io.properties, f"{table.location()}/data"
+    cluster.query(f"""CREATE LOCATION reused_names '{folder}' WITH (endpoint = '{keys["s3.endpoint"]}', region = 'us-east-1',
+                      access_key_id = '{keys["s3.access-key-id"]}', secret_access_key = '{keys["s3.secret-access-key"]}')""")
+    try:
+        for number in 111, 222:
+            for name in "abcd":
+                with table.io.new_output(f"{folder}/{name}.parquet").create() as output:
+                    pyarrow.parquet.write_table(pa.table({"n": [number]}), output)
+            for url in folder, f"{folder}/a.parquet":
+                assert cluster.query(f"SELECT DISTINCT n FROM '{url}' WHERE n > 0") == [(number,)]
+            for name in "abcd":
+                table.io.delete(f"{folder}/{name}.parquet")
+    finally:
+        cluster.query("DROP LOCATION reused_names")

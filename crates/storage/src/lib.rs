@@ -41,7 +41,7 @@ use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt};
 pub use limiter::Priority;
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutPayload};
+use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
 use shard::Shard;
 use tokio::sync::Semaphore;
 pub use unfinished::UnfinishedUpload;
@@ -70,6 +70,19 @@ pub struct Object {
     pub bytes: u64,
     /// By the store's clock.
     pub modified: SystemTime,
+    /// That of the first store in [`Storage::holders_of`] that has it. Each copy has its own.
+    pub e_tag: Option<String>,
+}
+
+impl From<ObjectMeta> for Object {
+    fn from(found: ObjectMeta) -> Self {
+        Self {
+            path: found.location.into(),
+            bytes: found.size,
+            modified: found.last_modified.into(),
+            e_tag: found.e_tag,
+        }
+    }
 }
 
 impl Storage {
@@ -201,8 +214,7 @@ impl Storage {
                 }
             };
             if let Some(found) = shard.retry(self.read(0), path, head).await? {
-                let modified = found.last_modified.into();
-                return Ok(Some(Object { path: path.to_owned(), bytes: found.size, modified }));
+                return Ok(Some(Object { path: path.to_owned(), ..found.into() }));
             }
         }
         Ok(None)
@@ -244,19 +256,23 @@ impl Storage {
                 shard.objects.list(Some(location)).try_collect::<Vec<_>>()
             })
         });
-        let entries = try_join_all(listings).await?.into_iter().flatten();
-        let mut objects: Vec<_> = entries
-            .map(|entry| Object {
-                path: entry.location.into(),
-                bytes: entry.size,
-                modified: entry.last_modified.into(),
-            })
-            .collect();
-        // Of a file's two copies, that with the later time stands for it.
-        objects
-            .sort_unstable_by(|left, right| (&left.path, right.modified).cmp(&(&right.path, left.modified)));
-        objects.dedup_by(|later, earlier| later.path == earlier.path);
-        Ok(objects)
+        let mut copies = Vec::new();
+        for (position, listing) in try_join_all(listings).await?.into_iter().enumerate() {
+            copies.extend(listing.into_iter().map(Object::from).map(|copy| {
+                let rank = self.holders_of(&copy.path).position(|holder| holder == position);
+                (rank.unwrap_or(usize::MAX), copy)
+            }));
+        }
+        copies.sort_unstable_by(|left, right| (&left.1.path, left.0).cmp(&(&right.1.path, right.0)));
+        // A file has the time and the size of its later copy.
+        copies.dedup_by(|(_, second), (_, first)| {
+            let is_copy = second.path == first.path;
+            if is_copy && second.modified > first.modified {
+                (first.modified, first.bytes) = (second.modified, second.bytes);
+            }
+            is_copy
+        });
+        Ok(copies.into_iter().map(|(_, object)| object).collect())
     }
 
     /// The prefixes one part longer than `prefix` that hold any object, ordered, with no final `/`.

@@ -143,7 +143,7 @@ impl S3 for Bucket {
         Ok(S3Response::new(HeadObjectOutput {
             content_length,
             last_modified,
-            e_tag: tag(),
+            e_tag: tag_of(&found),
             ..Default::default()
         }))
     }
@@ -159,14 +159,14 @@ impl S3 for Bucket {
         let held_bytes = (range.end - range.start).min((READS_AHEAD as u64 + 1) * READ_BYTES);
         let charge =
             self.database.allowance(&self.user_of(&request)?).charge(held_bytes as usize).map_err(failure)?;
-        let chunks = self.read(found.path, range.clone()).inspect(move |_| {
+        let chunks = self.read(found.path.clone(), range.clone()).inspect(move |_| {
             let _held_until_the_end = &charge;
         });
         Ok(S3Response::new(GetObjectOutput {
             content_length: Some((range.end - range.start) as i64),
             content_range,
             last_modified: Some(found.modified.into()),
-            e_tag: tag(),
+            e_tag: tag_of(&found),
             body: Some(s3s::Body::http_body_unsync(axum::body::Body::from_stream(chunks)).into()),
             ..Default::default()
         }))
@@ -187,7 +187,7 @@ impl S3 for Bucket {
             key: Some(object.path.clone()),
             size: Some(object.bytes as i64),
             last_modified: Some(object.modified.into()),
-            e_tag: tag(),
+            e_tag: tag_of(object),
             ..Default::default()
         };
         Ok(S3Response::new(ListObjectsV2Output {
@@ -203,14 +203,14 @@ impl S3 for Bucket {
         // After a deletion, Arrow writes a marker that keeps the file's folder in being. Folders need none here.
         if request.input.key.ends_with('/') && request.input.content_length == Some(0) {
             self.user_of(&request)?;
-            return Ok(S3Response::new(PutObjectOutput { e_tag: tag(), ..Default::default() }));
+            return Ok(S3Response::new(PutObjectOutput { e_tag: upload_tag(), ..Default::default() }));
         }
         self.check_writable(&request, &request.input.key).await?;
         self.check_absent(&request.input.key).await?;
         let _turn = self.uploads.acquire().await;
         let upload = self.receive(&request.input.key, request.input.body).await?;
         self.finish_if_absent(&request.input.key, upload).await?;
-        Ok(S3Response::new(PutObjectOutput { e_tag: tag(), ..Default::default() }))
+        Ok(S3Response::new(PutObjectOutput { e_tag: upload_tag(), ..Default::default() }))
     }
 
     async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> Answer<DeleteObjectOutput> {
@@ -237,7 +237,7 @@ impl S3 for Bucket {
         let path = format!("{}/{}", parts_folder(&input.key, &input.upload_id)?, input.part_number);
         let _turn = self.uploads.acquire().await;
         self.receive(&path, input.body).await?.finish().await.map_err(failure)?;
-        Ok(S3Response::new(UploadPartOutput { e_tag: tag(), ..Default::default() }))
+        Ok(S3Response::new(UploadPartOutput { e_tag: upload_tag(), ..Default::default() }))
     }
 
     async fn complete_multipart_upload(
@@ -258,7 +258,7 @@ impl S3 for Bucket {
         Ok(S3Response::new(CompleteMultipartUploadOutput {
             bucket: Some(bucket),
             key: Some(key),
-            e_tag: tag(),
+            e_tag: upload_tag(),
             ..Default::default()
         }))
     }
@@ -396,9 +396,14 @@ fn table_folder(key: &str) -> String {
     key.split('/').take(2).collect::<Vec<_>>().join("/")
 }
 
-/// A path never has two contents, so one tag serves all.
-fn tag() -> Option<ETag> {
-    Some(ETag::Strong("immutable".into()))
+/// A file is never replaced, but one that has been deleted may have a successor of the same name and size.
+fn tag_of(file: &Stored) -> Option<ETag> {
+    file.e_tag.as_ref().map(|tag| ETag::Strong(tag.trim_matches('"').to_owned()))
+}
+
+/// Clients want some tag in the answer to an upload. Parts are joined by their numbers alone.
+fn upload_tag() -> Option<ETag> {
+    Some(ETag::Strong("uploaded".into()))
 }
 
 fn failure(error: Error) -> S3Error {
