@@ -1,4 +1,5 @@
 """Coordinators on an S3 service that is busy, fails requests, or does not keep its word."""
+import time
 from contextlib import suppress
 
 import psycopg
@@ -85,3 +86,18 @@ def test_a_standby_outlasts_a_refusal_of_its_first_request(start_cluster, seawee
     own_tap.rule = lambda request: answers.pop() if answers else None
     standby = start_successor(cluster, own_tap)
     wait_until(lambda: cluster.check_no_node_crashed() or "standing by" in standby.log(), "the standby")
+
+
+def test_a_store_that_serves_reads_and_refuses_writes_causes_no_failover(start_cluster, seaweedfs):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs, coordinator_options=["--standby"])
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options))
+    standby.environment |= tap.environment
+    standby.start()
+    wait_until(lambda: "standing by" in standby.log(), "a standby")
+    for _ in range(5):
+        refused = []
+        tap.rule = lambda request: (refused.append(request) or Tap.refusal(503, "SlowDown")) if request.method == "PUT" else None
+        time.sleep(4)  # Twice as long as the lease.
+        tap.rule = lambda request: None
+        time.sleep(2)
+        assert refused and "has been replaced" not in cluster.coordinator.log()

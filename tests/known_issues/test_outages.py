@@ -11,7 +11,6 @@ import pytest
 from harness import require, wait_until
 from harness.clients import silent_query
 from harness.clock import ShiftedClock
-from harness.tap import Tap, cluster_behind_a_tap
 from test_handover import Handover, wait_until_it_lingers
 from test_iceberg_commits import catalog_of
 
@@ -29,21 +28,6 @@ def owner_and_writer(start_cluster):
     owner.query("CREATE TABLE t (n bigint)")
     writer.query(f"CREATE CATALOG lake '{owner.http_url}/iceberg' WITH (user = 'admin', password = '{owner.password}')")
     return owner, writer
-
-
-@pytest.mark.xfail(strict=False, reason="the standby lets the lease expire though nobody can write it, and then races its holder")
-def test_a_store_that_serves_reads_and_refuses_writes_causes_no_failover(start_cluster, seaweedfs):
-    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs, coordinator_options=["--standby"])
-    standby = cluster.add_node("coordinator", list(cluster.coordinator.options))
-    standby.environment |= tap.environment
-    standby.start()
-    wait_until(lambda: "standing by" in standby.log(), "a standby")
-    for _ in range(5):
-        tap.rule = lambda request: Tap.refusal(503, "SlowDown") if request.method == "PUT" else None
-        time.sleep(4)  # Twice as long as the lease.
-        tap.rule = lambda request: None
-        time.sleep(2)
-        assert "has been replaced" not in cluster.coordinator.log()
 
 
 @pytest.mark.xfail(strict=True, reason="a coordinator that has handed over refuses libpq's new logins")

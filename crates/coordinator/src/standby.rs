@@ -17,6 +17,8 @@ use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 
 const PATH: &str = "catalog/lease.json";
+/// A standby writes this, to learn whether the holder could have renewed the lease.
+const PROBE_PATH: &str = "catalog/lease-probe";
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(400);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a standby must see the lease stand still.
@@ -79,6 +81,11 @@ impl Sighting {
             self.remaining = self.remaining.saturating_sub(gap);
         }
     }
+
+    /// Whether the holder has missed two renewals. From then on, the store must be seen to take writes too.
+    fn is_overdue(&self) -> bool {
+        self.remaining <= EXPIRY - 2 * RENEWAL_INTERVAL
+    }
 }
 
 impl Lease {
@@ -111,6 +118,8 @@ impl Lease {
                 let is_taken = lease.may_take(found, gap, &mut sighting).await?;
                 if is_taken {
                     lease.write().await?;
+                } else if sighting.as_ref().is_some_and(Sighting::is_overdue) {
+                    within_time(lease.store.put(PROBE_PATH, "".into())).await?;
                 }
                 Result::<bool>::Ok(is_taken)
             };
