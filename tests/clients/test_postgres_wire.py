@@ -108,6 +108,29 @@ def test_a_parameter_without_a_type_takes_its_columns(connection, reference):
         reference.check(sql.format(f"'{middle}'", "50.005", "7"), rows)
 
 
+@pytest.mark.parametrize("sql, count", [
+    ("SELECT FROM (SELECT * FROM own WHERE seen < $1) AS earlier WHERE day = $1::date", 1),
+    ("SELECT FROM own WHERE seen < $1 GROUP BY day HAVING day = $1::date", 1),
+    ("SELECT FROM own JOIN own AS other ON other.seen < $1 WHERE own.day = $1::date", 1),
+    ("SELECT $1::date FROM own WHERE seen < $1", 0),
+    ("WITH unread AS (SELECT FROM own WHERE seen < $1) SELECT", 1),
+    ("SELECT FROM own WHERE $1 > ALL (SELECT seen FROM own) AND day = $1::date", 1),
+    ("UPDATE own SET day = $1::date WHERE seen < $1", 1),
+])
+def test_a_parameter_takes_the_type_of_the_use_that_postgresql_reads_first(connection, sql, count):
+    connection.execute("CREATE TEMP TABLE own AS SELECT date '2024-03-01' AS day, timestamp '2024-03-01 10:00' AS seen")
+    assert psycopg.RawCursor(connection).execute(sql, ["2024-03-01 12:00"]).rowcount == count
+
+
+@pytest.mark.parametrize("sql", [
+    "UPDATE own SET day = $1, seen = $1", "UPDATE own SET seen = $1, day = $1::date", "UPDATE own SET seen = $1::timestamp, day = $1::date",
+    "INSERT INTO own VALUES ($1, $1)"])
+def test_a_parameter_that_is_stored_in_two_columns_is_not_cut_to_the_narrower(connection, sql):
+    connection.execute("CREATE TEMP TABLE own (day date, seen timestamp); INSERT INTO own DEFAULT VALUES")
+    psycopg.RawCursor(connection).execute(sql, ["2024-03-01 12:00"])
+    assert connection.execute("SELECT max(seen)::text FROM own").fetchall() == [("2024-03-01 12:00:00",)]
+
+
 def test_a_decimal_parameter_is_refused_rather_than_rounded(connection):
     for placeholder in "%t", "%b":
         for value in Decimal("0." + "1" * 39), Decimal(10**38), Decimal("NaN"):

@@ -13,6 +13,7 @@ mod grouping;
 mod hypothetical;
 mod joins;
 mod limit;
+mod parameters;
 mod patterns;
 mod pivot;
 mod predicates;
@@ -32,16 +33,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Expression, ExpressionKind, Extension, TableRef};
+use crossdock_plan::{Expression, Extension, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast::Spanned;
 use sqlparser::tokenizer::Span;
 
 use crate::sugar::sets::literal_behind;
-use crate::tree::{Column, ColumnSet, Output, Scalar, Tree, scalar};
+use crate::tree::{Column, ColumnSet, Output, Tree, scalar};
 use crate::typing::{self, TEXT};
 use crate::{Context, Description, Statement, StatementKind, limits, syntax};
+use parameters::FirstCasts;
 pub use resolutions::{Resolutions, check_resolutions, meaning_has_changed};
 pub use scales::declares_scale;
 use scope::Level;
@@ -130,6 +132,8 @@ struct Binder<'a> {
     parameters: Vec<Expression>,
     /// While describing: a made-up column for each parameter whose type is to be found.
     untyped: Option<BTreeMap<usize, Column>>,
+    /// While describing: see `parameters`.
+    first_casts: FirstCasts,
     /// While describing: expressions that were used up, and so are not in the tree.
     consumed: Vec<Expression>,
     nesting: usize,
@@ -177,6 +181,7 @@ impl<'a> Binder<'a> {
             is_zoned_time: false,
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
+            first_casts: FirstCasts::new(),
             consumed: Vec::new(),
             nesting: 0,
             clauses: 0,
@@ -254,24 +259,6 @@ impl<'a> Binder<'a> {
             }
             (value, _) => value.cloned().ok_or_else(missing),
         }
-    }
-
-    /// The first type that each untyped parameter is cast to.
-    fn inferred_types(&self) -> Vec<(usize, DataType)> {
-        fn cast_of(column: Column, value: &Expression) -> Option<&DataType> {
-            match value.kind {
-                ExpressionKind::Cast { .. } if value.operands[0].identity() == Some(column) => {
-                    Some(&value.data_type)
-                }
-                _ => value.operands.iter().find_map(|operand| cast_of(column, operand)),
-            }
-        }
-        let nodes = self.tree.outputs().flat_map(|output| output.node.nodes());
-        let values = nodes.flat_map(|node| node.operator.expressions());
-        let values: Vec<_> = values.chain(&self.consumed).collect();
-        let type_of =
-            |column| values.iter().find_map(|value| cast_of(column, value)).cloned().unwrap_or(TEXT);
-        self.untyped.iter().flatten().map(|(&index, &column)| (index, type_of(column))).collect()
     }
 
     /// The value of something that must be known before the query runs, such as a limit.

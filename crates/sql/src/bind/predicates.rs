@@ -191,6 +191,7 @@ impl Binder<'_> {
 
     fn any_row(&mut self, left: &Expr, operator: BinaryOperator, query: &ast::Query) -> Result<Expression> {
         let row = self.row(left)?;
+        row.iter().for_each(|value| self.note_whole_item(value));
         self.row_subquery(query, |tree, pending, rows| subqueries::any(tree, pending, row, operator, rows))
     }
 

@@ -144,6 +144,7 @@ impl Binder<'_> {
                     let values = binder.column_values(stored, |binder| {
                         binder.values(rows.rows.iter().map(|row| &row[position]))
                     })?;
+                    values.iter().for_each(|value| binder.note_whole_item(value));
                     match wanted.and_then(|types| types.get(position)) {
                         Some(column) => {
                             values.into_iter().map(|value| typing::assign_to_column(value, column)).collect()

@@ -1,7 +1,7 @@
 //! One `SELECT`. Its clauses are read first, and then stacked in the order in which they apply:
 //! filter, grouping, `HAVING`, windows, `QUALIFY`, set-returning functions, `DISTINCT` and sort.
 
-use crossdock_plan::{Expression, SortKey};
+use crossdock_plan::{Expression, SortKey, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, SelectItem, Spanned};
@@ -10,7 +10,7 @@ use super::casts::unit_or_alias;
 use super::column_names::column_name;
 use super::grouping::GroupBy;
 use super::scope::{Clause, FromItem, Level};
-use super::{Binder, Named, refuse, unsupported};
+use super::{Binder, FirstCasts, Named, refuse, unsupported};
 use crate::references::name_parts;
 use crate::sugar::sets;
 use crate::syntax::unbracketed;
@@ -79,16 +79,28 @@ impl Binder<'_> {
         self.count_clause()?;
 
         let FromItem { mut node, fields } = self.tables(&select.from)?;
+        let position = TableColumn::row_position().name;
+        let changes_rows = fields.iter().any(|field| field.name == position);
         let level =
             Level { named_windows: select.named_window.clone(), ..Level::new(fields, Clause::Select) };
         let (clauses, level) = self.in_level(level, |binder| {
+            let mut casts = binder.first_casts.clone();
             if let Some(condition) = &select.selection {
                 let condition = binder
                     .in_clause(Clause::Plain("WHERE"), |binder| binder.condition(condition, "WHERE"))?;
                 let (tree, pending) = binder.tree_and_pending();
                 node = pending.filter(&tree.columns, node.take(), condition);
             }
-            binder.clauses(select, order)
+            // PostgreSQL reads a select list before its condition, but the new values of an `UPDATE` after it.
+            if !changes_rows {
+                std::mem::swap(&mut casts, &mut binder.first_casts);
+            } else if binder.untyped.is_some() {
+                // Those values are listed in the order of the table's columns, and not as they were written.
+                for item in select.projection.iter().sorted_by_cached_key(|item| item.span().start) {
+                    binder.within(item, |binder| binder.select_item(item, &mut Vec::new()))?;
+                }
+            }
+            binder.clauses(select, order, casts)
         })?;
         let scales = clauses.items.iter().map(|item| self.scale_of(item)).collect_vec();
         let (mut result, keys) = self.stack(node, clauses, level)?;
@@ -115,13 +127,22 @@ impl Binder<'_> {
         self.stack(node, clauses, level)
     }
 
-    fn clauses<'a>(&mut self, select: &'a ast::Select, order: &'a [ast::OrderByExpr]) -> Result<Clauses<'a>> {
+    /// `casts` give their types to the parameters that the select list does not.
+    fn clauses<'a>(
+        &mut self,
+        select: &'a ast::Select,
+        order: &'a [ast::OrderByExpr],
+        casts: FirstCasts,
+    ) -> Result<Clauses<'a>> {
         let mut clauses = Clauses::default();
         self.bind_keys_with_subqueries(select)?;
         for item in &select.projection {
             self.within(item, |binder| binder.select_item(item, &mut clauses.items))?;
         }
         clauses.selected = clauses.items.len();
+        for (parameter, data_type) in casts {
+            self.first_casts.entry(parameter).or_insert(data_type);
+        }
         clauses.group_by = self.group_by(&select.group_by, &clauses.items)?;
         if let Some(having) = &select.having {
             let value =
@@ -202,6 +223,9 @@ impl Binder<'_> {
                 items.extend(self.wildcard(Some(name_parts(table)), options)?);
             }
             _ => return Err(unsupported(item)),
+        }
+        if let Some(item) = items.last() {
+            self.note_whole_item(&item.value);
         }
         if items.len() > limits::MAX_SELECTED_COLUMNS {
             return Err(ErrorKind::TooComplex

@@ -35,7 +35,9 @@ impl Binder<'_> {
         let value = self.within(syntax, |binder| binder.any_value(syntax))?;
         self.is_zoned_time =
             self.is_zoned_time && super::current_time::keeps_zone(syntax, &value)? || follows_zoned_time;
-        limits::check_expression(&value).map(|()| value)
+        limits::check_expression(&value)?;
+        self.note_casts(&value);
+        Ok(value)
     }
 
     fn any_value(&mut self, syntax: &Expr) -> Result<Expression> {
