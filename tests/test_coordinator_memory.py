@@ -239,3 +239,18 @@ def test_a_result_may_hold_a_very_long_array(watched):
         sql = "SELECT array_agg(repeat(md5(a::text), 2000)::bytea) FROM t"
         [[values]] = connection.execute(sql, binary=True).fetchall()
     assert sum(map(len, values)) == 64_000_000
+
+
+def test_one_long_value_that_hundreds_of_expressions_give_is_counted_for_each(watched):
+    """On the coordinator, and on a worker."""
+    cluster = watched(memory_mib=256)
+    cases = ", ".join(f"CASE WHEN a < {n + 2} THEN text END" for n in range(400))
+    windows = ", ".join(f"first_value(items) OVER (ROWS {n} PRECEDING)" for n in range(400))
+    for source in ["unnest(ARRAY[1]) u(a)", "t WHERE a = 1"]:
+        row = f"(SELECT a, repeat('x', 3000000 * a) AS text, array_fill(a, ARRAY[700000]) AS items FROM {source}) one"
+        for sql in [f"SELECT DISTINCT {cases} FROM {row}", f"SELECT row_number() OVER (PARTITION BY {cases}) FROM {row}",
+                    f"SELECT {windows} FROM {row}"]:
+            result = outcome(cluster, sql)
+            check_no_restart(cluster, result)
+            assert is_refusal(result) and "the task needs" not in str(result)
+            check_coordinator_stayed_small(cluster)

@@ -372,6 +372,31 @@ def test_an_operator_that_could_spill_leaves_room_for_a_long_row(watched, sql):
         assert connection.execute(sql.format(rows)).fetchall() == [(200000,)]
 
 
+def test_a_wide_argument_of_lead_that_fails_for_a_row_which_nobody_reads(cluster):
+    sql = "SELECT lead(repeat('x', 60000) || 10 / (n - 1)) OVER (ORDER BY n) AS text FROM generate_series(1, 3000) s(n)"
+    assert cluster.query(f"SELECT count(text), min(length(text)) FROM ({sql}) q") == [(2999, 60001)]
+
+
+def test_rows_of_many_megabytes_are_worked_on_or_refused_before_they_are_copied(watched):
+    cluster = watched(memory_mib=256)
+    statements = ["SELECT count(*) FROM (SELECT DISTINCT text FROM {0}) q",
+                  "SELECT count(longest) FROM (SELECT max(text) AS longest FROM {0} GROUP BY a) q",
+                  "SELECT count(text) FROM (SELECT text FROM {0} ORDER BY text DESC LIMIT 100) q",
+                  "SELECT count(*) FROM {0} JOIN {0}_again USING (text)",
+                  "CREATE TABLE copy{1} AS SELECT * FROM {0}"]
+    for megabytes in 10, 19, 27:
+        rows = f"(SELECT a, repeat(chr(64 + a), {megabytes}000000) AS text FROM t WHERE a <= 12) long"
+        for statement in statements:
+            result = outcome(cluster, statement.format(rows, megabytes))
+            check_no_restart(cluster, result)
+            assert result in ([(12,)], 12) or (megabytes > 10 and is_refusal(result)), (statement, result)
+            assert "the task needs" not in str(result), "only the watchdog stopped it"
+    windows = ", ".join(f"max(text) OVER (ORDER BY a + {n})" for n in range(16))
+    result = outcome(cluster, f"SELECT {windows} FROM (SELECT a, repeat('x', 3000000 * a) AS text FROM t WHERE a = 1) one")
+    check_no_restart(cluster, result)
+    assert is_refusal(result)
+
+
 def test_a_running_string_agg_over_small_partitions(watched):
     """The largest result has under 1 MB."""
     cluster = watched(memory_mib=256)

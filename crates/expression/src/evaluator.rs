@@ -11,7 +11,7 @@ use datafusion_common::ScalarValue;
 use crate::evaluation::Evaluation;
 use crate::kernels::Room;
 use crate::kernels::text::variable_bytes;
-use crate::program::{NodeId, Program};
+use crate::program::{NodeId, Operation, Program};
 use crate::value::Value;
 
 /// What an [`Evaluator`] may allocate for growing values without reserving it.
@@ -47,11 +47,17 @@ impl Projection {
         let room = Room::new(room_bytes);
         let mut evaluation = Evaluation::new(program, batch.columns(), rows, &room);
         let mut is_given = vec![false; program.nodes.len()];
+        // Results may share their bytes, as when many a `CASE` picks one long text, but whoever stores them copies each.
+        // So all but the largest must fit here. An input column is free the first time.
+        let copies = Room::new(room_bytes.max(UNRESERVED_BYTES));
+        let mut largest_bytes = 0;
         let output = |&id: &NodeId| {
             let value = evaluation.value(id)?;
-            // A column that is given twice is not copied here, but will be by whoever stores it.
-            if std::mem::replace(&mut is_given[id.0], true) && !value.constant {
-                room.take(variable_bytes(&value, rows), "a repeated column")?;
+            let is_repeated = std::mem::replace(&mut is_given[id.0], true);
+            if is_repeated || !matches!(program.nodes[id.0].operation, Operation::Column(_)) {
+                let bytes = variable_bytes(&value, 1);
+                copies.take(bytes.min(largest_bytes), "a row of long values")?;
+                largest_bytes = largest_bytes.max(bytes);
             }
             room.broadcast(value, rows)
         };

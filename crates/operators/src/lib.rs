@@ -13,6 +13,7 @@ mod expand;
 mod filter;
 mod gather;
 mod join;
+mod large_rows;
 mod limit;
 mod pipeline;
 mod project;
@@ -34,6 +35,7 @@ use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
 pub use crate::batch::{column_bytes, detach_column};
+pub use crate::large_rows::check_for_writing;
 pub use crate::spill::RowStore;
 
 /// Filters that a scan may apply, each with the number of the output column that it tests.

@@ -11,6 +11,7 @@ use crossdock_plan::{Batches, KeyFilter, Relation, Scan};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::Resources;
 
+use crate::large_rows::LargeRows;
 use crate::spill::RowStore;
 use crate::{
     Leaves, aggregate, batch, blocks, expand, filter, join, limit, project, recursion, series, shortlist,
@@ -127,9 +128,9 @@ impl Pipeline {
             }
             Relation::Recursion(plan) => recursion::open(plan, schema, self),
             Relation::InBlocks { input, body } => blocks::open(input, body, self),
-            Relation::Write { input, target } => {
-                self.leaves.write(batch::bounded(below.open(input)?), target)
-            }
+            Relation::Write { input, target } => self
+                .leaves
+                .write(LargeRows::encoded(resources).checking(batch::bounded(below.open(input)?)), target),
         }
     }
 

@@ -17,6 +17,7 @@ use crossdock_plan::{
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{Reservation, Resources};
 
+use crate::large_rows::LargeRows;
 use crate::pipeline::{Pipeline, stream};
 use crate::spill::{RowStore, Spill};
 use crate::{KeyFilters, Leaves, batch};
@@ -28,6 +29,7 @@ pub(crate) fn open(plan: &Recursion, output: SchemaRef, pipeline: &Pipeline) -> 
     let schema = plan.seed.schema();
     let resources = &pipeline.resources;
     let mut rounds = Rounds {
+        large_rows: LargeRows::held(resources),
         rows: pipeline.first_input().open(&plan.seed)?,
         step: plan.step.clone(),
         round: RowStore::new(schema.clone(), "recursion", resources),
@@ -51,6 +53,7 @@ pub(crate) fn open(plan: &Recursion, output: SchemaRef, pipeline: &Pipeline) -> 
 }
 
 struct Rounds {
+    large_rows: LargeRows,
     /// Opens the step.
     pipeline: Pipeline,
     schema: SchemaRef,
@@ -66,6 +69,7 @@ struct Rounds {
 impl Rounds {
     fn next(&mut self) -> Result<Option<RecordBatch>> {
         while let Some(batch) = self.next_of_any_round()? {
+            self.large_rows.check(batch.columns())?;
             let new = match &mut self.seen {
                 Some(seen) if self.rows_are_new => seen.remember(batch)?,
                 Some(seen) => match seen.keep_new(&batch)? {

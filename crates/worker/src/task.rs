@@ -27,7 +27,8 @@ pub(crate) fn run(assignment: Assignment, clients: Arc<Clients>, resources: &Res
     let mut writer =
         Writer::new(attempt, &fragment.types(), &output, destination, exchange.clone(), resources.clone())?;
     let leaves = TaskLeaves { attempt, sources, clients, exchange, priority, resources: resources.clone() };
-    for batch in crossdock_operators::execute(&fragment, Arc::new(leaves), resources)? {
+    let rows = crossdock_operators::execute(&fragment, Arc::new(leaves), resources)?;
+    for batch in crossdock_operators::check_for_writing(rows, resources) {
         writer.write(&batch?)?;
     }
     writer.finish()

@@ -48,7 +48,10 @@ impl Complete {
                 self.aggregate(input, 0)?;
             } else if let Some((spill, level)) = self.spilled.pop() {
                 let keys = (0..self.key_count()).collect();
-                self.aggregate(Input::states(spill.read(), keys, self.groups.state_widths()), level)?;
+                self.aggregate(
+                    Input::states(spill.read(), keys, self.groups.state_widths(), &self.resources),
+                    level,
+                )?;
             } else {
                 return Ok(None);
             }

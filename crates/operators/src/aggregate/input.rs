@@ -6,11 +6,12 @@ use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use crossdock_expression::{aggregate, cast};
-use crossdock_plan::{Aggregate, Batches, Expression, ExpressionKind};
+use crossdock_plan::{Aggregate, AggregateCall, Batches, Expression, ExpressionKind};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
 use crate::batch::pick;
+use crate::large_rows::LargeRows;
 use crate::project::Computation;
 
 pub(super) struct Chunk {
@@ -55,6 +56,9 @@ pub(super) struct Input {
     computation: Option<Computation>,
     calls: Vec<CallColumns>,
     put_back: Option<Chunk>,
+    /// The computed columns that a group may keep a copy of, as it does of its keys. A lone group never spills.
+    kept: Vec<usize>,
+    large_rows: LargeRows,
 }
 
 struct CallColumns {
@@ -73,6 +77,15 @@ impl Input {
             expressions.extend(inputs.map(|input| only_where(call.filter.as_ref(), input)));
             calls.push(CallColumns { columns: start..expressions.len(), filter });
         }
+        let keeps_values =
+            |(call, _): &(&AggregateCall, _)| !plan.keys.is_empty() && !call.data_type.is_primitive();
+        let kept = plan
+            .calls
+            .iter()
+            .zip(&calls)
+            .filter(keeps_values)
+            .flat_map(|(_, call)| call.columns.clone())
+            .collect();
         let computation = Some(Computation::new(&expressions, resources)?);
         Ok(Self {
             batches,
@@ -81,11 +94,13 @@ impl Input {
             computation,
             calls,
             put_back: None,
+            kept,
+            large_rows: LargeRows::held(resources),
         })
     }
 
     /// `widths` are the numbers of columns in the calls' states.
-    pub fn states(batches: Batches, keys: Vec<usize>, widths: &[usize]) -> Self {
+    pub fn states(batches: Batches, keys: Vec<usize>, widths: &[usize], resources: &Resources) -> Self {
         let mut end = keys.len();
         let calls = widths.iter().map(|width| {
             end += width;
@@ -98,6 +113,8 @@ impl Input {
             build_row_column: None,
             computation: None,
             put_back: None,
+            kept: Vec::new(),
+            large_rows: LargeRows::held(resources),
         }
     }
 
@@ -110,13 +127,16 @@ impl Input {
             None => self.batches.next().transpose()?.map(|batch| (batch.clone(), batch.columns().to_vec())),
         };
         let Some((batch, columns)) = next else { return Ok(None) };
+        let keys = pick(&batch, &self.keys);
+        let kept = self.kept.iter().map(|&column| columns[column].clone());
+        self.large_rows.check(&keys.iter().cloned().chain(kept).collect::<Vec<_>>())?;
         let call = |call: &CallColumns| {
             let filter = call.filter.map(|column| true_rows(&columns[column])).transpose()?;
             Ok(CallInput { columns: columns[call.columns.clone()].to_vec(), filter })
         };
         Ok(Some(Chunk {
             rows: batch.num_rows(),
-            keys: pick(&batch, &self.keys),
+            keys,
             build_rows: self
                 .build_row_column
                 .and_then(|column| Some(batch.columns().get(column)?.as_primitive().clone())),

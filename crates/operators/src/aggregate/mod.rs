@@ -32,7 +32,7 @@ pub(crate) fn open(
 ) -> Result<Batches> {
     let groups = Groups::new(plan, resources)?;
     let input = match plan.phase {
-        AggregatePhase::Final => Input::states(rows, plan.keys.clone(), groups.state_widths()),
+        AggregatePhase::Final => Input::states(rows, plan.keys.clone(), groups.state_widths(), resources),
         _ => Input::rows(rows, plan, resources)?,
     };
     if let AggregatePhase::Partial { .. } = plan.phase {

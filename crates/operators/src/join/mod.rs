@@ -38,6 +38,7 @@ use self::probe::{Chunk, Probe};
 use self::shape::{Shape, Source, matchable};
 use self::shared::{Built, SharedTable, State, TableKey};
 use crate::batch;
+use crate::large_rows::LargeRows;
 use crate::pipeline::{Pipeline, PromisedFilter, move_filters, stream};
 use crate::spill::{Partitions, Spill};
 
@@ -92,8 +93,8 @@ pub(crate) fn open(
     };
     let inputs = Inputs {
         build_side,
-        build: open_side(build_side, inherited(build_side))?,
-        probe: open_side(probe_side, probe_filters)?,
+        build: LargeRows::held(&pipeline.resources).checking(open_side(build_side, inherited(build_side))?),
+        probe: LargeRows::written(&pipeline.resources).checking(open_side(probe_side, probe_filters)?),
         promises,
         table_key: table_key(plan, &shape, pipeline),
     };

@@ -20,6 +20,7 @@ use crossdock_resources::{Reservation, Resources};
 use self::cutoff::Cutoff;
 use self::merge::Run;
 use self::sorted::{Keyed, MAX_BATCHES, Sorted};
+use crate::large_rows::LargeRows;
 use crate::pipeline::{deferred, stream};
 use crate::{batch, limit};
 
@@ -48,6 +49,7 @@ pub(crate) fn open(
         cutoff: None,
         runs: Vec::new(),
     };
+    let input = LargeRows::held(resources).checking(input);
     Ok(deferred(move || sorter.sort(input)))
 }
 

@@ -19,13 +19,14 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
 use crossdock_plan::{BATCH_ROWS, Batches, Window, WindowCall, WindowFunction, batch_of};
 use crossdock_protocol::Result;
-use crossdock_resources::Resources;
+use crossdock_resources::{Reservation, Resources};
 
 use self::aggregate::Aggregate;
 use self::derived::Derived;
 use self::positional::Positional;
 use self::tape::Tape;
 use crate::batch;
+use crate::large_rows::{LARGE_ROW_BYTES, LargeRows};
 use crate::pipeline::stream;
 use crate::project::Computation;
 
@@ -41,6 +42,7 @@ pub(crate) fn open(
     let rows_ahead = plan.calls.iter().try_fold(0, |most, call| Some(call.rows_ahead()?.max(most)));
     let limit_bytes = batch::batch_bytes(resources) / 2;
     let is_eager = rows_ahead.is_some() && plan.partition.is_empty() && plan.order.is_empty();
+    let input = LargeRows::encoded(resources).checking(input);
     let mut window = Windowing {
         input: if is_eager {
             batch::evened_gradually(input, limit_bytes)
@@ -58,6 +60,8 @@ pub(crate) fn open(
         early_rows: 0,
         rows_ahead,
         variable_answers: plan.calls.iter().filter(|call| !call.data_type().is_primitive()).count(),
+        deferred_rows: 1,
+        large_answers: None,
     };
     Ok(stream(move || window.next()))
 }
@@ -123,10 +127,15 @@ struct Windowing {
     early_rows: usize,
     /// How many of the calls give strings or nested values.
     variable_answers: usize,
+    /// How many rows may be answered next if arguments are deferred. Their size is known only from the last answers.
+    deferred_rows: usize,
+    /// Held only while the latest answers are larger than a batch.
+    large_answers: Option<Reservation>,
 }
 
 impl Windowing {
     fn next(&mut self) -> Result<Option<RecordBatch>> {
+        self.large_answers = None;
         while !self.is_ready() {
             let Some((batch, arguments)) = self.read()? else {
                 if self.next_row == self.tape.end() {
@@ -145,11 +154,31 @@ impl Windowing {
         }
         let current = self.take_current()?;
         let mut columns = current.batch.columns()[..self.schema.fields().len() - self.calls.len()].to_vec();
-        for call in &mut self.calls {
-            columns.push(call.evaluate(&current, &self.derived, &mut self.tape)?);
-        }
+        columns.extend(self.answer(&current)?);
         self.tape.forget_before(self.partition_starts[0])?;
         batch_of(&self.schema, columns, current.partitions.len()).map(Some)
+    }
+
+    /// A column for each call. Even one row's answers may not fit, if each of many calls gives a long value.
+    fn answer(&mut self, current: &Current) -> Result<Vec<ArrayRef>> {
+        let mut answers = Vec::new();
+        let (mut bytes, mut largest_bytes) = (0, 0);
+        for call in &mut self.calls {
+            let answer = call.evaluate(current, &self.derived, &mut self.tape)?;
+            let own_bytes = if answer.data_type().is_primitive() { 0 } else { batch::column_bytes(&answer) };
+            bytes += own_bytes;
+            largest_bytes = largest_bytes.max(own_bytes);
+            // One copy of a long value was allowed for when its row came in.
+            if bytes - largest_bytes > LARGE_ROW_BYTES {
+                let reserve = || self.resources.reservation("a window's row");
+                self.large_answers.get_or_insert_with(reserve).resize(bytes)?;
+            }
+            answers.push(answer);
+        }
+        let fitting =
+            batch::rows_within(batch::batch_bytes(&self.resources), bytes, current.partitions.len());
+        self.deferred_rows = fitting.min(2 * self.deferred_rows);
+        Ok(answers)
     }
 
     /// The next rows, and their arguments.
@@ -186,6 +215,9 @@ impl Windowing {
         let answer_bytes = self.variable_answers * self.tape.largest_value();
         end =
             end.min(first_row + batch::rows_within(2 * batch::batch_bytes(&self.resources), answer_bytes, 1));
+        if self.derived.is_deferring {
+            end = end.min(first_row + self.deferred_rows);
+        }
         let mut partitions = Vec::with_capacity(end - first_row);
         while self.next_row < end {
             let next_start = self.partition_starts.get(1).copied();
