@@ -2,7 +2,7 @@
 
 Hang. Open.
 
-**How it showed.** In a few of 100,000 seeds of the simulation that spares nobody. One of two workers is twenty times slower than the other, or hangs,
+**How it showed.** In about one of 75,000 seeds of the simulation that spares nobody. One of a few workers is twenty times slower than the others, hangs or fails,
 and endless queries fill every slot. The finite query does get on, but its slot is on the bad worker.
 
 **Cause.** Shares are counted in slots, as if all were worth the same. A straggler gets a duplicate only on an idle core, and an endless task on the
