@@ -89,6 +89,54 @@ def test_a_new_table_does_not_inherit_the_grants_of_one_that_was_dropped(lake):
             connection.execute("TABLE lake.sales.t")
 
 
+def test_whoever_creates_something_owns_it_until_another_engine_replaces_it(lake):
+    login = new_user(lake.cluster, "none")
+    lake.cluster.query(f"GRANT CREATE ON CATALOG lake TO {login[0]}")
+    with lake.cluster.connect(*login) as connection:
+        connection.execute("CREATE SCHEMA lake.mine")
+        lake.make([1], "mine.theirs")
+        assert connection.execute("TABLE lake.mine.theirs").fetchall() == [(1,)]
+        for use in "TABLE lake.sales.t", "INSERT INTO lake.sales.t VALUES (2)", "DROP TABLE lake.sales.t":
+            connection.execute("CREATE TABLE lake.sales.t AS SELECT 1::bigint AS n")
+            connection.execute(use)
+            lake.cluster.query("DROP TABLE IF EXISTS lake.sales.t")
+            connection.execute("CREATE TABLE lake.sales.t (n bigint)")
+            connection.execute(f"GRANT ALL ON lake.sales.t TO {login[0]}")
+            lake.theirs.drop_table("sales.t")
+            lake.make([7])
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                connection.execute(use)
+            assert lake.our_numbers() == [7]
+            lake.theirs.drop_table("sales.t")
+
+
+def test_an_old_snapshot_can_create_a_table_and_grant_it(lake):
+    login = new_user(lake.cluster, "none")
+    lake.cluster.query(f"GRANT CREATE ON SCHEMA lake.sales TO {login[0]}")
+    with lake.cluster.connect(*login) as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; CREATE TABLE lake.sales.t (n bigint)")
+        connection.execute("GRANT SELECT ON lake.sales.t TO public; INSERT INTO lake.sales.t VALUES (1); COMMIT")
+    assert lake.their_numbers() == [1]
+
+
+@pytest.mark.parametrize("beginning", ["", "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"], ids=["a new snapshot", "an old snapshot"])
+def test_an_empty_table_in_the_place_of_a_list_shows_no_hidden_row(lake, beginning):
+    """A catalog that cannot stage a table is given it at once."""
+    refuse_staging(lake)
+    lake.make([1], "sales.closed")
+    login = new_user(lake.cluster, "none")
+    lake.cluster.query(f"""CREATE TABLE t AS SELECT 1 AS n; CREATE VIEW v AS SELECT n FROM t WHERE n NOT IN (TABLE lake.sales.closed);
+                           GRANT SELECT ON v TO {login[0]}; GRANT CREATE, ALTER ON SCHEMA lake.sales TO {login[0]}""")
+    with lake.cluster.connect(*login) as connection:
+        assert connection.execute("TABLE v").fetchall() == []
+        connection.execute(beginning)
+        connection.execute("DROP TABLE lake.sales.closed")
+        connection.execute("CREATE TABLE lake.sales.closed (n bigint)")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="has been replaced"):
+            connection.execute("TABLE v")
+        connection.close()
+
+
 def test_the_audit_trail_names_an_attached_table_whatever_its_schema_is_called(lake):
     for statement in "CREATE SCHEMA lake.pg_copy", "CREATE TABLE lake.pg_copy.t AS SELECT 1 AS n", "TABLE lake.pg_copy.t":
         lake.cluster.query(statement)

@@ -6,7 +6,7 @@ Security hole. Fixed.
 
 **Cause.** Rights on attached tables are kept by name, and dropping one left them.
 
-**Fix.** `DROP TABLE` removes them. We are not told when another engine replaces a table, so then they stay. For that reason the creator of an
-attached table is not made its owner either: they could reserve a name that another engine later fills.
+**Fix.** `DROP TABLE` removes them. We are not told when another engine replaces a table, so then they stay, unless the table was
+[created here](creator-does-not-own-an-attached-table.md).
 
 **Test.** `tests/test_attached_faults.py::test_a_new_table_does_not_inherit_the_grants_of_one_that_was_dropped`

@@ -7,6 +7,6 @@ it and `CREATE` on the catalog. They dropped it, made it again with a list of th
 
 **Cause.** A view knows a schema by who made it. The same user had made both, so their rights on the new one passed for rights on the old.
 
-**Fix.** A schema's new owner joins the list of those who placed it, and a view remembers the latest. A schema that is made again lacks that entry.
+**Fix.** A view knows a schema [by a number that is drawn when it is made](former-placer-of-a-list-stays-trusted.md), and not by its maker.
 
 **Test.** `tests/clients/test_rights.py::test_a_schemas_former_owner_shows_no_hidden_row_by_making_it_again`

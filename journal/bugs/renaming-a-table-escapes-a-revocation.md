@@ -2,7 +2,7 @@
 
 Broken promise. Fixed.
 
-**How it showed.** `FETCH` went on after a revocation if its user had renamed the table, dropped it without committing, or dropped their own view of
+**How it showed.** `FETCH` went on after a revocation if its user had renamed the table, dropped it or a shared view without committing, or dropped their own view of
 it. In `REPEATABLE READ`, a table that was renamed and revoked stayed readable once a view of its old name was granted, and one that was only renamed
 was refused to its rightful reader.
 

@@ -544,6 +544,45 @@ def test_a_schemas_former_owner_shows_no_hidden_row_by_making_it_again(scene):
     scene.admin("DROP SCHEMA {s}_lists CASCADE")
 
 
+@pytest.mark.parametrize("earlier, replacement", [
+    ("CREATE TABLE {s}.allowed AS SELECT 1 AS n", "CREATE OR REPLACE TABLE {s}.allowed AS SELECT 2 AS n"),
+    ("ALTER TABLE {s}.one RENAME TO allowed", "DROP TABLE {s}.allowed; CREATE TABLE {s}.allowed AS SELECT 2 AS n"),
+], ids=["made it", "renamed it"])
+def test_having_once_placed_a_list_gives_no_say_in_it(scene, earlier, replacement):
+    scene.admin("CREATE TABLE {s}.one AS SELECT 1 AS n", "GRANT SELECT ON {s}.one TO {user}", "GRANT CREATE, ALTER ON SCHEMA {s} TO {user}")
+    scene.sql(earlier)
+    scene.admin("ALTER TABLE {s}.allowed OWNER TO admin", "CREATE VIEW {s}.v AS SELECT note FROM {t} JOIN {s}.allowed USING (n)",
+                "GRANT SELECT ON {s}.v TO {user}")
+    assert scene.sql("TABLE {s}.v") == [("1",)]
+    scene.sql(replacement)
+    with pytest.raises(errors.InsufficientPrivilege, match="has been replaced"):
+        scene.sql("TABLE {s}.v")
+
+
+def test_having_once_renamed_a_table_does_not_make_it_the_users_own_to_open(scene):
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n", "CREATE VIEW {s}.v AS SELECT note FROM {t} JOIN {s}.allowed USING (n)",
+                "GRANT SELECT ON {t}, {s}.allowed, {s}.v TO {user}", "GRANT CREATE, ALTER ON SCHEMA {s} TO {user}")
+    scene.sql("ALTER TABLE {t} RENAME TO u; ALTER TABLE {s}.u RENAME TO t")
+    scene.admin("REVOKE SELECT ON {t} FROM {user}")
+    assert scene.sql("TABLE {s}.v") == [("1",)]
+    scene.sql("CREATE OR REPLACE TABLE {s}.allowed AS SELECT 2 AS n")
+    with pytest.raises(errors.InsufficientPrivilege, match="has been replaced"):
+        scene.sql("TABLE {s}.v")
+
+
+def test_a_lists_owner_goes_on_swapping_it_for_a_new_one(scene):
+    swap = """BEGIN; CREATE TABLE {s}.next AS SELECT %d AS n; ALTER TABLE {s}.allowed RENAME TO previous; ALTER TABLE {s}.next RENAME TO allowed;
+              GRANT SELECT ON {s}.allowed TO public; INSERT INTO {s}.allowed VALUES (3); COMMIT; DROP TABLE {s}.previous"""
+    scene.admin("GRANT CREATE ON SCHEMA {s} TO {group}")
+    scene.sql("CREATE TABLE {s}.allowed AS SELECT 1 AS n")
+    scene.admin("CREATE VIEW {s}.v AS SELECT n FROM {t} JOIN {s}.allowed USING (n)", "CREATE MATERIALIZED VIEW {s}.m AS TABLE {s}.v",
+                "GRANT SELECT ON {s}.v, {s}.m TO {user}")
+    for n in 2, 1:
+        scene.sql(swap % n)
+        scene.admin("REFRESH MATERIALIZED VIEW {s}.m")
+        assert scene.sql("TABLE {s}.v") == scene.sql("TABLE {s}.m") == [(n,)]
+
+
 def test_a_user_goes_on_replacing_tables_in_a_schema_that_they_made_before_the_view(scene):
     scene.admin("GRANT CREATE ON CATALOG crossdock TO {group}")
     scene.sql("CREATE SCHEMA {s}_lists")
@@ -629,9 +668,10 @@ def test_a_revocation_reaches_the_next_fetch(scene, grant, source, revocation):
 
 @pytest.mark.parametrize("source, change", [
     ("{s}.mine", "DROP VIEW {s}.mine"), ("{t}", "ALTER TABLE {t} RENAME TO u"), ("{t}", "BEGIN; DROP TABLE {t}"),
+    ("{s}.shared", "BEGIN; DROP VIEW {s}.shared"),
 ])
 def test_a_revocation_reaches_a_cursor_whatever_its_user_drops_or_renames(scene, source, change):
-    scene.admin("GRANT SELECT ON {t} TO {group}", "GRANT ALTER, CREATE ON SCHEMA {s} TO {user}")
+    scene.admin("CREATE VIEW {s}.shared AS TABLE {t}", "GRANT SELECT ON {t}, {s}.shared TO {group}", "GRANT ALTER, CREATE ON SCHEMA {s} TO {user}")
     with scene.cluster.connect(*scene.login) as connection:
         connection.execute(scene.fill(f"CREATE VIEW {{s}}.mine AS TABLE {{t}}; DECLARE rows CURSOR WITH HOLD FOR TABLE {source}"))
         connection.execute(scene.fill(change))

@@ -226,7 +226,7 @@ impl Changes {
 
     /// See [`Transaction::check_changes_still_apply`]. A name that was free hides whatever has taken it
     /// since, and has rights of its own, so that conflict can wait for the commit.
-    pub(crate) fn check_against(&self, root: &Root) -> Result<()> {
+    pub(crate) fn check_against(&self, root: &Root, latest: &Root) -> Result<()> {
         for (schema, change) in &self.schemas {
             if root.schemas.contains_key(schema) != change.before {
                 return Err(schema_changed(schema));
@@ -242,7 +242,9 @@ impl Changes {
             }
         }
         let mut lists = self.acls.iter().filter(|(object, _)| !created.contains(object));
-        lists.try_for_each(|(object, change)| root.check_acl(object, change))
+        lists.try_for_each(|(object, change)| {
+            if object.is_attached() { latest } else { root }.check_acl(object, change)
+        })
     }
 
     fn apply_to(&self, root: &mut Root, tables: &[Prepared]) -> Result<()> {

@@ -169,7 +169,7 @@ impl Catalog {
             self.check_requester(root)?;
             root.acls.set(
                 &Object::relation(name),
-                Acl { owner, placed_by: self.foreign_placer(), ..Acl::default() },
+                Acl { owner, ..Acl::default() }.placed_anew(self.foreign_placer()),
             );
             claim(root, name, folder, &path)
         });
@@ -265,9 +265,7 @@ impl Catalog {
         }
         turn.commit(&paths, |root| {
             for view in &refilled_views {
-                let mut acl = root.acls.get(view);
-                acl.add_placers(self.foreign_placer());
-                root.acls.set(view, acl);
+                root.acls.set(view, root.acls.get(view).with_placers(self.foreign_placer()));
             }
             updates.iter().try_for_each(|update| update.apply(self, root, FOREIGN_GRACE))
         })

@@ -12,6 +12,7 @@ use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result, UserId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize};
+use uuid::Uuid;
 
 use crate::requester::Right;
 use crate::root::Root;
@@ -127,10 +128,16 @@ pub struct Acl {
     pub owner: Option<UserId>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub grants: BTreeSet<(UserId, Privilege)>,
-    /// Who made a schema, or gave a relation its name or its query, and who has had a part in it since, latest last. A view
+    /// Who made a schema, or gave a relation its name or its query, and who has had a part in it since. A view
     /// that was written for an earlier object of that name must not take their word for what to show.
     #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "one_or_many")]
     pub placed_by: Vec<Placer>,
+    /// Drawn anew whenever someone places the object, so a view can tell whether it is as the view's author found it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub placement: Option<u64>,
+    /// For an attached table that was created here. The list does not hold for another that takes its name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub table_uuid: Option<Uuid>,
 }
 
 /// An earlier version kept only one.
@@ -174,11 +181,22 @@ impl Acl {
         self.owner == Some(role) || self.grants.contains(&(role, privilege))
     }
 
-    pub(crate) fn add_placers(&mut self, placers: Vec<Placer>) {
+    pub(crate) fn with_placers(mut self, placers: Vec<Placer>) -> Self {
         for placer in placers {
             self.placed_by.retain(|earlier| *earlier != placer);
             self.placed_by.push(placer);
+            self.placement = Some(rand::random());
         }
+        self
+    }
+
+    /// For an object that `placers` have put in its place without anyone's help.
+    pub(crate) fn placed_anew(self, placers: Vec<Placer>) -> Self {
+        Self { placed_by: Vec::new(), placement: None, ..self }.with_placers(placers)
+    }
+
+    fn without_rights(self) -> Self {
+        Self { placed_by: self.placed_by, placement: self.placement, ..Self::default() }
     }
 
     /// What an object has until someone changes it.
@@ -402,16 +420,10 @@ impl Transaction {
             );
         }
         self.rely_on(Right::Membership(owner), object);
-        let mut acl = self.acl(object);
+        let acl = self.acl(object);
         // A schema's owner who takes over a view in it can go on to replace its query, as its owner.
         let takes_over = acl.owner.is_none_or(|before| !self.acts_for(before));
-        if takes_over {
-            acl.add_placers(self.placer());
-        }
-        // Views know a schema by its latest placer. Its maker must not pass a new one off as the one that they gave away.
-        if object.kind() == "schema" && !acl.placed_by.is_empty() {
-            acl.add_placers(vec![Placer::Restricted(owner)]);
-        }
+        let acl = if takes_over { acl.with_placers(self.placer()) } else { acl };
         self.change_acl(object, Acl { owner: Some(owner), ..acl })
     }
 
@@ -426,7 +438,7 @@ impl Transaction {
     /// Checks that the actor may make `object`, and makes them its owner.
     pub(crate) fn own_new(&mut self, object: &Object) -> Result<()> {
         self.require_creation(object)?;
-        self.set_acl(object, Acl { owner: self.actor_id(), placed_by: self.placer(), ..Acl::default() })
+        self.set_acl(object, Acl { owner: self.actor_id(), ..Acl::default() }.placed_anew(self.placer()))
     }
 
     /// The actor, as [`Acl::placed_by`] would list them.
@@ -442,22 +454,41 @@ impl Transaction {
     /// For a materialized view that has been filled from what `placers` put in the place of its sources.
     pub fn pass_on_placers(&mut self, name: &TableRef, placers: Vec<Placer>) -> Result<()> {
         let object = Object::relation(name);
-        let mut acl = self.acl(&object);
-        if placers.iter().all(|placer| acl.placed_by.contains(placer)) {
+        if placers.is_empty() {
             return Ok(());
         }
-        acl.add_placers(placers);
-        self.change_acl(&object, acl)
+        self.change_acl(&object, self.acl(&object).with_placers(placers))
     }
 
     /// For a table that is about to be made in an attached catalog.
     pub async fn note_placer(&self, object: &Object) -> Result<()> {
-        self.commit_acl_apart(object, |acl| Acl { placed_by: self.placer(), ..acl }).await
+        self.commit_acl_apart(object, |acl| acl.with_placers(self.placer())).await
+    }
+
+    /// Makes the actor the owner of a schema or a table that they have made in an attached catalog.
+    pub async fn own_attached(&self, object: &Object, table_uuid: Option<Uuid>) -> Result<()> {
+        self.commit_acl_apart(object, |acl| {
+            // Grants can be made ahead of a table. But if the name has an owner, they were for an earlier one.
+            let acl = if acl.owner.is_some() { acl.without_rights() } else { acl };
+            Acl { owner: self.actor_id(), table_uuid, ..acl }.placed_anew(self.placer())
+        })
+        .await
     }
 
     /// For a table that has been dropped from an attached catalog. The next one of its name must not inherit them.
     pub async fn forget_rights_on(&self, object: &Object) -> Result<()> {
-        self.commit_acl_apart(object, |acl| Acl { placed_by: acl.placed_by, ..Acl::default() }).await
+        self.commit_acl_apart(object, Acl::without_rights).await
+    }
+
+    /// Ends the rights on an attached table if they were for another than `found`. Judge them again afterwards.
+    pub async fn forget_rights_if_replaced(&self, object: &Object, found: Uuid) -> Result<()> {
+        let known = self.acl(object).table_uuid;
+        if known.is_none_or(|known| known == found) {
+            return Ok(());
+        }
+        self.commit_acl_apart(object, |acl| if acl.table_uuid == known { acl.without_rights() } else { acl })
+            .await?;
+        self.check_changes_still_apply()
     }
 
     /// Like a change to an attached catalog, this commits by itself.
@@ -484,9 +515,9 @@ impl Transaction {
     pub(crate) fn take_ownership(&mut self, object: &Object) -> Result<()> {
         let acl = self.acl(object);
         let owner = acl.owner.filter(|&owner| self.acts_for(owner)).or(self.actor_id());
-        let placed_by = if owner == acl.owner { acl.placed_by.clone() } else { self.placer() };
+        let acl = if owner == acl.owner { acl } else { acl.placed_anew(self.placer()) };
         // Set even if it is the same, so that the commit fails if the view has been given away meanwhile.
-        self.set_acl(object, Acl { owner, placed_by, ..acl })?;
+        self.set_acl(object, Acl { owner, ..acl })?;
         owner.inspect(|&owner| self.rely_on(Right::Membership(owner), object));
         Ok(())
     }
@@ -501,7 +532,7 @@ impl Transaction {
         }
         // Views name what they read, so taking a name is as good as making a table there.
         self.require_creation(to)?;
-        self.set_acl(to, Acl { placed_by: self.placer(), ..self.acl(from) })?;
+        self.set_acl(to, self.acl(from).placed_anew(self.placer()))?;
         self.set_acl(from, Acl::default())
     }
 
@@ -538,7 +569,12 @@ impl Transaction {
         Err(ErrorKind::Forbidden.with(format!("must be owner of {} {object}", object.kind())))
     }
 
+    /// What is in an attached catalog is no part of a snapshot, and may be newer. So its list is always the latest.
     fn acl_in(&self, root: &Root, object: &Object) -> Acl {
-        self.changes.acls.get(object).map_or_else(|| root.acls.get(object), |change| change.after.clone())
+        match self.changes.acls.get(object) {
+            Some(change) => change.after.clone(),
+            None if object.is_attached() => self.catalog.shared.ledger.root().acls.get(object),
+            None => root.acls.get(object),
+        }
     }
 }

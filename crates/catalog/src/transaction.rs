@@ -282,7 +282,10 @@ impl Transaction {
     pub fn check_changes_still_apply(&self) -> Result<()> {
         self.changes.check_altered_tables(&self.root())?;
         let latest = self.catalog.shared.ledger.root();
-        self.snapshot.iter().chain([&latest]).try_for_each(|root| self.changes.check_against(root))?;
+        self.snapshot
+            .iter()
+            .chain([&latest])
+            .try_for_each(|root| self.changes.check_against(root, &latest))?;
         if self.changes.acls.is_empty() { Ok(()) } else { self.catalog.check_requester(&latest) }
     }
 

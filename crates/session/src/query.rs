@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::DataType;
+use crossdock_catalog::Object;
 use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle, planning};
 use crossdock_plan::{Assignment, FileFormat, Origin, TableColumn, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -354,7 +355,7 @@ impl Session {
         let named = crossdock_sql::table_references(&statement.parsed, &context);
         let mut pending: Vec<_> = named.into_iter().map(|name| (None, name)).collect();
         while let Some((reading_view, name)) = pending.pop() {
-            let is_allowed = self.judge_read(&mut rights, reading_view, &name);
+            let is_allowed = self.judge_read(&mut rights, reading_view.clone(), &name);
             if !is_allowed || context.tables.contains_key(&name) {
                 continue;
             }
@@ -367,6 +368,13 @@ impl Session {
             let Some(table) = found.map_err(|error| self.without_closed_rows(error, &name))? else {
                 continue;
             };
+            if let (Origin::Catalog(_), Some(found)) = (&name.origin, pinned.get(&name)) {
+                self.catalog.forget_rights_if_replaced(&Object::relation(&name), found.uuid()).await?;
+                rights.may_read.remove(&(reading_view.clone(), name.clone()));
+                if !self.judge_read(&mut rights, reading_view, &name) {
+                    continue;
+                }
+            }
             if let Table::View(view) = &table {
                 let mut charge = self.allowance().nothing();
                 let query = view.parse(|bytes| charge.resize(bytes))?;

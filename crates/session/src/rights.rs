@@ -236,6 +236,9 @@ impl Session {
             let moved = moved.and_then(|folder| committed.table_in(folder));
             let is_allowed = |reader: Principal| match &moved {
                 Some(table) => committed.allows(&reader, Privilege::Select, &Object::relation(table)),
+                None if self.is_missing(name) && committed.contains(name) => {
+                    committed.allows(&reader, Privilege::Select, &Object::relation(name))
+                }
                 None => self.is_missing(name) || self.may_read(&reader, name),
             };
             if !self.database.users().principal(*reader).is_some_and(is_allowed) {

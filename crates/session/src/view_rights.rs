@@ -31,16 +31,19 @@ impl Session {
             .iter()
             .filter(|name| self.catalog.contains(name) || matches!(name.origin, Origin::Catalog(_)))
         {
-            let acl = self.catalog.acl(&Object::relation(name));
-            environment.trusted.insert(
-                name.to_string(),
-                acl.owner.into_iter().chain(acl.placed_by.into_iter().map(Placer::id)).collect(),
-            );
+            let object = Object::relation(name);
+            environment
+                .trusted
+                .insert(name.to_string(), self.catalog.acl(&object).owner.into_iter().collect());
             if pinned.get(name).is_none_or(|table| table.properties().contains_key(QUERY)) {
                 environment.views_read.insert(name.to_string());
             }
-            let placer = self.catalog.acl(&Object::relation(name).parent()).placed_by.pop();
-            environment.schemas_placed_by.extend(placer.map(|placer| (name.schema.clone(), placer.id())));
+            for object in [object.parent(), object] {
+                let acl = self.catalog.acl(&object);
+                if !acl.placed_by.is_empty() {
+                    environment.placements.insert(object.to_string(), acl.placement);
+                }
+            }
         }
         environment
     }
@@ -106,26 +109,29 @@ impl Session {
             return Ok(());
         }
         let reads = reads_of(context);
-        let mut replaced: HashMap<Placer, Vec<&TableRef>> = HashMap::new();
+        let is_open_to = |placer: Placer, name: &TableRef| {
+            self.may_read(&self.placer_of_id(placer.id()), name)
+                || matches!(placer, Placer::Reader { .. }) && is_open_to_readers(name)
+        };
+        // What a placer has since lost the right to read is judged apart, so that it does not pass for their own.
+        let mut replaced: HashMap<_, Vec<&TableRef>> = HashMap::new();
         for (view, name) in &reads {
             for placer in self.untrusted_placers(statement, view.as_ref(), name) {
-                replaced.entry(placer).or_default().push(name);
+                let closed = Some(name).filter(|name| !is_open_to(placer, name));
+                replaced.entry((placer, closed)).or_default().push(name);
             }
         }
-        for (placer, names) in replaced {
+        for ((placer, _), names) in replaced {
             let user = self.placer_of_id(placer.id());
-            let is_open = |name: &TableRef| {
-                self.may_read(&user, name)
-                    || matches!(placer, Placer::Reader { .. }) && is_open_to_readers(name)
-            };
             let upwards = reads.iter().filter_map(|(view, name)| Some((name, view.as_ref()?)));
             let steered = reachable(names.iter().copied(), upwards);
             let hides_rows = |view: &Option<TableRef>| match view {
                 Some(view) => steered.contains(view) && (is_refresh || rights.guarded_views.contains(view)),
                 None => is_refresh,
             };
-            let is_exposed =
-                |(view, name): &Read| hides_rows(view) && !steered.contains(name) && !is_open(name);
+            let is_exposed = |(view, name): &Read| {
+                hides_rows(view) && !steered.contains(name) && !is_open_to(placer, name)
+            };
             if reads.iter().copied().any(is_exposed) {
                 let message = format!(
                     "permission denied: {} has been replaced by {}, who may not read all that a view combines it with",
@@ -152,23 +158,29 @@ impl Session {
             None => statement.environment.as_deref(),
         };
         let Some(then) = then else { return Vec::new() };
-        let mut placers = self.catalog.acl(&Object::relation(name)).placed_by;
+        let mut placers = self.placers_since(then, &Object::relation(name));
         placers.retain(|placer| !self.could_choose_rows(&self.placer_of_id(placer.id()), name, then));
         placers
     }
 
-    /// Whether `user` could choose the rows of `name` when the view of the environment `then` was written.
+    /// Nobody, if `object` is as the author of the view of the environment `then` found it.
+    fn placers_since(&self, then: &QueryEnvironment, object: &Object) -> Vec<Placer> {
+        let acl = self.catalog.acl(object);
+        if then.placements.get(&object.to_string()) == Some(&acl.placement) {
+            Vec::new()
+        } else {
+            acl.placed_by
+        }
+    }
+
+    /// Whether `user` owned `name` when the view of the environment `then` was written, or may change its rows anyway.
     fn could_choose_rows(&self, user: &Principal, name: &TableRef, then: &QueryEnvironment) -> bool {
-        // A view that an earlier version wrote has no such list.
         if then.trusted.get(&name.to_string()).is_some_and(|users| !user.roles.is_disjoint(users)) {
             return true;
         }
         // Whoever makes a schema again has every right on the new one, which says nothing of the old.
         let schema = Object::relation(name).parent();
-        let (placers, known) =
-            (self.catalog.acl(&schema).placed_by, then.schemas_placed_by.get(&name.schema));
-        let is_same_schema = placers.is_empty() || placers.iter().any(|placer| known == Some(&placer.id()));
-        let scope = if is_same_schema { schema } else { Object::own_catalog() };
+        let scope = if self.placers_since(then, &schema).is_empty() { schema } else { Object::own_catalog() };
         !then.views_read.contains(&name.to_string())
             && [Privilege::Insert, Privilege::Delete]
                 .into_iter()

@@ -141,10 +141,12 @@ impl Session {
         self.permit_change()?;
         let table = Object::relation(name);
         match statement.syntax() {
-            Some(ast::Statement::Insert(_)) => self.catalog.require(Privilege::Insert, &table),
+            Some(ast::Statement::Insert(_)) => {
+                self.require_on_attached(Privilege::Insert, catalog, name).await
+            }
             Some(ast::Statement::CreateTable(_)) => self.catalog.require_creation(&table),
             Some(ast::Statement::CreateSchema { .. }) => self.catalog.require_creation(&table.parent()),
-            _ => self.catalog.require(Privilege::Alter, &table),
+            _ => self.require_on_attached(Privilege::Alter, catalog, name).await,
         }?;
         let catalog = self.database.coordinator().catalog().attached(catalog)?;
         let tag = match statement.syntax() {
@@ -153,6 +155,13 @@ impl Session {
             }
             Some(ast::Statement::CreateTable(create)) if !create.or_replace && !create.temporary => {
                 let outcome = self.create_attached(statement, create, &catalog, name, parameters).await;
+                if outcome.is_ok() {
+                    let own = async {
+                        let Some(uuid) = catalog.uuid_of(name).await? else { return Ok(()) };
+                        self.catalog.own_attached(&table, Some(uuid)).await
+                    };
+                    self.warnings.extend(warning_of_no_owner(own.await, &table));
+                }
                 match self.unless_it_exists(create.if_not_exists, outcome)? {
                     Some(rows) if create.query.is_some() => format!("SELECT {rows}"),
                     _ => "CREATE TABLE".into(),
@@ -168,6 +177,10 @@ impl Session {
                 schema_name: _,
             }) => {
                 let outcome = catalog.create_namespace(&name.schema).await;
+                if outcome.is_ok() {
+                    let owned = self.catalog.own_attached(&table.parent(), None).await;
+                    self.warnings.extend(warning_of_no_owner(owned, &table.parent()));
+                }
                 self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE SCHEMA".into())?
             }
             Some(ast::Statement::Drop { if_exists, purge: false, temporary: false, table: None, .. }) => {
@@ -186,6 +199,18 @@ impl Session {
         };
         tracing::info!(user = %self.user.name, change = tag, "changed another catalog");
         self.changed(tag)
+    }
+
+    /// A right on the table alone may be left from an earlier one that another engine has replaced.
+    async fn require_on_attached(&self, privilege: Privilege, catalog: &str, name: &TableRef) -> Result<()> {
+        let table = Object::relation(name);
+        if self.catalog.may(privilege, &table)
+            && !self.catalog.may(privilege, &table.parent())
+            && let Some(found) = self.catalog.outside().attached(catalog)?.uuid_of(name).await?
+        {
+            self.catalog.forget_rights_if_replaced(&table, found).await?;
+        }
+        self.catalog.require(privilege, &table)
     }
 
     async fn insert_attached(
@@ -220,6 +245,10 @@ impl Session {
         let mut columns = definition::declared_columns(create)?;
         if create.query.is_none() {
             let definition = self.table_definition(create, &name.name, columns).await?;
+            // Some catalogs are given an empty table at once, with no commit to follow.
+            if !self.is_administrator() && catalog.uuid_of(name).await?.is_none() {
+                self.catalog.note_placer(&Object::relation(name)).await?;
+            }
             let append = catalog.begin_creation(name, &definition, false, renumbered).await?;
             self.catalog.unpin(name);
             return match append {
@@ -306,6 +335,11 @@ impl Session {
         self.catalog.outside().register_foreign(name, &url, |bytes| charge.resize(bytes)).await?;
         self.changed("CALL")
     }
+}
+
+/// The other catalog has the object by now, so its statement must not fail.
+fn warning_of_no_owner(owned: Result<()>, object: &Object) -> Option<String> {
+    owned.err().map(|error| format!("{object} was created, but has no owner: {}", error.message))
 }
 
 /// As SQL, which is parsed once to make sure that it declares the same type again.

@@ -173,8 +173,10 @@ impl AttachedCatalog {
         if self.drop_if_exists(name).await? { Ok(()) } else { Err(missing(name)) }
     }
 
-    async fn uuid_of(&self, name: &TableRef) -> Result<Option<Value>> {
-        Ok(self.load(name).await?.map(|found| found.metadata["table-uuid"].clone()))
+    /// `None` if there is no such table. A table of format 1 may have no UUID, and is then given the nil one.
+    pub async fn uuid_of(&self, name: &TableRef) -> Result<Option<uuid::Uuid>> {
+        let uuid = |found: Loaded| found.metadata["table-uuid"].as_str()?.parse().ok();
+        Ok(self.load(name).await?.map(|found| uuid(found).unwrap_or_default()))
     }
 
     /// Returns whether there was such a table.
