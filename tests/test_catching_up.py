@@ -82,6 +82,21 @@ def test_a_store_that_lacks_only_the_last_write_catches_up_whichever_disk_comes_
     assert without_caches(cluster).value("SELECT sum(n) FROM t") == 3
 
 
+def test_a_write_outlasts_a_store_that_went_back_to_before_its_files_were_written(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, stores=2)
+    other, store = cluster.stores
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; INSERT INTO t VALUES (2)")
+        backup = store.copy_disk(tmp_path / "backup")
+        connection.execute("SAVEPOINT the_row_is_written_out")
+        store.swap_disk(backup).start()
+        assert files_of(store) < files_of(other)
+        connection.execute("COMMIT")
+    lose_disk(cluster, other)
+    assert without_caches(cluster).value("SELECT sum(n) FROM t") == 3
+
+
 def test_a_cluster_that_kept_one_copy_of_each_file_is_given_the_second(start_cluster):
     cluster = start_cluster(workers=1, stores=2)
     cluster.query("CREATE TABLE t PARTITION BY (n) AS SELECT n FROM generate_series(1, 12) AS s(n)")

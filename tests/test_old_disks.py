@@ -508,14 +508,15 @@ def test_no_option_excuses_stores_that_have_lost_both_copies_of_some_files(start
 
 @pytest.mark.parametrize("stores", [1, 2])
 def test_a_commit_is_refused_if_a_store_went_back_to_before_its_files_were_written(start_cluster, tmp_path, stores):
-    """No commit has come since the backup, so no revision shows it."""
+    """No commit has come since the backups, so no revision shows it."""
     cluster = start_cluster(workers=1, stores=stores)
     cluster.query("CREATE TABLE t AS SELECT 1 AS id")
     with cluster.connect() as connection:
         connection.execute("BEGIN; INSERT INTO t VALUES (2)")
-        backup = cluster.stores[-1].copy_disk(tmp_path / "backup")
+        backups = {store: store.copy_disk(tmp_path / store.name) for store in cluster.stores}
         connection.execute("SAVEPOINT the_row_is_written_out")
-        cluster.stores[-1].swap_disk(backup).start()
+        for store, backup in backups.items():
+            store.swap_disk(backup).start()
         with pytest.raises(psycopg.Error, match="has lost tables/"):
             connection.execute("COMMIT")
     assert cluster.query("SELECT id FROM t") == [(1,)]

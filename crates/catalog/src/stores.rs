@@ -20,10 +20,12 @@ use tokio::sync::Notify;
 use uuid::Uuid;
 
 use crate::checksum;
+use crate::expiry::unless_gone;
 use crate::root::Root;
 
 const PATH: &str = "catalog/store.json";
 const CONCURRENT_LOOKUPS: usize = 32;
+const MAX_REPAIRS: u32 = 3;
 
 /// Orders the raisings of the marks. No two have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -175,25 +177,44 @@ impl Stores {
     }
 
     /// Says which of the files at `paths` is missing. If none is, every copy of each is on a disk whose mark has got
-    /// to [`Self::reached`].
+    /// to [`Self::reached`]. A copy that a store has lost is made again from the other.
     pub async fn find_loss(&self, paths: &[String], ours: Checkpoint) -> Result<Option<Error>> {
-        self.raise(ours).await?;
+        let mut repairs = 0;
+        loop {
+            // Again after a repair, since a disk may have had the last mark without the new copies.
+            self.raise(ours).await?;
+            let missing = self.missing_copies(paths).await?;
+            if missing.is_empty() {
+                return Ok(None);
+            }
+            repairs += 1;
+            for (path, holder) in missing {
+                if repairs > MAX_REPAIRS || !self.copy_again(path, holder).await? {
+                    let message = format!("store {} has lost {path} since it was written", holder + 1);
+                    let loss = ErrorKind::StoreUnavailable.with(message);
+                    return Ok(Some(loss.with_hint("Nothing was saved. Repeat the write.")));
+                }
+            }
+        }
+    }
+
+    /// Each with the position of the store that lacks it.
+    async fn missing_copies<'a>(&self, paths: &'a [String]) -> Result<Vec<(&'a String, usize)>> {
         let copies =
             paths.iter().flat_map(|path| self.storage.holders_of(path).map(move |holder| (path, holder)));
         let lookups = copies.map(|(path, holder)| async move {
             let found = self.storage.store(holder).find(path).await?;
-            Result::<_>::Ok(found.is_none().then(|| {
-                let message = format!("store {} has lost {path} since it was written", holder + 1);
-                ErrorKind::StoreUnavailable.with(message).with_hint("Nothing was saved. Repeat the write.")
-            }))
+            Result::<_>::Ok(found.is_none().then_some((path, holder)))
         });
-        let mut lookups = stream::iter(lookups.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_LOOKUPS);
-        while let Some(loss) = lookups.try_next().await? {
-            if loss.is_some() {
-                return Ok(loss);
-            }
-        }
-        Ok(None)
+        let lookups = stream::iter(lookups.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_LOOKUPS);
+        Ok(lookups.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// Returns whether another store had the file.
+    async fn copy_again(&self, path: &str, to: usize) -> Result<bool> {
+        let Some(from) = self.storage.holders_of(path).find(|&holder| holder != to) else { return Ok(false) };
+        let Some(file) = self.storage.store(from).find(path).await? else { return Ok(false) };
+        Ok(unless_gone(self.storage.copy_between(from, to, path, file.bytes).await)?.is_some())
     }
 
     /// One raising serves all who asked before it began.
