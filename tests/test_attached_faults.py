@@ -20,7 +20,7 @@ from lake.parties import Lake, Place, admits_doubt, error_of, kill_coordinator, 
 from lake.proxy import Proxy, is_commit, lose_the_answer, s3_error
 from pyiceberg.exceptions import CommitFailedException
 from pyiceberg.schema import Schema
-from pyiceberg.table.update import AddSchemaUpdate, RemoveSnapshotRefUpdate, SetCurrentSchemaUpdate
+from pyiceberg.table.update import AddSchemaUpdate, AddSnapshotUpdate, RemoveSnapshotRefUpdate, SetCurrentSchemaUpdate, SetSnapshotRefUpdate
 from pyiceberg.types import NestedField, StringType
 from test_old_disks import restore_from
 
@@ -290,32 +290,29 @@ def test_a_commit_that_was_sent_again_has_deleted_its_first_manifest_list_when_i
     assert not lake.files.rules and sum("/snap-" in key for key in lake.warehouse.keys()) == 2
 
 
-@pytest.mark.parametrize("arrives", ["never", "at once", "late"])
-def test_a_commit_whose_coordinator_dies_keeps_its_files_only_while_it_may_land(lake, arrives):
-    lake.make([1])
-    before, requests, is_dead = lake.warehouse.keys(), [], threading.Event()
+@pytest.mark.parametrize("is_late", [False, True], ids=["at once", "late"])
+def test_a_commit_keeps_its_files_if_it_lands_after_its_coordinator_died(lake, is_late):
+    table = lake.theirs.create_table("sales.t", pa.schema([("n", pa.int64())]))
+    requests, is_done = [], threading.Event()
 
     def die(request):
         requests.append(request)
-        assert arrives != "at once" or request.forward()[0] == 200
-        kill_coordinator(lake.cluster, is_dead)
+        lake.cluster.coordinator.kill()
+        assert is_late or request.forward()[0] == 200
+        is_done.set()
         return 504, {}, b"{}"
 
     lake.catalog.once(is_commit, die)
-    assert error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (2)") and is_dead.wait(10)
-    ours = lake.warehouse.keys() - before
+    assert error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (2)") and is_done.wait(10)
+    if is_late:
+        # This takes the sequence number of our commit, which a catalog accepts all the same since it has no parent.
+        other = lake.make([3], "sales.other").current_snapshot()
+        branch = SetSnapshotRefUpdate(ref_name="audit", type="branch", snapshot_id=other.snapshot_id)
+        lake.theirs.commit_table(table, (), (AddSnapshotUpdate(snapshot=other), branch))
     lake.cluster.restore()
     wait_for_cleaning(lake)
-    assert len(ours) >= 3 and ours <= lake.warehouse.keys()
-    assert arrives != "late" or requests[0].forward()[0] == 200
-    lake.append([3])
-    if arrives == "never":
-        wait_until(lambda: not ours & lake.warehouse.keys(), "the files of a commit that can no longer land to be deleted")
-    else:
-        looks = lambda: sum(path.endswith("/tables/t") for _, path, _ in lake.catalog.seen)
-        earlier = looks()
-        wait_until(lambda: looks() >= earlier + 3, "the successor to look at the table again")
-    assert lake.their_numbers() == ([1, 3] if arrives == "never" else [1, 2, 3])
+    assert not is_late or requests[0].forward()[0] == 200
+    assert lake.their_numbers() == [2]
 
 
 FAILING_CREATION = "CREATE TABLE lake.sales.t AS SELECT 1 / (100 - n) AS n FROM generate_series(1::bigint, 100) g(n)"

@@ -20,7 +20,7 @@ def test_repeatable_read_notices_a_file_that_was_deleted_after_the_first_stateme
         assert connection.execute(f"SELECT count(*) FROM '{place.url}/events'").fetchall() == [(2,)]
 
 
-@pytest.mark.xfail(strict=True, reason="a commit in doubt to a table that has been renamed leaves its files, even if it did not land")
+@pytest.mark.xfail(strict=True, reason="a commit to another catalog that stays in doubt leaves its files, even if it did not land")
 def test_a_commit_in_doubt_that_did_not_land_leaves_no_file(lake):
     lake.make([1])
     lake.catalog.once(is_commit, lambda _: lake.theirs.rename_table("sales.t", "sales.renamed") and (504, {}, b"{}"))

@@ -19,7 +19,6 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use super::export;
-use super::rest::doubt::{Fate, SentCommit};
 use crate::Shared;
 use crate::expiry::unless_gone;
 use crate::files::Files;
@@ -52,8 +51,6 @@ pub(crate) struct Leftovers {
     pub table: Option<TableRef>,
     /// Whether that table is this write's own, under a temporary name, and is to be dropped too.
     pub drops_table: bool,
-    /// A commit to that table whose outcome is not known. If it never lands, all its files are waste.
-    pub sent: Option<SentCommit>,
     /// Set once the writer has gone. Any change of the record that it sent has then landed, or never will.
     pub has_ended: bool,
     /// The record is from a backup, and its export may have been completed since. See [`settle_restored`].
@@ -66,8 +63,6 @@ impl Leftovers {
     /// ours to give up. What stays is waste either way: a hidden folder, losing attempts and a temporary name.
     pub fn restore(&mut self) {
         self.unmarked = None;
-        // By now its table may show no trace of a commit that did land.
-        self.sent = None;
         if !self.has_ended {
             self.may_be_complete = self.destination.is_some();
             self.files.clear();
@@ -80,8 +75,6 @@ impl Leftovers {
 #[derive(Default)]
 pub(crate) struct Stagings {
     live: Mutex<HashSet<Uuid>>,
-    /// Those whose commits have landed, until the root is told that they have ended.
-    landed: Mutex<HashSet<Uuid>>,
     /// How writes that have ended reached their files. A table that was never created vends no credentials.
     storages: Mutex<HashMap<Uuid, Storage>>,
     ended: Notify,
@@ -105,13 +98,6 @@ impl Staging {
     /// Replaces the write's record. Like any commit, this fails if the coordinator has been replaced.
     pub async fn record(&self, leftovers: &Leftovers) -> Result<()> {
         self.record_unless(leftovers, |_| Ok(())).await
-    }
-
-    /// Spares the cleaning from asking the other catalog what became of the commit.
-    pub fn note_landed(&self) {
-        if self.shared.ledger.root().leftovers.get(&self.id).is_some_and(|record| record.sent.is_some()) {
-            self.shared.stagings.landed.lock().insert(self.id);
-        }
     }
 
     /// `check` is given the record of each other write that is under way.
@@ -207,16 +193,12 @@ async fn pass(shared: &Arc<Shared>, watched: &mut HashMap<Uuid, Watch>) -> Resul
     };
     if !orphans(&shared.ledger.root()).is_empty() {
         let commit = shared.ledger.commit(|root| {
-            let ended = orphans(root);
-            let landed = shared.stagings.landed.lock();
-            for (id, record) in root.leftovers.iter_mut().filter(|(id, _)| ended.contains(id)) {
-                record.has_ended = true;
-                record.sent.take_if(|_| landed.contains(id));
+            for id in orphans(root) {
+                root.leftovers.entry(id).and_modify(|record| record.has_ended = true);
             }
-            Ok(ended)
+            Ok(())
         });
-        let ended = commit.await?;
-        shared.stagings.landed.lock().retain(|id| !ended.contains(id));
+        commit.await?;
     }
     let (records, now) = (shared.ledger.root().leftovers.clone(), Instant::now());
     watched.retain(|id, _| records.contains_key(id));
@@ -224,7 +206,7 @@ async fn pass(shared: &Arc<Shared>, watched: &mut HashMap<Uuid, Watch>) -> Resul
     let due =
         records.iter().filter(|(id, record)| record.has_ended && !record.may_be_complete && is_due(*id));
     let cleanings: Vec<_> =
-        due.map(|(&id, record)| async move { (id, settle_and_clean(shared, id, record).await) }).collect();
+        due.map(|(&id, record)| async move { (id, clean(shared, id, record).await) }).collect();
     let mut cleanings = stream::iter(cleanings).buffer_unordered(CONCURRENT_READS);
     while let Some((id, outcome)) = cleanings.next().await {
         let watch = watched.entry(id).or_insert(Watch { since: now, due: now, is_clean: false });
@@ -255,30 +237,6 @@ async fn retire(shared: &Shared, watched: &HashMap<Uuid, Watch>) -> Result<()> {
         Ok(())
     });
     commit.await
-}
-
-/// Fails while the fate of the record's commit is undecided, so that the record stays.
-async fn settle_and_clean(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<()> {
-    clean(shared, id, record).await?;
-    let (Some(sent), Some(table @ TableRef { origin: Origin::Catalog(catalog), .. })) =
-        (&record.sent, &record.table)
-    else {
-        return Ok(());
-    };
-    match shared.attached(catalog)?.fate_of(table, sent).await? {
-        Fate::MayHaveLanded => Ok(()),
-        Fate::Undecided => Err(ErrorKind::StoreUnavailable.with(format!("a commit to {table} may yet land"))),
-        Fate::NeverLands => {
-            let waste =
-                Leftovers { manifests: Vec::new(), files: sent.files.clone(), sent: None, ..record.clone() };
-            let commit = shared.ledger.commit(|root| {
-                root.leftovers.entry(id).and_modify(|record| *record = waste.clone());
-                Ok(())
-            });
-            commit.await?;
-            clean(shared, id, &waste).await
-        }
-    }
 }
 
 async fn clean(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<()> {

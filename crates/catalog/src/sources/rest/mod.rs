@@ -5,7 +5,6 @@
 
 mod client;
 mod create;
-pub(super) mod doubt;
 mod rewind;
 mod vending;
 mod write;

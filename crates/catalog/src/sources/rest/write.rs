@@ -25,7 +25,6 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::create::unconfirmed;
-use super::doubt::SentCommit;
 use super::vending::Renewal;
 use super::{AttachedCatalog, Loaded, in_doubt};
 use crate::files::Files;
@@ -187,8 +186,11 @@ impl AttachedAppend {
             return Ok(0);
         }
         self.write_manifests().await?;
+        if !self.leftovers.drops_table {
+            // From here on only the other catalog can say whether the winners' files are wanted.
+            self.staging.record(&self.of_losing_attempts()).await?;
+        }
         self.commit_until_settled().await?;
-        self.staging.note_landed();
         if let Creation::Renamed(name) = &self.creation {
             // It stays safe to drop whatever has the temporary name, but not to delete its files.
             self.staging.record(&self.of_losing_attempts()).await?;
@@ -204,22 +206,6 @@ impl AttachedAppend {
     fn of_losing_attempts(&self) -> Leftovers {
         let manifests = self.manifests.iter().map(|manifest| manifest.manifest_path.clone()).collect();
         Leftovers { manifests, files: Vec::new(), ..self.leftovers.clone() }
-    }
-
-    /// Tells the root that from now on only the other catalog can say whether the winners' files are wanted.
-    async fn record_try(&self, next: &Try) -> Result<()> {
-        if self.leftovers.drops_table {
-            return Ok(());
-        }
-        let tries = self.undecided.iter().chain([next]);
-        let has_numbers = tries.clone().all(|sent| sent.sequence_number > 0);
-        let sent = (has_numbers && self.creation == Creation::None).then(|| SentCommit {
-            table_uuid: self.planned.uuid(),
-            snapshot_id: self.snapshot_id,
-            sequence_numbers: tries.map(|sent| sent.sequence_number).collect(),
-            files: self.leftovers.files.clone(),
-        });
-        self.staging.record(&Leftovers { sent, ..self.of_losing_attempts() }).await
     }
 
     /// Has the files deleted, if it is certain that no table has them. Returns what the client is to be told.
@@ -376,7 +362,6 @@ impl AttachedAppend {
         let request = json!({"identifier": identifier, "requirements": requirements, "updates": updates});
         let route = self.catalog.route_of(&self.name).await?;
         self.catalog.confirm_epoch().await?;
-        self.record_try(&sent).await?;
 
         let number = self.undecided.len();
         self.parents.insert(sent.parent);
