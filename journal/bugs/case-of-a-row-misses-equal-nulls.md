@@ -6,6 +6,6 @@ Wrong answer. Fixed.
 
 **Cause.** The operand was compared field by field, as two written rows are. To PostgreSQL it is one value. `IN` took a row of one field for that field, but only on its left.
 
-**Fix.** `CASE` takes nulls in rows for equal, and `IN` compares rows of any length.
+**Fix.** `CASE` binds its operand as one value, so that `ROW(k)` and a table's row are treated alike. `IN` compares rows of any length, and a row may be compared with `NULL`.
 
 **Test.** `crates/sql/tests/logic/syntax.slt`

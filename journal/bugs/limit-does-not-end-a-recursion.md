@@ -18,9 +18,12 @@ The count in a correlated step runs joins and `unnest` too, adds the rows that a
 An uncorrelated recursion that a correlated limit searches is copied for each outer row, so that it can be counted alike. A recursion whose step
 drops no row is refused by name wherever none of this ends it.
 
-Two shapes still run until their time limit if the data has a cycle. In one, a window decides how many rows reach the limit, which a single round cannot tell.
+A constant bound on `row_number() OVER ()` is taken for a limit too.
+
+Some shapes still run until their time limit if the data has a cycle. The count does not pass through a `UNION ALL`, or through an offset of a subquery
+or of `lead` that reads the outer row, and `IN` reads on after its first match. In another, a window decides how many rows reach the limit, which a single round cannot tell.
 A condition may read its result, or rows may be multiplied above it or above an offset.
-The other searches an uncorrelated recursion over a table by `=`. A copy for each outer row would end it, but would turn every such lookup in a finite
+The last searches an uncorrelated recursion over a table by `=`. A copy for each outer row would end it, but would turn every such lookup in a finite
 hierarchy from a hash join into a product. Nothing tells the two apart beforehand, and a bound on the rounds would refuse long finite ones.
 
 **Cost.** A recursion with several readers that all have limits runs once for each, and one that is searched as above once for each outer value.

@@ -7,6 +7,7 @@ wrong. In `SELECT random(), rank() OVER (ORDER BY random())`, the rank was not t
 
 **Cause.** The key was computed apart from the argument or the item that it repeats. To PostgreSQL they are one value.
 
-**Fix.** It is computed once, and both read it.
+**Fix.** It is computed once, and both read it. A second item that repeats the key draws anew, as a volatile call should. PostgreSQL's sort happens to
+hand it the key's value under `ORDER BY 1`, but not under `ORDER BY 1, 2` or `DISTINCT`.
 
 **Test.** `crates/sql/tests/logic/arguments.slt`

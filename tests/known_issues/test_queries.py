@@ -7,6 +7,10 @@ ROUND_AND_ROUND = "WITH RECURSIVE walk(n) AS (SELECT 1 UNION ALL SELECT id % 3 +
 @pytest.mark.xfail(strict=True, reason="some limits that read an enclosing query do not end a recursion that goes round a cycle")
 @pytest.mark.parametrize("search", [
     "SELECT n FROM walk WHERE n = m LIMIT 1",
+    "SELECT n FROM (SELECT n FROM walk OFFSET m - 1) later LIMIT 1",
+    "SELECT n FROM (SELECT n FROM walk UNION ALL SELECT 0) padded WHERE n >= m LIMIT 1",
+    "SELECT lead(n, m - 1) OVER () FROM walk LIMIT 1",
+    "SELECT m WHERE 3 IN (SELECT n FROM walk WHERE n >= m)",
     "SELECT n FROM (SELECT n, row_number() OVER () AS place FROM walk) numbered WHERE place >= m LIMIT 1"])
 def test_any_limit_ends_an_endless_recursion(cluster, search):
     with cluster.connect() as connection:
@@ -14,3 +18,10 @@ def test_any_limit_ends_an_endless_recursion(cluster, search):
         connection.execute("SET statement_timeout = '2s'")
         sql = f"{ROUND_AND_ROUND} SELECT ({search}) FROM generate_series(1, 2) m"
         assert connection.execute(sql).fetchall() == [(1,), (2,)]
+
+
+@pytest.mark.xfail(strict=True, reason="beside grouping sets, an expression can be taken for a key that it only resembles")
+@pytest.mark.parametrize("key, item", [("k::bigint", "k + 0::bigint"), ("k % 2", "mod(k, 2)")])
+def test_an_expression_reads_the_key_that_postgresql_reads(cluster, key, item):
+    sql = f"SELECT k, {item} FROM (VALUES (1)) v(k) GROUP BY GROUPING SETS (k, {key}) ORDER BY 1"
+    assert cluster.query(sql) == [(1, 1), (None, None)]

@@ -130,7 +130,7 @@ fn starts_with_code(text: &str, code: &str) -> bool {
 
 pub(super) fn tokens(mut template: &str) -> Result<Vec<Token<'_>>> {
     let (mut tokens, mut quoted) = (Vec::new(), false);
-    while let Some(letter) = template.chars().next() {
+    while !template.is_empty() {
         let prefix = ["FM", "TM"].into_iter().find(|prefix| starts_with_code(template, prefix));
         let rest = &template[prefix.map_or(0, str::len)..];
         let codes = CODES.iter().flat_map(|(digits, codes)| codes.split(' ').map(|code| (code, *digits)));
@@ -147,11 +147,10 @@ pub(super) fn tokens(mut template: &str) -> Result<Vec<Token<'_>>> {
             template = &rest[suffix.map_or(0, str::len)..];
             continue;
         }
-        if prefix.is_some() && !quoted {
-            template = rest;
-            continue;
-        }
-        template = &template[letter.len_utf8()..];
+        // A prefix that comes before no code is dropped.
+        let rest = if quoted { template } else { rest };
+        let Some(letter) = rest.chars().next() else { break };
+        template = &rest[letter.len_utf8()..];
         match (letter, template.chars().next()) {
             ('"', _) => quoted = !quoted,
             ('\\', Some(escaped)) if quoted || escaped == '"' => {

@@ -158,7 +158,9 @@ impl Binder<'_> {
     /// The place of `key` among the keys, where it is added if it is new.
     fn grouping_key(&mut self, key: &ast::Expr, items: &[Item], group_by: &mut GroupBy) -> Result<usize> {
         let (value, named) = self.within(key, |binder| binder.grouping_value(key, items))?;
-        let item = named.or_else(|| items.iter().position(|item| item.value == value));
+        // Only a position or a name tells two equal items apart.
+        let is_name = matches!(unbracketed(key), ast::Expr::Identifier(_) | ast::Expr::Value(_));
+        let item = named.filter(|_| is_name).or_else(|| items.iter().position(|item| item.value == value));
         let mut known = group_by.keys.iter().zip(&group_by.items);
         let place = known.position(|known| known == (&value, &item)).unwrap_or(group_by.keys.len());
         match unbracketed(named.and_then(|index| items[index].syntax).unwrap_or(key)) {

@@ -49,7 +49,7 @@ impl Binder<'_> {
             order = self.tree.columns.total_order(&mut left.node);
             order.extend(right.node.order());
         }
-        let mut node = if nearest.is_some() {
+        let node = if nearest.is_some() {
             refuse([(
                 !pending.is_empty() || is_lateral(&left.node, &right.node),
                 "a subquery or LATERAL in an ASOF JOIN",
@@ -65,15 +65,6 @@ impl Binder<'_> {
         } else {
             left.node.join(kind, right.node, conditions)
         };
-        // Otherwise each is a column of one side, perhaps cast, and is grouped whenever that column is.
-        if kind == JoinKind::Full {
-            let columns =
-                self.tree.columns.compute(&mut node, merged.iter().map(|field| field.value.clone()));
-            merged
-                .iter_mut()
-                .zip(columns)
-                .for_each(|(field, column)| field.value = self.tree.columns.value(column));
-        }
         if let Some(alias) = alias {
             let under_alias =
                 |field: &Field| Field { table: Some(alias.clone()), is_merged: true, ..field.clone() };

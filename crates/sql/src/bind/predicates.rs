@@ -148,7 +148,11 @@ impl Binder<'_> {
         };
         // Comparing rows by their order reads a field twice.
         let [left, right] = [left, right].map(|row| if row.len() > 1 { self.repeatable(row) } else { row });
-        let is_one_row = |side: &[Expression]| matches!(side, [value] if matches!(value.data_type, DataType::Struct(_)) && typing::is_compound(&value.data_type));
+        let is_one_row = |side: &[Expression]| match side {
+            [Expression { data_type: row @ DataType::Struct(_), .. }] => typing::is_compound(row),
+            [value] => value.data_type.is_null(),
+            _ => false,
+        };
         let as_one = |fields| scalar_call("struct", fields).map(|row| vec![row]);
         match (left.len(), right.len()) {
             (2.., _) if is_one_row(&right) => subqueries::compare_rows(as_one(left)?, operator, right),

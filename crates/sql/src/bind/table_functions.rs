@@ -112,9 +112,12 @@ impl Binder<'_> {
         let mut steps =
             [(BinaryOperator::Subtract, start), (BinaryOperator::Divide, step), (BinaryOperator::Add, 1)]
                 .into_iter();
-        let ordinal = steps.try_fold(value.clone(), |so_far, (operator, operand)| {
+        let room =
+            if i64::try_from(distance).is_ok() { DataType::Int64 } else { DataType::Decimal128(19, 0) };
+        let ordinal = steps.try_fold(scalar::cast(value.clone(), &room), |so_far, (operator, operand)| {
             operators::binary(so_far, operator, scalar::bigint(operand))
         })?;
+        let ordinal = scalar::cast(ordinal, &DataType::Int64);
         let is_wide = arguments.iter().any(|argument| argument.data_type == DataType::Int64);
         Ok(self
             .tree

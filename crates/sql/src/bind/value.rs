@@ -260,26 +260,18 @@ impl Binder<'_> {
         branches: &[ast::CaseWhen],
         otherwise: Option<&Expr>,
     ) -> Result<Expression> {
-        let operand = operand.map(|operand| self.repeatable_row(operand)).transpose()?;
+        // A row is one value here, within which a null equals a null.
+        let operand = operand.map(|operand| self.value_or_whole_row(operand)).transpose()?;
+        let operand = self.repeatable(operand.into_iter().collect()).pop();
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for branch in branches {
-            let condition = self.guarded(&conditions, None, |binder| match &operand {
+            let condition = self.guarded(&conditions, None, |binder| match operand.clone() {
                 Some(operand) => {
-                    let candidate = binder.row(&branch.condition)?;
-                    let operand = match &candidate[..] {
-                        // PostgreSQL makes text of a literal here, whose trailing spaces then count.
-                        [value] if typing::strings::is_char(&value.data_type) => {
-                            operand.iter().cloned().map(typing::settled).collect()
-                        }
-                        _ => operand.clone(),
-                    };
-                    // The operand is one value. Within two such rows, a null equals a null.
-                    let operator = if operand.len() > 1 {
-                        BinaryOperator::IsNotDistinctFrom
-                    } else {
-                        BinaryOperator::Equal
-                    };
-                    let test = subqueries::compare_rows(operand, operator, candidate)?;
+                    let candidate = binder.value_or_whole_row(&branch.condition)?;
+                    // PostgreSQL makes text of a literal here, whose trailing spaces then count.
+                    let is_char = typing::strings::is_char(&candidate.data_type);
+                    let operand = if is_char { typing::settled(operand) } else { operand };
+                    let test = operators::binary(operand, BinaryOperator::Equal, candidate)?;
                     binder.level().note_implied_test(&test);
                     Ok(test)
                 }

@@ -121,7 +121,10 @@ impl Binder<'_> {
         let exclusion = exclusion_of(specification);
         let mut order = Vec::new();
         for key in &specification.order_by {
-            order.push((sortable(self.value(&key.expr)?), Direction::of(key)));
+            let key = (sortable(self.value(&key.expr)?), Direction::of(key));
+            if !order.contains(&key) {
+                order.push(key);
+            }
         }
         let mut frame = match &specification.window_frame {
             None => DEFAULT_FRAME,

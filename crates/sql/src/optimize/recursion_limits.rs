@@ -8,18 +8,23 @@ use std::collections::HashSet;
 use std::iter::successors;
 
 use arrow::datatypes::DataType::Int64;
-use crossdock_plan::{AggregateCall, BinaryOperator, Expression, JoinKind, SharedId, SortKey};
+use crossdock_plan::{
+    AggregateCall, BinaryOperator, Expression, ExpressionKind, JoinKind, SharedId, SortKey,
+};
 use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use super::decorrelate::is_dependent;
 use super::long_inputs::{is_tableless, takes_rows_singly};
 use super::{each_output, first_rows, sharing, sorts};
+use crate::exact::fold;
 use crate::tree::{
-    Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, ascending, scalar,
+    Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, ascending, ranking, scalar,
 };
 
 pub fn stop_at_limits(tree: &mut Tree) -> Result<()> {
+    each_output(tree, limit_numbered_rows);
     let searched = searched_definitions(tree);
     let may_not_end = |output: &Output| has_correlated_recursion(&output.node) || is_endless(&output.node);
     if searched.is_empty() && !tree.outputs().any(may_not_end) {
@@ -33,7 +38,8 @@ pub fn stop_at_limits(tree: &mut Tree) -> Result<()> {
     })?;
     let mut outcome = Ok(());
     each_output(tree, |node, columns| {
-        first_rows::limit_inputs(node.rewrite(&mut put_recursion_first)).rewrite(&mut |mut node| {
+        let node = limit_numbered_rows(node.rewrite(&mut put_recursion_first), columns);
+        first_rows::limit_inputs(node).rewrite(&mut |mut node| {
             if let Some((input, quota)) = Quota::of(&node).filter(|_| outcome.is_ok()) {
                 outcome = stop_after(&mut node.inputs[input], quota, columns);
             }
@@ -99,6 +105,55 @@ fn recursion_below(node: &Node) -> Option<&Node> {
     first_inputs(node)
         .find(|node| !passes_rows(node))
         .filter(|node| matches!(node.operator, Operator::Recursion { .. }))
+}
+
+/// A condition that keeps the first rows by their `row_number() OVER ()` is a limit, where they may be a recursion's.
+fn limit_numbered_rows(node: Node, columns: &mut Columns) -> Node {
+    node.rewrite(&mut |mut node| {
+        if let Some((number, rows)) = rows_kept_by_number(&node, columns) {
+            let (input, first) = (node.inputs[0].take(), [ascending(number)]);
+            let order = input.order().to_vec();
+            node.inputs[0] = input.sort_unless_sorted(&first).limit(0, Some(rows)).sort_unless_sorted(&order);
+        }
+        node
+    })
+}
+
+/// The number that `filter` bounds, and its bound.
+fn rows_kept_by_number(filter: &Node, columns: &Columns) -> Option<(Column, u64)> {
+    let Operator::Filter(conditions) = &filter.operator else { return None };
+    let (above, source) = stream(&filter.inputs[0], columns);
+    let (Operator::Recursion { .. } | Operator::Read { source: Source::Shared(_), .. }) = source.operator
+    else {
+        return None;
+    };
+    let calls = above.into_iter().map_while(|node| match &node.operator {
+        Operator::Window { calls, .. } => Some(&calls[..]),
+        Operator::Map(_) | Operator::Sort(_) => Some(&[]),
+        _ => None,
+    });
+    let mut numbers = calls.flatten().filter(|(_, call)| call.function == ranking("row_number"));
+    numbers.find_map(|&(number, _)| {
+        Some((number, conditions.iter().filter_map(|test| upper_bound(test, number)).min()?))
+    })
+}
+
+/// A constant that `number` does not exceed in the rows that pass `test`.
+fn upper_bound(test: &Expression, number: Column) -> Option<u64> {
+    use BinaryOperator::{Equal, Less, LessOrEqual};
+    let (operator, bound) = match (&test.kind, &test.operands[..]) {
+        (&ExpressionKind::Binary(operator), [left, right]) if left.identity() == Some(number) => {
+            (operator, right)
+        }
+        (&ExpressionKind::Binary(operator), [left, right]) if right.identity() == Some(number) => {
+            (scalar::mirrored(operator)?, left)
+        }
+        _ => return None,
+    };
+    match (operator, fold(bound).as_literal()?) {
+        (Equal | Less | LessOrEqual, &ScalarValue::Int64(Some(bound))) => bound.try_into().ok(),
+        _ => None,
+    }
 }
 
 /// Only the first input of a join is read a part at a time.

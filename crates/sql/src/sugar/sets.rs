@@ -31,11 +31,29 @@ pub fn align(columns: &mut Columns, inputs: Vec<Output>, construct: &str) -> Res
             let is_text = has_char && columns.from_items.contains(&column);
             literal_behind(input, position).filter(|_| !is_text).unwrap_or(columns.value(column))
         });
-        for (row, value) in values.iter_mut().zip(typing::unify(unaligned.collect(), construct)?) {
+        for (row, value) in values.iter_mut().zip(unify_in_turn(unaligned, construct)?) {
             row.push(value);
         }
     }
     Ok(inputs.into_iter().zip(values).map(|(input, values)| columns.project(input.node, values)).collect())
+}
+
+/// A chain of unions is typed from the left, so a value passes through each type that the chain has after it.
+fn unify_in_turn(values: impl Iterator<Item = Expression>, construct: &str) -> Result<Vec<Expression>> {
+    let (mut earlier, mut common) = (Vec::new(), DataType::Null);
+    for value in values {
+        if !typing::is_untyped(&value)
+            && let Some(wider) = typing::common_type(&common, &value.data_type)
+        {
+            // On the way to a decimal, no step changes a value.
+            if wider != common && !common.is_null() && !wider.is_decimal() {
+                earlier = typing::unify(earlier, construct)?;
+            }
+            common = wider;
+        }
+        earlier.push(value);
+    }
+    typing::unify(earlier, construct)
 }
 
 /// A quoted literal or an untyped parameter in a select list takes its type from where its column is used.

@@ -1,0 +1,12 @@
+# A chain of unions converts each value straight to its last type
+
+Wrong answer. Fixed.
+
+**How it showed.** `SELECT 16777217 UNION SELECT 16777216::real UNION SELECT 1::float8` gave three rows, where PostgreSQL gives two. A quoted time before a `date` and a
+`timestamp` kept its time of day.
+
+**Cause.** The chain is planned as one union, and was typed as one. PostgreSQL types each union in it, from the left.
+
+**Fix.** When a branch widens the type, the values before it are first converted to the type so far.
+
+**Test.** `crates/sql/tests/logic/numbers.slt`
