@@ -6,6 +6,6 @@ Broken promise. Fixed.
 
 **Cause.** The limit became a numbering above the select list.
 
-**Fix.** The select list is computed after it, as it is for an uncorrelated limit.
+**Fix.** The select list is computed after it, as it is for an uncorrelated limit. The same goes for a limit whose count is a subquery or reads the outer row.
 
 **Test.** `crates/sql/tests/logic/first_rows.slt`

@@ -54,13 +54,23 @@ fn decorrelated(mut node: Node, tree: &mut Tree) -> Result<Node> {
 
 /// A `LimitBy` runs only once. One that reads an enclosing query or a round becomes a join with numbered rows.
 pub fn spell_out_limits(node: Node, columns: &mut Columns) -> Node {
-    node.rewrite(&mut |node| match node.operator {
+    node.rewrite(&mut |node| spell_out_limit(node, columns))
+}
+
+fn spell_out_limit(mut node: Node, columns: &mut Columns) -> Node {
+    match node.operator {
+        // A row that is past the limit must not fail in the select list.
+        Operator::LimitBy(_) if matches!(node.inputs[0].operator, Operator::Map(_)) => {
+            let (map, [input]) = node.inputs[0].take().into_parts();
+            node.inputs[0] = input;
+            spell_out_limit(node, columns).under(map)
+        }
         Operator::LimitBy(counts) if !node.can_be_shared() => {
             let (_, [input, node]) = node.into_parts();
             sets::limit_by_numbering(columns, input, Output { node, columns: counts.into() }, None)
         }
         _ => node,
-    })
+    }
 }
 
 /// Whether `operator` could fail, or never end, if it ran for values that no outer row asks about. Conditions
