@@ -42,7 +42,7 @@ def expire_all_but_the_newest(lake, name="sales.t"):
 
 
 def wait_for_cleaning(lake):
-    """Failed writes are cleaned up in the order in which they end. So this fails one more, and waits for its files to go."""
+    """The cleaning of failed writes begins in the order in which they end. So this fails one more, and waits for its files to go."""
     lake.make([0], "sales.later")
     before = lake.warehouse.keys()
     lake.catalog.once(is_commit, lambda _: (403, {}, b"{}"))
@@ -290,6 +290,16 @@ def test_a_commit_that_was_sent_again_has_deleted_its_first_manifest_list_when_i
     assert not lake.files.rules and sum("/snap-" in key for key in lake.warehouse.keys()) == 2
 
 
+def test_a_manifest_list_that_could_not_be_deleted_at_once_is_deleted_later(lake):
+    lake.make([1])
+    lake.catalog.once(is_commit, lambda _: (502, {}, b"{}"))
+    lake.files.once(lambda request: request.method == "DELETE" or b"<Delete" in request.body, lambda _: s3_error(403, "AccessDenied"))
+    lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
+    assert not lake.files.rules
+    wait_until(lambda: sum("/snap-" in key for key in lake.warehouse.keys()) == 2, "the list of the first try to be deleted")
+    assert lake.their_numbers() == [1, 2]
+
+
 @pytest.mark.parametrize("is_late", [False, True], ids=["at once", "late"])
 def test_a_commit_keeps_its_files_if_it_lands_after_its_coordinator_died(lake, is_late):
     table = lake.theirs.create_table("sales.t", pa.schema([("n", pa.int64())]))
@@ -411,6 +421,40 @@ def test_an_insert_that_succeeds_leaves_no_file_of_a_losing_attempt_or_a_lost_ra
     wait_until(lambda: late not in lake.warehouse.keys() and len(lists()) == 3, "the files to be deleted")
     wait_until(lambda: not client.list_multipart_uploads(Bucket=lake.bucket).get("Uploads"), "the upload to be aborted")
     assert lake.their_numbers() == [1, 2, 3]
+
+
+def fail_after_writing_files(cluster, statement):
+    """`statement` has a `{}` for its rows."""
+    with cluster.connect() as connection, pytest.raises(psycopg.errors.DivisionByZero):
+        connection.execute("SET crossdock.task_bytes = 1048576")
+        connection.execute(statement.format("SELECT n / (3000000 - n) AS n FROM generate_series(1, 3000000) s(n)"))
+
+
+def owner_and_writer(start_cluster):
+    owner, writer = start_cluster(workers=1), start_cluster(workers=1, cores=1)
+    owner.query("CREATE TABLE t (n bigint)")
+    writer.query(f"CREATE CATALOG lake '{owner.http_url}/iceberg' WITH (user = 'admin', password = '{owner.password}')")
+    return owner, writer
+
+
+def test_a_failed_write_to_another_clusters_table_leaves_no_file(start_cluster):
+    owner, writer = owner_and_writer(start_cluster)
+    fail_after_writing_files(writer, "INSERT INTO lake.public.t {}")
+    has_files = lambda: any(file.suffix == ".parquet" for file in owner.table_files())
+    wait_until(lambda: not has_files() or "NotImplemented" in writer.coordinator.log(), "the writer to clean up")
+    assert "NotImplemented" not in writer.coordinator.log()
+    wait_until(lambda: owner.value("SELECT count(*) FROM system.audit WHERE action = 'delete file'"), "proof that there were files")
+
+
+def test_a_catalog_that_is_away_holds_up_no_other_cleaning(start_cluster, tmp_path):
+    owner, writer = owner_and_writer(start_cluster)
+    writer.query(f"CREATE LOCATION here '{tmp_path}' WITH (writable)")
+    for _ in range(20):
+        writer.query("INSERT INTO lake.public.t SELECT * FROM generate_series(1, 3)")
+    owner.coordinator.pause()
+    time.sleep(3)  # Those writes are then due to be cleaned again.
+    fail_after_writing_files(writer, f"COPY ({{}}) TO '{tmp_path}/out'")
+    wait_until(lambda: not list(tmp_path.rglob("*.parquet")), "the export's files to go", timeout_s=10)
 
 
 def test_a_catalog_that_ignores_the_request_to_stage_shows_no_empty_table(lake):

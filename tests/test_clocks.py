@@ -95,6 +95,18 @@ def with_shifted_clock(start_cluster, folder, roles):
     return clock, cluster.restore()
 
 
+def with_a_table_dated_tomorrow(start_cluster, folder):
+    """The table `t` holds 1, 2 and 2, and the cluster's clocks are right again."""
+    clock, cluster = ShiftedClock(folder), start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1::bigint AS n")
+    cluster.coordinator.environment |= clock.environment
+    for minutes in 24 * 60, 0:
+        clock.move_to(minutes)
+        cluster.coordinator.restart()
+        cluster.restore().query("INSERT INTO t VALUES (2)")
+    return cluster
+
+
 @pytest.mark.parametrize("roles, restarts", [
     ("coordinator", False), ("coordinator", True), ("store", False), ("store", True), ("coordinator store", False)])
 def test_a_clock_that_is_ahead_expires_no_version_early(start_cluster, tmp_path, roles, restarts):
@@ -190,6 +202,21 @@ def test_a_time_is_refused_rather_than_judged_by_a_date_in_the_future(start_clus
     with pytest.raises(psycopg.errors.UndefinedObject, match="wrong clock"):
         cluster.query("SELECT count(*) FROM t FOR TIMESTAMP AS OF now()")
     assert cluster.value("SELECT count(*) FROM t FOR TIMESTAMP AS OF %s", [early]) == 1
+
+
+def test_another_tool_can_write_after_a_coordinator_whose_clock_was_ahead(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    cluster = with_a_table_dated_tomorrow(start_cluster, tmp_path)
+    catalog_of(cluster).load_table("public.t").append(pyarrow.table({"n": [4]}))
+    assert cluster.value("SELECT sum(n) FROM t") == 9
+    # A reader is refused what the dates cannot tell, and not given a guess.
+    cluster.query(f"CREATE CATALOG lake '{cluster.http_url}/iceberg' WITH (user = 'admin', password = '{cluster.password}')")
+    with pytest.raises(psycopg.errors.UndefinedObject):
+        cluster.query("SELECT sum(n) FROM lake.public.t FOR TIMESTAMP AS OF now()")
+    with cluster.connect() as reader, pytest.raises(psycopg.errors.SerializationFailure):
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM t")
+        cluster.query("INSERT INTO t VALUES (5)")
+        reader.execute("SELECT sum(n) FROM lake.public.t")
 
 
 def test_other_iceberg_tools_read_through_a_coordinator_whose_clock_is_wrong(start_cluster, tmp_path, monkeypatch):

@@ -1,20 +1,22 @@
 """Folders and exports in another party's bucket, when its service misbehaves or the coordinator dies."""
 import io
 import re
+import subprocess
 import threading
 import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import Running, wait_until
+from harness import Running, require, wait_until
 from harness.cluster import preloading
 from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
 from lake.catalogs import KEYS
+from lake.files import lake  # noqa: F401
 from lake.parties import Place, admits_doubt, error_of, kill_coordinator
 from lake.proxy import Proxy, lose_the_answer, s3_error
 from test_old_disks import restore_from
@@ -261,6 +263,19 @@ def test_an_export_to_a_local_folder_leaves_nothing_when_its_coordinator_dies(st
         export.rows()
     cluster.restore()
     wait_until(lambda: not files(), "the successor to delete the files")
+
+
+def test_a_local_folder_that_is_full_or_fails_is_not_called_misconfigured(lake, tmp_path):
+    require(subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64k", "none", tmp_path]).returncode == 0, "the right to mount")
+    with ExitStack() as stack:
+        stack.callback(subprocess.run, ["umount", "--lazy", tmp_path])
+        # In one piece, and in parts.
+        for rows in 100_000, 1_000_000:
+            with pytest.raises(psycopg.errors.DiskFull):
+                lake.query(f"COPY (SELECT md5(n::text) FROM generate_series(1, {rows}) s(n)) TO '{tmp_path}/out-{rows}'")
+        (tmp_path / "loop").symlink_to("loop")
+        with pytest.raises(psycopg.errors.IoError):
+            lake.query(f"SELECT * FROM '{tmp_path}/loop/rows.parquet'")
 
 
 def test_of_two_exports_into_one_empty_folder_only_one_succeeds(flat_place):

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from harness import wait_until
-from harness.clients import http
+from harness.clients import http, new_user
 from harness.clock import ShiftedClock
 from pyiceberg.exceptions import CommitFailedException, RESTError
 from pyiceberg.manifest import DataFileContent
@@ -56,6 +56,22 @@ def wait_for_a_sweep(cluster, s):
         table = catalog_of(cluster).load_table(f"{s}.swept")
         cluster.query(f"DROP TABLE {s}.swept")
         wait_until(lambda: not table.io.new_input(table.metadata_location).exists(), "the sweeper")
+
+
+def bucket_of(table):
+    """An S3 client with the keys that the catalog gave with `table`, and the table's folder in the bucket `crossdock`."""
+    keys = table.io.properties
+    client = boto3.client("s3", endpoint_url=keys["s3.endpoint"], aws_access_key_id=keys["s3.access-key-id"],
+                          aws_secret_access_key=keys["s3.secret-access-key"], region_name="us-east-1")
+    return client, table.location().removeprefix("s3://crossdock/")
+
+
+def begin_upload(client, key, *parts):
+    """Returns the arguments of the request that completes it."""
+    upload = {"Bucket": "crossdock", "Key": key}
+    upload["UploadId"] = client.create_multipart_upload(**upload)["UploadId"]
+    sent = [{"PartNumber": number, "ETag": client.upload_part(**upload, PartNumber=number, Body=part)["ETag"]} for number, part in enumerate(parts, 1)]
+    return upload | {"MultipartUpload": {"Parts": sent}}
 
 
 def post(cluster, route, body):
@@ -165,16 +181,87 @@ def test_a_view_reads_no_member_to_which_another_tool_has_given_the_name_of_anot
         session.execute("SELECT * FROM v")
 
 
+def test_a_tool_whose_clock_is_ahead_dates_no_version_in_the_future(cluster, session, s, monkeypatch):
+    session.execute("CREATE TABLE t (n bigint)")
+    table, real_time = catalog_of(cluster).load_table(f"{s}.t"), time.time
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: real_time() + 600)
+        table.append(pa.table({"n": [1]}))
+    assert rows(session, "SELECT n FROM t FOR TIMESTAMP AS OF now()") == [(1,)]
+
+
 def test_a_listing_gives_each_file_its_etag(cluster, session, s):
     """Another cluster that writes to our tables lists its own folder, to delete the files of attempts that lost."""
     session.execute("CREATE TABLE t AS SELECT 1 AS n")
+    client, folder = bucket_of(catalog_of(cluster).load_table(f"{s}.t"))
+    for listed in client.list_objects_v2(Bucket="crossdock", Prefix=folder)["Contents"]:
+        assert listed["ETag"] == client.head_object(Bucket="crossdock", Key=listed["Key"])["ETag"]
+
+
+def test_a_request_to_delete_many_files_takes_only_those_that_may_go(cluster, session, s):
+    session.execute("CREATE TABLE t (n bigint)")
     table = catalog_of(cluster).load_table(f"{s}.t")
-    keys = table.io.properties
-    client = boto3.client("s3", endpoint_url=keys["s3.endpoint"], aws_access_key_id=keys["s3.access-key-id"],
-                          aws_secret_access_key=keys["s3.secret-access-key"], region_name="us-east-1")
-    bucket, folder = table.location().removeprefix("s3://").split("/", 1)
-    for listed in client.list_objects_v2(Bucket=bucket, Prefix=folder)["Contents"]:
-        assert listed["ETag"] == client.head_object(Bucket=bucket, Key=listed["Key"])["ETag"]
+    table.append(pa.table({"n": [1]}))
+    table.overwrite(pa.table({"n": [2]}))
+    client, folder = bucket_of(table)
+    keys = lambda: {listed["Key"] for listed in client.list_objects_v2(Bucket="crossdock", Prefix=folder)["Contents"]}
+    delete = lambda client, keys: client.delete_objects(Bucket="crossdock", Delete={"Objects": [{"Key": key} for key in keys]})
+    with cluster.connect() as reader:
+        reader.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM {s}.t WHERE false")
+        table.overwrite(pa.table({"n": [3]}))
+        # Only the open transaction needs the earlier versions now.
+        table.maintenance.expire_snapshots().by_ids([each.snapshot_id for each in table.snapshots() if each != table.current_snapshot()]).commit()
+        needed, waste = keys(), {f"{folder}/data/waste.parquet", f"{folder}/metadata/waste.avro"}
+        for key in waste:
+            client.put_object(Bucket="crossdock", Key=key, Body=b"waste")
+
+        name, password = new_user(cluster, "read")
+        refusals = delete(bucket_of(catalog_of(cluster, name, password).load_table(f"{s}.t"))[0], waste)["Errors"]
+        assert {(each["Key"], each["Code"]) for each in refusals} == {(key, "AccessDenied") for key in waste}
+        assert keys() == needed | waste
+
+        [live] = [task.file.file_path.removeprefix("s3://crossdock/") for task in table.scan().plan_files()]
+        outside = {"catalog/root.json", f"{folder}/data/../../../catalog/root.json"}
+        answer = delete(client, needed | waste | outside)
+        assert {each["Key"] for each in answer["Errors"]} >= outside | {live}
+        assert {each["Key"] for each in answer["Deleted"]} >= waste
+        assert keys() == needed
+        assert rows(reader, f"SELECT n FROM {s}.t") == [(2,)]
+    assert rows(session, "SELECT n FROM t") == [(3,)]
+
+
+def test_unfinished_uploads_can_be_listed_and_aborted(cluster, session, s):
+    session.execute("CREATE TABLE t (n bigint)")
+    client, folder = bucket_of(catalog_of(cluster).load_table(f"{s}.t"))
+    ours, other = (begin_upload(client, f"{folder}/data/{name}/rows.parquet", b"ro", b"ws") for name in ("ours", "other"))
+    listed = lambda prefix: [(each["Key"], each["UploadId"]) for each in client.list_multipart_uploads(Bucket="crossdock", Prefix=prefix).get("Uploads", [])]
+    assert listed(f"{folder}/data/ours/") == [(ours["Key"], ours["UploadId"])]
+    client.abort_multipart_upload(Bucket="crossdock", Key=ours["Key"], UploadId=ours["UploadId"])
+    assert listed(folder) == [(other["Key"], other["UploadId"])]
+    with pytest.raises(client.exceptions.ClientError, match="AccessDenied"):
+        listed("")
+
+
+def test_another_tool_can_send_an_upload_again_if_it_missed_the_answer(start_cluster):
+    cluster = start_cluster(workers=1, stores=2)
+    cluster.query("CREATE TABLE t (n bigint)")
+    client, folder = bucket_of(catalog_of(cluster).load_table("public.t"))
+    key = f"{folder}/data/rows.parquet"
+    upload, rival = begin_upload(client, key, b"ro", b"ws"), begin_upload(client, key, b"co", b"ws")
+    copies = lambda: [file for file in cluster.table_files() if file.name == "rows.parquet"]
+    client.complete_multipart_upload(**upload)
+    for repeat in lambda: client.complete_multipart_upload(**upload), lambda: client.put_object(Bucket="crossdock", Key=key, Body=b"rows"):
+        repeat()
+        # As if the first request had reached only one store.
+        copies()[0].unlink()
+        repeat()
+        assert len(copies()) == 2
+    with pytest.raises(client.exceptions.ClientError, match="PreconditionFailed"):
+        client.complete_multipart_upload(**rival)
+    for other in {"Body": b"cows"}, {"Body": b"row"}, {"Body": b"rows!"}, {"Body": b"rows", "IfNoneMatch": "*"}:
+        with pytest.raises(client.exceptions.ClientError, match="PreconditionFailed"):
+            client.put_object(Bucket="crossdock", Key=key, **other)
+    assert client.get_object(Bucket="crossdock", Key=key)["Body"].read() == b"rows"
 
 
 def test_another_tool_cannot_change_the_rows_of_a_materialized_view(cluster, session, s):

@@ -11,6 +11,7 @@ from lake.catalogs import Warehouse
 from lake.histories import History
 from lake.metadata import check_kept, state_of
 from lake.spark import attach, attach_crossdock, java_table, start_spark
+from test_clocks import with_a_table_dated_tomorrow
 from test_iceberg import catalog_of
 
 SEEDS = range(*map(int, os.environ.get("HISTORIES", "0:4").split(":")))
@@ -57,6 +58,16 @@ def test_spark_creates_expires_and_branches_in_our_catalog(spark, start_cluster)
     assert cluster.value("SELECT count(*) FROM system.table_versions") == 2
     assert cluster.value("SELECT count(*) FROM t") == 80
     assert cluster.query("SELECT count(*), count(later) FROM t FOR VERSION AS OF 'work'") == [(101, 0)]
+
+
+def test_spark_can_write_after_a_coordinator_whose_clock_was_ahead(spark, start_cluster, tmp_path):
+    cluster = with_a_table_dated_tomorrow(start_cluster, tmp_path)
+    table = f"{attach_crossdock(spark, cluster)}.public.t"
+    for statement in "INSERT INTO {} VALUES (4)", "ALTER TABLE {} ADD COLUMN note string", "DELETE FROM {} WHERE n = 1":
+        spark.sql(statement.format(table))
+    cluster.query("CALL expire_versions(t, 1)")
+    assert cluster.value("SELECT count(*) FROM system.table_versions") == 1
+    assert cluster.query("SELECT sum(n), count(note) FROM t") == [(8, 0)]
 
 
 @pytest.mark.parametrize("version", [1, 3])

@@ -6,8 +6,11 @@ import pytest
 from harness import wait_until
 from lake.parties import admits_doubt, error_of
 from lake.proxy import is_commit, s3_error
+from lake.spark import attach_crossdock
 from test_attached_faults import lake, wait_for_cleaning  # noqa: F401
+from test_clocks import with_a_table_dated_tomorrow
 from test_exports import EXPORT, is_copy_to, place  # noqa: F401
+from test_spark import spark  # noqa: F401
 
 
 @pytest.mark.xfail(strict=True, reason="REPEATABLE READ cannot tell that a file was deleted before it first listed the folder")
@@ -42,3 +45,10 @@ def test_other_programs_never_see_a_part_of_an_export(place):
     place.proxy.once(is_copy_to("k=3"), look_and_fail)
     assert error_of(place.cluster, EXPORT.format(place.url))
     assert not seen
+
+
+@pytest.mark.xfail(strict=True, reason="Spark wants a log of snapshots, and takes none that has a date in the future")
+def test_spark_can_expire_versions_after_a_coordinator_whose_clock_was_ahead(spark, start_cluster, tmp_path):
+    cluster = with_a_table_dated_tomorrow(start_cluster, tmp_path)
+    spark.sql(f"CALL {attach_crossdock(spark, cluster)}.system.expire_snapshots('public.t', timestamp'2099-01-01', 1)").collect()
+    assert cluster.value("SELECT count(*) FROM system.table_versions") == 1

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_storage::clock;
 use iceberg::spec::{
     FormatVersion, Operation, Schema, SnapshotRef, SortOrder, TableMetadata, TableMetadataBuilder,
     UnboundPartitionSpec,
@@ -17,8 +18,8 @@ use serde_json::Value;
 
 use crate::append::new_table_folder;
 use crate::files::{Files, LARGEST_METADATA_BYTES, loose_metadata_path};
-use crate::history::Update;
-use crate::layout::{built, creating, with_structs_marked};
+use crate::history::{Update, milliseconds_of};
+use crate::layout::{built, creating, with_structs_marked, with_updates};
 use crate::names::check_name;
 use crate::root::Root;
 use crate::sweep::Chore;
@@ -208,9 +209,7 @@ impl Catalog {
             format,
             HashMap::new(),
         );
-        let metadata =
-            built(updates.into_iter().try_fold(creating(empty)?, |builder, update| update.apply(builder)))?;
-        let metadata = with_structs_marked(None, metadata)?;
+        let metadata = with_structs_marked(None, with_updates(creating(empty)?, 0, updates)?)?;
         let folder = self
             .own_folder(&metadata)
             .ok_or_else(|| ErrorKind::Unsupported.with("a table cannot be given a location of its own"))?;
@@ -279,12 +278,7 @@ impl Catalog {
                 .check(Some(&update.before))
                 .map_err(|error| ErrorKind::Conflict.with(error.message()))?;
         }
-        let after = built(
-            commit
-                .updates
-                .into_iter()
-                .try_fold(update.builder(self)?, |builder, change| change.apply(builder)),
-        )?;
+        let after = with_updates(update.builder(self)?, update.before.last_updated_ms(), commit.updates)?;
         if after.location() != update.before.location() {
             return Err(ErrorKind::Unsupported.with("a table cannot be moved"));
         }
@@ -293,10 +287,27 @@ impl Catalog {
         with_structs_marked(Some(&update.before), after)
     }
 
-    fn foreign_table(&self, path: &str, metadata: Value) -> ForeignTable {
+    fn foreign_table(&self, path: &str, mut metadata: Value) -> ForeignTable {
+        hide_future_dates(&mut metadata);
         let files = &self.shared.files;
         let is_stored_here = metadata["location"].as_str().is_some_and(|url| files.own_path(url).is_some());
         ForeignTable { metadata_location: Some(files.storage.url_of(path)), metadata, is_stored_here }
+    }
+}
+
+/// Iceberg's Java client does not change a table whose logs reach into the future, as they do after a commit by a clock
+/// that was ahead. The log of snapshots is left out whole. A client would take a part of it, or other dates, for the
+/// truth, and find the wrong version for a time.
+fn hide_future_dates(metadata: &mut Value) {
+    let present = clock::latest_shown();
+    if metadata["last-updated-ms"].as_i64() <= Some(milliseconds_of(present + clock::TOLERANCE)) {
+        return;
+    }
+    let present_ms = milliseconds_of(present);
+    metadata["last-updated-ms"] = present_ms.into();
+    metadata["snapshot-log"] = Value::Array(Vec::new());
+    for entry in metadata.get_mut("metadata-log").and_then(Value::as_array_mut).into_iter().flatten() {
+        entry["timestamp-ms"] = entry["timestamp-ms"].as_i64().map(|date| date.min(present_ms)).into();
     }
 }
 

@@ -6,11 +6,12 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::files::Files;
+use crate::expiry::unless_gone;
+use crate::files::{Files, METADATA_SUFFIX};
 use crate::sweep::Chore;
 use crate::version::CONCURRENT_READS;
 use crate::{Catalog, reused_names};
@@ -19,37 +20,48 @@ use crate::{Catalog, reused_names};
 pub(crate) struct FileSet(HashSet<u64>);
 
 impl Catalog {
-    /// `path` lies in `table_folder`. Fails with `Forbidden` if the file is live.
-    pub async fn delete_foreign_file(&self, table_folder: &str, path: &str) -> Result<()> {
-        let files = &self.shared.files;
+    /// `paths` lie in `table_folder`. Returns those that are refused because they are live.
+    pub async fn delete_foreign_files(&self, table_folder: &str, paths: Vec<String>) -> Result<Vec<String>> {
+        let storage = &self.shared.files.storage;
         // The long part is done first, and is then found in the cache while commits are held back.
         self.live_files_in(table_folder).await?;
         let _turn = self.shared.ledger.table_turn([table_folder.to_owned()].into()).await?;
         let live = self.live_files_in(table_folder).await?;
         // A table that was dropped without its files has no versions, but a query may still be reading one.
-        let is_read = || self.shared.ledger.is_pinned_before(table_folder, u64::MAX);
-        if live.is_none() && is_read() {
-            return Ok(());
+        let is_read = live.is_none() && self.shared.ledger.is_pinned_before(table_folder, u64::MAX);
+        let root = self.shared.ledger.root();
+        let is_dropped = matches!(root.chores.get(table_folder), Some(Chore::Dropped { .. }));
+        let is_live = |path: &String| live.as_ref().is_some_and(|live| live.contains(&storage.url_of(path)));
+        let (refused, mut waste): (Vec<_>, Vec<_>) = paths.into_iter().partition(is_live);
+        if is_read || is_dropped {
+            return Ok(refused);
         }
-        if live.is_some_and(|live| live.contains(&files.storage.url_of(path))) {
-            return Err(ErrorKind::Forbidden.with(format!("{path} belongs to a version of its table")));
-        }
-        // Running queries may hold a version that has just gone. The sweeper deletes its files after them.
-        let chores = &self.shared.ledger.root().chores;
-        let is_dropped = matches!(chores.get(table_folder), Some(Chore::Dropped { .. }));
-        if is_dropped || chores.values().any(|chore| chore.expiry_in(table_folder).is_some()) {
-            return Ok(());
+        // Running queries may hold a version that has just gone. The sweeper deletes its files after them, and finds
+        // those by the table's earlier metadata.
+        for (before, chore) in &root.chores {
+            if let Chore::Expired { successor, table_folder: folder, .. } = chore
+                && folder == table_folder
+                && !waste.is_empty()
+            {
+                // If the sweeper is deleting what names them, they are not known.
+                let expired = unless_gone(self.expired_files(table_folder, before, successor).await)?;
+                let is_unexpired =
+                    |path: &str| expired.as_ref().is_some_and(|expired| !expired.contains(path));
+                waste.retain(|path| is_unexpired(path) && !path.ends_with(METADATA_SUFFIX));
+            }
         }
         // An open transaction may have yet to read the metadata of its snapshot.
-        if self.shared.ledger.is_pinned(path) {
-            self.shared.writers.forget_metadata(table_folder, vec![files.storage.url_of(path)]);
-            return Ok(());
+        for pinned in waste.extract_if(.., |path| self.shared.ledger.is_pinned(path)) {
+            self.shared.writers.forget_metadata(table_folder, vec![storage.url_of(&pinned)]);
         }
-        reused_names::delete(vec![(files.storage.clone(), path.to_owned())], self.confirm_epoch()).await?;
-        match files.storage.store_count() {
-            1 => Ok(()),
-            _ => self.shared.ledger.commit_deletions(|_| Ok(())).await,
+        if !waste.is_empty() {
+            let files = waste.into_iter().map(|path| (storage.clone(), path)).collect();
+            reused_names::delete(files, self.confirm_epoch()).await?;
+            if storage.store_count() > 1 {
+                self.shared.ledger.commit_deletions(|_| Ok(())).await?;
+            }
         }
+        Ok(refused)
     }
 
     /// `None` if no table is in that folder.

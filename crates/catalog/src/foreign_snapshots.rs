@@ -105,12 +105,7 @@ impl Catalog {
             let inside: Vec<_> = paths.iter().filter(|path| is_in(path, place)).collect();
             let waste = match chore {
                 Chore::Expired { successor, .. } => {
-                    let load = async {
-                        Ok(Arc::new(FileSet::of(
-                            Expired::find(files, table_folder, place, successor).await?.paths(),
-                        )))
-                    };
-                    let expired = self.shared.expired_files.get_or_load(place.clone(), load).await?;
+                    let expired = self.expired_files(table_folder, place, successor).await?;
                     paths.iter().find(|path| expired.contains(path))
                 }
                 Chore::Committed { manifests } if !inside.is_empty() => {
@@ -126,6 +121,20 @@ impl Catalog {
             }
         }
         check_not_being_deleted(&self.shared.ledger.root(), &paths)
+    }
+
+    /// The paths of the files that the expiry from the metadata at `before` to that at `after` has made waste.
+    pub(crate) async fn expired_files(
+        &self,
+        table_folder: &str,
+        before: &str,
+        after: &str,
+    ) -> Result<Arc<FileSet>> {
+        let load = async {
+            let expired = Expired::find(&self.shared.files, table_folder, before, after).await?;
+            Ok(Arc::new(FileSet::of(expired.paths())))
+        };
+        self.shared.expired_files.get_or_load(before.to_owned(), load).await
     }
 
     /// A file outside every location is not looked for. A query that needs it is refused.

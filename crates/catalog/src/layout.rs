@@ -11,6 +11,7 @@ use crossdock_plan::{
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::clock;
+use iceberg::TableUpdate;
 use iceberg::spec::{
     FormatVersion, MappedField, NameMapping, NestedField, NestedFieldRef, Operation, PartitionSpec,
     PrimitiveType, Schema, Snapshot, SortOrder, Summary, TableMetadata, TableMetadataBuilder,
@@ -250,6 +251,42 @@ fn dated(
         .with_row_range(next_row_id, 0)
         .with_summary(Summary { operation: Operation::Append, additional_properties: HashMap::new() });
     Ok(builder.add_snapshot(placeholder.build()).map_err(refused)?.remove_snapshots(&[i64::MAX]))
+}
+
+/// Applies another client's updates to a `builder` from [`changing`] or [`creating`], for a table that last changed at
+/// `last_updated_ms`. Like our own snapshots, the client's are dated no earlier than that, and not in the future.
+pub(crate) fn with_updates(
+    mut builder: TableMetadataBuilder,
+    last_updated_ms: i64,
+    updates: Vec<TableUpdate>,
+) -> Result<TableMetadata> {
+    let date_ms = now_ms().max(last_updated_ms);
+    let mut earliest_ms = if is_own_clocks(date_ms) { last_updated_ms } else { date_ms };
+    for mut update in updates {
+        if let TableUpdate::AddSnapshot { snapshot } = &mut update {
+            let is_ahead = snapshot.timestamp_ms() > milliseconds_of(clock::latest() + clock::TOLERANCE);
+            earliest_ms = earliest_ms.max(if is_ahead { date_ms } else { snapshot.timestamp_ms() });
+            *snapshot = with_date(snapshot, earliest_ms);
+        }
+        builder = update.apply(builder).map_err(refused)?;
+    }
+    built(Ok(builder))
+}
+
+fn with_date(snapshot: &Snapshot, date_ms: i64) -> Snapshot {
+    let copy = Snapshot::builder()
+        .with_snapshot_id(snapshot.snapshot_id())
+        .with_parent_snapshot_id(snapshot.parent_snapshot_id())
+        .with_sequence_number(snapshot.sequence_number())
+        .with_timestamp_ms(date_ms)
+        .with_manifest_list(snapshot.manifest_list())
+        .with_summary(snapshot.summary().clone())
+        .schema_id_opt(snapshot.schema_id())
+        .with_encryption_key_id(snapshot.encryption_key_id().map(str::to_owned));
+    match snapshot.row_range() {
+        Some((first_row_id, rows)) => copy.with_row_range(first_row_id, rows).build(),
+        None => copy.build(),
+    }
 }
 
 pub(crate) fn built(builder: iceberg::Result<TableMetadataBuilder>) -> Result<TableMetadata> {

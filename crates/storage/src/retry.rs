@@ -202,11 +202,26 @@ impl Shard {
             // What `object_store` finds wrong with a range, it says in words only.
             (Generic { store: "InMemory", .. }, _) => ErrorKind::Corrupt.with(root_cause()),
             (Generic { store: crate::local::STORE_NAME, .. }, _) => {
-                ErrorKind::Configuration.with(root_cause())
+                local_error_kind(causes().find_map(|cause| cause.downcast_ref())).with(root_cause())
             }
             (Generic { .. }, _) => ErrorKind::StoreUnavailable.with(root_cause()),
             _ => ErrorKind::Configuration.with(root_cause()),
         };
         explained.context(format_args!("store {} failed on {path}", self.url))
+    }
+}
+
+/// `cause` is what the system said of a local file, if it was asked.
+fn local_error_kind(cause: Option<&std::io::Error>) -> ErrorKind {
+    use std::io::ErrorKind::*;
+    match cause.map(std::io::Error::kind) {
+        Some(StorageFull | QuotaExceeded) => ErrorKind::DiskFull,
+        // The path is at fault, or the way in which the folder is shared.
+        None
+        | Some(
+            PermissionDenied | ReadOnlyFilesystem | NotADirectory | IsADirectory | AlreadyExists
+            | InvalidFilename | InvalidInput,
+        ) => ErrorKind::Configuration,
+        Some(_) => ErrorKind::Io,
     }
 }

@@ -11,10 +11,12 @@ use std::time::Duration;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Access, ErrorKind, FileVersion, Result};
 use crossdock_storage::Storage;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use tokio::task::{JoinError, JoinSet};
 use tokio::time::Instant;
 use uuid::Uuid;
 
@@ -32,6 +34,8 @@ const WATCH: Duration = Duration::from_secs(60 * 60);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10 * 60);
 /// Keeps the root small when writes are frequent: the oldest are then watched for less long.
 const MAX_WATCHED: usize = 256;
+/// For each catalog or location, so that one which is away holds up no other.
+const CLEANINGS_AT_ONCE: usize = 32;
 const RESTORE_PATIENCE: Duration = Duration::from_secs(30);
 
 /// What is left to do once a write has ended, which is mostly to delete. The members are URLs.
@@ -137,13 +141,14 @@ impl Drop for Staging {
 /// over the files of the others. Where a folder cannot be read, its files are kept.
 pub(crate) async fn settle_restored(shared: &Arc<Shared>) -> Result<()> {
     let records = shared.ledger.root().leftovers.clone();
-    for (id, record) in records.iter().filter(|(_, record)| record.may_be_complete) {
-        let has_failed = tokio::time::timeout(RESTORE_PATIENCE, export_has_failed(shared, *id, record)).await;
+    let settle = async |(&id, record): (&Uuid, &Leftovers)| {
+        let has_failed = tokio::time::timeout(RESTORE_PATIENCE, export_has_failed(shared, id, record)).await;
         let destination = record.destination.clone().filter(|_| matches!(has_failed, Ok(Ok(true))));
         let settled = Leftovers { destination, may_be_complete: false, has_ended: true, ..record.clone() };
-        shared.ledger.commit(|root| Ok(root.leftovers.insert(*id, settled.clone()))).await?;
-    }
-    Ok(())
+        shared.ledger.commit(|root| Ok(root.leftovers.insert(id, settled.clone()))).await
+    };
+    let settlings: Vec<_> = records.iter().filter(|(_, record)| record.may_be_complete).map(settle).collect();
+    try_join_all(settlings).await.map(drop)
 }
 
 /// A complete export has written `_SUCCESS` after its files. Its owner may have deleted that, so a failure also takes
@@ -171,18 +176,103 @@ struct Watch {
     is_clean: bool,
 }
 
+/// Each record is cleaned by a task of its own, for which nothing else waits.
+struct Cleaner {
+    shared: Arc<Shared>,
+    /// The records that have been tried at least once.
+    watched: HashMap<Uuid, Watch>,
+    /// The records that are being cleaned, each with its [`place_of`].
+    running: HashMap<Uuid, String>,
+    tasks: JoinSet<(Uuid, Result<()>)>,
+}
+
 /// It runs apart from the sweeper, which a bucket that is away must not hold up.
 pub(crate) async fn keep_cleaning(shared: Arc<Shared>) {
-    let mut watched = HashMap::new();
+    let mut cleaner =
+        Cleaner { shared, watched: HashMap::new(), running: HashMap::new(), tasks: JoinSet::new() };
     loop {
-        if let Err(error) = pass(&shared, &mut watched).await {
+        if let Err(error) = cleaner.step().await {
             tracing::warn!(%error, "cannot clean up after writes outside the cluster");
         }
-        let _ = tokio::time::timeout(TICK, shared.stagings.ended.notified()).await;
+        tokio::select! {
+            Some(joined) = cleaner.tasks.join_next() => match joined.map_err(JoinError::try_into_panic) {
+                Ok((id, outcome)) => cleaner.note_outcome(id, outcome),
+                Err(Ok(panic)) => std::panic::resume_unwind(panic),
+                Err(Err(_runtime_is_stopping)) => {}
+            },
+            _ = tokio::time::timeout(TICK, cleaner.shared.stagings.ended.notified()) => {}
+        }
     }
 }
 
-async fn pass(shared: &Arc<Shared>, watched: &mut HashMap<Uuid, Watch>) -> Result<()> {
+impl Cleaner {
+    async fn step(&mut self) -> Result<()> {
+        mark_ended(&self.shared).await?;
+        self.start_due();
+        self.retire().await
+    }
+
+    /// Those that have never been tried come first, and then those that have waited longest.
+    fn start_due(&mut self) {
+        let (root, now) = (self.shared.ledger.root(), Instant::now());
+        self.watched.retain(|id, _| root.leftovers.contains_key(id));
+        let due_at = |id: &Uuid| self.watched.get(id).map(|watch| watch.due);
+        let mut due: Vec<_> = root.leftovers.iter().collect();
+        due.retain(|(_, record)| record.has_ended && !record.may_be_complete);
+        due.retain(|(id, _)| !self.running.contains_key(id) && due_at(id).is_none_or(|due| due <= now));
+        due.sort_by_key(|(id, _)| due_at(id));
+        for (&id, record) in due {
+            let place = place_of(&self.shared, record);
+            if self.running.values().filter(|other| **other == place).count() < CLEANINGS_AT_ONCE {
+                self.running.insert(id, place);
+                let (shared, record) = (self.shared.clone(), record.clone());
+                self.tasks.spawn(async move { (id, clean(&shared, id, &record).await) });
+            }
+        }
+    }
+
+    fn note_outcome(&mut self, id: Uuid, outcome: Result<()>) {
+        if let Err(error) = &outcome {
+            tracing::warn!(%error, "cannot delete the files of a write that did not finish");
+        }
+        self.running.remove(&id);
+        let now = Instant::now();
+        let since = self.watched.get(&id).map_or(now, |watch| watch.since);
+        let due = now + ((now - since) / 2).clamp(TICK, LONGEST_PAUSE);
+        self.watched.insert(id, Watch { since, due, is_clean: outcome.is_ok() });
+    }
+
+    /// Takes the records that have been watched for long enough out of the root. One whose files could not be
+    /// deleted stays, unless there are too many of those.
+    async fn retire(&self) -> Result<()> {
+        let mut idle: Vec<_> = self.watched.iter().filter(|(id, _)| !self.running.contains_key(id)).collect();
+        idle.sort_unstable_by_key(|(_, watch)| (!watch.is_clean, watch.since));
+        let too_many = if idle.len() > MAX_WATCHED { idle.len() - MAX_WATCHED / 2 } else { 0 };
+        let done = idle.partition_point(|(_, watch)| watch.is_clean && watch.since.elapsed() > WATCH);
+        let retired = &idle[..done.max(too_many)];
+        if retired.is_empty() {
+            return Ok(());
+        }
+        self.shared.stagings.storages.lock().retain(|id, _| retired.iter().all(|(gone, _)| *gone != id));
+        let commit = self.shared.ledger.commit(|root| {
+            retired.iter().for_each(|(id, _)| _ = root.leftovers.remove(id));
+            Ok(())
+        });
+        commit.await
+    }
+}
+
+/// The name of the catalog, or the URL of the location, through which the record's files are reached.
+fn place_of(shared: &Shared, record: &Leftovers) -> String {
+    if let Some(TableRef { origin: Origin::Catalog(catalog), .. }) = &record.table {
+        return catalog.to_string();
+    }
+    let grant = record.folder.as_ref().and_then(|folder| shared.connections().grant_for(folder, true, true));
+    grant.map(|grant| grant.prefix).unwrap_or_default()
+}
+
+/// Tells the root which records' writers have gone.
+async fn mark_ended(shared: &Shared) -> Result<()> {
     let orphans = |root: &Root| -> Vec<Uuid> {
         let live = shared.stagings.live.lock();
         root.leftovers
@@ -200,43 +290,7 @@ async fn pass(shared: &Arc<Shared>, watched: &mut HashMap<Uuid, Watch>) -> Resul
         });
         commit.await?;
     }
-    let (records, now) = (shared.ledger.root().leftovers.clone(), Instant::now());
-    watched.retain(|id, _| records.contains_key(id));
-    let is_due = |id| watched.get(id).is_none_or(|watch: &Watch| watch.due <= now);
-    let due =
-        records.iter().filter(|(id, record)| record.has_ended && !record.may_be_complete && is_due(*id));
-    let cleanings: Vec<_> =
-        due.map(|(&id, record)| async move { (id, clean(shared, id, record).await) }).collect();
-    let mut cleanings = stream::iter(cleanings).buffer_unordered(CONCURRENT_READS);
-    while let Some((id, outcome)) = cleanings.next().await {
-        let watch = watched.entry(id).or_insert(Watch { since: now, due: now, is_clean: false });
-        watch.due = Instant::now() + ((now - watch.since) / 2).clamp(TICK, LONGEST_PAUSE);
-        watch.is_clean = outcome
-            .inspect_err(
-                |error| tracing::warn!(%error, "cannot delete the files of a write that did not finish"),
-            )
-            .is_ok();
-    }
-    retire(shared, watched).await
-}
-
-/// Takes the records that have been watched for long enough out of the root. One whose files could not be
-/// deleted stays, unless there are too many of those.
-async fn retire(shared: &Shared, watched: &HashMap<Uuid, Watch>) -> Result<()> {
-    let mut watched: Vec<_> = watched.iter().collect();
-    watched.sort_unstable_by_key(|(_, watch)| (!watch.is_clean, watch.since));
-    let too_many = if watched.len() > MAX_WATCHED { watched.len() - MAX_WATCHED / 2 } else { 0 };
-    let done = watched.partition_point(|(_, watch)| watch.is_clean && watch.since.elapsed() > WATCH);
-    let retired = &watched[..done.max(too_many)];
-    if retired.is_empty() {
-        return Ok(());
-    }
-    shared.stagings.storages.lock().retain(|id, _| retired.iter().all(|(gone, _)| *gone != id));
-    let commit = shared.ledger.commit(|root| {
-        retired.iter().for_each(|(id, _)| _ = root.leftovers.remove(id));
-        Ok(())
-    });
-    commit.await
+    Ok(())
 }
 
 async fn clean(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<()> {
@@ -300,11 +354,12 @@ async fn delete_waste(
     record: &Leftovers,
     folder: &str,
 ) -> Result<()> {
+    let mut waste = record.files.clone();
     if !record.manifests.is_empty() {
         let files = shared.files.with_access(storage.access(), FileVersion::OfTable(id));
-        return delete_all(storage, &unnamed_files(&files, folder, &record.manifests).await?).await;
+        waste.extend(unnamed_files(&files, folder, &record.manifests).await?);
+        return delete_all(storage, &waste).await;
     }
-    let mut waste = record.files.clone();
     if let Some(destination) = &record.destination {
         let listed = storage.list_files(destination, usize::MAX).await?.into_iter().map(|file| file.id.url);
         waste.extend(listed.filter(|url| export::author_of(url) == Some(id)).map(|url| url.to_string()));

@@ -41,7 +41,9 @@ pub(super) async fn rewind(
     let earlier_count =
         log.iter().rposition(|entry| entry.timestamp_ms <= moment_ms).map_or(0, |last| last + 1);
     let (earlier, later) = log.split_at(earlier_count);
-    let Some(change) = later.first() else { return Ok(Rewound::Unchanged) };
+    let Some(change) = later.first() else {
+        return if is_unchanged_since(table, moment_ms) { Ok(Rewound::Unchanged) } else { Err(conflict()) };
+    };
     let next = table.snapshot_by_id(change.snapshot_id).ok_or_else(conflict)?;
     let then = earlier.last().map(|entry| entry.snapshot_id);
 
@@ -62,5 +64,14 @@ pub(super) async fn rewind(
             Ok(Rewound::To(then))
         }
         _ => Err(conflict()),
+    }
+}
+
+/// Whether the table's current snapshot was current at `moment_ms` too. A catalog may leave out the log.
+pub(super) fn is_unchanged_since(table: &TableMetadata, moment_ms: i64) -> bool {
+    match (table.history().last(), table.current_snapshot()) {
+        (Some(last), _) => last.timestamp_ms <= moment_ms,
+        (None, Some(current)) => current.timestamp_ms().max(table.last_updated_ms()) <= moment_ms,
+        (None, None) => true,
     }
 }

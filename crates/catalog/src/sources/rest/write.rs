@@ -25,6 +25,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::create::unconfirmed;
+use super::rewind::is_unchanged_since;
 use super::vending::Renewal;
 use super::{AttachedCatalog, Loaded, in_doubt};
 use crate::files::Files;
@@ -61,6 +62,8 @@ pub struct AttachedAppend {
     undecided: Vec<Try>,
     /// The snapshots on which any try was made.
     parents: HashSet<Option<i64>>,
+    /// The manifest lists of tries that lost, if the commit landed and they could not be deleted at once.
+    lost_lists: Vec<String>,
     is_renaming: bool,
     staging: Staging,
     /// All that is to be deleted if the write fails for certain.
@@ -156,6 +159,7 @@ impl AttachedAppend {
             manifests: Vec::new(),
             undecided: Vec::new(),
             parents: HashSet::new(),
+            lost_lists: Vec::new(),
             is_renaming: false,
             staging,
             leftovers,
@@ -198,6 +202,9 @@ impl AttachedAppend {
             let outcome = self.catalog.rename(&self.name, name, self.planned.uuid()).await?;
             self.is_renaming = false;
             outcome?;
+        } else if !self.lost_lists.is_empty() {
+            // The commit has landed, so this must not fail it.
+            self.staging.record(&self.of_losing_attempts()).await.ok();
         }
         Ok(rows)
     }
@@ -205,7 +212,7 @@ impl AttachedAppend {
     /// What is waste even if the commit lands.
     fn of_losing_attempts(&self) -> Leftovers {
         let manifests = self.manifests.iter().map(|manifest| manifest.manifest_path.clone()).collect();
-        Leftovers { manifests, files: Vec::new(), ..self.leftovers.clone() }
+        Leftovers { manifests, files: self.lost_lists.clone(), ..self.leftovers.clone() }
     }
 
     /// Has the files deleted, if it is certain that no table has them. Returns what the client is to be told.
@@ -242,8 +249,7 @@ impl AttachedAppend {
 
     /// Whether it is certain to be a child of the snapshot that was current at `moment_ms`.
     pub(crate) fn follows_version_at(&self, moment_ms: i64) -> bool {
-        self.planned.history().last().is_none_or(|last| last.timestamp_ms <= moment_ms)
-            && self.follows(self.planned.current_snapshot_id())
+        is_unchanged_since(&self.planned, moment_ms) && self.follows(self.planned.current_snapshot_id())
     }
 
     async fn commit_until_settled(&mut self) -> Result<()> {
@@ -386,7 +392,7 @@ impl AttachedAppend {
     }
 
     /// Each try has a manifest list of its own. `landed` is the one that the table has.
-    async fn delete_lists_other_than(&self, landed: &str) {
+    async fn delete_lists_other_than(&mut self, landed: &str) {
         let lists = self.leftovers.files[self.manifests.len()..].iter().cloned();
         let (kept, waste): (Vec<_>, Vec<_>) = lists.partition(|list| file_name(list) == file_name(landed));
         if kept.is_empty() || waste.is_empty() {
@@ -395,6 +401,7 @@ impl AttachedAppend {
         let deletion = tokio::time::timeout(TIDYING_TIMEOUT, delete_all(&self.files.storage, &waste)).await;
         if !matches!(deletion, Ok(Ok(()))) {
             tracing::warn!(?deletion, "cannot delete the manifest lists of commits that lost a race");
+            self.lost_lists = waste;
         }
     }
 

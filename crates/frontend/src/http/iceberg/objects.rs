@@ -4,13 +4,17 @@
 //! opens the spool and the users' records too. Here each user has a key of their own. It reads
 //! the files of the tables that its user may select from. Those who may change every table may also add files where Iceberg clients keep theirs, and delete
 //! those that no version needs. No file is ever replaced, since every cache relies on that.
+//!
+//! A client that misses the answer to an upload sends it again, so an upload succeeds if the file already has its bytes.
+//! The ETag that a client is given for a part says which bytes it had, and so outlasts the part itself.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use axum::extract::Request;
-use axum::http::{Method, StatusCode};
+use axum::http::StatusCode;
 use axum::middleware::from_fn;
 use axum::response::IntoResponse;
 use axum::routing::post;
@@ -21,7 +25,7 @@ use crossdock_resources::spawn;
 use crossdock_session::{Database, Entry, User};
 use crossdock_storage::wire::{BUCKET, may_be_parsed};
 use crossdock_storage::{Object as Stored, Storage, Upload};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::config::{S3Config, StaticConfigProvider};
@@ -30,6 +34,7 @@ use s3s::service::S3ServiceBuilder;
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use tokio::sync::{Mutex, Semaphore};
 use uuid::Uuid;
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::http::load::SILENCE_LIMIT;
 use crate::http::login::{Payer, Peer, charge_for_body};
@@ -39,17 +44,24 @@ const READS_AHEAD: usize = 2;
 const MAX_KEYS: usize = 1000;
 /// Each holds about 10 MiB. Further ones wait.
 const MAX_UPLOADS: usize = 32;
+/// In each table's folder.
+const PARTS_FOLDER: &str = "uploads";
+/// Actions in the audit trail.
+const UPLOAD: &str = "upload";
+const DELETE: &str = "delete file";
 
-const OPERATIONS: [&str; 9] = [
+const OPERATIONS: [&str; 11] = [
     "HeadObject",
     "GetObject",
     "ListObjectsV2",
     "PutObject",
     "DeleteObject",
+    "DeleteObjects",
     "CreateMultipartUpload",
     "UploadPart",
     "CompleteMultipartUpload",
     "AbortMultipartUpload",
+    "ListMultipartUploads",
 ];
 
 type Answer<T> = S3Result<S3Response<T>>;
@@ -203,62 +215,83 @@ impl S3 for Bucket {
         // After a deletion, Arrow writes a marker that keeps the file's folder in being. Folders need none here.
         if request.input.key.ends_with('/') && request.input.content_length == Some(0) {
             self.user_of(&request)?;
-            return Ok(S3Response::new(PutObjectOutput { e_tag: upload_tag(), ..Default::default() }));
+            let e_tag = Some(Digest::default().tag());
+            return Ok(S3Response::new(PutObjectOutput { e_tag, ..Default::default() }));
         }
-        self.check_writable(&request, &request.input.key).await?;
-        self.check_absent(&request.input.key).await?;
+        self.check_writable(&request, UPLOAD, &request.input.key).await?;
+        let PutObjectInput { key, body, if_none_match, .. } = request.input;
         let _turn = self.uploads.acquire().await;
-        let upload = self.receive(&request.input.key, request.input.body).await?;
-        self.finish_if_absent(&request.input.key, upload).await?;
-        Ok(S3Response::new(PutObjectOutput { e_tag: upload_tag(), ..Default::default() }))
+        let (upload, tag) = self.receive(&key, body).await?;
+        let parts = if_none_match.is_none().then(|| vec![tag.clone()]);
+        self.create(&key, Ok(upload), parts).await?;
+        Ok(S3Response::new(PutObjectOutput { e_tag: Some(tag), ..Default::default() }))
     }
 
     async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> Answer<DeleteObjectOutput> {
-        self.check_writable(&request, &request.input.key).await?;
-        let key = &request.input.key;
-        let catalog = self.database.coordinator().catalog();
-        catalog.delete_foreign_file(&table_folder(key), key).await.map_err(failure)?;
-        Ok(S3Response::new(DeleteObjectOutput::default()))
+        match self.delete(&request, [&request.input.key].into()).await?.pop_first() {
+            Some((_, refusal)) => Err(refusal),
+            None => Ok(S3Response::new(DeleteObjectOutput::default())),
+        }
+    }
+
+    async fn delete_objects(&self, request: S3Request<DeleteObjectsInput>) -> Answer<DeleteObjectsOutput> {
+        let Delete { objects, quiet, .. } = &request.input.delete;
+        if objects.len() > MAX_KEYS {
+            return Err(s3_error!(MalformedXML, "a request can delete at most {MAX_KEYS} files"));
+        }
+        let keys = objects.iter().map(|object| &object.key);
+        let refusals = self.delete(&request, keys.clone().collect()).await?;
+        let deleted = keys
+            .filter(|key| *quiet != Some(true) && !refusals.contains_key(*key))
+            .map(|key| DeletedObject { key: Some(key.clone()), ..Default::default() });
+        let errors = refusals.iter().map(|(key, refusal)| s3s::dto::Error {
+            key: Some(key.clone()),
+            code: Some(refusal.code().as_str().to_owned()),
+            message: refusal.message().map(str::to_owned),
+            ..Default::default()
+        });
+        Ok(S3Response::new(DeleteObjectsOutput {
+            deleted: Some(deleted.collect()),
+            errors: Some(errors.collect()),
+            ..Default::default()
+        }))
     }
 
     async fn create_multipart_upload(
         &self,
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Answer<CreateMultipartUploadOutput> {
-        self.check_writable(&request, &request.input.key).await?;
+        self.check_writable(&request, UPLOAD, &request.input.key).await?;
         let (bucket, key, upload_id) =
             (Some(request.input.bucket), Some(request.input.key), Some(Uuid::new_v4().to_string()));
         Ok(S3Response::new(CreateMultipartUploadOutput { bucket, key, upload_id, ..Default::default() }))
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Answer<UploadPartOutput> {
-        self.check_writable(&request, &request.input.key).await?;
+        self.check_writable(&request, UPLOAD, &request.input.key).await?;
         let input = request.input;
         let path = format!("{}/{}", parts_folder(&input.key, &input.upload_id)?, input.part_number);
         let _turn = self.uploads.acquire().await;
-        self.receive(&path, input.body).await?.finish().await.map_err(failure)?;
-        Ok(S3Response::new(UploadPartOutput { e_tag: upload_tag(), ..Default::default() }))
+        let (upload, tag) = self.receive(&path, input.body).await?;
+        upload.finish().await.map_err(failure)?;
+        Ok(S3Response::new(UploadPartOutput { e_tag: Some(tag), ..Default::default() }))
     }
 
     async fn complete_multipart_upload(
         &self,
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> Answer<CompleteMultipartUploadOutput> {
-        self.check_writable(&request, &request.input.key).await?;
+        self.check_writable(&request, UPLOAD, &request.input.key).await?;
         let CompleteMultipartUploadInput { bucket, key, upload_id, multipart_upload, .. } = request.input;
-        self.check_absent(&key).await?;
+        let parts = multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
         let (folder, _turn) = (parts_folder(&key, &upload_id)?, self.uploads.acquire().await);
-        let mut upload = self.storage.upload(&key).map_err(failure)?;
-        for part in multipart_upload.and_then(|upload| upload.parts).unwrap_or_default() {
-            let part = self.find(&format!("{folder}/{}", part.part_number.unwrap_or_default())).await?;
-            copy(self.read(part.path, 0..part.bytes), &mut upload).await?;
-        }
-        self.finish_if_absent(&key, upload).await?;
+        let upload = self.join_parts(&key, &folder, &parts).await;
+        self.create(&key, upload, parts.into_iter().map(|part| part.e_tag).collect()).await?;
         self.storage.delete_prefix(&folder).await.map_err(failure)?;
         Ok(S3Response::new(CompleteMultipartUploadOutput {
             bucket: Some(bucket),
             key: Some(key),
-            e_tag: upload_tag(),
+            e_tag: Some(ETag::Strong(upload_id)),
             ..Default::default()
         }))
     }
@@ -267,12 +300,34 @@ impl S3 for Bucket {
         &self,
         request: S3Request<AbortMultipartUploadInput>,
     ) -> Answer<AbortMultipartUploadOutput> {
-        self.check_writable(&request, &request.input.key).await?;
+        self.check_writable(&request, DELETE, &request.input.key).await?;
         self.storage
             .delete_prefix(&parts_folder(&request.input.key, &request.input.upload_id)?)
             .await
             .map_err(failure)?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
+    }
+
+    /// An upload that has no part yet has left nothing here, and is not listed.
+    async fn list_multipart_uploads(
+        &self,
+        request: S3Request<ListMultipartUploadsInput>,
+    ) -> Answer<ListMultipartUploadsOutput> {
+        let prefix = request.input.prefix.clone().unwrap_or_default();
+        self.permit_reading(&request, "list files", &prefix).await?;
+        let folder =
+            format!("{}/{PARTS_FOLDER}", table_folder(check_readable(prefix.trim_end_matches('/'))?));
+        let parts = self.storage.list(&folder).await.map_err(failure)?;
+        let uploads: BTreeSet<_> = parts.iter().filter_map(|part| upload_of(&part.path)).collect();
+        let uploads = uploads
+            .into_iter()
+            .filter(|(key, _)| key.starts_with(&prefix))
+            .map(|(key, id)| MultipartUpload { key: Some(key), upload_id: Some(id), ..Default::default() });
+        Ok(S3Response::new(ListMultipartUploadsOutput {
+            uploads: Some(uploads.collect()),
+            is_truncated: Some(false),
+            ..Default::default()
+        }))
     }
 }
 
@@ -308,9 +363,13 @@ impl Bucket {
         table.into_iter().fold(self.database.audit().begin(action, user), Entry::of_object).of_object(key)
     }
 
-    async fn check_writable<T>(&self, request: &S3Request<T>, key: &str) -> S3Result<()> {
+    async fn check_writable<T>(
+        &self,
+        request: &S3Request<T>,
+        action: &'static str,
+        key: &str,
+    ) -> S3Result<()> {
         let user = self.user_of(request)?;
-        let action = if request.method == Method::DELETE { "delete file" } else { "upload" };
         self.entry(action, &user, key)
             .note(self.database.transaction(&user).require_trust_with_files())
             .map_err(failure)?;
@@ -322,11 +381,28 @@ impl Bucket {
         }
     }
 
-    async fn check_absent(&self, key: &str) -> S3Result<()> {
-        match self.storage.find(key).await.map_err(failure)? {
-            Some(_) => Err(s3_error!(PreconditionFailed, "a table's files cannot be replaced")),
-            None => Ok(()),
+    /// Returns the keys that are refused, each with the reason.
+    async fn delete<T>(
+        &self,
+        request: &S3Request<T>,
+        keys: BTreeSet<&String>,
+    ) -> S3Result<BTreeMap<String, S3Error>> {
+        let mut refusals = BTreeMap::new();
+        let mut by_table = BTreeMap::<_, Vec<_>>::new();
+        for key in keys {
+            match self.check_writable(request, DELETE, key).await {
+                Ok(()) => by_table.entry(table_folder(key)).or_default().push(key.clone()),
+                Err(refusal) => _ = refusals.insert(key.clone(), refusal),
+            }
         }
+        let catalog = self.database.coordinator().catalog();
+        for (folder, keys) in by_table {
+            for live in catalog.delete_foreign_files(&folder, keys).await.map_err(failure)? {
+                let refusal = s3_error!(AccessDenied, "{live} belongs to a version of its table");
+                refusals.insert(live, refusal);
+            }
+        }
+        Ok(refusals)
     }
 
     fn read(
@@ -345,25 +421,93 @@ impl Bucket {
             .map(|read| read.map_err(|error| ErrorKind::Internal.with(error.to_string()))?)
     }
 
-    async fn receive(&self, path: &str, body: Option<StreamingBlob>) -> S3Result<Upload> {
+    async fn receive(&self, path: &str, body: Option<StreamingBlob>) -> S3Result<(Upload, ETag)> {
         let mut upload = self.storage.upload(path).map_err(failure)?;
+        let mut digest = Digest::default();
         let broken = |error| ErrorKind::Protocol.with(format!("the upload broke off: {error}"));
-        copy(stream::iter(body).flatten().map_err(broken), &mut upload).await?;
+        let chunks = stream::iter(body).flatten().map_err(broken);
+        copy(chunks.inspect_ok(|chunk| digest.add(chunk)), &mut upload).await?;
+        Ok((upload, digest.tag()))
+    }
+
+    async fn join_parts(&self, key: &str, folder: &str, parts: &[CompletedPart]) -> S3Result<Upload> {
+        let mut upload = self.storage.upload(key).map_err(failure)?;
+        for part in parts {
+            let part = self.find(&format!("{folder}/{}", part.part_number.unwrap_or_default())).await?;
+            copy(self.read(part.path, 0..part.bytes), &mut upload).await?;
+        }
         Ok(upload)
     }
 
-    /// Another upload of `key` may have ended while this one was being received.
-    async fn finish_if_absent(&self, key: &str, upload: Upload) -> S3Result<()> {
+    /// Finishes `upload` if `key` is free. Otherwise it succeeds if the file consists of the parts with these `tags`,
+    /// even if `upload` is an error: an earlier request for the same upload has then deleted the parts.
+    async fn create(&self, key: &str, upload: S3Result<Upload>, tags: Option<Vec<ETag>>) -> S3Result<()> {
         let lock = &self.key_locks[self.key_hasher.hash_one(key) as usize % self.key_locks.len()];
         let guard = lock.clone().lock_owned().await;
-        self.check_absent(key).await?;
+        let write = match (self.storage.find(key).await.map_err(failure)?, tags) {
+            (None, _) => upload?.finish().map_ok(drop).boxed(),
+            (Some(file), Some(tags)) if self.consists_of(&file, &tags).await? => {
+                complete_copies(self.storage.clone(), file).boxed()
+            }
+            _ => return Err(s3_error!(PreconditionFailed, "a table's files cannot be replaced")),
+        };
         // If the client hangs up, the write may land all the same, so the lock is kept until it has.
-        let finishing = tokio::runtime::Handle::current().spawn(async move {
+        let writing = tokio::runtime::Handle::current().spawn(async move {
             let _guard = guard;
-            upload.finish().await
+            write.await
         });
-        finishing.await.map_err(|_| s3_error!(InternalError))?.map(drop).map_err(failure)
+        writing.await.map_err(|_| s3_error!(InternalError))?.map_err(failure)
     }
+
+    async fn consists_of(&self, file: &Stored, tags: &[ETag]) -> S3Result<bool> {
+        let mut start = 0;
+        for tag in tags {
+            let Some(bytes) = Digest::bytes_in(tag).filter(|&bytes| bytes <= file.bytes - start) else {
+                return Ok(false);
+            };
+            let mut digest = Digest::default();
+            let chunks = self.read(file.path.clone(), start..start + bytes);
+            chunks.map_ok(|chunk| digest.add(&chunk)).try_collect::<()>().await.map_err(failure)?;
+            if digest.tag() != *tag {
+                return Ok(false);
+            }
+            start += bytes;
+        }
+        Ok(start == file.bytes)
+    }
+}
+
+/// The size and the hash of what was uploaded. A collision would only make us accept an upload and keep the old file.
+#[derive(Default)]
+struct Digest {
+    bytes: u64,
+    hash: Box<Xxh3>,
+}
+
+impl Digest {
+    fn add(&mut self, chunk: &[u8]) {
+        self.bytes += chunk.len() as u64;
+        self.hash.update(chunk);
+    }
+
+    fn tag(&self) -> ETag {
+        ETag::Strong(format!("{:032x}-{}", self.hash.digest128(), self.bytes))
+    }
+
+    fn bytes_in(tag: &ETag) -> Option<u64> {
+        tag.value().split_once('-')?.1.parse().ok()
+    }
+}
+
+/// The request that wrote `file` may have failed after it had reached one of the two stores.
+async fn complete_copies(storage: Storage, file: Stored) -> Result<(), Error> {
+    let [home, second] = storage.holders_of(&file.path).collect::<Vec<_>>()[..] else { return Ok(()) };
+    for (from, to) in [(home, second), (second, home)] {
+        if storage.store(to).find(&file.path).await?.is_none() {
+            storage.copy_between(from, to, &file.path, file.bytes).await?;
+        }
+    }
+    Ok(())
 }
 
 async fn copy(chunks: impl Stream<Item = Result<bytes::Bytes, Error>>, upload: &mut Upload) -> S3Result<()> {
@@ -389,7 +533,17 @@ fn check_readable(key: &str) -> S3Result<&str> {
 /// Parts arrive in any order, so each waits as an object of its own, in the table's folder.
 fn parts_folder(key: &str, upload_id: &str) -> S3Result<String> {
     let id = Uuid::parse_str(upload_id).map_err(|_| s3_error!(NoSuchUpload))?;
-    Ok(format!("{}/uploads/{id}", table_folder(key)))
+    let table = table_folder(key);
+    Ok(format!("{table}/{PARTS_FOLDER}/{id}{}", &key[table.len()..]))
+}
+
+/// The key and the id of the upload that has a part at `path`.
+fn upload_of(path: &str) -> Option<(String, String)> {
+    let (folder, _part_number) = path.rsplit_once('/')?;
+    let [tables, table, _parts, id, name] = folder.splitn(5, '/').collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    Some((format!("{tables}/{table}/{name}"), id.to_owned()))
 }
 
 fn table_folder(key: &str) -> String {
@@ -399,11 +553,6 @@ fn table_folder(key: &str) -> String {
 /// A file is never replaced, but one that has been deleted may have a successor of the same name and size.
 fn tag_of(file: &Stored) -> Option<ETag> {
     file.e_tag.as_ref().map(|tag| ETag::Strong(tag.trim_matches('"').to_owned()))
-}
-
-/// Clients want some tag in the answer to an upload. Parts are joined by their numbers alone.
-fn upload_tag() -> Option<ETag> {
-    Some(ETag::Strong("uploaded".into()))
 }
 
 fn failure(error: Error) -> S3Error {
