@@ -1,4 +1,5 @@
 """Queries that do not yet get PostgreSQL's answer. Each expects that answer."""
+import psycopg
 import pytest
 
 ROUND_AND_ROUND = "WITH RECURSIVE walk(n) AS (SELECT 1 UNION ALL SELECT id % 3 + 1 FROM walk JOIN ring ON id = n)"
@@ -25,3 +26,9 @@ def test_any_limit_ends_an_endless_recursion(cluster, search):
 def test_an_expression_reads_the_key_that_postgresql_reads(cluster, key, item):
     sql = f"SELECT k, {item} FROM (VALUES (1)) v(k) GROUP BY GROUPING SETS (k, {key}) ORDER BY 1"
     assert cluster.query(sql) == [(1, 1), (None, None)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.DivisionByZero, reason="rows are computed in batches, so one past a limit can fail")
+@pytest.mark.parametrize("rest", ["WHERE x < 0", "UNION ALL SELECT 1"])
+def test_a_row_past_a_limit_does_not_fail(cluster, rest):
+    assert cluster.value(f"SELECT x FROM (SELECT 10 / (n - 4) AS x FROM generate_series(1, 5) n) quotients {rest} LIMIT 1") == -3
