@@ -11,12 +11,15 @@ use std::time::Duration;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Float32Type, Float64Type, IntervalMonthDayNanoType, IntervalUnit,
+};
 use crossdock_keys::hash_columns;
 use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{Scratch, ScratchFile, blocking};
 use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Allowance, Charge};
 
@@ -155,10 +158,16 @@ pub(crate) fn hash_rows(columns: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
     Ok(hashes)
 }
 
-/// Nested values are taken apart here. As keys they would be copied and parsed, and some cannot be keys.
+/// Only plain values are hashed as keys. Keys that are equal may look different to a client, as 0 and -0 or a day and
+/// 24 hours do. And nested values would be copied and parsed, and some cannot be keys.
 fn hash_values(column: &ArrayRef) -> Result<Vec<u64>> {
     let mut hashes = Vec::new();
     match column.data_type() {
+        DataType::Float32 => hashes = hash_bits::<Float32Type>(column),
+        DataType::Float64 => hashes = hash_bits::<Float64Type>(column),
+        DataType::Interval(IntervalUnit::MonthDayNano) => {
+            hashes = hash_bits::<IntervalMonthDayNanoType>(column)
+        }
         DataType::Struct(_) => hashes = hash_rows(column.as_struct().columns(), column.len())?,
         DataType::List(_) => {
             let lists = column.as_list::<i32>();
@@ -173,6 +182,10 @@ fn hash_values(column: &ArrayRef) -> Result<Vec<u64>> {
         (!nulls.inner()).set_indices().for_each(|row| hashes[row] = u64::MAX);
     }
     Ok(hashes)
+}
+
+fn hash_bits<T: ArrowPrimitiveType>(column: &ArrayRef) -> Vec<u64> {
+    column.as_primitive::<T>().values().inner().chunks(size_of::<T::Native>()).map(xxh3_64).collect()
 }
 
 /// Elements may take less room than their hashes, so only a batch of them is hashed at a time.
@@ -190,7 +203,36 @@ fn hash_lists(offsets: &OffsetBuffer<i32>, elements: &[ArrayRef]) -> Result<Vec<
     Ok(hashes)
 }
 
-/// For a given `next` it loses nothing of `hash`, and the order of the values matters.
+/// The two must not cancel out when they are equal, as they are when a struct repeats the columns before it.
 fn chain(hash: u64, next: u64) -> u64 {
-    (hash ^ next).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29).wrapping_add(1)
+    xxh3_64([hash, next].map(u64::to_ne_bytes).as_flattened())
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{Float32Array, Float64Array, Int64Array, IntervalMonthDayNanoArray, StructArray};
+    use arrow::datatypes::IntervalMonthDayNano;
+    use itertools::Itertools;
+
+    use super::*;
+
+    fn are_told_apart(columns: &[ArrayRef]) -> bool {
+        hash_rows(columns, columns[0].len()).unwrap().iter().all_unique()
+    }
+
+    #[test]
+    fn rows_are_told_apart_though_a_struct_repeats_their_columns() {
+        let numbers: ArrayRef = Arc::new(Int64Array::from_iter_values(0..1000));
+        let whole = StructArray::try_from(vec![("n", numbers.clone())]).unwrap();
+        assert!(are_told_apart(&[numbers, Arc::new(whole)]));
+    }
+
+    #[test]
+    fn values_that_are_equal_but_look_different_are_told_apart() {
+        assert!(are_told_apart(&[Arc::new(Float32Array::from(vec![Some(0.0), Some(-0.0), None]))]));
+        assert!(are_told_apart(&[Arc::new(Float64Array::from(vec![Some(0.0), Some(-0.0), None]))]));
+        let months = [(1, 0, 0), (0, 30, 0), (0, 29, 86_400_000_000_000)]
+            .map(|(months, days, nanoseconds)| IntervalMonthDayNano::new(months, days, nanoseconds));
+        assert!(are_told_apart(&[Arc::new(IntervalMonthDayNanoArray::from_iter_values(months))]));
+    }
 }

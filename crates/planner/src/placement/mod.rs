@@ -12,7 +12,9 @@ mod reduction;
 
 use arrow::datatypes::DataType;
 use crossdock_expression::aggregate::{NUMERIC_SUM, SUM_CARRY, SUM_LOW_BITS};
-use crossdock_plan::{AggregatePhase, Expression, Partitioning, Relation, Rows, Scan, SharedId};
+use crossdock_plan::{
+    AggregateCall, AggregatePhase, Expression, Partitioning, Relation, Rows, Scan, SharedId,
+};
 
 use crate::StageGraph;
 use crate::flow::{Flow, Spread};
@@ -179,12 +181,14 @@ pub(crate) fn is_repeatable_operator(node: &Relation) -> bool {
                 call.function.as_str(),
                 "count" | "sum" | "avg" | "min" | "max" | NUMERIC_SUM | SUM_LOW_BITS | SUM_CARRY
             );
-            ignores_order
-                && (aggregate.phase == AggregatePhase::Final
-                    || call.arguments.iter().chain(&call.filter).all(steady))
+            ignores_order && (aggregate.phase == AggregatePhase::Final || is_steady(call))
         }),
         _ => false,
     }
+}
+
+fn is_steady(call: &AggregateCall) -> bool {
+    !call.arguments.iter().chain(&call.filter).any(Expression::is_volatile)
 }
 
 /// Whether every run of a task that computes `fragment` puts the same rows in each partition of its output,
@@ -193,7 +197,12 @@ pub(crate) fn is_reproducible(fragment: &Relation, output: &Partitioning) -> boo
     is_repeatable(match (fragment, output) {
         // Ties may fall in another order, but each range of keys is read by only one task.
         (Relation::Sort { input, limit: None, .. }, Partitioning::Sorted { .. }) => input,
-        (Relation::Aggregate(aggregate), _) if is_partial_aggregate(fragment) => &aggregate.input,
+        // Several tasks may each finish the same states, and must then agree.
+        (Relation::Aggregate(partial), _)
+            if is_partial_aggregate(fragment) && partial.calls.iter().all(is_steady) =>
+        {
+            &partial.input
+        }
         _ => fragment,
     })
 }

@@ -181,3 +181,18 @@ fn the_readers_of_a_shared_relation_start_over_if_its_order_changes() {
     assert_eq!(run.rows.len(), 2000);
     assert!(!run.stages[0].is_reproducible());
 }
+
+/// Several tasks may each finish the aggregate. If some had read the old states and some the new, they would disagree.
+#[test]
+fn the_readers_of_partial_states_start_over_if_those_were_drawn_at_random() {
+    let is_reproducible = |volatile| {
+        let mut tables = Tables::default();
+        let kind = ExpressionKind::Call { function: "abs".into(), volatile };
+        let largest = call("max", vec![Expression { kind, operands: vec![column(0)], ..column(0) }]);
+        let root = aggregate(unique(&mut tables, 2000), vec![1], vec![largest]);
+        let run = run(&tables, root, tiny_shape(8, 0));
+        assert!(run.stages[0].writes_partial_states());
+        run.stages[0].is_reproducible()
+    };
+    assert!(is_reproducible(false) && !is_reproducible(true));
+}
