@@ -199,3 +199,25 @@ def test_a_change_that_waits_for_a_store_outside_any_query_can_be_stopped_and_ch
             job.rows()
     cluster.stores[1].resume()
     assert cluster.query("SELECT * FROM t") == [(1,)]
+
+
+@pytest.mark.parametrize("sql", ["TRUNCATE t", "ALTER TABLE t RENAME TO u", "UPDATE t SET id = 2"])
+def test_a_change_that_has_waited_for_the_catalog_does_not_land_once_cancel_query_has_stopped_it(start_cluster, sql):
+    cluster = start_cluster(workers=1, stores=2)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS id")
+    connection, said = cluster.connect(), []
+    connection.add_notice_handler(lambda notice: said.append(notice.message_primary))
+    for store in cluster.stores:
+        store.pause()
+    job = Running(cluster, sql)
+    [query] = wait_until(lambda: cluster.query("SELECT query_id FROM system.queries WHERE sql = %s", [sql]), "it to wait")[0]
+    cluster.stores[0].resume()
+    # This needs the catalog too, and so it ends no sooner than the change's wait.
+    cluster.query("SELECT current_schema")
+    with connection:
+        connection.execute(f"CANCEL QUERY '{query}'")
+    cluster.stores[1].resume()
+    wait_until(job.is_done, "the statement to end")
+    was_stopped = "already ended" not in str(said)
+    assert isinstance(job.error, psycopg.errors.QueryCanceled) == was_stopped
+    assert not was_stopped or cluster.query("SELECT * FROM t") == [(1,)]

@@ -372,6 +372,12 @@ def test_a_statement_that_commits_by_itself_says_so_in_a_string_that_fails(clust
     assert "committed by itself" in str(http(f"{cluster.http_url}/api/sql", ("admin", cluster.password), script))
 
 
+def test_fetch_needs_neither_a_direction_nor_from(a):
+    a.execute("BEGIN; DECLARE next CURSOR FOR SELECT * FROM generate_series(1, 10)")
+    forms = "", "FROM", "NEXT", "FORWARD IN", "2", "FORWARD +2 FROM", "ALL"
+    assert [[n for n, in rows(a, f"FETCH {form} next")] for form in forms] == [[1], [2], [3], [4], [5, 6], [7, 8], [9, 10]]
+
+
 def test_a_rollback_takes_back_cursors_modes_and_on_commit_drop(a):
     a.execute("BEGIN; DECLARE early CURSOR FOR SELECT 1; SAVEPOINT s; CREATE TEMP TABLE x (n int) ON COMMIT DROP")
     a.execute("DECLARE late CURSOR FOR SELECT * FROM x; SET TRANSACTION READ ONLY; ROLLBACK TO s")
@@ -389,6 +395,16 @@ def test_a_rollback_takes_back_cursors_modes_and_on_commit_drop(a):
     ("BEGIN; BEGIN READ ONLY; CREATE TABLE t (n int)", "25006"),
     ("BEGIN; SET TRANSACTION SNAPSHOT '00000003-0000001B-1'", "0A000"),
     ("BEGIN; DECLARE c CURSOR FOR SELECT 1; FETCH 1 FROM c; FETCH 0 FROM c", "0A000"),
+    ("BEGIN; DECLARE c CURSOR FOR SELECT 1; FETCH BACKWARD FROM c", "0A000"),
+    ("BEGIN; DECLARE c CURSOR FOR SELECT 1; FETCH -1 c", "0A000"),
+    ("BEGIN; DECLARE c CURSOR FOR SELECT 1; MOVE 1 IN c", "0A000"),
+    ("BEGIN READ ONLY DEFERRABLE", "0A000"),
+    ("DO $$ BEGIN END $$", "0A000"),
+    ("ALTER SEQUENCE s RESTART", "0A000"),
+    ("CREATE OR REPLACE RULE r AS ON INSERT TO t DO NOTHING", "0A000"),
+    ("CREATE TABLE t (a, b) AS SELECT 1, 2", "0A000"),
+    ("CREATE MATERIALIZED VIEW v AS SELECT 1 AS n WITH NO DATA", "0A000"),
+    ("CREATE MATERIALIZED VIEW v AS SELECT 1 AS n; DROP TABLE IF EXISTS v", "42809"),
     ("CREATE SCHEMA never CLONE public", "0A000"),
     ("CREATE TABLE t (n int); TRUNCATE t ON CLUSTER other", "0A000"),
     ("CREATE TABLE t (n int); ALTER TABLE t ADD COLUMN m int SET LOCATION elsewhere", "42601"),

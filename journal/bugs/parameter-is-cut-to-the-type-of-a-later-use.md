@@ -10,5 +10,8 @@ condition that cast the same parameter to a narrower type.
 **Fix.** While a statement is described, casts are noted as each value is bound. A select list counts before its `WHERE`, and an `UPDATE`'s values after it.
 A parameter that is first stored in a column, and has other types too, is an error in PostgreSQL. Here it takes the widest.
 
+That first made `MERGE` worse: it is restated with all its conditions before any value, so `THEN UPDATE SET seen = $1 WHEN MATCHED AND day > $1` stored midnight.
+A `MERGE` with untyped parameters is now described with one clause, then with two and so on, and each step keeps the types that the earlier ones found.
+
 **Test.** `tests/clients/test_postgres_wire.py::test_a_parameter_takes_the_type_of_the_use_that_postgresql_reads_first`,
 `test_a_parameter_that_is_stored_in_two_columns_is_not_cut_to_the_narrower`

@@ -47,6 +47,13 @@ def test_question_marks_cannot_be_mixed_with_numbered_parameters(cursor):
         cursor.execute("SELECT $1, ?", (1, 2))
 
 
+@pytest.mark.parametrize("sql", ["SELECT 1", "SELECT $1", "CREATE TABLE never_flown AS SELECT ? AS n"])
+def test_a_parameter_that_the_statement_has_no_place_for_is_refused(cursor, sql):
+    for run, values in (cursor.execute, (1, 2)), (cursor.executemany, [(1, 2)]):
+        with pytest.raises(adbc.Error, match="2 parameters were given"):
+            run(sql, values)
+
+
 def test_a_null_is_stored_wherever_the_text_beside_it_would_be(cluster, cursor):
     cursor.execute("CREATE TABLE flown_dates (day date)")
     cursor.executemany("INSERT INTO flown_dates VALUES (?)", [("2024-03-01",), (None,)])

@@ -124,7 +124,10 @@ def test_a_parameter_takes_the_type_of_the_use_that_postgresql_reads_first(conne
 
 @pytest.mark.parametrize("sql", [
     "UPDATE own SET day = $1, seen = $1", "UPDATE own SET seen = $1, day = $1::date", "UPDATE own SET seen = $1::timestamp, day = $1::date",
-    "INSERT INTO own VALUES ($1, $1)"])
+    "INSERT INTO own VALUES ($1, $1)",
+    "MERGE INTO own USING (SELECT) AS s ON true WHEN MATCHED THEN UPDATE SET seen = $1::timestamp, day = $1::date",
+    "MERGE INTO own USING (SELECT) AS s ON true WHEN MATCHED AND seen IS NULL THEN UPDATE SET seen = $1 WHEN MATCHED AND day > $1 THEN DELETE",
+    "MERGE INTO own USING (SELECT) AS s ON false WHEN NOT MATCHED THEN INSERT (seen) VALUES ($1) WHEN MATCHED THEN UPDATE SET day = $1::date"])
 def test_a_parameter_that_is_stored_in_two_columns_is_not_cut_to_the_narrower(connection, sql):
     connection.execute("CREATE TEMP TABLE own (day date, seen timestamp); INSERT INTO own DEFAULT VALUES")
     psycopg.RawCursor(connection).execute(sql, ["2024-03-01 12:00"])

@@ -162,12 +162,10 @@ impl Session {
 
 fn rows_wanted(direction: &FetchDirection) -> Result<usize> {
     let wanted = match direction {
-        FetchDirection::Next | FetchDirection::Forward { limit: None } => Some(1),
-        FetchDirection::Count { limit } | FetchDirection::Forward { limit: Some(limit) } => {
-            // Zero asks for the current row again.
-            limit.to_string().parse().ok().filter(|&count| count > 0)
-        }
-        FetchDirection::All | FetchDirection::ForwardAll => Some(usize::MAX),
+        FetchDirection::Next => Some(1),
+        // Zero asks for the current row again.
+        FetchDirection::Count { limit } => limit.to_string().parse().ok().filter(|&count| count > 0),
+        FetchDirection::All => Some(usize::MAX),
         _ => None,
     };
     wanted.ok_or_else(|| ErrorKind::Unsupported.with("a cursor can only move forward"))

@@ -63,7 +63,7 @@ impl Session {
     async fn describe_statement(
         &self,
         statement: &Statement,
-        declared: Vec<Option<DataType>>,
+        mut declared: Vec<Option<DataType>>,
     ) -> Result<Description> {
         self.database.users().refresh(&self.user)?;
         self.check_transaction(statement)?;
@@ -82,6 +82,7 @@ impl Session {
             return Ok(Description { parameters: found.parameter_types, columns: None });
         }
         if let Some(change) = self.change_query(statement).await? {
+            self.type_by_earlier_clauses(statement, &mut declared).await?;
             let found = self.describe_query(&change.statement, declared, Some(change.types)).await?;
             return Ok(Description { parameters: found.parameter_types, columns: None });
         }
@@ -202,6 +203,10 @@ impl Session {
         }
         let (handle, deadline) = self.begin_wait(statement)?;
         handle.attend(confirm).await?;
+        // Nothing would notice a cancel of a query that the statement does not go on with.
+        if !statement.begins_with_a_query() {
+            return handle.succeed();
+        }
         *self.early_query.lock() = Some((handle, deadline));
         Ok(())
     }

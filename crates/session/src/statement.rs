@@ -237,6 +237,18 @@ impl Statement {
         ) || self.syntax().is_some_and(crate::tables::handles)
     }
 
+    /// Whether it changes nothing unless a query of its own has succeeded first.
+    pub(crate) fn begins_with_a_query(&self) -> bool {
+        use StatementKind::{Export, Optimize, Refresh};
+        use ast::Statement::{Copy, CreateView, Delete, Insert, Merge, Update};
+        match self.syntax() {
+            Some(Insert(_) | Update(_) | Delete(_) | Merge(_) | Copy { .. }) => true,
+            Some(CreateView(create)) => create.materialized,
+            Some(_) => self.parsed.query().is_some(),
+            None => matches!(self.parsed.kind, Export(_) | Optimize(_) | Refresh(_)),
+        }
+    }
+
     /// Whether its only effect is on the statements that follow it in the same session.
     pub fn lasts_for_the_session(&self) -> bool {
         use ast::Statement::{CreateTable, CreateView, Declare, Set, StartTransaction};

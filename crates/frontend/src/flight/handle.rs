@@ -10,6 +10,7 @@ use bytes::Bytes;
 use crossdock_expression::{canonical_type, cast, refuse_finer_times, refuse_invalid_values};
 use crossdock_plan::Literal;
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_session::Statement;
 use datafusion_common::ScalarValue;
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +55,12 @@ impl Handle {
     }
 
     /// In the engine's own types.
-    pub fn parameters(&self) -> Result<Vec<ScalarValue>> {
+    pub fn parameters_for(&self, statement: &Statement) -> Result<Vec<ScalarValue>> {
+        let (given, wanted) = (self.parameters.len(), statement.parameter_count());
+        if given > wanted {
+            let message = format!("{given} parameters were given, but the statement takes {wanted}");
+            return Err(ErrorKind::Protocol.with(message));
+        }
         let convert = |Literal(value): &Literal| {
             let given = value.to_array()?;
             refuse_invalid_values(&given)?;

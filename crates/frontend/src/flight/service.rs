@@ -379,7 +379,7 @@ async fn redeem(session: Session, ticket: &[u8]) -> Result<Rows> {
 
 async fn query(mut session: Session, statement: &Statement, handle: &Handle) -> Result<Rows> {
     if statement.returns_rows()
-        && let Outcome::Rows(rows) = session.execute(statement, handle.parameters()?).await?
+        && let Outcome::Rows(rows) = session.execute(statement, handle.parameters_for(statement)?).await?
     {
         return Ok(rows);
     }
@@ -388,7 +388,7 @@ async fn query(mut session: Session, statement: &Statement, handle: &Handle) -> 
 
 async fn update(mut session: Session, handle: Handle) -> Result<i64> {
     let statement = parse(&session, &handle).await?;
-    rows_changed(session.execute(&statement, handle.parameters()?).await?).await
+    rows_changed(session.execute(&statement, handle.parameters_for(&statement)?).await?).await
 }
 
 /// Runs a statement once for each row of parameters, all in one transaction.
@@ -411,14 +411,19 @@ async fn update_each(mut session: Session, handle: &[u8], request: Upload) -> Re
                     return Err(ErrorKind::Unsupported.with(message).with_hint(hint));
                 }
                 session.begin_implicit_block();
-                changed += rows_changed(session.execute(&statement, handle.parameters()?).await?).await?;
+                changed +=
+                    rows_changed(session.execute(&statement, handle.parameters_for(&statement)?).await?)
+                        .await?;
             }
             handle.bind(&batch.slice(row, 1))?;
             has_bound_a_row = true;
         }
     }
-    if has_bound_a_row || !expects_rows && handle.parameters()?.len() >= statement.parameter_count() {
-        changed += rows_changed(session.execute(&statement, handle.parameters()?).await?).await?;
+    if has_bound_a_row
+        || !expects_rows && handle.parameters_for(&statement)?.len() >= statement.parameter_count()
+    {
+        changed +=
+            rows_changed(session.execute(&statement, handle.parameters_for(&statement)?).await?).await?;
     }
     session.end_implicit_block().await.map(|()| changed)
 }

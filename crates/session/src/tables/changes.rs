@@ -74,6 +74,39 @@ impl Session {
     /// `None` if the statement is of another kind.
     pub(crate) async fn change_query(&self, statement: &Statement) -> Result<Option<ChangeQuery>> {
         let Some(syntax) = statement.syntax() else { return Ok(None) };
+        self.restate_change(statement, syntax).await
+    }
+
+    /// Adds to `declared` the types that all but the last clause of a `MERGE` give to its parameters. PostgreSQL reads
+    /// one clause after the other, but our query has the conditions of them all before the values of any.
+    pub(crate) async fn type_by_earlier_clauses(
+        &self,
+        statement: &Statement,
+        declared: &mut Vec<Option<DataType>>,
+    ) -> Result<()> {
+        let Some(ast::Statement::Merge(merge)) = statement.syntax() else { return Ok(()) };
+        declared.resize(declared.len().max(statement.parameter_count()), None);
+        for count in 1..merge.clauses.len() {
+            if declared.iter().all(Option::is_some) {
+                break;
+            }
+            let clauses = merge.clauses[..count].to_vec();
+            let earlier = ast::Statement::Merge(ast::Merge { clauses, ..merge.clone() });
+            let Some(change) = self.restate_change(statement, &earlier).await? else { break };
+            let found = self.describe_query(&change.statement, declared.clone(), Some(change.types)).await?;
+            // Text is also the type of a parameter that has not been used yet.
+            for (known, found) in declared.iter_mut().zip(found.parameter_types) {
+                *known = known.take().or((found != DataType::Utf8View).then_some(found));
+            }
+        }
+        Ok(())
+    }
+
+    async fn restate_change(
+        &self,
+        statement: &Statement,
+        syntax: &ast::Statement,
+    ) -> Result<Option<ChangeQuery>> {
         let Some((written_name, alias)) = target_of(syntax) else { return Ok(None) };
         let name = self.resolve(written_name)?;
         let table = self.writable_table(&name).await?;

@@ -35,7 +35,7 @@ impl Session {
         let existing: Vec<_> = names.iter().filter(|name| self.catalog.contains(name)).cloned().collect();
         for name in &names {
             match what {
-                ObjectType::Table => self.catalog.drop(Kind::Table, std::slice::from_ref(name), if_exists),
+                ObjectType::Table => self.drop_table(name, if_exists).await,
                 ObjectType::View => self.catalog.drop(Kind::View, std::slice::from_ref(name), if_exists),
                 ObjectType::MaterializedView => self.drop_materialized_view(name, if_exists).await,
                 ObjectType::Index => self.drop_index(name, if_exists).await,
@@ -49,14 +49,14 @@ impl Session {
         self.keep_views(|view| reads_one_of(&existing, &view.query, &allowance), restrict).await
     }
 
-    /// Makes room for a new table of this name. A materialized view is refused, since its query would be lost.
-    pub(super) async fn drop_to_replace(&mut self, name: &TableRef) -> Result<()> {
-        // A damaged table can be replaced too.
+    /// A materialized view is refused, since its query would be lost.
+    pub(super) async fn drop_table(&mut self, name: &TableRef, if_exists: bool) -> Result<()> {
+        // A damaged table can be dropped too.
         let old = self.catalog.pin(name).await.ok().flatten();
-        self.catalog.drop(Kind::Table, std::slice::from_ref(name), true)?;
+        self.catalog.drop(Kind::Table, std::slice::from_ref(name), if_exists)?;
         if old.is_some_and(|old| old.properties().contains_key(QUERY)) {
             let message = format!("\"{}\" is a materialized view, not a table", name.name);
-            return Err(ErrorKind::WrongObjectType.with(message).with_hint("Drop it first."));
+            return Err(ErrorKind::WrongObjectType.with(message).with_hint("Use DROP MATERIALIZED VIEW."));
         }
         Ok(())
     }

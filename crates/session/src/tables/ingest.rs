@@ -263,7 +263,7 @@ impl Session {
         }
         if !exists || if_exists != IfExists::Append {
             if if_exists == IfExists::Replace {
-                self.drop_to_replace(name).await?;
+                self.drop_table(name, true).await?;
             }
             // Clients infer a decimal's scale from the values at hand, so nobody has asked for later ones to be rounded.
             let columns = schema.fields().iter().map(|field| NewColumn {

@@ -5,9 +5,12 @@
 //! Here it takes the widest of their types, so that none of them sees a value that has been cut short.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{Expression, ExpressionKind};
+use sqlparser::ast::{self, Expr};
+use sqlparser::tokenizer::Location;
 
 use super::Binder;
 use crate::tree::{Column, Scalar};
@@ -50,6 +53,17 @@ impl Binder<'_> {
         };
         self.untyped.iter().flatten().map(|(&index, column)| (index, type_of(column))).collect()
     }
+}
+
+/// Where the client wrote the first parameter in `item`. The rest of it may be text of our own.
+pub(super) fn place_of_first(item: &ast::SelectItem) -> Option<Location> {
+    let look = |value: &Expr| match value {
+        Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(_), span }) => {
+            ControlFlow::Break(span.start)
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    ast::visit_expressions(item, look).break_value()
 }
 
 fn untyped_column(value: &Expression) -> Option<Column> {

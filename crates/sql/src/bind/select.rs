@@ -9,6 +9,7 @@ use sqlparser::ast::{self, SelectItem, Spanned};
 use super::casts::unit_or_alias;
 use super::column_names::column_name;
 use super::grouping::GroupBy;
+use super::parameters::place_of_first;
 use super::scope::{Clause, FromItem, Level};
 use super::{Binder, FirstCasts, Named, refuse, unsupported};
 use crate::references::name_parts;
@@ -96,7 +97,7 @@ impl Binder<'_> {
                 std::mem::swap(&mut casts, &mut binder.first_casts);
             } else if binder.untyped.is_some() {
                 // Those values are listed in the order of the table's columns, and not as they were written.
-                for item in select.projection.iter().sorted_by_cached_key(|item| item.span().start) {
+                for item in select.projection.iter().sorted_by_cached_key(|item| place_of_first(item)) {
                     binder.within(item, |binder| binder.select_item(item, &mut Vec::new()))?;
                 }
             }

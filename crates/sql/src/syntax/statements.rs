@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crossdock_protocol::Result;
 use sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
-use sqlparser::ast::{self, CreateTableOptions, SetExpr, Statement};
+use sqlparser::ast::{self, CreateTableOptions, FetchDirection, SetExpr, Statement};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -12,6 +12,18 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 use super::StatementKind;
 use super::grammar::{Grammar, library_parser};
 use super::users::parse_user_statement;
+
+/// How those statements of PostgreSQL begin that we refuse, and that the library would take for syntax errors.
+const REFUSED_STATEMENTS: &str = "checkpoint, cluster, do, import foreign schema, move, reassign owned, reindex, \
+    security label, set constraints, prepare transaction, commit prepared, rollback prepared, drop owned, \
+    alter default privileges, alter system, create recursive view, create or replace recursive view";
+/// The same for what follows `CREATE`, `ALTER` or `DROP`.
+const REFUSED_OBJECTS: &str = "access method, aggregate, cast, collation, conversion, database, domain, event trigger, \
+    extension, foreign data wrapper, foreign table, function, language, operator, policy, procedure, publication, \
+    routine, rule, sequence, server, statistics, subscription, tablespace, text search, transform, trigger, type";
+/// The same for what may follow a statement of ours.
+const REFUSED_ENDINGS: &str = "deferrable, not deferrable, with data, with no data, with check option, \
+    with cascaded check option, with local check option";
 
 impl Grammar {
     pub fn statement(&mut self) -> Result<StatementKind> {
@@ -32,7 +44,17 @@ impl Grammar {
         } else {
             StatementKind::Sql(Arc::new(self.standard_statement()?))
         };
+        self.refuse_any(0, REFUSED_ENDINGS)?;
         if self.at_end(0) { Ok(kind) } else { Err(self.expected("the end of the statement")) }
+    }
+
+    /// Fails if one of `phrases`, which have commas between them, begins `ahead` places from here.
+    fn refuse_any(&self, ahead: usize, phrases: &str) -> Result<()> {
+        let Some(phrase) = phrases.split(", ").find(|phrase| self.at_offset(ahead, phrase)) else {
+            return Ok(());
+        };
+        let before: String = (0..ahead).map(|place| format!("{} ", self.peek(place))).collect();
+        Err(self.unsupported(&(before + phrase).to_uppercase()))
     }
 
     fn standard_statement(&mut self) -> Result<Statement> {
@@ -50,6 +72,7 @@ impl Grammar {
                 self.explain()
             }
             None if self.at("declare") => self.declare(),
+            None if self.at("fetch") => self.fetch_from_cursor(),
             None if self.at("copy") => self.copy(),
             None if self.at_creation_of("table") => self.create_table(),
             None if self.at_creation_of("view") => self.create_view(),
@@ -61,6 +84,10 @@ impl Grammar {
     /// read their queries by its own rules, and fill fields that nothing here looks at.
     fn library_statement(&mut self) -> Result<Statement> {
         use Statement::{AlterTable, CreateTable, CreateView, Delete, Explain, Insert, Merge, Query, Update};
+        self.refuse_any(0, REFUSED_STATEMENTS)?;
+        if self.at_one_of(0, "create alter drop") {
+            self.refuse_any(if self.at_offset(1, "or replace") { 3 } else { 1 }, REFUSED_OBJECTS)?;
+        }
         let refusal = self.unsupported("this form of the statement");
         match self.borrow(Parser::parse_statement)? {
             Query(_) | Insert(_) | Update(_) | Delete(_) | Merge(_) | Explain { .. } => Err(refusal),
@@ -145,6 +172,28 @@ impl Grammar {
             for_query: Some(self.query()?),
         };
         Ok(Statement::Declare { stmts: vec![cursor] })
+    }
+
+    fn fetch_from_cursor(&mut self) -> Result<Statement> {
+        self.expect("fetch")?;
+        // The last word is the cursor's name, even if it could be a direction.
+        let direction = if self.at_end(1) || self.eat("next") {
+            FetchDirection::Next
+        } else {
+            self.eat("forward");
+            if !self.at_end(1) && self.at_one_of(0, "prior first last absolute relative backward -") {
+                return Err(self.unsupported("moving a cursor other than forward"));
+            }
+            self.eat("+");
+            match self.peek(0) {
+                Token::Number(..) => {
+                    FetchDirection::Count { limit: self.borrow(Parser::parse_number_value)? }
+                }
+                _ => self.choose([("all", FetchDirection::All)]).unwrap_or(FetchDirection::Next),
+            }
+        };
+        self.choose([("from", ()), ("in", ())]);
+        Ok(Statement::Fetch { name: self.name()?, direction, position: ast::FetchPosition::From, into: None })
     }
 
     /// The library reads `COPY` from its own copy of the tokens, in which a name stands for the query. Given
@@ -244,6 +293,9 @@ impl Grammar {
             .or_replace(or_replace)
             .temporary(temporary)
             .if_not_exists(if_not_exists);
+        if self.at("(") && self.at_one_of(2, ", )") && self.at_offset(self.after_bracket(0), "as") {
+            return Err(self.unsupported("a list of columns without types"));
+        }
         self.after("(", |grammar| grammar.list_until(")", |grammar| grammar.table_element(&mut table)))?;
         if is_external {
             let (url, options) = self.external_clauses()?;
