@@ -73,7 +73,16 @@ def test_a_parameter_comes_back_unchanged(connection, placeholder, binary):
             sql = f"SELECT {placeholder}"
         assert connection.execute(sql, [value], binary=binary).fetchone() == (value,)
     key = uuid.uuid4()
-    assert connection.execute(f"SELECT {placeholder}", [key]).fetchone() == (str(key),)
+    assert connection.execute(f"SELECT {placeholder}", [key]).fetchone() == (key,)
+
+
+@pytest.mark.parametrize("placeholder", ["%(key)t", "%(key)b"])
+def test_a_uuid_parameter_is_a_uuid_and_can_still_be_compared_with_text(connection, placeholder):
+    key = uuid.UUID(int=10)
+    connection.execute(f"CREATE TEMP TABLE own AS SELECT '{key}'::uuid AS id, '{key}'::text AS plain, '{key}'::varchar AS other")
+    for condition in f"@ = '{str(key).upper()}'", "id IN (SELECT @)", "id IN (VALUES (@))", "plain = @", "@ = other", "plain IN (@, @)":
+        sql = "SELECT count(*) FROM own WHERE " + condition.replace("@", placeholder)
+        assert connection.execute(sql, {"key": key}).fetchone() == (1,), condition
 
 
 @BOTH_FORMATS

@@ -73,7 +73,7 @@ const DEFINITIONS: &[Definition] = &[
     define(ScalarType::Interval, [1186, 1187], ["interval", "interval"], 16, "T"),
     define(ScalarType::Json, [114, 199], ["json", "json"], -1, "U"),
     define(ScalarType::Jsonb, [3802, 3807], ["jsonb", "jsonb"], -1, "U"),
-    define(ScalarType::Uuid, [PostgresType::UUID_OID, 2951], ["uuid", "uuid"], 16, "U"),
+    define(ScalarType::Uuid, [2950, 2951], ["uuid", "uuid"], 16, "U"),
     define(ScalarType::Oid, [26, 1028], ["oid", "oid"], 4, "N"),
     define(ScalarType::Char, [18, 1002], ["char", "\"char\""], 1, "Z"),
     define(ScalarType::Text, [19, 1003], ["name", "name"], 64, "S"),
@@ -93,8 +93,6 @@ fn definition_of(oid: u32) -> Option<&'static Definition> {
 }
 
 impl PostgresType {
-    /// A parameter of this type is taken as its text, so it can be compared with a column of `uuid` or of `text`.
-    pub const UUID_OID: u32 = 2950;
     /// A parameter of this type is a `char`, whose trailing spaces count for nothing. Other strings are taken as quoted literals.
     pub const BPCHAR_OID: u32 = 1042;
     pub const TEXT: Self = Self { scalar: ScalarType::Text, is_array: false };

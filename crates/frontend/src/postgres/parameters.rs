@@ -80,11 +80,6 @@ pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format, zone: Option<&str>
     let Some(bytes) = bytes else { return Ok(ScalarValue::try_new_null(&postgres_type.data_type())?) };
     let element = PostgresType { is_array: false, ..postgres_type };
     match (format, postgres_type.is_array) {
-        _ if oid == PostgresType::UUID_OID => {
-            let uuid =
-                if format == Format::Text { Uuid::try_parse_ascii(bytes) } else { Uuid::from_slice(bytes) };
-            Ok(ScalarValue::Utf8View(Some(uuid.map_err(|_| invalid("uuid"))?.to_string())))
-        }
         _ if oid == PostgresType::BPCHAR_OID => {
             let text: ArrayRef = Arc::new(StringViewArray::from(vec![utf8(bytes)?]));
             Ok(ScalarValue::try_from_array(&cast(&text, &Extension::Char(None).data_type())?, 0)?)
@@ -158,7 +153,12 @@ fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
         ScalarType::Float8 => ScalarValue::Float64(Some(f64::from_be_bytes(exactly(bytes)?))),
         ScalarType::Numeric => numeric(&numeric_text(bytes).ok_or_else(|| invalid("numeric"))?)?,
         ScalarType::Text | ScalarType::Char => ScalarValue::Utf8View(Some(utf8(bytes)?.to_owned())),
-        ScalarType::Json | ScalarType::Jsonb | ScalarType::Uuid => {
+        ScalarType::Uuid => from_text(
+            &Uuid::from_bytes(exactly(bytes)?).to_string(),
+            PostgresType { scalar, is_array: false },
+            None,
+        )?,
+        ScalarType::Json | ScalarType::Jsonb => {
             let text =
                 if scalar == ScalarType::Jsonb { bytes.strip_prefix(&[JSONB_VERSION]) } else { Some(bytes) };
             from_text(

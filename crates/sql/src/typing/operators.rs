@@ -2,7 +2,7 @@
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_plan::BinaryOperator::{self, *};
-use crossdock_plan::{Expression, ExpressionKind, UnaryOperator, type_name};
+use crossdock_plan::{Expression, ExpressionKind, Extension, UnaryOperator, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -48,10 +48,8 @@ pub fn binary(left: Expression, operator: BinaryOperator, right: Expression) -> 
                 }
                 _ => Err(mismatch()),
             }),
-        _ => comparable(widened(compared_strings([left, right]))).map(|operands| Expression {
-            kind: ExpressionKind::Binary(operator),
-            operands,
-            data_type: DataType::Boolean,
+        _ => comparable(widened(compared_strings(uuid_beside_text([left, right])))).map(|operands| {
+            Expression { kind: ExpressionKind::Binary(operator), operands, data_type: DataType::Boolean }
         }),
     };
     result.map_err(|error| match error.kind {
@@ -80,6 +78,17 @@ fn widened(operands: [Expression; 2]) -> Vec<Expression> {
         _ => operand,
     };
     operands.map(widen).into()
+}
+
+/// Files often hold UUIDs as text, and drivers send them as `uuid`. So unlike in PostgreSQL, a constant one can be
+/// compared with text.
+fn uuid_beside_text(operands: [Expression; 2]) -> [Expression; 2] {
+    let has_text =
+        operands.iter().any(|operand| strings::is_string(&operand.data_type) && !is_untyped(operand));
+    operands.map(|operand| match Extension::of(&operand.data_type) {
+        Some(Extension::Uuid) if has_text && operand.as_literal().is_some() => scalar::cast(operand, &TEXT),
+        _ => operand,
+    })
 }
 
 fn compared_strings([left, right]: [Expression; 2]) -> [Expression; 2] {
