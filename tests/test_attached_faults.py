@@ -14,6 +14,7 @@ import pyarrow as pa
 import pytest
 from harness import wait_until
 from harness.clients import new_user
+from harness.clock import ShiftedClock
 from harness.s3 import CREDENTIALS
 from lake.catalogs import KEYS
 from lake.parties import Lake, Place, admits_doubt, error_of, kill_coordinator, refuse_staging
@@ -624,22 +625,25 @@ def test_repeatable_read_holds_for_an_attached_table_and_shows_its_own_inserts(l
 
 
 def test_repeatable_read_sees_attached_tables_as_they_were_at_the_first_statement(lake):
-    for name in "appended", "written", "expired", "again":
+    for name in "appended", "written", "expired", "again", "replaced", "emptied":
         lake.make([1], f"sales.{name}")
     lake.theirs.create_table("sales.empty", pa.schema([("n", pa.int64())]))
     with lake.cluster.connect() as connection:
         numbers = lambda name: [n for n, in connection.execute(f"SELECT n FROM lake.sales.{name} ORDER BY n")]
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         connection.execute("INSERT INTO lake.sales.written VALUES (0)")
-        for name in "appended", "written", "expired", "empty":
+        for name in "appended", "written", "expired", "empty", "replaced":
             lake.append([2], f"sales.{name}")
         lake.append([3], "sales.appended")
         expire_all_but_the_newest(lake, "sales.expired")
         lake.theirs.drop_table("sales.again")
         lake.make([2], "sales.again")
+        schema = AddSchemaUpdate(schema=Schema(NestedField(2, "n", StringType()), schema_id=1))
+        for name, updates in ("replaced", (schema, SetCurrentSchemaUpdate(schema_id=-1))), ("emptied", ()):
+            lake.theirs.commit_table(lake.theirs.load_table(f"sales.{name}"), (), (*updates, RemoveSnapshotRefUpdate(ref_name="main")))
         assert [numbers("appended"), numbers("written"), numbers("empty")] == [[1], [0, 1], []]
         connection.execute("SAVEPOINT s")
-        for name in "expired", "again":
+        for name in "expired", "again", "replaced", "emptied":
             with pytest.raises(psycopg.errors.SerializationFailure):
                 numbers(name)
             connection.execute("ROLLBACK TO s")
@@ -655,7 +659,8 @@ def test_a_writers_clock_that_is_ahead_does_not_hide_its_commit_from_repeatable_
     def date_the_last_commit_now(request):
         status, _, body = request.forward()
         answer = json.loads(body)
-        answer["metadata"]["last-updated-ms"] = answer["metadata"]["snapshot-log"][-1]["timestamp-ms"] = int(time.time() * 1000)
+        table, now = answer["metadata"], int(time.time() * 1000)
+        table["last-updated-ms"] = table["snapshot-log"][-1]["timestamp-ms"] = table["snapshots"][-1]["timestamp-ms"] = now
         return status, {}, json.dumps(answer).encode()
 
     lake.catalog.always(lambda request: request.path.endswith("/tables/t"), date_the_last_commit_now)
@@ -665,6 +670,30 @@ def test_a_writers_clock_that_is_ahead_does_not_hide_its_commit_from_repeatable_
         time.sleep(0.01)
         with pytest.raises(psycopg.errors.SerializationFailure):
             connection.execute("SELECT n FROM lake.sales.t")
+
+
+def test_a_coordinators_wrong_clock_changes_nothing_that_repeatable_read_sees(lake, tmp_path):
+    clock = ShiftedClock(tmp_path)
+    lake.cluster.coordinator.kill()
+    lake.cluster.coordinator.environment |= clock.environment
+    lake.cluster.restore()
+    lake.make([1])
+    time.sleep(3)  # Dates have whole seconds.
+    lake.append([2])
+    appended_at = time.time()
+    time.sleep(3)
+
+    def read_after(first_step, second_step):
+        with lake.cluster.connect() as connection:
+            first_step()
+            connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            second_step()
+            with suppress(psycopg.errors.SerializationFailure):
+                return connection.execute("SELECT n FROM lake.sales.t ORDER BY n").fetchall()
+
+    # By the coordinator's clock, the transaction begins between the two commits.
+    assert read_after(lambda: clock.move_to(0, int(appended_at - time.time()) - 2), lambda: clock.move_to(0)) in (None, [(1,), (2,)])
+    assert read_after(lambda: clock.move_to(0, 50), lambda: lake.append([3])) in (None, [(1,), (2,)])
 
 
 def nested_table(lake):

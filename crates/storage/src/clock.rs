@@ -23,8 +23,9 @@ struct Readings {
     of_store: Option<Reading>,
 }
 
+/// What some clock showed at an instant.
 #[derive(Clone, Copy)]
-struct Reading {
+pub struct Reading {
     time: SystemTime,
     taken: Instant,
 }
@@ -34,8 +35,20 @@ impl Reading {
         Self { time, taken: Instant::now() }
     }
 
+    /// The `Date` of an answer that has just come. It is cut to whole seconds, so the sender's clock is a little further on.
+    pub fn of_answer(headers: &HeaderMap) -> Option<Self> {
+        let date = headers.get(http::header::DATE)?.to_str().ok()?;
+        Some(Self::of(chrono::DateTime::parse_from_rfc2822(date).ok()?.into()))
+    }
+
+    /// What the same clock shows at another instant, unless it jumps in between.
+    pub fn at(self, instant: Instant) -> SystemTime {
+        self.time + instant.saturating_duration_since(self.taken)
+            - self.taken.saturating_duration_since(instant)
+    }
+
     fn carried_forward(self) -> SystemTime {
-        self.time + self.taken.elapsed()
+        self.at(Instant::now())
     }
 }
 
@@ -72,11 +85,10 @@ pub fn latest_shown() -> SystemTime {
 
 /// Takes the time from an answer of one of the cluster's stores.
 pub(crate) fn note_answer(headers: &HeaderMap) {
-    let date = headers.get(http::header::DATE).and_then(|date| date.to_str().ok());
-    let Some(Ok(date)) = date.map(chrono::DateTime::parse_from_rfc2822) else { return };
+    let Some(of_store) = Reading::of_answer(headers) else { return };
     let (own, mut readings) = (SystemTime::now(), READINGS.lock());
-    readings.of_store = Some(Reading::of(date.into()));
-    if agree(own, date.into()) {
+    readings.of_store = Some(of_store);
+    if agree(own, of_store.time) {
         readings.confirmed = Some(Reading::of(own));
     }
 }

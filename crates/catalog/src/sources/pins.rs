@@ -7,6 +7,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{AsOf, Origin, TableRef};
@@ -26,12 +27,19 @@ const MAX_PINS: usize = 2000;
 
 pub(crate) struct Pins {
     tables: Mutex<HashMap<TableRef, Pin>>,
-    /// When the snapshot was taken.
-    moment_ms: i64,
+    moment: Moment,
     /// Whether the statement that took it has ended.
     is_reused: AtomicBool,
     /// The URLs of the files that the transaction itself has exported.
     own_files: Mutex<Arc<HashSet<String>>>,
+}
+
+/// When a snapshot was taken.
+#[derive(Clone, Copy)]
+pub(crate) struct Moment {
+    /// By this machine's clock, which may be wrong.
+    pub date_ms: i64,
+    pub instant: Instant,
 }
 
 /// A snapshot that an earlier statement took.
@@ -47,7 +55,7 @@ impl Pins {
     pub fn new() -> Self {
         Self {
             tables: Mutex::default(),
-            moment_ms: now_ms(),
+            moment: Moment { date_ms: now_ms(), instant: Instant::now() },
             is_reused: false.into(),
             own_files: Mutex::default(),
         }
@@ -100,7 +108,7 @@ impl Transaction {
             _ => None,
         };
         Some(Past {
-            moment_ms: pins.moment_ms,
+            moment_ms: pins.moment.date_ms,
             root: self.root(),
             own_files: pins.own_files.lock().clone(),
             listed,
@@ -133,8 +141,8 @@ impl Transaction {
         let table = match &name.origin {
             Origin::Cluster => return self.pin(name).await,
             Origin::Catalog(catalog) => {
-                let moment_ms = self.reused_pins().map(|pins| pins.moment_ms);
-                self.catalog.attached(catalog)?.pin(&TableRef { version, ..name.clone() }, moment_ms).await?
+                let moment = self.reused_pins().map(|pins| pins.moment);
+                self.catalog.attached(catalog)?.pin(&TableRef { version, ..name.clone() }, moment).await?
             }
             Origin::Files(set) => {
                 let folder = Folder::new(&self.catalog, set.clone(), is_administrator, time_zone.clone());
@@ -162,7 +170,9 @@ impl Transaction {
             Some(Pin::Read { table, .. }) => append.follows(table.version.snapshot_id),
             Some(Pin::Written(previous)) => append.follows(Some(*previous)),
             Some(Pin::Overtaken | Pin::Exported(_)) => false,
-            None => append.follows_version_at(self.reused_pins().map_or(i64::MAX, |pins| pins.moment_ms)),
+            None => {
+                append.follows_version_at(self.reused_pins().map_or(i64::MAX, |pins| pins.moment.date_ms))
+            }
         };
         tables.insert(name.clone(), if follows { Pin::Written(snapshot_id) } else { Pin::Overtaken });
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::AwsSigner;
+use crossdock_storage::clock::Reading;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, StatusCode};
@@ -37,6 +38,7 @@ pub(crate) struct Client {
     /// From an OAuth2 login, with the time at which to get the next.
     token: Mutex<Option<(String, Instant)>>,
     configuration: OnceCell<Options>,
+    clock: parking_lot::Mutex<Option<Reading>>,
 }
 
 #[derive(Default, Deserialize)]
@@ -77,7 +79,13 @@ impl Client {
             options,
             token: Mutex::default(),
             configuration: OnceCell::new(),
+            clock: Default::default(),
         })
+    }
+
+    /// The catalog's clock, if its last answer had a date.
+    pub fn clock(&self) -> Option<Reading> {
+        *self.clock.lock()
     }
 
     /// Some catalogs give their configuration to anyone, so this also asks for something that needs the login.
@@ -250,6 +258,7 @@ impl Client {
         };
         let mut response =
             tokio::time::timeout(timeout, request.send()).await.map_err(silent)?.map_err(broken)?;
+        *self.clock.lock() = Reading::of_answer(response.headers());
         let mut body = Vec::new();
         while let Some(chunk) =
             tokio::time::timeout(timeout, response.chunk()).await.map_err(silent)?.map_err(broken)?

@@ -30,6 +30,7 @@ pub use write::AttachedAppend;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::in_doubt;
+use super::pins::Moment;
 use crate::files::Files;
 use crate::names::{missing, quoted};
 use crate::version::Version;
@@ -60,18 +61,19 @@ impl AttachedCatalog {
         Self { shared, client }
     }
 
-    /// One version of a table, or `None` if there is no such table. With `moment_ms`, it has the rows that it had then.
+    /// One version of a table, or `None` if there is no such table. With a `moment`, it has the rows that it had then.
     pub(crate) fn pin<'a>(
         &'a self,
         name: &'a TableRef,
-        moment_ms: Option<i64>,
+        moment: Option<Moment>,
     ) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
         Box::pin(async move {
             let Some(mut loaded) = self.load(name).await? else { return Ok(None) };
             let (files, renewal) = self.files_of(name, &mut loaded).await?;
-            let rewound = match moment_ms {
-                Some(moment_ms) => {
-                    rewind(&files, &metadata::parse(&loaded.metadata)?, name, moment_ms).await?
+            let rewound = match moment {
+                Some(moment) => {
+                    let metadata = metadata::parse(&loaded.metadata)?;
+                    rewind(&files, &metadata, name, moment, self.client.clock()).await?
                 }
                 None => Rewound::Unchanged,
             };
