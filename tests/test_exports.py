@@ -110,6 +110,25 @@ def test_repeatable_read_lists_a_folder_once_and_shows_its_own_exports(place):
         assert connection.execute(f"SELECT n FROM '{place.url}/events' ORDER BY n").fetchall() == [(1,), (3,)]
 
 
+def test_repeatable_read_sees_no_part_of_its_own_export_that_failed(place):
+    place.cluster.query(f"COPY (SELECT 0 AS n) TO '{place.url}/out/first.parquet'")
+    place.proxy.seen.clear()
+
+    def fail_last(_):
+        wait_until(lambda: sum("out/k" in path and status == 200 for _, path, status in place.proxy.seen) == 3, "the other copies")
+        return s3_error(400, "InvalidRequest")
+
+    place.proxy.once(is_copy_to("k=3"), fail_last)
+    place.proxy.always(lambda request: request.method == "DELETE" or "?delete" in request.path, lambda _: s3_error(403, "AccessDenied"))
+    with place.cluster.connect() as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT s")
+        with pytest.raises(psycopg.Error):
+            connection.execute(EXPORT.format(place.url)[:-1] + ", APPEND)")
+        connection.execute("ROLLBACK TO s")
+        assert len(place.visible()) == 4
+        assert connection.execute(f"SELECT count(*) FROM '{place.url}/out'").fetchall() == [(1,)]
+
+
 def test_two_services_with_the_same_bucket_key_and_etag_do_not_share_a_cache(place, seaweedfs):
     """The second service is a proxy that gives other bytes under the first one's ETag."""
     first, second = (parquet_of(n=[value]) for value in (111, 222))

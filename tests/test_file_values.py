@@ -100,6 +100,13 @@ def test_a_folder_gives_its_column_to_the_files_at_any_depth_below_it(lake, tabl
         assert lake.query(f"SELECT * FROM {source} WHERE year = 2024 ORDER BY v") == [(1, "eu", 2024), (3, "eu", 2024)]
 
 
+def test_a_folder_that_tells_the_named_files_apart_gives_its_column(lake, table, tmp_path):
+    files = [write(tmp_path / folders / "a.parquet", {"v": [number]}) for folders, number in (("year=2024/batch", 1), ("year=2025", 2))]
+    lake.load(table, *files)
+    for source in table, *(f"read_parquet(ARRAY{list(map(str, named))})" for named in (files, [file.parent for file in files])):
+        assert lake.query(f"SELECT * FROM {source} ORDER BY v") == [(1, 2024), (2, 2025)]
+
+
 def test_a_time_in_a_folders_name_is_in_the_sessions_time_zone(lake, tmp_path):
     write(tmp_path / "in/at=2024-01-01 10%3A00/a.csv", "own\n2024-01-01 10:00\n")
     query = f"SELECT at = own FROM read_csv('{tmp_path}/in', columns => 'own timestamptz, at timestamptz') WHERE at = '2024-01-01 10:00'"
@@ -274,6 +281,12 @@ def test_files_that_spell_a_name_in_different_cases_give_one_column(lake, tmp_pa
     put("a", {"id": 1, "amount": 10, "p": 1, "P": 2})
     put("b", {"ID": 2, "Amount": 20, "P": 3})
     assert lake.query(f"SELECT * FROM '{tmp_path}/in' ORDER BY 1") == [(1, 10, 1, 2), (2, 20, None, 3)]
+
+
+def test_a_quote_inside_a_name_hides_no_delimiter(lake, table, tmp_path):
+    lake.load(table, file := write(tmp_path / "a.csv", 'a,size"\n1,5";;;\n'))
+    for source in table, f"'{file}'":
+        assert lake.query(f"SELECT * FROM {source}") == [(1, '5";;;')]
 
 
 @pytest.mark.parametrize("text", ["\na;b\n1,5;2\n", "a;b\r1,5;2\r,,,,;\r", '"a\n";b\n1,5;2\n'], ids=["empty line", "returns", "break"])

@@ -77,6 +77,12 @@ def test_a_tsv_file_is_cut_at_tabs_though_its_header_has_more_commas(cluster, tm
     assert cluster.query("SELECT * FROM tabbed_names") == [("Doe, Jane, Dr", 40)]
 
 
+def test_a_tab_in_a_value_does_not_make_it_the_delimiter(cluster, tmp_path):
+    (tmp_path / "a.tsv").write_text("a,b\n1,x\ty\n")
+    cluster.load("tabbed_values", tmp_path)
+    assert cluster.query("SELECT * FROM tabbed_values") == [(1, "x\ty")]
+
+
 def test_a_name_that_is_made_up_for_one_field_is_not_that_of_another(cluster, tmp_path):
     (tmp_path / "a.csv").write_text(",a,a,a_3,column1\n1,2,3,4,5\n")
     cluster.load("made_up_names", tmp_path)

@@ -8,7 +8,8 @@ if it began with an empty line, had a line break in its first name, or came afte
 **Cause.** The guess went by the first file's text before its first line feed, which need not be a header. Loads had a copy of it that
 ignored the file's name.
 
-**Fix.** One function guesses from the first record that there is. A `.tsv` file that has tabs is cut at them.
+**Fix.** One function guesses from the first record that there is. A quote opens only at the start of a field, or `size"` would draw
+later lines into the guess. A `.tsv` file whose first record has tabs is cut at them.
 
-**Test.** `tests/test_file_values.py::test_the_delimiter_is_that_of_the_first_record` and the one after it,
+**Test.** `tests/test_file_values.py::test_the_delimiter_is_that_of_the_first_record` and its neighbours,
 `tests/test_loading_text.py::test_a_tsv_file_is_cut_at_tabs_though_its_header_has_more_commas`

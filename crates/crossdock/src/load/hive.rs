@@ -27,22 +27,16 @@ use parquet::schema::types::Type;
 /// What the folders of a load's files say of their rows.
 #[derive(Clone)]
 pub struct Folders {
-    /// The folders that the user gave.
-    named: Arc<[String]>,
+    /// See [`hive::shared_depth`].
+    shared_depth: usize,
     /// The columns that a new table gets from folders. A file that lies in no folder for one of them has a null there.
     columns: Vec<TableColumn>,
 }
 
 impl Folders {
     pub fn below(named: &[PathBuf]) -> Self {
-        Self {
-            named: named
-                .iter()
-                .filter(|path| path.is_dir())
-                .map(|path| path.to_string_lossy().into_owned())
-                .collect(),
-            columns: Vec::new(),
-        }
+        let named: Vec<_> = named.iter().map(|path| path.to_string_lossy()).collect();
+        Self { shared_depth: hive::shared_depth(&named), columns: Vec::new() }
     }
 
     /// For a new table: the keys of all the files, each of the first type that holds all its values.
@@ -76,7 +70,7 @@ impl Folders {
     }
 
     fn keys_of(&self, path: &Path) -> Vec<Key> {
-        hive::keys_of(&path.to_string_lossy(), &self.named)
+        hive::keys_of(&path.to_string_lossy(), self.shared_depth)
     }
 }
 

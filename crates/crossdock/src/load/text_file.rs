@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
-use crossdock_datafile::text::records::likely_delimiter;
+use crossdock_datafile::text::records::{delimiters_of_first_record, likely_delimiter};
 
 use super::encoding::Encoding;
 use super::json;
@@ -154,7 +154,8 @@ impl TextFile {
         }
         let mut start = Vec::new();
         input.take(LONGEST_HEADER_BYTES).read_to_end(&mut start)?;
-        let by_name = (extension(&self.path) == "tsv" && start.contains(&b'\t')).then_some(b'\t');
+        let has_tabs = delimiters_of_first_record(&start).contains(&b'\t');
+        let by_name = (extension(&self.path) == "tsv" && has_tabs).then_some(b'\t');
         self.delimiter = reading.delimiter.or(by_name).unwrap_or_else(|| likely_delimiter(&start));
         let mut reader = csv::ReaderBuilder::new().delimiter(self.delimiter).from_reader(&start[..]);
         let line = self.first_line;

@@ -51,14 +51,34 @@ enum State {
     Ended,
 }
 
+/// A tie goes to the last.
+const USUAL_DELIMITERS: &[u8] = b"|\t;,";
+
 /// Whichever of the usual ones the first record of `text` has most of, outside quotes.
 pub fn likely_delimiter(text: &[u8]) -> u8 {
-    let is_break = |byte: &&u8| matches!(byte, b'\n' | b'\r');
+    let found = delimiters_of_first_record(text);
+    let count = |delimiter: &u8| found.iter().filter(|&byte| byte == delimiter).count();
+    USUAL_DELIMITERS.iter().copied().max_by_key(count).unwrap_or(b',')
+}
+
+/// A quote in the middle of a field, as for inches, opens nothing.
+pub fn delimiters_of_first_record(text: &[u8]) -> Vec<u8> {
+    let is_break = |byte: &u8| matches!(byte, b'\n' | b'\r');
     let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);
-    let record = &text[text.iter().take_while(is_break).count()..];
-    let unquoted = record.split(|&byte| byte == b'"').step_by(2).flatten().take_while(|byte| !is_break(byte));
-    let count = |delimiter: &u8| unquoted.clone().filter(|&byte| byte == delimiter).count();
-    b"|\t;,".iter().copied().max_by_key(count).unwrap_or(b',')
+    let mut found = Vec::new();
+    let mut is_quoted = false;
+    let mut may_open = true;
+    for &byte in text.iter().skip_while(|byte| is_break(byte)) {
+        if is_quoted || byte == b'"' && may_open {
+            is_quoted ^= byte == b'"';
+        } else if is_break(&byte) {
+            break;
+        } else {
+            may_open = USUAL_DELIMITERS.contains(&byte) || may_open && byte == b' ';
+            found.extend(USUAL_DELIMITERS.contains(&byte).then_some(byte));
+        }
+    }
+    found
 }
 
 impl Record {

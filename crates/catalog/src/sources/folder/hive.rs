@@ -8,8 +8,6 @@ use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
-use crate::foreign_snapshots::is_in;
-
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
 
@@ -36,20 +34,28 @@ pub fn values_of<'a>(
     conversion.of_text(&keys.map(|key| key?.text_for(data_type)).collect(), data_type)
 }
 
-/// From the `name=value` folders of `path`, outermost first. `named` are the files and folders that the user gave. Every
-/// folder below one of those counts. From there up, a folder of another kind ends the search.
-pub fn keys_of(path: &str, named: &[String]) -> Vec<Key> {
+/// How many names the `paths` that the user gave have in common at their start.
+pub fn shared_depth(paths: &[impl AsRef<str>]) -> usize {
+    let names = || paths.iter().map(|path| path.as_ref().trim_end_matches('/').split('/'));
+    let Some(first) = names().next() else { return 0 };
+    let shared =
+        names().map(|other| first.clone().zip(other).take_while(|(left, right)| left == right).count());
+    shared.min().unwrap_or(0)
+}
+
+/// From the `name=value` folders of `path`, outermost first. Every folder below [`shared_depth`] counts. From there up, a
+/// folder of another kind ends the search.
+pub fn keys_of(path: &str, shared_depth: usize) -> Vec<Key> {
     let decoded = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
-    let key = |folder: &str| {
+    let key = |folder: &&str| {
         let (name, value) = folder.split_once('=').filter(|(name, _)| !name.is_empty())?;
         Some(Key { name: decoded(name), value: (value != NULL).then(|| decoded(value)) })
     };
-    let folders = path.rsplit_once('/').map_or("", |(folders, _)| folders);
-    let roots = named.iter().map(|named| named.trim_end_matches('/')).filter(|named| is_in(path, named));
-    let (root, below) = folders.split_at(roots.map(str::len).min().unwrap_or(folders.len()));
-    let mut keys: Vec<_> = root.rsplit('/').map_while(key).collect();
+    let folders: Vec<_> = path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/').collect();
+    let (shared, below) = folders.split_at(shared_depth.min(folders.len()));
+    let mut keys: Vec<_> = shared.iter().rev().map_while(key).collect();
     keys.reverse();
-    keys.extend(below.split('/').filter_map(key));
+    keys.extend(below.iter().filter_map(key));
     keys
 }
 

@@ -78,7 +78,7 @@ impl Folder {
                 check_one_format(&listed)?;
             }
             let mut shape = Shape::of(&files, &listed, format, &given, !self.set.columns.is_empty()).await?;
-            let mut from_paths = path_columns(&listed, &self.roots()?, &given)?;
+            let mut from_paths = path_columns(&listed, hive::shared_depth(&self.roots()?), &given)?;
             let mut columns = self.columns(&mut shape, &mut from_paths)?;
             if given.flag(FILENAME, false)? && shape.has(FILENAME) {
                 return Err(ErrorKind::DuplicateColumn
@@ -153,10 +153,9 @@ impl Folder {
         let exports = Exports::now(&self.catalog);
         for (pattern, given) in patterns.iter().zip(&self.set.patterns) {
             let mut found = listing::files_matching(&files.storage, pattern, given.ends_with('/')).await?;
-            match past {
-                Some(Past { listed: Some(_), .. }) => {}
-                Some(past) => self.rewind(&mut found, past)?,
-                None => found.retain(|file| !exports.is_unfinished(file)),
+            found.retain(|file| !exports.is_unfinished(file));
+            if let Some(past) = past.filter(|past| past.listed.is_none()) {
+                self.rewind(&mut found, past)?;
             }
             if found.is_empty() {
                 return Err(ErrorKind::UndefinedTable.with(format!("no files match {pattern}")));
@@ -247,11 +246,11 @@ fn check_one_format(listed: &[ListedFile]) -> Result<()> {
     }
 }
 
-fn path_columns(listed: &[ListedFile], roots: &[String], given: &Given) -> Result<Vec<PathColumn>> {
+fn path_columns(listed: &[ListedFile], shared_depth: usize, given: &Given) -> Result<Vec<PathColumn>> {
     let mut columns: Vec<PathColumn> = Vec::new();
     if given.flag("hive_partitioning", true)? {
         for (index, file) in listed.iter().enumerate() {
-            for key in hive::keys_of(&file.id.url, roots) {
+            for key in hive::keys_of(&file.id.url, shared_depth) {
                 let known = columns.iter().position(|column| column.name.eq_ignore_ascii_case(&key.name));
                 let place = known.unwrap_or(columns.len());
                 if known.is_none() {
@@ -318,8 +317,11 @@ fn manifest_of(
             &column.data_type,
             Conversion::Declared { zone },
         );
-        let values = values
-            .map_err(|error| error.context(format_args!("the folders of column \"{}\"", column.name)))?;
+        let values = values.map_err(|error| {
+            error
+                .context(format_args!("the folders of column \"{}\"", column.name))
+                .with_hint("To ignore the folders, give hive_partitioning => false.")
+        })?;
         if let Some(bounds) = bounds_of(&values, column, &listed, shape) {
             bounded.insert(column.field_id, ManifestColumn { bounds, nulls: None, bytes: 0 });
         }
