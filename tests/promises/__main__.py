@@ -11,12 +11,16 @@ from harness.network import enter_namespaces
 
 from . import exports, faults, losses, standby
 from .clients import SIDE_CLIENTS, Client, Crowd
-from .judge import DELETE_S, History, breaches, leftovers, tally
+from .judge import DELETE_S, History, breaches, leftovers, tally, untested
 from .record import Recorder, read_record
 from .reruns import Rerunner
 from .testbed import Testbed
 from .watch import look, watch
 from .workload import Workload
+
+# On a slow machine, a round can end before some kind of statement has got far enough to be tested. Further rounds
+# are then added to the same record, all of which is judged.
+MAX_EXTRA_ROUNDS = 2
 
 
 def local(options):
@@ -52,6 +56,9 @@ def harm_and_judge(options, chooser, play, needed=None, has_standby=False):
         side_clients = [*SIDE_CLIENTS, partial(exports.Exporter, testbed.exports)]
         with Crowd(client, options.clients, options.seed, chooser, side_clients).sending() as crowd:
             play(testbed, crowd, options.seed, options.rounds, options.longest_outage_s)
+            for _ in range(MAX_EXTRA_ROUNDS):
+                if set(untested(History(read_record(client.folder)))) - {"audits"}:  # Those come last.
+                    play(testbed, crowd, options.seed, 1, options.longest_outage_s)
         # First with nothing restarted, since a restart cleans up too. Then with only the stores' disks left.
         if settle(testbed, client):
             restart_everything(testbed, client)

@@ -341,7 +341,8 @@ def tally(history):
     return counts
 
 
-def the_run_proves_something(history):
+def untested(history):
+    """What the run should have put to the test, and has not."""
     counts = tally(history)
     needed = ["read: complete", "ledger: complete", "append: complete", "create: complete", "drop: complete", "endless: 57014",
               "transfer: complete", "compact: complete", "balances: complete", "unrivalled: complete",
@@ -353,7 +354,11 @@ def the_run_proves_something(history):
         needed = aim.needed
     if history.events["exported"]:
         needed = [*needed, "export: complete"]
-    yield from (f"there was no \"{what}\"" for what in needed if not counts[what])
+    return [what for what in needed if not counts[what]]
+
+
+def the_run_proves_something(history):
+    yield from (f"there was no \"{what}\"" for what in untested(history))
 
 
 CHECKS = [one_version, exact_or_an_error, failures_have_a_cause, handovers_interrupt_nothing, cancel_means_stop, nothing_is_left,
