@@ -1,6 +1,6 @@
 # A few values have a neighbouring type, and so another text
 
-Wrong answer. Fixed.
+Wrong answer. Partly fixed.
 
 **How it showed.** `current_time` has no offset. `to_char(now(), 'TZ')` said `UTC` in the zone `GMT`, and `-03` in `UTC+3`. A cast to `name` did not
 cut to 63 bytes, and `(-1)::oid` stayed negative. `(SELECT NULL)` was not `text`, so a `char` beside it kept its padding.
@@ -11,8 +11,8 @@ A null keeps having no type when it leaves a subquery, so that `x + 1` is answer
 **Fix.** The binder hands `to_char` the abbreviation of a fixed zone. The two casts cut and wrap. A query of the catalog cuts no `name`, since
 names here may have 255 bytes. Beside a `char`, a null from a subquery is `text`.
 
-`current_time` would need the type `time with time zone`. It is refused where its zone would be seen: as a result, or in text. It can still be compared,
-stored and cast to `time`, where the session's zone makes it the same as `localtime`.
+`current_time` is open. It has the right time of day, but needs the type `time with time zone` to show its offset. Refusing it wherever the offset would be seen
+was tried, and undone: `SELECT current_time` failed, and so did every view and `CREATE TABLE AS` with it, which is worse. Giving text there would change the type of those columns.
 
 These differences were examined too, and are kept:
 
@@ -27,4 +27,5 @@ These differences were examined too, and are kept:
 
 **Cost.** `SHOW TimeZone` spells a zone as PostgreSQL does: `GMT`, `Etc/UTC`, and `<+03>-03` for a number of hours. A new column of `oid` is a `bigint`.
 
-**Test.** `tests/test_types.py::test_a_fixed_zone_keeps_its_name` and the one after it, `crates/sql/tests/logic/text.slt`, and `crates/sql/tests/logic/time_zones.slt`
+**Test.** `tests/test_types.py::test_a_fixed_zone_keeps_its_name` and the one after it, `crates/sql/tests/logic/text.slt`, `crates/sql/tests/logic/time_zones.slt`, and for what is left,
+`tests/known_issues/test_values.py::test_current_time_shows_its_offset`

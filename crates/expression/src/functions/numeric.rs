@@ -33,6 +33,7 @@ pub(super) fn all() -> Vec<Function> {
         unary("numeric.shortest", |values| apply(values, |value, _| Ok(value.clone().trimmed()))),
         unary("numeric.trimmed", |values| trimmed(&whole(values)?, &values.result)),
         unary("numeric.fixed", fixed),
+        unary("numeric.rough_fixed", rough_fixed),
         unary("numeric.beside", beside),
         builtin("numeric.zero_if", [overload(&[Any, Any, Any], GIVEN, zero_if)]),
         builtin("numeric.keep_terms", [overload(&[Any, Any, Any], GIVEN, keep_terms)]),
@@ -122,6 +123,15 @@ fn fixed(arguments: &Arguments) -> Result<ArrayRef> {
         }
     }
     Ok(decimals)
+}
+
+/// Rounds to the scale of the result's type, but never to zero.
+fn rough_fixed(arguments: &Arguments) -> Result<ArrayRef> {
+    let exact = whole(arguments)?;
+    let decimals = cast(&exact, &arguments.result)?;
+    let rows = decimals.as_primitive::<Decimal128Type>().iter().zip(Number::all_of(&exact)?);
+    let signed = rows.map(|(units, number)| if units? == 0 { Some(number?.sign().into()) } else { units });
+    Ok(Arc::new(signed.collect::<Decimal128Array>().with_data_type(arguments.result.clone())))
 }
 
 /// The first argument, which is the rounded sum of the other two. If rounding left nothing of one term, the sum

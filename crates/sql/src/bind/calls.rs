@@ -157,7 +157,6 @@ impl Binder<'_> {
             );
         }
         call.check_is_plain()?;
-        self.is_zoned_time |= call.name == "current_time";
         self.strings.shows_varchars |= call.name == "pg_typeof";
         match (call.name.as_str(), &call.arguments[..]) {
             ("pg_typeof", [value])

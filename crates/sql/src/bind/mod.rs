@@ -7,7 +7,6 @@ mod aggregates;
 mod calls;
 mod casts;
 mod column_names;
-mod current_time;
 mod from;
 mod grouping;
 mod hypothetical;
@@ -127,8 +126,6 @@ struct Binder<'a> {
     creates_table: bool,
     scales: BTreeMap<Column, scales::Scale>,
     strings: strings::Strings,
-    /// Whether the value that was just bound is a time with a zone. See [`current_time`].
-    is_zoned_time: bool,
     parameters: Vec<Expression>,
     /// While describing: a made-up column for each parameter whose type is to be found.
     untyped: Option<BTreeMap<usize, Column>>,
@@ -178,7 +175,6 @@ impl<'a> Binder<'a> {
             creates_table: false,
             scales: BTreeMap::new(),
             strings: strings::Strings::default(),
-            is_zoned_time: false,
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
             first_casts: FirstCasts::new(),

@@ -140,10 +140,7 @@ impl Binder<'_> {
         let (mut columns, mut level) =
             self.in_level(Level::new(Vec::new(), Clause::Plain("VALUES")), |binder| {
                 let column = |position: usize| {
-                    let stored = wanted.or(binder.context.result_types.as_deref()).unwrap_or_default();
-                    let values = binder.column_values(stored, |binder| {
-                        binder.values(rows.rows.iter().map(|row| &row[position]))
-                    })?;
+                    let values = binder.values(rows.rows.iter().map(|row| &row[position]))?;
                     values.iter().for_each(|value| binder.note_whole_item(value));
                     match wanted.and_then(|types| types.get(position)) {
                         Some(column) => {

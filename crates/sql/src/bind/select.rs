@@ -199,7 +199,6 @@ impl Binder<'_> {
     }
 
     fn select_item<'a>(&mut self, item: &'a SelectItem, items: &mut Vec<Item<'a>>) -> Result<()> {
-        let stored = self.context.result_types.as_deref().unwrap_or_default();
         match item {
             SelectItem::UnnamedExpr(syntax) if let Some(unit) = unit_or_alias(syntax) => {
                 let hint = "PostgreSQL would take the unit for the column's name. Put it inside the quotes.";
@@ -208,11 +207,11 @@ impl Binder<'_> {
             }
             SelectItem::UnnamedExpr(syntax) => items.push(Item {
                 name: column_name(syntax),
-                value: self.column_values(stored, |binder| binder.value(syntax))?,
+                value: self.value(syntax)?,
                 syntax: Some(syntax),
             }),
             SelectItem::ExprWithAlias { expr, alias } => {
-                let value = self.column_values(stored, |binder| binder.value(expr))?;
+                let value = self.value(expr)?;
                 self.level().aliases.push((identifier(alias), value.clone()));
                 items.push(Item { name: identifier(alias), value, syntax: Some(expr) })
             }

@@ -31,10 +31,7 @@ impl Binder<'_> {
         if let Some((_, value)) = bound_keys.find(|(key, _)| key == syntax) {
             return Ok(value.clone());
         }
-        let follows_zoned_time = std::mem::take(&mut self.is_zoned_time);
         let value = self.within(syntax, |binder| binder.any_value(syntax))?;
-        self.is_zoned_time =
-            self.is_zoned_time && super::current_time::keeps_zone(syntax, &value)? || follows_zoned_time;
         limits::check_expression(&value)?;
         self.note_casts(&value);
         Ok(value)

@@ -21,10 +21,13 @@ use crossdock_plan::{
 };
 use itertools::{Itertools, izip};
 use values::{Difference, Exact, Known, exact_type, exact_value, mend, numeric, rounded_once, sort_key};
-pub(super) use values::{FIXED, ZERO_IF, alone, fold, is_strict};
+pub(super) use values::{FIXED, KEEP_TERMS, ROUGH_FIXED, ZERO_IF, alone, fold, is_strict};
 
 use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
 use crate::typing::{calls, digits};
+
+/// The aggregates that take a decimal and give a double.
+const STATISTICS: [&str; 6] = ["median", "percentile_cont", "stddev", "stddev_pop", "var", "var_pop"];
 
 /// With `in_result`, the columns of the result become their exact forms.
 pub(super) fn add_exact_forms(tree: &mut Tree, in_result: bool) {
@@ -246,7 +249,7 @@ impl Forms<'_> {
                 }),
                 WindowFunction::Positional { function, arguments, ignore_nulls, data_type } => {
                     let forms = arguments.iter_mut().map(|argument| mend(argument, known)).collect_vec();
-                    let difference = Difference::of(&forms);
+                    let difference = Difference::of_values(arguments, &forms);
                     if difference.is_rounded() && !arguments.iter().any(Expression::is_volatile) {
                         let exact = WindowFunction::Positional {
                             function: function.clone(),
@@ -338,6 +341,15 @@ impl Forms<'_> {
                 Some(Exact { value: add(self, exact), difference })
             }
             "avg" => None,
+            // The result is a double, which keeps the digits of a tiny value as the fixed form does not.
+            function if STATISTICS.contains(&function) && difference.may_be_tiny && !is_volatile => {
+                if call.arguments[0].data_type.is_decimal() {
+                    let exact = exact_value(&call.arguments[0], forms[0].as_ref());
+                    call.arguments[0] = scalar::cast(exact, &DataType::Float64);
+                    self.sort_exactly(&mut call.order, known);
+                }
+                None
+            }
             _ => difference.without_digits(&self.columns.value(column)),
         }
     }
@@ -353,17 +365,22 @@ impl Forms<'_> {
         for (column, sources) in columns.clone() {
             let fixed = self.columns.value(column);
             let forms = sources.iter().map(|source| known.get(source).cloned()).collect_vec();
-            let mut difference = Difference::of(&forms);
+            let values = self.columns.values(&sources);
+            let mut difference = Difference::of_values(&values, &forms);
             difference.is_mixed |=
                 izip!(&forms, &sources, &*inputs).any(|(form, source, input)| match form {
                     Some(form) => form.difference.is_padded && !form.difference.is_rounded(),
                     None => !defines_as_null(input, *source),
                 });
-            if !difference.is_rounded() {
+            // As 1.50 is beside `NULL::numeric`.
+            let is_widened =
+                forms.iter().flatten().any(|form| form.value.data_type != exact_type(&fixed.data_type));
+            if !difference.is_rounded() && !is_widened {
                 defined.extend(difference.without_digits(&fixed).map(|form| (column, form)));
                 continue;
             }
-            let values = exact_values(&self.columns.values(&sources), &forms);
+            difference.is_padded |= !difference.is_rounded();
+            let values = exact_values(&values, &forms);
             let sources =
                 values.into_iter().zip(&mut added).map(|(value, added)| self.define(value, added)).collect();
             let exact = self.columns.add(exact_type(&fixed.data_type));
@@ -385,7 +402,13 @@ impl Forms<'_> {
         let mut defined = Vec::new();
         let mut added = vec![Vec::new(); inputs.len()];
         for (column, sources) in columns {
-            defined.extend(self.carry_exactly(column, fixed_forms));
+            let forms = sources.iter().map(|source| known.get(source).cloned()).collect_vec();
+            let mut carried = self.carry_exactly(column, fixed_forms);
+            if let Some((_, form)) = &mut carried {
+                form.difference.has_given_digits =
+                    Difference::of_values(&self.columns.values(sources), &forms).has_given_digits;
+            }
+            defined.extend(carried);
             for (source, added) in sources.iter_mut().zip(&mut added) {
                 if is_wide(self.columns.type_of(*source)) {
                     *source =
@@ -450,7 +473,7 @@ impl Forms<'_> {
         known: &Known,
     ) -> (Option<Exact>, Option<(Column, Vec<Expression>)>) {
         let forms = values.iter_mut().map(|value| mend(value, known)).collect_vec();
-        let (fixed, difference) = (self.columns.value(column), Difference::of(&forms));
+        let (fixed, difference) = (self.columns.value(column), Difference::of_values(values, &forms));
         if !difference.is_rounded() || values.iter().any(Expression::is_volatile) {
             return (difference.without_digits(&fixed), None);
         }

@@ -6,13 +6,14 @@ use arrow::datatypes::{DataType, Field};
 use crossdock_expression::{AS_NUMERIC, EXACT_CAST, ROUGH_QUOTIENT};
 use crossdock_plan::BinaryOperator::{Add, Divide, Multiply, Remainder, Subtract};
 use crossdock_plan::{
-    BinaryOperator, Expression, ExpressionKind, Extension, PLAIN_SCALE, UnaryOperator, has_part,
+    BinaryOperator, Expression, ExpressionKind, Extension, NUMERIC, PLAIN_SCALE, UnaryOperator, has_part,
     has_plain_numeric,
 };
 use itertools::Itertools;
 
 use super::is_wide;
 use crate::tree::{Column, Scalar, scalar};
+use crate::typing::arrays::innermost;
 use crate::typing::literals::magnitude;
 use crate::typing::{TEXT, decimal, digits, extensions, is_constant, list_of, untyped_text};
 
@@ -25,13 +26,17 @@ const MANY_DIGITS: usize = 12;
 
 /// Rounds an exact form to a fixed one, and fails if that leaves few digits.
 pub const FIXED: &str = "numeric.fixed";
+/// Rounds an exact form to a fixed one, of which only the sign is sure if it is tiny.
+pub const ROUGH_FIXED: &str = "numeric.rough_fixed";
+/// See [`rounded_once`].
+pub const KEEP_TERMS: &str = "numeric.keep_terms";
 /// See [`zero_if_equal`].
 pub const ZERO_IF: &str = "numeric.zero_if";
 
 const POWERS: [&str; 5] = ["exp", "ln", "log", "power", "sqrt"];
 /// Functions that only move their operands, or choose among them.
-const MOVING: [&str; 7] =
-    ["array_element", "coalesce", "get_field", "greatest", "least", "make_array", "struct"];
+const MOVING: [&str; 8] =
+    ["array_cat", "array_element", "coalesce", "get_field", "greatest", "least", "make_array", "struct"];
 /// Functions that write operands of any type as text.
 const WRITING: [&str; 8] = [
     "array_to_string",
@@ -65,6 +70,8 @@ pub struct Difference {
     pub is_padded: bool,
     /// Whether it has a quotient, or a product of what may be a stored one. If not, somebody gave all its digits.
     pub has_quotient: bool,
+    /// Whether some rows have more than 16 places that somebody gave, beside those that have a quotient's.
+    pub has_given_digits: bool,
     /// Whether everyday data can make it so small that the fixed form has few digits.
     pub may_be_tiny: bool,
     /// Whether it comes from a subtraction, whose result may be nothing but the difference of two roundings.
@@ -81,6 +88,7 @@ impl Difference {
         loss: Loss::None,
         is_padded: false,
         has_quotient: false,
+        has_given_digits: false,
         may_be_tiny: false,
         may_cancel: false,
         has_stored_part: false,
@@ -96,11 +104,18 @@ impl Difference {
         forms.into_iter().flatten().fold(Self::default(), |all, form| all.and(form.difference))
     }
 
+    /// As [`Self::of`], for the `forms` of `values`. One that has none keeps all its places.
+    pub fn of_values(values: &[Expression], forms: &[Option<Exact>]) -> Self {
+        let is_long = |(value, form): (_, &Option<_>)| form.is_none() && scale_of(value) > Some(PLAIN_SCALE);
+        Self { has_given_digits: values.iter().zip(forms).any(is_long), ..Self::NONE }.and(Self::of(forms))
+    }
+
     pub fn and(self, other: Self) -> Self {
         Self {
             loss: self.loss.max(other.loss),
             is_padded: self.is_padded || other.is_padded,
             has_quotient: self.has_quotient || other.has_quotient,
+            has_given_digits: self.has_given_digits || other.has_given_digits,
             may_be_tiny: self.may_be_tiny || other.may_be_tiny,
             may_cancel: self.may_cancel || other.may_cancel,
             has_stored_part: self.has_stored_part || other.has_stored_part,
@@ -230,7 +245,7 @@ pub fn rounded_once(exact: &Expression, difference: Difference, data_type: &Data
         _ => return fixed,
     };
     // Otherwise `v + exp(-50.0) > v` would be false wherever fixed forms are compared.
-    scalar::call("numeric.keep_terms", [fixed].into_iter().chain(terms).collect(), data_type.clone())
+    scalar::call(KEEP_TERMS, [fixed].into_iter().chain(terms).collect(), data_type.clone())
 }
 
 fn is_computed(value: &Expression) -> bool {
@@ -241,13 +256,16 @@ fn is_computed(value: &Expression) -> bool {
 }
 
 fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
-    let difference = Difference::of(forms);
+    let difference = Difference::of_values(&value.operands, forms);
     let operand =
         |index: usize| forms[index].as_ref().map_or(&value.operands[index], |form| &form.value).clone();
     let derived = |value| Some(Exact { value, difference });
     let function = function_of(value);
     match &value.kind {
-        _ if function == AS_NUMERIC && value.data_type.is_nested() => {
+        _ if value.data_type.is_nested()
+            && (function == AS_NUMERIC
+                || value.as_literal().is_some() && has_plain_numeric(&value.data_type)) =>
+        {
             Difference::PADDED.without_digits(value)
         }
         _ if function == AS_NUMERIC => {
@@ -262,6 +280,9 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
         }
         // Such a cast only lets values share a column. One that a statement writes is followed by a rounding.
         ExpressionKind::Cast { null_on_failure: false } if widens_to_plain(value) => derived(operand(0)),
+        ExpressionKind::Cast { null_on_failure: false } if widens_array(value) => {
+            Some(Exact { value: operand(0), difference: difference.and(Difference::PADDED) })
+        }
         // Nor does one that narrows the result of a recursion's step to the scale of its column.
         ExpressionKind::Cast { null_on_failure: false }
             if value.operands[0].data_type.is_decimal() && scale_of(value) >= Some(PLAIN_SCALE) =>
@@ -273,8 +294,8 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
         }
         _ if POWERS.contains(&function) && value.data_type.is_decimal() => {
             let loss = if difference.is_rounded() { Loss::Any } else { Loss::OneRounding };
-            let difference =
-                Difference { loss, is_padded: false, has_quotient: true, may_be_tiny: true, ..difference };
+            let difference = Difference { loss, is_padded: false, has_given_digits: false, ..difference };
+            let difference = Difference { has_quotient: true, may_be_tiny: true, ..difference };
             Some(Exact { value: numeric(function, (0..forms.len()).map(operand).collect()), difference })
         }
         _ if forms.iter().all(Option::is_none) => None,
@@ -324,6 +345,11 @@ fn widens_to_plain(cast: &Expression) -> bool {
     scales.is_some_and(|((_, from), (_, to))| to >= from.max(PLAIN_SCALE))
 }
 
+fn widens_array(cast: &Expression) -> bool {
+    let [from, to] = [&cast.operands[0], cast].map(|array| innermost(&array.data_type));
+    cast.data_type.is_nested() && *to == NUMERIC && digits(from).is_some_and(|(_, scale)| scale < PLAIN_SCALE)
+}
+
 fn arithmetic(value: &Expression, operator: BinaryOperator, forms: &[Option<Exact>]) -> Option<Exact> {
     let scale_of = |value: &Expression| scale_of(value).unwrap_or(0);
     let [left, right] = [&value.operands[0], &value.operands[1]];
@@ -354,7 +380,13 @@ fn arithmetic(value: &Expression, operator: BinaryOperator, forms: &[Option<Exac
     if operator != Divide && !is_rounded && forms.iter().all(Option::is_none) {
         return None;
     }
-    let mut difference = Difference::of(forms);
+    let mut difference = Difference::of_values(&value.operands, forms);
+    // Dividing, or multiplying by a quotient, rounds the given digits in PostgreSQL too.
+    difference.has_given_digits &= match operator {
+        Divide => !is_rounded,
+        Multiply => Difference::of(forms).has_given_digits || !left_is_rounded && !right_is_rounded,
+        _ => true,
+    };
     let moves_the_point = |factor| magnitude(factor).is_some_and(|size| size.log10().fract() == 0.0);
     let compounds = match operator {
         Multiply => left_is_rounded && !moves_the_point(right) || right_is_rounded && !moves_the_point(left),
@@ -373,9 +405,7 @@ fn arithmetic(value: &Expression, operator: BinaryOperator, forms: &[Option<Exac
     difference.loss = difference.loss.max(loss);
     // A quotient keeps its zeros, as it does in PostgreSQL.
     difference.is_padded &= operator != Divide;
-    let have_usual_places = scale_of(left).max(scale_of(right)) <= PLAIN_SCALE;
-    difference.has_quotient |=
-        operator == Divide || operator == Multiply && difference.has_stored_part && have_usual_places;
+    difference.has_quotient |= operator == Divide || operator == Multiply && difference.has_stored_part;
     difference.may_be_tiny |= operator == Divide && !is_constant(right);
     difference.may_cancel |=
         matches!(operator, Subtract | Remainder) && (left_is_rounded || right_is_rounded);
@@ -434,6 +464,7 @@ fn use_forms(value: &mut Expression, forms: &[Option<Exact>]) {
         ExpressionKind::Call { function, .. }
             if function == EXACT_CAST
                 && difference.has_quotient
+                && !difference.has_given_digits
                 && is_number
                 && is_wide(&value.data_type) =>
         {
@@ -555,7 +586,7 @@ fn scale_of(value: &Expression) -> Option<i8> {
 /// As [`crossdock_expression::fold`], but a constant that has an exact form stays a formula.
 pub fn fold(value: &Expression) -> Expression {
     fn has_many_places(value: &Expression) -> bool {
-        scale_of(value) >= Some(PLAIN_SCALE) || value.operands.iter().any(has_many_places)
+        has_part(&value.data_type, &is_wide) || value.operands.iter().any(has_many_places)
     }
     if !has_many_places(value) {
         return crossdock_expression::fold(value);

@@ -14,7 +14,7 @@ use crossdock_plan::{
     AggregateCall, BinaryOperator, Expression, ExpressionKind, UnaryOperator, WindowFunction,
 };
 
-use crate::exact::{FIXED, ZERO_IF};
+use crate::exact::{FIXED, KEEP_TERMS, ROUGH_FIXED, ZERO_IF};
 use crate::tree::{Column, Node, Operator, Scalar, Source, Tree, safety, scalar};
 use crate::typing::literals::magnitude;
 use crate::typing::{digits, untyped_text, whole_digits};
@@ -25,7 +25,7 @@ struct Places {
     count: f64,
     /// Any digit may decide a comparison once another number is added, as in `1 + tiny > 1`.
     is_compared: bool,
-    /// Whether a tiny value must still differ from zero, as only a rough quotient does.
+    /// Whether a tiny value must still differ from zero, as a rough quotient does.
     needs_sign: bool,
 }
 
@@ -40,6 +40,9 @@ const SIGN: Places = Places { count: 0.0, is_compared: true, needs_sign: true };
 
 /// The average of values with fewer places is never tiny, short of billions of rows.
 const MIN_PLACES_FOR_TINY_AVERAGE: i8 = 3;
+
+/// Buckets that reach this far from zero have no tiny bounds.
+const MIN_EVERYDAY_BOUND: f64 = 0.001;
 
 pub fn round_where_unseen(tree: &mut Tree) {
     let mut wanted = Wanted::default();
@@ -73,8 +76,15 @@ impl Wanted {
     }
 
     fn visit(&mut self, node: &mut Node) {
-        node.operator.keys().into_iter().for_each(|key| self.note(key, ALL));
+        if !matches!(node.operator, Operator::Union(_)) {
+            node.operator.keys().into_iter().for_each(|key| self.note(key, ALL));
+        }
         match &mut node.operator {
+            Operator::Union(columns) => {
+                for (column, sources) in columns {
+                    sources.iter().for_each(|&source| self.note(source, self.of(*column)));
+                }
+            }
             Operator::Read { source: Source::Shared(id), columns } => {
                 for (column, position) in columns {
                     self.note(self.shared[id.0][*position], self.of(*column));
@@ -91,7 +101,12 @@ impl Wanted {
                     match &mut call.function {
                         WindowFunction::Aggregate(call) => self.aggregate(call, self.of(*column)),
                         WindowFunction::Positional { arguments, .. } => {
-                            arguments.iter_mut().for_each(|value| self.value(value, ALL))
+                            for value in arguments {
+                                self.value(
+                                    value,
+                                    if value.data_type.is_decimal() { self.of(*column) } else { ALL },
+                                );
+                            }
                         }
                     }
                 }
@@ -145,6 +160,7 @@ fn has_spare_places(data_type: &DataType, places: Places) -> bool {
 fn rough_form(value: &Expression, places: Places) -> Option<ExpressionKind> {
     let function = match &value.kind {
         ExpressionKind::Binary(BinaryOperator::Divide) if !safety::step_cannot_fail(value) => ROUGH_QUOTIENT,
+        ExpressionKind::Call { function, .. } if function == FIXED && places.needs_sign => ROUGH_FIXED,
         ExpressionKind::Call { function, .. } if !places.needs_sign => match function.as_str() {
             "exp" => ROUGH_EXP,
             "power" => ROUGH_POWER,
@@ -196,12 +212,11 @@ fn wanted_of_operand(value: &Expression, index: usize, places: Places) -> Option
                 .filter(|template| !template.contains(['E', 'e']))
                 .map(|template| rounded(template.matches(['0', '9']).count() as f64)),
             ("width_bucket", [low, high, _]) if index == 0 && value.operands[0].data_type.is_decimal() => {
-                let width = (magnitude(high)? - magnitude(low)?).abs();
-                (width >= 1.0).then_some(SIGN)
+                (magnitude(low)?.max(magnitude(high)?) >= MIN_EVERYDAY_BOUND).then_some(SIGN)
             }
             // It ignores operands that are zero, so a tiny one may become that.
             (ZERO_IF, _) => Some(rounded(0.0)),
-            ("abs" | "coalesce" | "greatest" | "least", _) => Some(places),
+            ("abs" | "coalesce" | "greatest" | "least" | KEEP_TERMS, _) => Some(places),
             _ => None,
         },
         _ => None,
