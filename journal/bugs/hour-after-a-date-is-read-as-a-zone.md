@@ -9,4 +9,6 @@ Wrong answer. Fixed.
 
 **Fix.** They are errors.
 
+After a date with slashes it is still a zone, as in PostgreSQL.
+
 **Test.** `crates/sql/tests/logic/time_zones.slt`, `crates/sql/tests/logic/text.slt`

@@ -272,7 +272,7 @@ fn usual_timestamp(text: &str, reading: Reading, is_bc: bool) -> Result<i64, Fai
     let mut time = None;
     let midnight = NaiveDateTime::from(scanner.date(&mut time, is_bc)?);
     // The end of `2024-01-01-05` is more likely an hour than a zone.
-    if scanner.0.starts_with('-') && time.is_none() && !scanner.0.contains(':') {
+    if scanner.0.starts_with('-') && time.is_none() && !text.contains([':', '/']) {
         return Err(Malformed);
     }
     scanner.take(|byte| b" ,".contains(&byte));
