@@ -191,7 +191,7 @@ def test_a_change_that_waits_for_a_store_outside_any_query_can_be_stopped_and_ch
     for sql, connection in gathering.items():
         with connection, pytest.raises(psycopg.errors.QueryCanceled):
             connection.execute(sql)
-    for sql in "TRUNCATE t", "ALTER TABLE t ADD COLUMN other int":
+    for sql in "TRUNCATE t", "ALTER TABLE t ADD COLUMN other int", "ALTER TABLE t RENAME TO u", "DROP TABLE t", "CREATE SCHEMA s":
         job = Running(cluster, sql)
         job.wait_until(lambda: cluster.value("SELECT count(*) FROM pg_stat_activity WHERE query = %s", [sql]), "it to begin")
         job.cancel()

@@ -8,6 +8,7 @@ and then took effect. With any store paused, so did whatever followed `INSERT ..
 **Cause.** A cancel reached only a statement's queries. Reading a table's metadata, writing out gathered rows and writing a commit's metadata are none.
 
 **Fix.** Those steps end at a cancel or a timeout too. Only the change of the root is seen through.
+At first so were the waits just before it, for the second store and behind other commits, and a `DROP` or a rename still landed. A commit can now be stopped until it joins a write of the root.
 
 **Cost.** `statement_timeout` now also counts the time in which a commit writes its files.
 

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -97,25 +98,36 @@ impl Catalog {
         reads: &BTreeMap<String, String>,
         interruption: impl Future<Output = Error>,
     ) -> Result<()> {
-        let ledger = &self.shared.ledger;
-        let prepare = async {
-            let folders = changes.drafts.keys().chain(changes.watched.keys()).cloned().collect();
-            let turn = ledger.table_turn(folders).await?;
-            let root = ledger.root();
-            let preparations = changes.drafts.values().map(|draft| self.prepare(draft, changes, &root));
-            let preparations = stream::iter(preparations.collect::<Vec<_>>()).buffered(CONCURRENT_TABLES);
-            Result::<_>::Ok((turn, preparations.try_collect::<Vec<_>>().await?))
-        };
-        let (turn, tables) = tokio::select! {
+        let is_sent = AtomicBool::new(false);
+        let mut commit = std::pin::pin!(self.prepare_and_send(changes, reads, &is_sent));
+        tokio::select! {
             biased;
-            reason = interruption => return Err(reason),
-            prepared = prepare => prepared?,
-        };
+            reason = interruption => if is_sent.load(Relaxed) { commit.await } else { Err(reason) },
+            outcome = &mut commit => outcome,
+        }
+    }
+
+    /// Until it has set `is_sent`, this can be dropped and nothing lands.
+    async fn prepare_and_send(
+        &self,
+        changes: &Changes,
+        reads: &BTreeMap<String, String>,
+        is_sent: &AtomicBool,
+    ) -> Result<()> {
+        let ledger = &self.shared.ledger;
+        let turn =
+            ledger.table_turn(changes.drafts.keys().chain(changes.watched.keys()).cloned().collect()).await?;
+        let root = ledger.root();
+        let preparations = changes.drafts.values().map(|draft| self.prepare(draft, changes, &root));
+        let preparations = stream::iter(preparations.collect::<Vec<_>>()).buffered(CONCURRENT_TABLES);
+        let tables: Vec<_> = preparations.try_collect().await?;
+        drop(root);
 
         // From here on only the root can say whether the files are wanted.
         tables.iter().flat_map(|table| &table.writers).for_each(|writer| writer.leave_to_root());
         let new_files: Vec<_> = tables.iter().flat_map(|table| table.new_files.iter().cloned()).collect();
         let commit = turn.commit(&new_files, |root| {
+            is_sent.store(true, Relaxed);
             // It is judged by the root as it was, but a conflict is the better explanation.
             let permission = self.check_requester(root);
             tables.iter().try_for_each(|table| table.settle_folders(root))?;
