@@ -7,7 +7,7 @@ Wrong answer. Fixed.
 **Cause.** The coordinator [knows sent rows by their hashes](partly-sent-task-gets-other-memory.md). It joined two hashes by `xor`, and a struct that repeats the
 columns before it has just their hash, so all rows had the same one. It also hashed values as keys, for which 0 is -0 and a day is 24 hours.
 
-**Fix.** Two hashes are joined by XXH3, and floats and intervals are hashed by their bits.
+**Fix.** The first of two hashes is multiplied before the second is added, and floats and intervals are hashed by their bits.
 
 **Cost.** If a group's key is 0 in one run and -0 in the next, and the client has it, the query fails with XX001.
 

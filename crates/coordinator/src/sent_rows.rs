@@ -8,18 +8,15 @@ use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, make_array};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Float32Type, Float64Type, IntervalMonthDayNanoType, IntervalUnit,
-};
+use arrow::datatypes::{DataType, IntervalUnit, ToByteSlice};
 use crossdock_keys::hash_columns;
 use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{Scratch, ScratchFile, blocking};
 use tokio::time::timeout;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Allowance, Charge};
 
@@ -67,7 +64,7 @@ impl SentRows {
         let new = hash_rows(batch.columns(), batch.num_rows())?;
         self.prefix.extend(&new);
         let Some(hashes) = &mut self.hashes else { return Ok(()) };
-        hashes.buffer.extend(new.into_iter().flat_map(u64::to_ne_bytes));
+        hashes.buffer.extend_from_slice(new.to_byte_slice());
         if hashes.buffer.len() >= BUFFER_BYTES {
             let (hashes, scratch) = (std::mem::take(hashes), scratch.clone());
             let flushed = timeout(DISK_PATIENCE, blocking(move || hashes.flush(&scratch))).await;
@@ -163,10 +160,10 @@ pub(crate) fn hash_rows(columns: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
 fn hash_values(column: &ArrayRef) -> Result<Vec<u64>> {
     let mut hashes = Vec::new();
     match column.data_type() {
-        DataType::Float32 => hashes = hash_bits::<Float32Type>(column),
-        DataType::Float64 => hashes = hash_bits::<Float64Type>(column),
+        DataType::Float32 => return hash_bits(column, DataType::UInt32),
+        DataType::Float64 => return hash_bits(column, DataType::UInt64),
         DataType::Interval(IntervalUnit::MonthDayNano) => {
-            hashes = hash_bits::<IntervalMonthDayNanoType>(column)
+            return hash_bits(column, DataType::Decimal128(38, 0));
         }
         DataType::Struct(_) => hashes = hash_rows(column.as_struct().columns(), column.len())?,
         DataType::List(_) => {
@@ -184,8 +181,9 @@ fn hash_values(column: &ArrayRef) -> Result<Vec<u64>> {
     Ok(hashes)
 }
 
-fn hash_bits<T: ArrowPrimitiveType>(column: &ArrayRef) -> Vec<u64> {
-    column.as_primitive::<T>().values().inner().chunks(size_of::<T::Native>()).map(xxh3_64).collect()
+/// `integer` is as wide as the column's values.
+fn hash_bits(column: &ArrayRef, integer: DataType) -> Result<Vec<u64>> {
+    hash_values(&make_array(column.to_data().into_builder().data_type(integer).align_buffers(true).build()?))
 }
 
 /// Elements may take less room than their hashes, so only a batch of them is hashed at a time.
@@ -205,7 +203,8 @@ fn hash_lists(offsets: &OffsetBuffer<i32>, elements: &[ArrayRef]) -> Result<Vec<
 
 /// The two must not cancel out when they are equal, as they are when a struct repeats the columns before it.
 fn chain(hash: u64, next: u64) -> u64 {
-    xxh3_64([hash, next].map(u64::to_ne_bytes).as_flattened())
+    const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+    hash.wrapping_mul(ODD).wrapping_add(next).wrapping_mul(ODD).rotate_left(29).wrapping_add(1)
 }
 
 #[cfg(test)]
