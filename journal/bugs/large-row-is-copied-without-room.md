@@ -10,6 +10,6 @@ Broken promise. Fixed.
 **Fix.** An operator that copies rows checks each of over 8 MiB against the task's share before it does (`operators/src/large_rows.rs`). If it refuses, the task runs
 again with more memory, as usual. Reserving the copies instead would fail just when an operator is full and has to spill.
 
-**Cost.** The limit goes by the worst case. On a worker of 256 MiB, rows of 13 to 28 MB are refused by some plans that used to get through.
+**Cost.** The limit goes by the worst case. On a worker of 256 MiB, rows of 13 to 33 MB are refused by some plans that used to get through.
 
 **Test.** `tests/test_wide_and_uneven.py::test_rows_of_many_megabytes_are_worked_on_or_refused_before_they_are_copied`

@@ -17,6 +17,11 @@ def test_a_query_ends_in_time_beside_endless_ones_and_a_worker_that_is_slow():
     assert "no progress" not in replay(60154411)
 
 
-@pytest.mark.xfail(strict=True, reason="a query's last attempt is stopped although no other query wants its slot")
-def test_a_querys_last_attempt_is_stopped_only_for_another_query():
-    assert "was stopped while wanted" not in replay(80845435)
+@pytest.mark.xfail(strict=True, reason="an endless task is safe for twice as long as it last ran, and the finite one waits out every turn")
+def test_a_query_ends_in_time_though_endless_ones_have_had_long_turns():
+    assert "no progress" not in replay(80170682)
+
+
+@pytest.mark.xfail(strict=True, reason="each task tries the broken worker first, and then waits for a claim on the well one")
+def test_a_query_ends_in_time_beside_endless_ones_and_a_worker_that_fails_every_task():
+    assert "no progress" not in replay(80147428)

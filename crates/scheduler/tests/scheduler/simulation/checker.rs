@@ -62,6 +62,8 @@ pub struct Checker {
     last_winners: BTreeMap<TaskId, AttemptId>,
     /// The winners that only workers hold: who produced each, and when.
     unstored: BTreeMap<TaskId, (WorkerId, Duration)>,
+    /// The tasks that have run out of memory.
+    outgrown: BTreeSet<TaskId>,
     /// The stage of which a task has got a second winner in this step.
     recomputed: Option<StageId>,
     last_tick: Duration,
@@ -81,7 +83,6 @@ struct Running {
     memory_bytes: u64,
     started: Duration,
     stopped: bool,
-    stalled: bool,
 }
 
 struct Stage {
@@ -215,6 +216,11 @@ impl Checker {
             Event::Finished { attempt, outcome: Ok(_), .. } if self.winners.contains_key(&attempt.task) => {
                 self.count("success after the winner");
             }
+            Event::Finished { attempt, outcome: Err(failure), .. }
+                if failure.error.kind == ErrorKind::OutOfMemory =>
+            {
+                self.outgrown.insert(attempt.task);
+            }
             Event::QueryStarted { query, .. } => _ = self.queries.insert(*query, false),
             Event::StageAdded(spec) => {
                 let stage = Stage {
@@ -236,10 +242,7 @@ impl Checker {
                 self.unstored.remove(&attempt.task);
             }
             Event::RowsSent(query) => _ = self.sending.insert(*query),
-            Event::Stalled { attempt, .. } => {
-                self.running.entry(*attempt).and_modify(|running| running.stalled = true);
-                self.count("stall");
-            }
+            Event::Stalled { .. } => self.count("stall"),
             Event::ResultUnreadable { .. } => self.count("result lost"),
             Event::Tick
             | Event::FloorSet { .. }
@@ -261,17 +264,19 @@ impl Checker {
             }
             Command::Stop { worker, attempt } => {
                 // Wanted work may be stopped only to make room, and the last of a query's only if it is a long one
-                // and another query has a task to use the room for. Its own query may have the room of one that hangs.
+                // and another query has a task to use the room for, or its own has one that needs a large worker.
                 let goes_on =
                     |(&other, running): (&AttemptId, &Running)| other != attempt && !running.stopped;
                 let is_long =
                     self.running.get(&attempt).is_some_and(|running| now - running.started > MIN_LONE_RUN);
                 let has_rival =
                     || self.queries.keys().any(|&id| id != attempt.query() && self.wants_a_slot(id));
-                let hangs = self.running.get(&attempt).is_some_and(|running| running.stalled);
+                let needs_room = |&task: &TaskId| {
+                    task.stage.query == attempt.query() && task != attempt.task && self.is_wanted(task)
+                };
                 let makes_room = matches!(event, Event::Tick)
                     && (self.attempts_of(attempt.query()).any(goes_on)
-                        || (is_long && (hangs || has_rival())));
+                        || (is_long && (has_rival() || self.outgrown.iter().any(needs_room))));
                 let is_discarded = self.stages[&attempt.task.stage].deleted;
                 assert!(
                     makes_room || is_discarded || !self.is_wanted(attempt.task),
@@ -338,10 +343,7 @@ impl Checker {
         let worker = worker.unwrap_or_else(|| panic!("{id} cannot take {attempt}"));
         assert!(memory_bytes <= worker.free_bytes, "{id} has no memory for {attempt}");
         worker.free_bytes -= memory_bytes;
-        self.running.insert(
-            attempt,
-            Running { worker: id, memory_bytes, started: now, stopped: false, stalled: false },
-        );
+        self.running.insert(attempt, Running { worker: id, memory_bytes, started: now, stopped: false });
     }
 
     fn wants_a_slot(&self, query: QueryId) -> bool {

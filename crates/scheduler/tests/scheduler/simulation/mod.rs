@@ -155,10 +155,18 @@ fn a_claim_reaches_its_deadline_on_a_worker_that_goes_in_and_out_of_doubt() {
     World::new(Scenario::sparing_nobody(60_161_038), false).run();
 }
 
-/// In this run a query's attempts hang on the only large worker, which it needs to compute their input again.
+/// In these runs a query's attempts hang, or are slow, on the only large worker, which it needs to compute their input again.
 #[test]
-fn a_query_takes_the_room_of_its_own_attempts_that_hang() {
-    World::new(Scenario::sparing_nobody(60_033_955), false).run();
+fn a_task_that_needs_a_large_worker_takes_the_room_of_its_own_querys_attempts() {
+    for seed in [60_033_955, 80_845_435] {
+        World::new(Scenario::sparing_nobody(seed), false).run();
+    }
+}
+
+/// In this run the only large worker is killed within two seconds of every start.
+#[test]
+fn a_query_ends_if_the_only_worker_that_is_large_enough_keeps_dying() {
+    World::new(Scenario::sparing_nobody(80_871_506), false).run();
 }
 
 /// In this run a task hangs on one worker, and is preempted there each time just before it would count as late.

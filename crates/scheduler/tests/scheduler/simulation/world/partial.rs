@@ -171,6 +171,7 @@ impl World {
                 (ErrorKind::OutOfMemory, _)
                     | (ErrorKind::DiskFull, Some(Harm::Broken))
                     | (ErrorKind::Configuration, Some(Harm::WrongKey))
+                    | (ErrorKind::NotEnoughWorkers, Some(Harm::Flapping))
             )
         {
             return true;
