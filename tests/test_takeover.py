@@ -63,6 +63,17 @@ def test_a_standby_takes_over_though_every_tenth_request_fails(start_cluster, se
     wait_until_it_coordinates(cluster, standby)
 
 
+def test_a_standby_takes_over_though_each_write_takes_over_a_second(start_cluster, seaweedfs):
+    cluster, first_tap = cluster_behind_a_tap(start_cluster, seaweedfs, workers=0, coordinator_options=["--standby"])
+    tap, slowed = Tap(seaweedfs, first_tap.bucket), []
+    tap.rule = lambda request: slowed.append(time.sleep(1.3)) if request.method == "PUT" and "/lease" in request.path else None
+    standby = start_successor(cluster, tap)
+    wait_until(lambda: "standing by" in standby.log(), "a standby")
+    cluster.coordinator.kill()
+    wait_until_it_coordinates(cluster, standby)
+    assert slowed
+
+
 @pytest.mark.parametrize("header", ["If-Match", "If-None-Match"])
 def test_a_service_that_ignores_a_condition_is_refused(start_cluster, seaweedfs, header):
     tap = Tap(seaweedfs)

@@ -9,6 +9,8 @@ Broken promise. Fixed.
 **Fix.** Once the holder has missed two renewals, the standby writes an empty object of its own after each look, and counts only the time in which
 that works. Starting the count again after a refused takeover would not do: the next try could still come just as the outage ends.
 
+At first that write's own time counted as a gap between two looks. A store whose writes took over a second then always seemed to be away, and no standby ever took over. Now up to 0.4 s of it counts, and none as a gap.
+
 **Cost.** About ten small writes in each failover, and one more object in the store.
 
-**Test.** `tests/test_takeover.py::test_a_store_that_serves_reads_and_refuses_writes_causes_no_failover`
+**Test.** `tests/test_takeover.py::test_a_store_that_serves_reads_and_refuses_writes_causes_no_failover` and `test_a_standby_takes_over_though_each_write_takes_over_a_second`

@@ -118,8 +118,11 @@ impl Lease {
                 let is_taken = lease.may_take(found, gap, &mut sighting).await?;
                 if is_taken {
                     lease.write().await?;
-                } else if sighting.as_ref().is_some_and(Sighting::is_overdue) {
+                } else if let Some(sighting) = sighting.as_mut().filter(|sighting| sighting.is_overdue()) {
                     within_time(lease.store.put(PROBE_PATH, "".into())).await?;
+                    // A slow write is no outage. But the holder's may be as slow, so only a part of its time counts.
+                    let taken = std::mem::replace(&mut last_answer, Instant::now()).elapsed();
+                    sighting.count(taken.min(RENEWAL_INTERVAL), had_failures);
                 }
                 Result::<bool>::Ok(is_taken)
             };
