@@ -134,20 +134,40 @@ def test_a_client_that_was_passed_on_can_cancel_at_the_old_address(handover):
     assert cluster.coordinator.wait() == 0
 
 
-def test_a_login_after_a_handover_is_sent_on_in_the_way_that_its_client_understands(start_cluster):
+def test_a_query_that_was_passed_on_can_be_cancelled_by_a_statement_at_the_old_address(handover):
+    cluster = handover.cluster
+    latecomer = cluster.connect()
+    handover.job.cancel()
+    wait_until_it_lingers(handover)
+    with ThreadPoolExecutor() as threads, latecomer:
+        running = threads.submit(latecomer.execute, silent_query())
+        [query] = wait_until(lambda: handover.http("/api/queries")[1]["in_flight"], "the query")
+        try:
+            with cluster.connect(channel_binding="require" if handover.tls else "disable") as other:
+                other.execute(f"CANCEL QUERY '{query['id']}'")
+        except psycopg.Error:
+            latecomer.cancel_safe()
+            raise
+        assert isinstance(running.exception(), psycopg.errors.QueryCanceled)
+    assert cluster.coordinator.wait() == 0
+
+
+def test_a_login_after_a_handover_is_passed_on_unless_its_client_tries_another_host(start_cluster):
     handover = Handover(start_cluster)
     cluster = handover.cluster
     latecomer = cluster.connect()
     handover.job.cancel()
     wait_until_it_lingers(handover)
-    # Left to itself, libpq tries the next host after no other error.
-    link = psycopg.pq.PGconn.connect(cluster.url().replace(cluster.host, f"{cluster.host}:{cluster.postgres_port},{handover.standby.host}").encode())
-    assert link.status == psycopg.pq.ConnStatus.OK and link.host.decode() == handover.standby.host
-    with cluster.connect(sslmode="disable", gssencmode="disable") as bare:
-        latecomer.close()
-        assert bare.execute("SELECT n FROM sales.total").fetchall() == [(7,)]
-        bare.cancel_safe()
-    assert cluster.coordinator.wait() == 0
+    both = cluster.url().replace(cluster.host, f"{cluster.host}:{cluster.postgres_port},{handover.standby.host}")
+    with psycopg.connect(both, connect_timeout=3) as direct:
+        assert direct.info.host == handover.standby.host
+        with pytest.raises(psycopg.OperationalError, match="password"):
+            cluster.connect("ana", "a-guess")
+        with cluster.connect(sslmode="disable", gssencmode="disable") as patient:
+            latecomer.close()
+            assert patient.execute("SELECT n FROM sales.total").fetchall() == [(7,)]
+            patient.cancel_safe()
+        assert cluster.coordinator.wait() == 0
 
 
 def test_a_load_that_was_passed_on_can_go_on(start_cluster, tmp_path):

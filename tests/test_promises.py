@@ -130,6 +130,13 @@ def a_query_that_a_handover_gave_no_time(history):
     history.faults.append(Event(kind="handover", nodes=["coordinator0"], at=(read.sent + read.at) / 2, until=read.at))
 
 
+@caught_by("handovers_interrupt_nothing")
+def a_load_that_began_during_a_handover_and_was_refused(history):
+    load = next(write for write in history.completed("append") if write.protocol == "load")
+    vars(load).update(complete=False, error="Connection refused", at=load.sent + 1)
+    history.faults.append(Event(kind="handover", nodes=["coordinator0"], at=load.sent - 1, until=load.at))
+
+
 @caught_by("cancel_means_stop")
 def a_thread_that_runs_on(history):
     later(history, "worker", 6, queries=["q1_1"])

@@ -9,15 +9,14 @@ Cancelling at the successor's address works, as does closing the connection.
 
 **Fix.** The ports stay open while a client that was passed on is left. Cancel requests go on to the successor, as do HTTP requests other than health checks.
 
-A login cannot be told from a cancel before its connection has been accepted, so it must be answered somehow. Passing it on would let new sessions keep the old process alive
-until it is killed, and then be cut. A first fix answered 57P03 at once, as PostgreSQL does while it shuts down, and was undone: a client that tries its next host only when it
-gets no answer failed 273 logins in five minutes. Giving 57P03 after 5 s of silence still failed those that waited longer. libpq and JDBC understand that error, and by default begin by asking for TLS,
-so now only such logins get it. Any other gets no answer for 5 s, in which most move on, and is then passed on.
+`CANCEL QUERY` and `pg_cancel_backend` need a new login there, and a login does not say what it is for. Passing each on at once would bring every client with a list of hosts to the old process, which could
+then never exit. Answering 57P03 was tried twice and undone: only some clients then try their next host, and one that knows no other cannot cancel by statement. So every login gets no answer for 5 s,
+as from a paused coordinator, which a client with a list of hosts must be set to pass by anyway. One that stays is passed on, with the certificate that it was shown, and the successor checks its password.
 
-**Still open.** A client that is refused and knows no other host cannot open a session for `CANCEL QUERY` or `pg_cancel_backend`. `promises handover` can hang on that.
+**Still open.** The port closes when the last session that was passed on ends. A login that is waiting just then is still passed on, and its session cannot be cancelled at the old address.
+Something has to give there: refusing it fails a client that did nothing wrong, and keeping the port open for it lets the next login in, without end.
 
-**Cost.** While a passed-on session lasts, a login of the second kind at the old address takes up to 5 s longer, or is closed if the port closes first,
-and no new process can have those ports.
-A predecessor has a new message for its successor.
+**Cost.** While a passed-on session lasts, a login at the old address takes up to 5 s longer, and no new process can have those ports. Clients that wait so long, as JDBC's do, keep the old process
+running for as long as their sessions overlap. A predecessor has two new messages for its successor.
 
-**Test.** `tests/test_handover.py::test_a_client_that_was_passed_on_can_cancel_at_the_old_address`, and the test after it. For what is open, `tests/known_issues/test_outages.py::test_a_query_that_was_passed_on_can_be_cancelled_by_a_statement_at_the_old_address`
+**Test.** `tests/test_handover.py::test_a_client_that_was_passed_on_can_cancel_at_the_old_address`, and the two after it. For what is open, `tests/known_issues/test_outages.py::test_a_session_whose_login_waited_while_the_old_port_closed_can_cancel`

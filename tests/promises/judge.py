@@ -135,8 +135,15 @@ def running_at_a_handover(history):
         yield from ((statement, handover) for statement in history.statements if statement.number in listed and handover.at < statement.at)
 
 
+def loads_in_a_handover(history):
+    """Each load that was under way at SIGTERM, or began before the successor served. A later one may find the port closed."""
+    for handover in history.faults_on("coordinator", {"handover"}):
+        served = min((event.at for event in history.events["succeeded"] if event.at > handover.at), default=handover.until)
+        yield from ((load, handover) for load in history.statements if load.protocol == "load" and handover.at < load.at and load.sent < served)
+
+
 def handovers_interrupt_nothing(history):
-    for statement, handover in running_at_a_handover(history):
+    for statement, handover in [*running_at_a_handover(history), *loads_in_a_handover(history)]:
         if not statement.complete and statement.sqlstate in (None, "57P01") and not statement.gave_up:
             if statement.at < handover.at + DRAIN_S - SKEW_S:
                 yield f"{statement} had {statement.at - handover.at:.1f} s to finish"
@@ -337,6 +344,7 @@ def tally(history):
         counts[f"damaged {damage.what}"] += damage.files
     counts.update(survivals(history))
     counts.update("complete after a handover began" for statement, _ in running_at_a_handover(history) if statement.complete)
+    counts.update("loaded in a handover" for load, _ in loads_in_a_handover(history) if load.complete)
     counts["audits"] = sum(bool(read.is_audit) for read in history.completed("ledger"))
     return counts
 

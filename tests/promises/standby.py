@@ -29,8 +29,9 @@ class Successions(CoreFaults):
         serving, standby = self.serving_and_standby()
         with self.noted("handover", [serving]):
             serving.terminate()
-            assert serving.wait(PATIENCE_S) == 0
             self.wait_for(standby)
+            self.client.recorder.note("succeeded")
+            assert serving.wait(PATIENCE_S) == 0
             serving.start()
 
     def kill_coordinator(self):

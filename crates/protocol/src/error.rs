@@ -87,8 +87,6 @@ pub enum ErrorKind {
     Internal,
     /// The statement comes too late in its transaction.
     ActiveTransaction,
-    /// This coordinator takes no more logins, and another does.
-    CannotConnectNow,
 }
 
 impl ErrorKind {
@@ -144,7 +142,6 @@ impl ErrorKind {
             Self::Corrupt => "XX001",
             Self::Conflict => "40001",
             Self::Superseded => "57P01",
-            Self::CannotConnectNow => "57P03",
             Self::Configuration | Self::StoreLostData => "F0000",
             Self::Internal => "XX000",
         }
@@ -186,7 +183,7 @@ impl ErrorKind {
             | NotEnoughWorkers | CrashesWorkers | UndefinedDatabase | UndefinedStatement
             | UndefinedCursor | ActiveTransaction | FailedTransaction | ReadOnlyTransaction
             | DuplicateColumn | WrongObjectType | HasDependents | NotNull | Superseded | StoreLostData
-            | CannotConnectNow | Configuration | Internal => false,
+            | Configuration | Internal => false,
         }
     }
 }

@@ -4,9 +4,9 @@
 //! the successor. That is then told who has logged in, is sent the setting up again, and takes over the connection.
 //! A session that has watched or cancelled cannot be repeated like that, so it is closed like those that came earlier.
 //!
-//! While a session that was passed on lasts, the port stays open for its cancel requests. New sessions should go elsewhere,
-//! or they would keep this process alive. libpq and JDBC, which begin by asking for encryption, get 57P03 and try their next
-//! host. Simpler clients take any error for final. They are left unanswered for a while, and are passed on if they stay.
+//! While a session that was passed on lasts, the port stays open, so that its queries can be cancelled. New sessions had
+//! better go elsewhere, or they keep this process alive. So a login is left unanswered for a while, as by a paused
+//! coordinator, which a client with a list of hosts must be able to pass by anyway. One that stays is passed on too.
 
 use std::collections::BTreeMap;
 use std::ffi::CStr;
@@ -18,19 +18,19 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_session::{Purpose, Session, TransactionState};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
-use tokio::net::TcpStream;
 
 use super::cancel::{CancelKey, Cancels};
 use super::connection::{cancelled_by_user, handed_over};
+use super::login::Login;
 use super::wire::{Input, Wire, split_message};
 use crate::handover::{Admission, Gate};
-use crate::sockets::{Socket, too_late_to_log_in};
+use crate::sockets::Socket;
 
 /// For the requests that are looked at together, and for all that are to be repeated.
 const MAX_BYTES: usize = 32 << 10;
 
 /// Long enough for a client with a list of hosts to give up on this one.
-const BARE_LOGIN_DELAY: Duration = Duration::from_secs(5);
+const LOGIN_DELAY: Duration = Duration::from_secs(5);
 
 /// What a predecessor says first.
 #[derive(Serialize, Deserialize)]
@@ -38,6 +38,7 @@ const BARE_LOGIN_DELAY: Duration = Duration::from_secs(5);
 pub enum PassedOn {
     Session(Introduction),
     Cancel(CancelKey),
+    Login(Login),
 }
 
 /// What a successor needs to go on with a session that has logged in to its predecessor.
@@ -73,23 +74,16 @@ pub async fn pass_on_cancel(gate: &Gate, key: CancelKey) -> Result<()> {
     Ok(successor.read(&mut [0]).await.map(drop)?)
 }
 
-/// Whether the connection begins with a startup message, and not by asking for encryption or a cancel.
-pub async fn is_bare_login(socket: &TcpStream) -> Result<bool> {
-    let mut start = [0; 6];
-    tokio::select! {
-        peeked = socket.peek(&mut start) => peeked?,
-        error = too_late_to_log_in() => return Err(error),
-    };
-    // After its length comes the protocol's major version.
-    Ok(start[4..] == [0, 3])
-}
-
-pub async fn pass_on_if_it_waits(gate: &Gate, socket: TcpStream) {
-    tokio::time::sleep(BARE_LOGIN_DELAY).await;
-    let lingering = gate.linger();
+pub fn pass_on_if_it_waits(gate: &Gate, login: Login, mut wire: Wire) {
     gate.forward(|gate| async move {
-        let _until_the_end = lingering;
-        gate.join(Box::new(socket), false).await
+        if let Ok(error) = tokio::time::timeout(LOGIN_DELAY, wire.input.hung_up()).await {
+            return Err(error);
+        }
+        let _until_the_end = gate.linger();
+        let mut successor = gate.connect_as_predecessor().await?;
+        successor.write_all(&PassedOn::Login(login).encode()).await?;
+        successor.flush().await?;
+        Ok(copy_bidirectional(&mut wire.into_socket_with_unread(), &mut successor).await.map(drop)?)
     });
 }
 

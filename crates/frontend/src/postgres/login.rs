@@ -1,15 +1,16 @@
 //! The start of a connection: encryption, then either a cancel request or a SCRAM login. A predecessor that passes a
-//! session on says instead who has logged in to it.
+//! client on says instead how far that has got.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::{DATABASE_NAME, Session, User};
 use pgwire::api::auth::sasl::scram::{ScramSecret, ScramServerAuth};
-use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion, PasswordMessageFamily, Startup};
+use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion, PasswordMessageFamily};
 use pgwire::messages::{PgWireFrontendMessage as Request, SslNegotiationMetaMessage as Encryption};
+use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 
 use super::Server;
@@ -24,44 +25,71 @@ const EXTENSION_PREFIX: &str = "_pq_.";
 pub enum Greeting {
     Session(Wire, Box<Session>, Box<Introduction>),
     Cancel(CancelKey, Wire),
+    ForTheSuccessor(Login, Wire),
+}
+
+/// A client's startup message, and how it came.
+#[derive(Serialize, Deserialize)]
+pub struct Login {
+    client: SocketAddr,
+    minor_version: u16,
+    parameters: BTreeMap<String, String>,
+    /// The one that the client was shown, as PEM, if it asked for TLS. SCRAM binds the login to it.
+    certificate: Option<Vec<u8>>,
 }
 
 pub async fn greet(server: &Server, socket: TcpStream) -> Result<Greeting> {
-    let peer = socket.peer_addr()?;
+    let client = socket.peer_addr()?;
     let (mut socket, is_passed_on) = server.gate.recognize(socket).await?;
     if is_passed_on {
-        return match PassedOn::read(&mut socket).await? {
-            PassedOn::Cancel(key) => Ok(Greeting::Cancel(key, Wire::new(socket))),
-            PassedOn::Session(introduction) => resume_session(server, socket, introduction).await,
+        let passed_on = PassedOn::read(&mut socket).await?;
+        let mut wire = Wire::new(socket);
+        wire.input.context.awaiting_frontend_ssl = false;
+        return match passed_on {
+            PassedOn::Cancel(key) => Ok(Greeting::Cancel(key, wire)),
+            PassedOn::Session(introduction) => resume_session(server, wire, introduction).await,
+            PassedOn::Login(login) => log_in(server, wire, login).await,
         };
     }
     let (mut wire, encrypted) = negotiate_encryption(server, socket).await?;
-    let session = match wire.input.next().await {
+    match wire.input.next().await {
         Ok(Request::CancelRequest(request)) => {
             let key = CancelKey { process: request.pid, secret: request.secret_key.as_i32().unwrap_or(0) };
-            return Ok(Greeting::Cancel(key, wire));
+            Ok(Greeting::Cancel(key, wire))
         }
-        Ok(Request::Startup(_)) if server.gate.is_lingering() => {
-            Err(ErrorKind::CannotConnectNow.with("this coordinator has handed over to another"))
+        Ok(Request::Startup(startup)) => {
+            let login = Login {
+                client,
+                minor_version: startup.protocol_number_minor,
+                parameters: startup.parameters,
+                certificate: server
+                    .tls
+                    .as_ref()
+                    .filter(|_| encrypted)
+                    .map(|tls| tls.certificate_pem().into()),
+            };
+            log_in(server, wire, login).await
         }
-        Ok(Request::Startup(_)) if server.tls.is_some() && !encrypted => Err(ErrorKind::Authentication
-            .with("this server requires TLS")
-            .with_hint("Set sslmode=verify-full.")),
-        Ok(Request::Startup(startup)) => start_session(server, &mut wire, peer, startup).await,
-        Ok(_) => Err(ErrorKind::Protocol.with("expected a startup message")),
-        Err(error) => Err(error),
-    };
-    match session {
+        Ok(_) => wire.output.refuse(ErrorKind::Protocol.with("expected a startup message")).await,
+        Err(error) => wire.output.refuse(error).await,
+    }
+}
+
+async fn log_in(server: &Server, mut wire: Wire, login: Login) -> Result<Greeting> {
+    if server.tls.is_some() && login.certificate.is_none() {
+        let error = ErrorKind::Authentication.with("this server requires TLS");
+        return wire.output.refuse(error.with_hint("Set sslmode=verify-full.")).await;
+    }
+    if server.gate.is_lingering() {
+        return Ok(Greeting::ForTheSuccessor(login, wire));
+    }
+    match start_session(server, &mut wire, login).await {
         Ok((session, introduction)) => Ok(Greeting::Session(wire, Box::new(session), Box::new(introduction))),
         Err(error) => wire.output.refuse(error).await,
     }
 }
 
-async fn resume_session(
-    server: &Server,
-    predecessor: Socket,
-    mut introduction: Introduction,
-) -> Result<Greeting> {
+async fn resume_session(server: &Server, mut wire: Wire, mut introduction: Introduction) -> Result<Greeting> {
     server.database.confirm_token(None).await?;
     let user = server.database.users().accept_voucher(&introduction.user, &introduction.voucher)?;
     let user = user.at(Some(introduction.client.ip()));
@@ -69,8 +97,6 @@ async fn resume_session(
     // It is another only if that one was taken.
     introduction.key.process = session.backend().pid();
     apply_settings(&mut session, &introduction.parameters)?;
-    let mut wire = Wire::new(predecessor);
-    wire.input.context.awaiting_frontend_ssl = false;
     wire.input.context.awaiting_frontend_startup = false;
     wire.input.context.authentication_in_progress = false;
     Ok(Greeting::Session(wire, Box::new(session), Box::new(introduction)))
@@ -99,23 +125,18 @@ async fn negotiate_encryption(server: &Server, socket: Socket) -> Result<(Wire, 
     Ok((wire, encrypted))
 }
 
-async fn start_session(
-    server: &Server,
-    wire: &mut Wire,
-    client: SocketAddr,
-    startup: Startup,
-) -> Result<(Session, Introduction)> {
+async fn start_session(server: &Server, wire: &mut Wire, login: Login) -> Result<(Session, Introduction)> {
     const VERSION_3_0: i32 = 3 << 16;
     wire.input.context.awaiting_frontend_startup = false;
-    let parameters = startup.parameters;
+    let parameters = &login.parameters;
     let extensions: Vec<String> =
         parameters.keys().filter(|name| name.starts_with(EXTENSION_PREFIX)).cloned().collect();
-    if startup.protocol_number_minor > 0 || !extensions.is_empty() {
+    if login.minor_version > 0 || !extensions.is_empty() {
         wire.output.send(NegotiateProtocolVersion::new(VERSION_3_0, extensions))?;
     }
 
     let name = parameters.get("user").ok_or_else(|| ErrorKind::Protocol.with("no user name was given"))?;
-    let user = authenticate(server, wire, name, client.ip()).await?;
+    let user = authenticate(server, wire, name, &login).await?;
     if let Some(database) = parameters.get("database").filter(|database| *database != DATABASE_NAME) {
         let error = ErrorKind::UndefinedDatabase.with(format!("database \"{database}\" does not exist"));
         return Err(error.with_hint(format!("The database is called {DATABASE_NAME}.")));
@@ -124,8 +145,9 @@ async fn start_session(
 
     let (name, voucher) = (user.name.to_string(), server.database.users().vouch_for(&user));
     let mut session = server.database.session(user);
-    apply_settings(&mut session, &parameters)?;
+    apply_settings(&mut session, parameters)?;
     let key = CancelKey { process: session.backend().pid(), secret: rand::random() };
+    let Login { client, parameters, .. } = login;
     Ok((session, Introduction { user: name, voucher, client, parameters, key }))
 }
 
@@ -145,10 +167,11 @@ fn options(text: &str) -> impl Iterator<Item = (&str, &str)> {
     words.filter_map(|word| word.trim_start_matches("-c").trim_start_matches("--").split_once('='))
 }
 
-async fn authenticate(server: &Server, wire: &mut Wire, name: &str, peer: IpAddr) -> Result<User> {
+async fn authenticate(server: &Server, wire: &mut Wire, name: &str, login: &Login) -> Result<User> {
     let mut scram = ScramServerAuth::new();
     let mut mechanisms = vec!["SCRAM-SHA-256".to_owned()];
-    if server.tls.as_ref().is_some_and(|tls| scram.configure_certificate(tls.certificate_pem()).is_ok()) {
+    if login.certificate.as_ref().is_some_and(|certificate| scram.configure_certificate(certificate).is_ok())
+    {
         mechanisms.insert(0, "SCRAM-SHA-256-PLUS".to_owned());
     }
     let (user, verifier) = server.database.users().challenge(name);
@@ -167,7 +190,7 @@ async fn authenticate(server: &Server, wire: &mut Wire, name: &str, peer: IpAddr
     let signature = scram.on_client_final_message(&proof).ok();
     let proved = user.filter(|_| signature.is_some());
     server.database.confirm_login(proved.as_ref()).await?;
-    let user = server.database.users().conclude_login(name, proved, peer).await?;
+    let user = server.database.users().conclude_login(name, proved, login.client.ip()).await?;
     wire.output.send(Authentication::SASLFinal(signature.unwrap_or_default().into()))?;
     wire.output.send(Authentication::Ok)?;
     Ok(user)

@@ -80,16 +80,16 @@ impl Server {
         login: OwnedSemaphorePermit,
         admission: Admission,
     ) -> Result<()> {
-        if self.gate.is_lingering() && latecomer::is_bare_login(&socket).await? {
-            latecomer::pass_on_if_it_waits(&self.gate, socket).await;
-            return Ok(());
-        }
         let greeting = tokio::select! {
             greeting = login::greet(self, socket) => greeting?,
             error = too_late_to_log_in() => return Err(error),
         };
         let (mut wire, session, introduction) = match greeting {
             Greeting::Session(wire, session, introduction) => (wire, session, introduction),
+            Greeting::ForTheSuccessor(login, wire) => {
+                latecomer::pass_on_if_it_waits(&self.gate, login, wire);
+                return Ok(());
+            }
             Greeting::Cancel(key, mut wire) => {
                 match self.gate.is_lingering() {
                     true => latecomer::pass_on_cancel(&self.gate, key).await?,
