@@ -1,8 +1,14 @@
 """Known issues of old and empty disks, and of coordinators that have been replaced."""
+import uuid
+from contextlib import suppress
+
 import psycopg
 import pytest
+from pyiceberg.exceptions import BadRequestError
 
 from harness import Relay, wait_until
+from harness.tap import Tap, cluster_behind_a_tap
+from lake.daily_file import DailyFile
 
 
 @pytest.mark.xfail(strict=True, reason="unless founding is ruled out, emptied stores are taken for new once the time for witnesses is up")
@@ -106,3 +112,14 @@ def test_a_late_file_of_a_committed_write_is_deleted_after_many_other_commits(st
     late = first.with_name("late.parquet")
     late.write_bytes(first.read_bytes())
     wait_until(lambda: not late.exists(), "the late file to go", timeout_s=10)
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="a name with a UUID is taken never to come back, so a late delete takes a file that was restored under it")
+def test_a_late_delete_on_s3_spares_an_expired_file_that_was_restored(start_cluster, seaweedfs):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
+    file, held = DailyFile(cluster, tap, seaweedfs, f"{uuid.uuid4()}.parquet"), []
+    file.add(1).expire(lambda request: None if held else held.append(request) or Tap.CUT)
+    with suppress(BadRequestError):
+        file.add(1)
+    held[0].forward()
+    cluster.query("SELECT n FROM t")

@@ -7,7 +7,8 @@ from .files import catalog_of
 
 
 class DailyFile:
-    def __init__(self, cluster, tap, server):
+    def __init__(self, cluster, tap, server, name="today.parquet"):
+        self.name = name
         self.cluster, self.tap, self.server, self.catalog = cluster, tap, server, catalog_of(cluster)
         self.catalog.properties |= {
             "s3.endpoint": server.url, "s3.region": "us-east-1",
@@ -16,7 +17,7 @@ class DailyFile:
 
     def add(self, number):
         table = self.catalog.load_table("public.t")
-        with table.io.new_output(url := f"{table.location()}/data/today.parquet").create() as output:
+        with table.io.new_output(url := f"{table.location()}/data/{self.name}").create() as output:
             pyarrow.parquet.write_table(pyarrow.table({"n": [number]}), output)
         table.add_files([url])
         self.file = table.io.new_input(url)
@@ -27,7 +28,7 @@ class DailyFile:
         deletes = []
 
         def rule(request):
-            if request.method in ("DELETE", "POST") and b"today.parquet" in request.path.encode() + request.body:
+            if request.method in ("DELETE", "POST") and self.name.encode() in request.path.encode() + request.body:
                 deletes.append(request)
                 return answer(request)
 
