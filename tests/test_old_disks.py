@@ -168,6 +168,41 @@ def test_a_worker_that_is_gone_for_good_is_given_up(start_cluster, tmp_path, eve
     wait_until(lambda: "without hearing from these workers" in this_life_of(successor.coordinator), "the wait to end")
 
 
+def moved_with_a_worker_gone(start_cluster, tmp_path, has_copy):
+    """The folders of the store and the coordinator are copies at the same paths, as after a move to another disk."""
+    cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 1])
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    for node in cluster.nodes:
+        node.kill()
+    cluster.workers.pop()
+    for node in cluster.stores[0], cluster.coordinator, *cluster.workers * has_copy:
+        node.swap_disk(shutil.copytree(node.dir, tmp_path / node.name))
+    cluster.stores[0].start(), cluster.coordinator.start()
+    wait_until(lambda: "without a limit" in this_life_of(cluster.coordinator), "the copy to be noticed")
+    return cluster
+
+
+@pytest.mark.parametrize("worker", ["as it was", "with an empty disk", "of another name"])
+def test_stores_that_were_moved_to_another_disk_are_served_though_a_worker_is_gone(start_cluster, tmp_path, worker):
+    cluster = moved_with_a_worker_gone(start_cluster, tmp_path, has_copy=False)
+    if worker == "with an empty disk":
+        shutil.rmtree(cluster.workers[0].dir)
+    elif worker == "of another name":
+        cluster.workers[0].dir = tmp_path / "elsewhere"
+    cluster.workers[0].start()
+    cluster.wait_for_workers(1)
+    assert cluster.query("SELECT n FROM t") == [(1,)]
+
+
+def test_a_worker_whose_folder_is_a_copy_too_does_not_end_the_wait_for_the_others(start_cluster, tmp_path):
+    cluster = moved_with_a_worker_gone(start_cluster, tmp_path, has_copy=True)
+    cluster.workers[0].start()
+    with pytest.raises(AssertionError):
+        wait_until(lambda: "coordinating" in this_life_of(cluster.coordinator), "the copies to be served", timeout_s=4)
+    cluster.add_worker().start()
+    cluster.wait_for_workers(2)
+
+
 @pytest.mark.parametrize("host", ["the same", "0.0.0.0"])
 def test_one_worker_does_not_stand_in_for_another_that_was_given_its_host(start_cluster, tmp_path, host):
     cluster = start_cluster(start=False, workers=2, coordinator_options=["--witness-seconds", 600])

@@ -65,6 +65,13 @@ impl Awaited {
                 .take_if(|held| held.cluster == remembered.cluster && held.revision < remembered.revision);
         }
     }
+
+    /// A worker whose own folder is no copy shows that not all disks have gone back together. The stores may well have
+    /// been moved or restored on purpose, and other workers be gone for good. Returns whether that is news.
+    pub fn note_worker_with_own_folder(&mut self) -> bool {
+        let Self::Workers { copied_at, .. } = self else { return false };
+        copied_at.take().is_some()
+    }
 }
 
 impl Witnesses {

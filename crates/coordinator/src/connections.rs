@@ -37,7 +37,7 @@ const FIRST_WORKER_WAIT: Duration = Duration::from_millis(500);
 /// There may be no such worker, so this wait must end even if the operator would wait for ever for a listed one.
 const UNLISTED_WORKER_WAIT: Duration = Duration::from_secs(12);
 
-/// For listed workers, if the stores are known to have been given copies of their disks. No crash does that.
+/// For listed workers, while the stores and all the workers that have come are known to have copies of their folders.
 const WITHOUT_END: Duration = Duration::from_hours(24 * 365 * 10);
 
 /// Encoding a task recurses through its plan. Only the pages that are used cost memory.
@@ -154,7 +154,7 @@ impl Reception {
     /// A coordinator whose own disk is empty or old cannot tell that the stores' are too, but a worker can.
     /// Waits for the `awaited` workers for up to `patience`. It gives any other that remembers something a moment.
     pub(crate) async fn hear_witnesses(mut self, mut awaited: Awaited, patience: Duration) -> Self {
-        let began = Instant::now();
+        let mut began = Instant::now();
         let mut last_arrival = began;
         let mut has_said_why = false;
         let mut arriving = FuturesUnordered::new();
@@ -170,6 +170,11 @@ impl Reception {
                 connection = self.listener.accept() => arriving.push(EarlyWorker::hear(connection)),
                 Some(arrived) = arriving.next() => if let Some(worker) = arrived {
                     worker.registration.checkpoint.into_iter().for_each(|remembered| awaited.note(remembered));
+                    if !worker.registration.has_copied_folder && awaited.note_worker_with_own_folder() {
+                        // The others may be starting only now too.
+                        began = Instant::now();
+                        has_said_why = false;
+                    }
                     if self.early.insert(worker.registration.incarnation, worker).is_none() {
                         last_arrival = Instant::now();
                     }
@@ -243,7 +248,7 @@ fn say_what_is_awaited(absent: &[&str], patience: Duration) {
         tracing::warn!(
             ?absent,
             "waiting for workers without a limit, since the stores' disks are copies and may be old. \
-             If these workers are gone for good, start once with --witness-seconds 0"
+             If these are gone for good, start any worker whose folder is new or is no copy"
         );
     } else {
         tracing::info!(?absent, ?patience, "waiting for workers, which may remember more than the stores");

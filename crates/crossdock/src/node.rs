@@ -106,7 +106,7 @@ pub struct CoordinatorOptions {
     #[arg(long, env = "CROSSDOCK_RESTORE_REVISION", value_name = "NUMBER")]
     restore_revision: Option<u64>,
     /// How long a start waits for workers that may remember more than stores which are empty or have restarted.
-    /// If their folders have been replaced by copies, it waits without a limit unless this is 0
+    /// If their folders have been replaced by copies, it counts from the first worker whose folder has not, unless it is 0
     #[arg(long, env = "CROSSDOCK_WITNESS_SECONDS", value_name = "SECONDS", default_value_t = 12)]
     witness_seconds: u32,
     /// If the stores are empty: wait for --witness-seconds and then found a cluster, found one at once, or refuse to start

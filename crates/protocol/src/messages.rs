@@ -111,6 +111,8 @@ pub struct Registration {
     pub grantable_bytes: u64,
     /// The latest state of the catalog that this worker has heard of.
     pub checkpoint: Option<Checkpoint>,
+    /// Whether its folder has been replaced by a copy since it was last let in. It may then have gone back with the stores'.
+    pub has_copied_folder: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

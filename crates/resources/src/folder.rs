@@ -2,7 +2,9 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use crossdock_protocol::FOLDER_MARK;
 
@@ -14,4 +16,26 @@ pub fn mark_folder(folder: &Path) -> io::Result<()> {
         File::create(mark)?;
     }
     Ok(())
+}
+
+/// The file's inode and time of creation. No program that copies a file can keep both.
+pub fn file_identity(path: &Path) -> io::Result<String> {
+    let file = fs::metadata(path)?;
+    let created = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("{} {}", file.ino(), created.unwrap_or_default().as_nanos()))
+}
+
+/// Writes the mark's own identity into it. A failure is only logged.
+pub fn note_folder_is_current(folder: &Path) {
+    let mark = folder.join(FOLDER_MARK);
+    if let Err(error) = file_identity(&mark).and_then(|identity| fs::write(&mark, identity)) {
+        tracing::warn!(%error, path = %mark.display(), "cannot write the folder's mark");
+    }
+}
+
+/// Whether the folder has been replaced by a copy since [`note_folder_is_current`].
+pub fn is_copied_folder(folder: &Path) -> bool {
+    let mark = folder.join(FOLDER_MARK);
+    let noted = fs::read_to_string(&mark).unwrap_or_default();
+    !noted.is_empty() && file_identity(&mark).is_ok_and(|identity| identity != noted)
 }

@@ -2,7 +2,7 @@
 
 use crossdock_protocol::messages::{LEASE, Registration, ToCoordinator, ToWorker, Welcome};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_resources::{AbortOnDropHandle, CheckpointFile};
+use crossdock_resources::{AbortOnDropHandle, CheckpointFile, is_copied_folder, note_folder_is_current};
 use tokio::time::{Instant, timeout};
 
 use crate::coordinators::{self, Connection, Dialer};
@@ -53,12 +53,14 @@ pub(crate) async fn serve(worker: &Worker) -> Result<Ending> {
 struct Registrar<'a> {
     worker: &'a Worker,
     incarnation: u64,
+    began_in_a_copy: bool,
     has_served: bool,
 }
 
 impl<'a> Registrar<'a> {
     fn new(worker: &'a Worker) -> Self {
-        Self { worker, incarnation: rand::random(), has_served: false }
+        let began_in_a_copy = is_copied_folder(&worker.config.folder);
+        Self { worker, incarnation: rand::random(), began_in_a_copy, has_served: false }
     }
 
     /// `None` if the coordinator runs another build, and a new one has been installed here too.
@@ -109,6 +111,7 @@ impl<'a> Registrar<'a> {
             budget_bytes: config.memory_bytes,
             grantable_bytes: budget.grantable_bytes,
             checkpoint: *self.worker.checkpoint.borrow(),
+            has_copied_folder: self.began_in_a_copy && !self.has_served,
         }
     }
 
@@ -130,11 +133,15 @@ fn keep_checkpoint_on_disk(worker: &Worker) -> Result<AbortOnDropHandle<()>> {
     let file = CheckpointFile::in_folder(&worker.config.folder);
     worker.checkpoint.send_replace(file.read()?);
     let mut checkpoints = worker.checkpoint.subscribe();
+    let mut folder_to_note = Some(worker.config.folder.clone());
     Ok(crossdock_resources::spawn(async move {
         while checkpoints.changed().await.is_ok() {
             let Some(latest) = *checkpoints.borrow_and_update() else { continue };
             let file = file.clone();
             tokio::task::spawn_blocking(move || file.write(latest)).await.ok();
+            if let Some(folder) = folder_to_note.take() {
+                tokio::task::spawn_blocking(move || note_folder_is_current(&folder)).await.ok();
+            }
         }
     }))
 }

@@ -157,6 +157,7 @@ pub fn registration(checkpoint: Option<Checkpoint>) -> Registration {
         budget_bytes: bytes,
         grantable_bytes: bytes,
         checkpoint,
+        has_copied_folder: false,
     }
 }
 

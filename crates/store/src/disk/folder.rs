@@ -2,13 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use crossdock_storage::wire::new_incarnation;
 use tempfile::NamedTempFile;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Failure, Outcome, ignore_missing, sync_folder};
 
@@ -28,11 +27,8 @@ pub fn claim(folder: &Path) -> Outcome<u64> {
     Ok(identity)
 }
 
-/// No program that copies a file can give it the same inode and time of creation.
 pub fn incarnation(folder: &Path) -> Outcome<u64> {
-    let identity = fs::metadata(folder.join(IDENTITY_FILE))?;
-    let created = identity.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-    let file = xxh3_64_with_seed(&created.unwrap_or_default().as_nanos().to_le_bytes(), identity.ino());
+    let file = xxh3_64(crossdock_resources::file_identity(&folder.join(IDENTITY_FILE))?.as_bytes());
     let path = xxh3_64(folder.as_os_str().as_encoded_bytes());
     Ok(new_incarnation(path as u16, file as u16, xxh3_64(uuid::Uuid::new_v4().as_bytes()) as u32))
 }
