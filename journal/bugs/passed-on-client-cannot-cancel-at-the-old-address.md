@@ -10,13 +10,13 @@ Cancelling at the successor's address works, as does closing the connection.
 **Fix.** The ports stay open while a client that was passed on is left. Cancel requests go on to the successor, as do HTTP requests other than health checks.
 
 `CANCEL QUERY` and `pg_cancel_backend` need a new login there, and a login does not say what it is for. Passing each on at once would bring every client with a list of hosts to the old process, which could
-then never exit. Answering 57P03 was tried twice and undone: only some clients then try their next host, and one that knows no other cannot cancel by statement. So every login gets no answer for 5 s,
+then never exit. Answering 57P03 was tried twice and undone: only some clients then try their next host, and one that knows no other cannot cancel by statement. So every login gets no answer for 3.5 s,
 as from a paused coordinator, which a client with a list of hosts must be set to pass by anyway. One that stays is passed on, with the certificate that it was shown, and the successor checks its password.
 
 **Still open.** The port closes when the last session that was passed on ends. A login that is waiting just then is still passed on, and its session cannot be cancelled at the old address.
 Something has to give there: refusing it fails a client that did nothing wrong, and keeping the port open for it lets the next login in, without end.
 
-**Cost.** While a passed-on session lasts, a login at the old address takes up to 5 s longer, and no new process can have those ports. Clients that wait so long, as JDBC's do, keep the old process
+**Cost.** While a passed-on session lasts, a login at the old address takes 3.5 s longer, and no new process can have those ports. Clients that wait so long, as JDBC's do, keep the old process
 running for as long as their sessions overlap. A predecessor has two new messages for its successor.
 
 **Test.** `tests/test_handover.py::test_a_client_that_was_passed_on_can_cancel_at_the_old_address`, and the two after it. For what is open, `tests/known_issues/test_outages.py::test_a_session_whose_login_waited_while_the_old_port_closed_can_cancel`

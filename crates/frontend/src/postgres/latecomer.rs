@@ -29,8 +29,8 @@ use crate::sockets::Socket;
 /// For the requests that are looked at together, and for all that are to be repeated.
 const MAX_BYTES: usize = 32 << 10;
 
-/// Long enough for a client with a list of hosts to give up on this one.
-const LOGIN_DELAY: Duration = Duration::from_secs(5);
+/// Just longer than the 3 s after which the documents have a client try its next host. Whoever comes to cancel waits it out.
+const LOGIN_DELAY: Duration = Duration::from_millis(3500);
 
 /// What a predecessor says first.
 #[derive(Serialize, Deserialize)]
