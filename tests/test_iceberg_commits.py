@@ -12,7 +12,7 @@ import pytest
 from harness import wait_until
 from harness.clients import http, new_user
 from harness.clock import ShiftedClock
-from pyiceberg.exceptions import CommitFailedException, RESTError
+from pyiceberg.exceptions import BadRequestError, CommitFailedException, RESTError
 from pyiceberg.manifest import DataFileContent
 from pyiceberg.table.update import SetSnapshotRefUpdate
 from test_iceberg import catalog_of, commit_deletes, no_proxy, write_parquet  # noqa: F401
@@ -240,6 +240,38 @@ def test_unfinished_uploads_can_be_listed_and_aborted(cluster, session, s):
     assert listed(folder) == [(other["Key"], other["UploadId"])]
     with pytest.raises(client.exceptions.ClientError, match="AccessDenied"):
         listed("")
+
+
+def test_a_commit_cannot_take_in_a_part_of_an_unfinished_upload(cluster, session, s):
+    """To send the part again would replace it, and to abort the upload would delete it."""
+    session.execute("CREATE TABLE t (n bigint)")
+    table, file = catalog_of(cluster).load_table(f"{s}.t"), pa.BufferOutputStream()
+    client, folder = bucket_of(table)
+    pq.write_table(pa.table({"n": [1]}), file)
+    begin_upload(client, f"{folder}/data/rows.parquet", file.getvalue().to_pybytes())
+    [part] = client.list_objects_v2(Bucket="crossdock", Prefix=f"{folder}/uploads")["Contents"]
+    with pytest.raises(BadRequestError, match="unfinished upload"):
+        table.add_files([f"s3://crossdock/{part['Key']}"])
+
+
+def test_a_version_whose_id_is_given_to_another_keeps_its_files_for_its_readers(cluster, session, s):
+    session.execute("CREATE TABLE t (n bigint)")
+    table = catalog_of(cluster).load_table(f"{s}.t")
+    table.append(pa.table({"n": [1]}))
+    first = table.current_snapshot()
+    table.overwrite(pa.table({"n": [2]}))
+    last, [task] = table.current_snapshot(), table.scan().plan_files()
+    other = first.model_copy(update={"snapshot_id": last.snapshot_id, "sequence_number": last.sequence_number + 1})
+    with cluster.connect() as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        status, reply = post(cluster, f"namespaces/{s}/tables/t", {"requirements": [], "updates": [
+            {"action": "remove-snapshots", "snapshot-ids": [last.snapshot_id]},
+            {"action": "add-snapshot", "snapshot": json.loads(other.model_dump_json())},
+            json.loads(move_branch("main", last.snapshot_id).model_dump_json())]})
+        assert status == 200, reply
+        table.io.delete(task.file.file_path)
+        assert rows(reader, f"SELECT n FROM {s}.t") == [(2,)]
+    assert rows(session, "SELECT n FROM t") == [(1,)]
 
 
 def test_another_tool_can_send_an_upload_again_if_it_missed_the_answer(start_cluster):

@@ -16,6 +16,9 @@ use crate::sweep::Chore;
 use crate::version::CONCURRENT_READS;
 use crate::{Catalog, reused_names};
 
+/// In each table's folder, for the parts of unfinished uploads. Those can be replaced and deleted at any time.
+pub const PARTS_FOLDER: &str = "uploads";
+
 /// Hashes of files' names.
 pub(crate) struct FileSet(HashSet<u64>);
 

@@ -12,7 +12,7 @@ use iceberg::spec::{ManifestFile, Snapshot, TableMetadata};
 
 use crate::Catalog;
 use crate::expiry::{Expired, unless_gone};
-use crate::foreign_files::FileSet;
+use crate::foreign_files::{FileSet, PARTS_FOLDER};
 use crate::reused_names::check_not_being_deleted;
 use crate::sweep::{Chore, committed_files};
 use crate::version::CONCURRENT_READS;
@@ -98,6 +98,10 @@ impl Catalog {
             let error = ErrorKind::Unsupported
                 .with(format!("{path} belongs to another table, and would be deleted with it"));
             return Err(error.with_hint("Copy the file into this table's location first."));
+        }
+        let parts_folder = format!("{table_folder}/{PARTS_FOLDER}");
+        if let Some(path) = paths.iter().find(|path| is_in(path, &parts_folder)) {
+            return Err(ErrorKind::InvalidArgument.with(format!("{path} is a part of an unfinished upload")));
         }
         let mut chores = self.shared.ledger.root().chores.clone();
         chores.retain(|place, _| is_in(place, table_folder));

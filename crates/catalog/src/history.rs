@@ -223,8 +223,12 @@ impl Update {
         if after.properties().get(LAST_ROLLBACK) != last_rollback.as_ref() {
             after = TableChange::Property { key: LAST_ROLLBACK.into(), value: last_rollback }.apply(after)?;
         }
-        self.has_expired =
-            self.before.snapshots().any(|snapshot| after.snapshot_by_id(snapshot.snapshot_id()).is_none());
+        // A client may give the id of a snapshot that it removes to a new one.
+        self.has_expired = self.before.snapshots().any(|old| {
+            after
+                .snapshot_by_id(old.snapshot_id())
+                .is_none_or(|new| new.manifest_list() != old.manifest_list())
+        });
         self.json = catalog.shared.files.write_metadata(&self.path, &after, &self.json).await?;
         Ok(())
     }

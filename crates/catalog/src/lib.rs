@@ -73,6 +73,7 @@ pub use definitions::Kind;
 use files::Files;
 pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
 use foreign_files::FileSet;
+pub use foreign_files::PARTS_FOLDER;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join};
 pub use history::{KEEP_SECONDS, KEEP_VERSIONS, PastVersion};

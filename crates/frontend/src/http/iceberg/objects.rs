@@ -19,7 +19,7 @@ use axum::middleware::from_fn;
 use axum::response::IntoResponse;
 use axum::routing::post;
 use axum::{Extension, Router};
-use crossdock_catalog::{Object as CatalogObject, Privilege, TABLES_FOLDER};
+use crossdock_catalog::{Object as CatalogObject, PARTS_FOLDER, Privilege, TABLES_FOLDER};
 use crossdock_protocol::{Error, ErrorKind};
 use crossdock_resources::spawn;
 use crossdock_session::{Database, Entry, User};
@@ -44,8 +44,6 @@ const READS_AHEAD: usize = 2;
 const MAX_KEYS: usize = 1000;
 /// Each holds about 10 MiB. Further ones wait.
 const MAX_UPLOADS: usize = 32;
-/// In each table's folder.
-const PARTS_FOLDER: &str = "uploads";
 /// Actions in the audit trail.
 const UPLOAD: &str = "upload";
 const DELETE: &str = "delete file";
