@@ -180,6 +180,12 @@ def test_a_demo_that_is_stopped_before_its_verdict_fails(home):
         assert demo.wait(60) == 1
 
 
+def test_cargo_run_knows_which_program_to_start():
+    """The README's commands name none, and the workspace has several."""
+    metadata = subprocess.check_output(["cargo", "metadata", "--no-deps", "--offline", "--format-version", "1"], cwd=ROOT)
+    assert [package["default_run"] for package in json.loads(metadata)["packages"] if package["default_run"]] == ["crossdock"]
+
+
 def test_the_demo_survives_its_kill(home):
     output = succeed("demo", "--home", home, "--orders", 300_000, "--exit", *SMALL)
     assert "was killed" in output and "Both answers are exact" in output
