@@ -398,6 +398,8 @@ def test_a_rollback_takes_back_cursors_modes_and_on_commit_drop(a):
     ("BEGIN; DECLARE c CURSOR FOR SELECT 1; FETCH BACKWARD FROM c", "0A000"),
     ("BEGIN; DECLARE c CURSOR FOR SELECT 1; FETCH -1 c", "0A000"),
     ("BEGIN; DECLARE c CURSOR FOR SELECT 1; MOVE 1 IN c", "0A000"),
+    ("DELETE FROM t WHERE CURRENT OF c", "0A000"),
+    ("ANALYSE", "0A000"),
     ("BEGIN READ ONLY DEFERRABLE", "0A000"),
     ("DO $$ BEGIN END $$", "0A000"),
     ("ALTER SEQUENCE s RESTART", "0A000"),

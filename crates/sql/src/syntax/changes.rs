@@ -66,7 +66,7 @@ impl Grammar {
             table: ast::TableWithJoins { relation: self.target()?, joins: Vec::new() },
             assignments: self.assignments()?,
             from: self.after("from", Self::tables)?.map(ast::UpdateTableFromKind::AfterSet),
-            selection: self.after("where", Self::expression)?,
+            selection: self.rows_to_change()?,
             returning: self.returning()?,
             output: None,
             or: None,
@@ -85,7 +85,7 @@ impl Grammar {
             tables: Vec::new(),
             from: ast::FromTable::WithFromKeyword(vec![target]),
             using: self.after("using", Self::tables)?,
-            selection: self.after("where", Self::expression)?,
+            selection: self.rows_to_change()?,
             returning: self.returning()?,
             output: None,
             order_by: Vec::new(),
@@ -228,6 +228,11 @@ impl Grammar {
         self.eat("only");
         let name = self.borrow(|parser| parser.parse_object_name(false))?;
         Ok(alteration(name, if_exists, self.list(Self::table_operation)?))
+    }
+
+    fn rows_to_change(&mut self) -> Result<Option<ast::Expr>> {
+        self.refuse("where current of", "WHERE CURRENT OF")?;
+        self.after("where", Self::expression)
     }
 
     fn table_operation(&mut self) -> Result<ast::AlterTableOperation> {

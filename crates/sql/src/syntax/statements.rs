@@ -14,8 +14,8 @@ use super::grammar::{Grammar, library_parser};
 use super::users::parse_user_statement;
 
 /// How those statements of PostgreSQL begin that we refuse, and that the library would take for syntax errors.
-const REFUSED_STATEMENTS: &str = "checkpoint, cluster, do, import foreign schema, move, reassign owned, reindex, \
-    security label, set constraints, prepare transaction, commit prepared, rollback prepared, drop owned, \
+const REFUSED_STATEMENTS: &str = "analyse, checkpoint, cluster, do, import foreign schema, move, reassign owned, \
+    reindex, security label, set constraints, prepare transaction, commit prepared, rollback prepared, drop owned, \
     alter default privileges, alter system, create recursive view, create or replace recursive view";
 /// The same for what follows `CREATE`, `ALTER` or `DROP`.
 const REFUSED_OBJECTS: &str = "access method, aggregate, cast, collation, conversion, database, domain, event trigger, \
