@@ -2,8 +2,12 @@
 import ctypes
 import re
 import signal
+import subprocess
+import sys
 import time
 from collections import defaultdict
+from contextlib import suppress
+from subprocess import PIPE
 
 import psycopg
 import pytest
@@ -16,6 +20,8 @@ SMALL_TASKS = {"crossdock.task_bytes": 4 << 20}
 ENDLESS = "SELECT max(a::bigint * b % 1009) FROM generate_series(1, 1000000000) x(a), generate_series(1, 100000) y(b)"
 ONE_ENDLESS_TASK = ("WITH RECURSIVE t(n) AS (SELECT n::bigint FROM generate_series(1, 100) s(n) UNION ALL SELECT n FROM t)"
                     " SELECT count(*) FROM t")
+ALLOCATES_FOR_EVER = """SELECT sum(length(repeat(n::text, 150000 + (n % 7)::int * 50000) || 'x'))
+                        FROM generate_series(1000, 100000000) s(n)"""
 ONE_TASK = {"crossdock.task_bytes": 1 << 40}
 ONE_SPILLING_TASK = "SELECT count(*) FROM (SELECT DISTINCT md5(n::text) FROM generate_series(1, 3000000) t(n)) digests"
 
@@ -157,6 +163,44 @@ def test_a_task_that_crashes_its_workers_fails_its_query_and_they_come_back(star
     wait_until(lambda: all(worker.log().count("registered") == 2 for worker in crashed), "both to restart")
     cluster.wait_for_workers(4)
     assert cluster.value("SELECT sum(n) FROM generate_series(1, 100) t(n)") == 5050
+
+
+def test_a_worker_restarts_though_its_attempt_crashes_while_it_allocates(start_cluster):
+    """About one of a hundred aborts comes at such a moment."""
+    cluster = start_cluster(workers=1, cores=2, memory_mib=256)
+    [worker] = cluster.workers
+    for starts in range(1, 11):
+        query = Running(cluster, ALLOCATES_FOR_EVER)
+        wait_until(lambda: worker.attempt_thread_ids(), "an attempt to start")
+        before = worker.cpu_seconds()
+        wait_until(lambda: worker.cpu_seconds() > before + 0.1, "the attempt to be under way")
+        assert ctypes.CDLL(None).tgkill(worker.process.pid, worker.attempt_thread_ids()[0], signal.SIGABRT) == 0
+        wait_until(lambda: not worker.is_running() or worker.log().count("registered") > starts, "a restart or an end")
+        assert worker.is_running()
+        query.cancel()
+        with suppress(psycopg.Error):
+            query.rows()
+        wait_until(lambda: not worker.attempt_thread_ids(), "the query's attempts to end")
+
+
+# Stops one thread of another process, with PTRACE_SEIZE and PTRACE_INTERRUPT, for as long as this program's input is open.
+STOP_A_THREAD = """import ctypes, sys
+print([ctypes.CDLL(None).ptrace(request, int(sys.argv[1]), None, None) for request in (0x4206, 0x4207)], flush=True)
+sys.stdin.read()"""
+
+
+def test_a_worker_restarts_after_a_crash_though_its_control_thread_is_stuck(start_cluster):
+    cluster = start_cluster(workers=1, cores=1)
+    [worker], query = cluster.workers, Running(cluster, ONE_ENDLESS_TASK)
+    wait_until(lambda: worker.attempt_thread_ids() and worker.cpu_seconds() > 0.5, "an attempt to be well under way")
+    with subprocess.Popen([sys.executable, "-c", STOP_A_THREAD, str(worker.process.pid)], stdin=PIPE, stdout=PIPE) as tracer:
+        if tracer.stdout.readline().strip() != b"[0, 0]":
+            pytest.skip("this user may not trace a process")
+        assert ctypes.CDLL(None).tgkill(worker.process.pid, worker.attempt_thread_ids()[0], signal.SIGABRT) == 0
+        wait_until(lambda: worker.log().count(": starting role=") == 2, "the worker to restart")
+    assert "drained" not in worker.log(), "the restart was an orderly one"
+    query.cancel()
+    cluster.wait_for_workers(1)
 
 
 def test_a_task_is_not_blamed_for_workers_that_are_killed_under_it(start_cluster):

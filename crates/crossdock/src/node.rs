@@ -268,6 +268,11 @@ pub fn worker(options: WorkerOptions) -> Result<()> {
         cores: options.cores.unwrap_or_else(process::cores),
         secret: node.secret.clone(),
     };
+    let shutdown = node.shutdown.clone();
+    std::thread::Builder::new().name("last resort".into()).spawn(move || {
+        crossdock_worker::wait_until_stuck_after_a_crash();
+        if shutdown.is_cancelled() { Ok(()) } else { restart(RUNNING_EXECUTABLE) }
+    })?;
     match crossdock_worker::run(config, &node.shutdown)? {
         Ending::Drained => Ok(()),
         Ending::MustRestart => restart(RUNNING_EXECUTABLE),

@@ -20,8 +20,11 @@ const FATAL_SIGNALS: [(i32, &str); 5] = [
     (libc::SIGABRT, "SIGABRT"),
 ];
 
-/// The crashed thread may hold a lock that the restart needs. If so, the process dies after this long.
+/// An orderly restart takes less than this, unless it needs a lock that the crashed thread holds.
+const ORDERLY_RESTART: Duration = Duration::from_secs(3);
+/// If not even a forced restart works, the process dies after this long.
 const RESTART_PATIENCE: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The first thread that crashed and its signal, or zero.
 static THREAD: AtomicI32 = AtomicI32::new(0);
@@ -55,6 +58,14 @@ pub(crate) fn expect_on_this_thread() {
 /// Whether any attempt has crashed.
 pub(crate) fn has_happened() -> bool {
     THREAD.load(SeqCst) != 0
+}
+
+/// Returns only if an attempt has crashed and the process is still there when it should have restarted.
+pub fn wait_until_stuck_after_a_crash() {
+    while !has_happened() {
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    std::thread::sleep(ORDERLY_RESTART);
 }
 
 /// Notes that this thread has crashed, unless another did first.

@@ -32,6 +32,7 @@ mod watchdog;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+pub use crashes::wait_until_stuck_after_a_crash;
 use crossdock_datafile::{PageCache, TableCache};
 use crossdock_protocol::{Checkpoint, Error, Result, Secret};
 use crossdock_resources::Scratch;
