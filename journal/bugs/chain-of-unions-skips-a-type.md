@@ -9,4 +9,6 @@ Wrong answer. Fixed.
 
 **Fix.** When a branch widens the type, the values before it are first converted to the type so far.
 
+Two literals at the start of a chain still took the type of a `char(n)` after them, so `'a ' UNION NULL UNION 'a'::char(3)` lost a row. They now become text first.
+
 **Test.** `crates/sql/tests/logic/numbers.slt`

@@ -21,13 +21,6 @@ def test_any_limit_ends_an_endless_recursion(cluster, search):
         assert connection.execute(sql).fetchall() == [(1,), (2,)]
 
 
-@pytest.mark.xfail(strict=True, reason="beside grouping sets, an expression can be taken for a key that it only resembles")
-@pytest.mark.parametrize("key, item", [("k::bigint", "k + 0::bigint"), ("k % 2", "mod(k, 2)")])
-def test_an_expression_reads_the_key_that_postgresql_reads(cluster, key, item):
-    sql = f"SELECT k, {item} FROM (VALUES (1)) v(k) GROUP BY GROUPING SETS (k, {key}) ORDER BY 1"
-    assert cluster.query(sql) == [(1, 1), (None, None)]
-
-
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.DivisionByZero, reason="rows are computed in batches, so one past a limit can fail")
 @pytest.mark.parametrize("rest", ["WHERE x < 0", "UNION ALL SELECT 1"])
 def test_a_row_past_a_limit_does_not_fail(cluster, rest):

@@ -1,6 +1,6 @@
 //! `GROUP BY`, and the rule that everything above it reads only keys and aggregates.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use std::ops::ControlFlow;
 
@@ -12,7 +12,8 @@ use sqlparser::ast;
 
 use super::scope::{self, Clause, Field, Level};
 use super::select::{Item, selected_item};
-use super::{Binder, refuse, strings};
+use super::spellings::{Fingerprint, find_lookalike};
+use super::{Binder, refuse, strings, unsupported};
 use crate::exact::fold;
 use crate::identifier;
 use crate::limits::{MAX_EXPRESSION_SIZE, MAX_GROUPING_SETS};
@@ -34,6 +35,8 @@ pub struct GroupBy {
     /// The keys that were written as a column, and those written as a cast or a sign that leaves a column as it is.
     plain_columns: Set,
     disguised_columns: Set,
+    /// The keys that were written more than once.
+    repeated: Set,
 }
 
 impl Default for GroupBy {
@@ -44,6 +47,7 @@ impl Default for GroupBy {
             items: Vec::new(),
             plain_columns: Set::new(),
             disguised_columns: Set::new(),
+            repeated: Set::new(),
         }
     }
 }
@@ -172,6 +176,8 @@ impl Binder<'_> {
         if place == group_by.keys.len() {
             group_by.keys.push(value);
             group_by.items.push(item);
+        } else {
+            group_by.repeated.insert(place);
         }
         Ok(place)
     }
@@ -220,6 +226,8 @@ impl Binder<'_> {
             level.pending.unnest(&mut self.tree.columns, input, lists).0
         };
         let mut input = level.pending.apply_for(input, needed);
+        let items = items.collect_vec();
+        self.check_spellings(&group_by, &input, level, &items)?;
         let columns = &mut self.tree.columns;
         let sources = columns.compute(&mut input, group_by.keys.clone());
         let sources = if group_by.sets.len() > 1 { columns.separate(&mut input, sources) } else { sources };
@@ -256,7 +264,7 @@ impl Binder<'_> {
         let mut keys = group_by.keys.iter().map(fold).zip(columns.values(results)).collect_vec();
         keys.extend(keys.iter().filter_map(|(key, result)| strings::same_key(key, result)).collect_vec());
         let regrouping = Regrouping { keys, hidden, fields: &level.fields };
-        for (index, item) in items.enumerate() {
+        for (index, item) in items.into_iter().enumerate() {
             match group_by.items.iter().position(|&named| named == Some(index)) {
                 Some(key) => item.value = regrouping.keys[key].1.clone(),
                 None => regrouping.apply(&mut item.value).map_err(|error| self.blame(error, item))?,
@@ -269,6 +277,39 @@ impl Binder<'_> {
         regrouping.apply_to_steps(&mut level.pending)?;
         Ok(node.map(groupings))
     }
+
+    /// Refuses a value that PostgreSQL might read from other keys than we would. See [`super::spellings`].
+    fn check_spellings(
+        &self,
+        group_by: &GroupBy,
+        input: &Node,
+        level: &Level,
+        items: &[&mut Item],
+    ) -> Result<()> {
+        let Some(spellings) = level.spellings.as_ref().filter(|_| group_by.sets.len() > 1) else {
+            return Ok(());
+        };
+        let is_in_every_set = |key: &usize| group_by.sets.iter().all(|set| set.contains(key));
+        let by_any_key = Regrouping::trial(group_by, &|_| true, input, level);
+        let by_common_keys = Regrouping::trial(group_by, &is_in_every_set, input, level);
+        let doubtful = group_by.keys.iter().enumerate().filter(|(place, key)| {
+            let follows_from = |others: &Regrouping| {
+                key.operands.iter().all(|operand| others.apply(&mut operand.clone()).is_ok())
+            };
+            let is_never_nulled = is_in_every_set(place) && follows_from(&by_common_keys);
+            group_by.repeated.contains(place) || follows_from(&by_any_key) && !is_never_nulled
+        });
+        let doubtful = doubtful.filter(|(_, key)| key.identity().is_none());
+        let doubtful: HashSet<_> = doubtful.map(|(_, key)| Fingerprint::of(key)).collect();
+        let keys = group_by.keys.iter().map(Fingerprint::of).collect();
+        let Some(culprit) = find_lookalike(spellings, &keys, &doubtful) else { return Ok(()) };
+        let item = items.iter().find(|item| Fingerprint::of(&item.value) == culprit);
+        let name = item.map(|item| &item.name).filter(|name| !name.is_empty());
+        let place = name.map(|name| format!(", in \"{name}\",")).unwrap_or_default();
+        let error = unsupported(format!("another way of writing a key of grouping sets{place}"))
+            .with_hint("Write it as GROUP BY does, or compute the key in a subquery.");
+        Err(item.into_iter().fold(error, |error, item| self.blame(error, item)))
+    }
 }
 
 /// A percentile's fraction and a hypothetical value are read from their group's rows, so each must be the same in all.
@@ -276,9 +317,7 @@ fn check_direct_arguments(calls: &Calls, group_by: &GroupBy, input: &Node, level
     let percentiles = calls.iter().filter(|(_, call)| call.function.starts_with("percentile_"));
     let fractions = percentiles.filter_map(|(_, call)| call.arguments.get(1));
     let reads_only = |argument: &Expression, is_key: &dyn Fn(&usize) -> bool| -> Result<()> {
-        let keys = (0..group_by.keys.len()).filter(is_key).map(|index| &group_by.keys[index]);
-        let keys = keys.map(|key| (fold(key), scalar::null(&key.data_type))).collect();
-        let regrouping = Regrouping { keys, hidden: input.defined(), fields: &level.fields };
+        let regrouping = Regrouping::trial(group_by, is_key, input, level);
         let mut ungrouped = argument.clone();
         regrouping.apply(&mut ungrouped)?;
         let steps = level.pending.steps_for(ungrouped.reads()).into_iter().flat_map(Node::nodes);
@@ -306,6 +345,13 @@ fn inherit_order(calls: &mut Calls, input: &Node) {
         depends_on_order(call) && input.order().starts_with(&call.order) && !call.distinct
     });
     unordered.for_each(|(_, call)| call.order = input.order().to_vec());
+}
+
+pub fn may_have_sets(clause: &ast::GroupByExpr) -> bool {
+    use ast::Expr::{Cube, GroupingSets, Rollup};
+    let ast::GroupByExpr::Expressions(elements, _) = clause else { return false };
+    let mut elements = elements.iter().map(|element| Modifier::Distinct.strip(element).unwrap_or(element));
+    elements.any(|element| matches!(element, GroupingSets(_) | Rollup(_) | Cube(_)))
 }
 
 fn written_keys(element: &ast::Expr) -> Vec<&ast::Expr> {
@@ -377,7 +423,14 @@ struct Regrouping<'a> {
     fields: &'a [Field],
 }
 
-impl Regrouping<'_> {
+impl<'a> Regrouping<'a> {
+    /// One that only tells whether a value can be computed from the keys that `is_key` chooses.
+    fn trial(group_by: &GroupBy, is_key: &dyn Fn(&usize) -> bool, input: &Node, level: &'a Level) -> Self {
+        let keys = (0..group_by.keys.len()).filter(is_key).map(|index| &group_by.keys[index]);
+        let keys = keys.map(|key| (fold(key), scalar::null(&key.data_type))).collect();
+        Self { keys, hidden: input.defined(), fields: &level.fields }
+    }
+
     fn result_for(&self, value: &Expression) -> Option<Expression> {
         self.keys.iter().find(|(key, _)| key == value).map(|(_, result)| result.clone())
     }

@@ -21,6 +21,7 @@ mod resolutions;
 mod scales;
 mod scope;
 mod select;
+mod spellings;
 mod strings;
 mod table_functions;
 mod value;

@@ -7,6 +7,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast;
 
+use super::spellings::Spelling;
 use super::windows::PendingWindow;
 use super::{Binder, Named, unsupported};
 use crate::identifier;
@@ -55,6 +56,8 @@ pub struct Level {
     pub hypothetical_values: Vec<Expression>,
     /// The tests that `CASE x WHEN` and `nullif` stand for, in the clauses that come after grouping.
     pub implied_tests: Vec<Expression>,
+    /// How the keys and the clauses after grouping were written, if there are grouping sets.
+    pub spellings: Option<Vec<Spelling>>,
     /// Calls of `GROUPING`, with their arguments.
     pub groupings: Vec<(Column, Vec<Expression>)>,
     pub named_windows: Vec<ast::NamedWindowDefinition>,

@@ -8,7 +8,7 @@ use sqlparser::ast::{self, SelectItem, Spanned};
 
 use super::casts::unit_or_alias;
 use super::column_names::column_name;
-use super::grouping::GroupBy;
+use super::grouping::{GroupBy, may_have_sets};
 use super::parameters::place_of_first;
 use super::scope::{Clause, FromItem, Level};
 use super::{Binder, FirstCasts, Named, refuse, unsupported};
@@ -136,6 +136,7 @@ impl Binder<'_> {
         casts: FirstCasts,
     ) -> Result<Clauses<'a>> {
         let mut clauses = Clauses::default();
+        self.level().spellings = may_have_sets(&select.group_by).then(Vec::new);
         self.bind_keys_with_subqueries(select)?;
         for item in &select.projection {
             self.within(item, |binder| binder.select_item(item, &mut clauses.items))?;

@@ -27,6 +27,15 @@ impl Binder<'_> {
     }
 
     pub(super) fn value(&mut self, syntax: &Expr) -> Result<Expression> {
+        let first_operand = self.next_spelling();
+        let value = self.unnoted_value(syntax)?;
+        if let Some(first) = first_operand {
+            self.note_spelling(first, syntax, &value);
+        }
+        Ok(value)
+    }
+
+    fn unnoted_value(&mut self, syntax: &Expr) -> Result<Expression> {
         let mut bound_keys = self.levels.last().into_iter().flat_map(|level| &level.bound_keys);
         if let Some((_, value)) = bound_keys.find(|(key, _)| key == syntax) {
             return Ok(value.clone());

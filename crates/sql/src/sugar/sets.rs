@@ -42,6 +42,12 @@ pub fn align(columns: &mut Columns, inputs: Vec<Output>, construct: &str) -> Res
 fn unify_in_turn(values: impl Iterator<Item = Expression>, construct: &str) -> Result<Vec<Expression>> {
     let (mut earlier, mut common) = (Vec::new(), DataType::Null);
     for value in values {
+        // Two literals have already become text, whose trailing spaces count.
+        if earlier.len() > 1 && common.is_null() && typing::strings::kind_of(&value.data_type).is_some() {
+            let as_text = |literal| typing::convert(literal, &typing::TEXT).map(typing::settled);
+            earlier = earlier.into_iter().map(as_text).try_collect()?;
+            common = typing::TEXT;
+        }
         if !typing::is_untyped(&value)
             && let Some(wider) = typing::common_type(&common, &value.data_type)
         {
