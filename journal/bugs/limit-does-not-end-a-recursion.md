@@ -20,8 +20,12 @@ drops no row is refused by name wherever none of this ends it.
 
 A constant bound on `row_number() OVER ()` is taken for a limit too.
 
-Some shapes still run until their time limit if the data has a cycle. The count does not pass through a `UNION ALL`, or through an offset of a subquery
-or of `lead` that reads the outer row, and `IN` reads on after its first match. In another, a window decides how many rows reach the limit, which a single round cannot tell.
+A correlated limit is repeated in the branches of a `UNION ALL`, with the conditions between them, and lowers the count of a computed limit below it.
+`IN` over a correlated recursion stops at its first match, if it reads no more of the outer row than the recursion does and null counts as false.
+
+Some shapes still run until their time limit if the data has a cycle. The count does not pass a condition above a computed offset, a subquery that filters
+a `UNION ALL`, or an offset of `lead` that reads the outer row. `EXISTS` and `IN` read all of an uncorrelated recursion that might end: a copy for each outer row
+would turn every lookup in a calendar or a hierarchy into a product. An `IN` whose null matters reads all rows to look for one. In another shape, a window decides how many rows reach the limit, which a single round cannot tell.
 A condition may read its result, or rows may be multiplied above it or above an offset.
 The last searches an uncorrelated recursion over a table by `=`. A copy for each outer row would end it, but would turn every such lookup in a finite
 hierarchy from a hash join into a product. Nothing tells the two apart beforehand, and a bound on the rounds would refuse long finite ones.

@@ -8,8 +8,8 @@ ROUND_AND_ROUND = "WITH RECURSIVE walk(n) AS (SELECT 1 UNION ALL SELECT id % 3 +
 @pytest.mark.xfail(strict=True, reason="some limits that read an enclosing query do not end a recursion that goes round a cycle")
 @pytest.mark.parametrize("search", [
     "SELECT n FROM walk WHERE n = m LIMIT 1",
-    "SELECT n FROM (SELECT n FROM walk OFFSET m - 1) later LIMIT 1",
-    "SELECT n FROM (SELECT n FROM walk UNION ALL SELECT 0) padded WHERE n >= m LIMIT 1",
+    "SELECT n FROM (SELECT n FROM walk OFFSET m - 1) later WHERE n < 3 LIMIT 1",
+    "SELECT m WHERE EXISTS (SELECT FROM walk WHERE n >= m)",
     "SELECT lead(n, m - 1) OVER () FROM walk LIMIT 1",
     "SELECT m WHERE 3 IN (SELECT n FROM walk WHERE n >= m)",
     "SELECT n FROM (SELECT n, row_number() OVER () AS place FROM walk) numbered WHERE place >= m LIMIT 1"])

@@ -31,6 +31,18 @@ fn below_maps(node: &mut Node) -> &mut Node {
     }
 }
 
+/// What the sort keys of a union with these `columns` are in its branch number `index`, without those that are constant there.
+pub fn keys_in_branch(
+    keys: &[SortKey],
+    columns: &[(Column, Vec<Column>)],
+    index: usize,
+    branch: &Node,
+) -> Vec<SortKey> {
+    let source = |key: &SortKey| columns.iter().find(|(column, _)| column.0 == key.column);
+    let moved = keys.iter().filter_map(|key| Some(SortKey { column: source(key)?.1[index].0, ..*key }));
+    moved.filter(|key| !is_constant(branch, Column(key.column))).collect()
+}
+
 fn is_constant(node: &Node, column: Column) -> bool {
     matches!(&node.operator, Operator::Map(added) if added.iter().any(|(own, value)| *own == column && value.as_literal().is_some()))
 }
@@ -53,10 +65,7 @@ fn limit_below(node: &mut Node, keys: &[SortKey], rows: u64) {
         }
         Operator::Union(columns) if has_keys(columns.iter().map(|(column, _)| *column).collect()) => {
             for (index, input) in inputs.iter_mut().enumerate() {
-                let source = |key: &SortKey| columns.iter().find(|(column, _)| column.0 == key.column);
-                let moved =
-                    keys.iter().filter_map(|key| Some(SortKey { column: source(key)?.1[index].0, ..*key }));
-                let moved = moved.filter(|key| !is_constant(input, Column(key.column))).collect();
+                let moved = keys_in_branch(keys, columns, index, input);
                 first(input, moved);
             }
         }

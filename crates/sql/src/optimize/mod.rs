@@ -9,6 +9,7 @@ mod estimate;
 mod existence;
 mod filters;
 mod first_rows;
+mod inner_limits;
 mod join_order;
 mod large_partitions;
 mod long_inputs;

@@ -17,7 +17,7 @@ use itertools::Itertools;
 
 use super::decorrelate::is_dependent;
 use super::long_inputs::{is_tableless, takes_rows_singly};
-use super::{each_output, first_rows, sharing, sorts};
+use super::{each_output, first_rows, inner_limits, sharing, sorts};
 use crate::exact::fold;
 use crate::tree::{
     Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, ascending, ranking, scalar,
@@ -25,6 +25,7 @@ use crate::tree::{
 
 pub fn stop_at_limits(tree: &mut Tree) -> Result<()> {
     each_output(tree, limit_numbered_rows);
+    inner_limits::repeat_limits(tree);
     let searched = searched_definitions(tree);
     let may_not_end = |output: &Output| has_correlated_recursion(&output.node) || is_endless(&output.node);
     if searched.is_empty() && !tree.outputs().any(may_not_end) {
@@ -36,6 +37,7 @@ pub fn stop_at_limits(tree: &mut Tree) -> Result<()> {
         (stops_early && (pays || node.settle_ties(columns, all)))
             || (pays && has_correlated_recursion(node) && !node.is_unrepeatable())
     })?;
+    inner_limits::repeat_limits(tree);
     let mut outcome = Ok(());
     each_output(tree, |node, columns| {
         let node = limit_numbered_rows(node.rewrite(&mut put_recursion_first), columns);
