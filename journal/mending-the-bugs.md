@@ -16,16 +16,17 @@ party's catalog, of stores that lose their disks, of wide and uneven data, and o
 
 The fixes had bugs of their own. The worst was a new pass that dropped a sort which was needed. The old fuzzer found it within 1,500 queries, so run
 that after every change to the optimiser. The best way to find more was to take a fixed bug and ask where else its assumption is made: the clock jump that
-had erased the audit trail also expired tables' versions.
+had erased the audit trail also expired tables' versions. A fix that turns an error into an answer, or that deletes something, needs the hardest look:
+resuming a result in another order doubled rows, and cleaning up after a commit in doubt lost a table, until each was attacked. Every new search so far has still found something.
 
 ## What is still open
 
 | | |
 |---|---|
 | No fix is possible | What earlier versions did not store: a view's time zone, and whether a `numeric` column's scale was declared. What no node in reach can know: that empty or old disks are not the latest, or that a coordinator which is cut off from everyone has been replaced. What other parties' systems cannot give: one moment across catalogs, an export that appears at once, and the outcome of a commit that has left no trace |
-| Tried, and only narrowed | The digits and text of plain `numeric`; a late delete on S3; a file that contradicts its folder; `LIMIT` above a correlated recursion; subqueries in `lag`; progress beside endless queries; `set_config` among other items |
-| Tried and undone | `CASCADE`, which broke dbt; cancelling at the old address after a handover, which failed logins |
-| Not attempted | A view's `*` after a dropped column; `current_time`; a load that begins during a handover; logins at a coordinator that has lost everyone; resuming a result on a smaller worker; very late files of failed writes |
+| Tried, and only narrowed | The digits and text of plain `numeric`; `LIMIT` above a correlated recursion, and rows past one; progress beside endless queries; cancelling at the old address after a handover; tables that were dated in the future |
+| Tried and undone | `CASCADE`, which broke dbt; deleting the files of a commit in doubt, which lost data; refusing `current_time`, which failed a plain `SELECT` of it |
+| Not attempted | A late delete of a file that was restored; very late files of failed writes; the 16th place of a stored product; intervals of over 292 years of hours |
 
 Each bug's page has the details.
 
@@ -47,11 +48,12 @@ on a quiet machine, and they pay more.
   134 ms where it had taken 55, in debug builds on a busy machine. The spool is synced. A load encodes again any Parquet that is not Iceberg's own.
   Some queries over `unnest` or a series gain a sort, or number their rows in one task. A `numeric` quotient for each row, with PostgreSQL's digits, takes 10 to
   40 times as long, and small runs of TPC-H and TPC-DS 6 to 8% longer. A restricted user's conditions skip no files through a view that hides rows.
-  Long tasks give way to their own user's short queries, and on a full cluster then take several times as long.
+  To resume a result, the coordinator keeps a hash of each row that it has sent. Long tasks give way to their own user's short queries, and on a full cluster then take several times as long.
 - **Space.** On several stores, tables take twice as much. An upgrade needs room for the second copies.
 - **Availability.** A commit needs the first two stores, and all of them if it adds files. Nothing is served while a store catches up. After an unclean stop
-  a coordinator waits up to 12 s for a witness, and on empty stores for all 12, unless it is told that they are new. On one store a commit waits up to 1 s for a worker to witness it. Reads wait while a commit is in doubt. More transactions get 40001.
-- **Errors in place of rounding.** A value that a plain `numeric` cannot hold is refused, and so are nanoseconds in Arrow data.
+  a coordinator waits up to 12 s for a witness, and on empty stores for all 12, unless it is told that they are new. On one store a commit waits up to 1 s for a worker to witness it. Reads wait while a commit is in doubt. A store whose folder is a copy waits for a worker without a limit. More transactions get 40001.
+- **Errors in place of rounding.** A value that a plain `numeric` cannot hold is refused, and so are nanoseconds in Arrow data, and a quotient below 10⁻¹² in a table, an export or a Flight result.
+  On workers of 256 MiB, some plans refuse rows of 16 to 33 MB, which used to pass or to restart the worker.
 - **Formats.** The catalog's root has format 2. This build opens what 5eb2023 wrote, and **earlier builds cannot open it afterwards**. Messages between nodes
   changed too, and nodes of different builds already refuse each other.
 

@@ -4,40 +4,41 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| Lost data | 87 | 3 | 1 |
-| Security holes | 39 | 1 | 0 |
-| Wrong answers | 90 | 6 | 2 |
-| Crashes | 27 | 0 | 0 |
-| Hangs | 29 | 2 | 0 |
-| Other broken promises | 112 | 2 | 8 |
+| Lost data | 100 | 3 | 2 |
+| Security holes | 51 | 1 | 1 |
+| Wrong answers | 130 | 3 | 3 |
+| Crashes | 28 | 0 | 0 |
+| Hangs | 34 | 1 | 3 |
+| Other broken promises | 147 | 5 | 4 |
 
 ## Open, or only partly fixed
 
 - [Every store and the coordinator come back empty, and a new cluster is served for good](emptied-cluster-is-founded-anew.md): lost data, partly fixed
-- [A replaced coordinator's late delete takes a new file of the same name](late-delete-takes-a-new-file-of-the-same-name.md): lost data, partly fixed
+- [On S3, a late delete takes an expired file that was restored under its old name](late-delete-takes-a-file-that-was-restored.md): lost data, open
 - [Old disks are served while the only worker that remembers is late, and for good after a restart](late-worker-is-not-believed.md): lost data, partly fixed
 - [A `numeric` column that an earlier version made from a query still rounds](older-numeric-column-from-a-query-rounds.md): lost data, open
+- [A replaced coordinator believes a disk from before it was replaced](paused-coordinator-believes-a-disk-from-before-its-successor.md): lost data, partly fixed
+- [A list's former owner can still replace it, and so open what a view hides](former-owner-of-a-list-replaces-it.md): security hole, open
 - [A replaced coordinator serves users who have been dropped](replaced-coordinator-serves-dropped-users.md): security hole, partly fixed
-- [A filter skips a file outside the sample that contradicts its folder](filter-skips-a-file-that-contradicts-its-folder.md): wrong answer, partly fixed
-- [A number that cannot be held becomes another](numbers-too-small-to-hold-become-others.md): wrong answer, partly fixed
+- [A sum of over 292 years of hours counts them as days](long-sum-of-hours-becomes-days.md): wrong answer, open
 - [Views and defaults that an earlier version stored are still read in their reader's zone](old-stored-sql-has-no-time-zone.md): wrong answer, open
 - [The text of a plain `numeric` has zeros that nobody wrote](plain-numeric-text-has-added-zeros.md): wrong answer, partly fixed
-- [What follows `set_config` in one query sees the old value](query-misses-its-own-set-config.md): wrong answer, partly fixed
 - [A few values have a neighbouring type, and so another text](some-types-of-postgresql-are-missing.md): wrong answer, partly fixed
+- [A product or a sum that is stored differs in its 16th place](stored-product-is-rounded.md): wrong answer, open
 - [A stored quotient minus the same quotient is not zero](stored-quotient-differs-from-the-same-quotient.md): wrong answer, partly fixed
-- [A view's `*` goes on without a column that has been dropped](view-goes-on-without-a-dropped-column.md): wrong answer, open
+- [Beside endless queries, each of a query's tasks tries the broken worker first](each-task-tries-the-broken-worker-first.md): hang, open
+- [Beside endless queries, a query is left on a slow worker for over ten minutes](finite-query-is-left-on-a-slow-worker.md): hang, open
+- [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, open
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
-- [Beside endless queries, a query that needs a lost store waits for over ten minutes](lost-store-is-noticed-late-beside-endless-queries.md): hang, partly fixed
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
+- [After a commit by a coordinator whose clock was ahead, other tools cannot write to that table](clock-that-was-ahead-locks-other-tools-out.md): broken promise, partly fixed
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
-- [A coordinator that has lost both its store and its workers cannot be told `CANCEL QUERY`](isolated-coordinator-takes-no-cancel-by-statement.md): broken promise, open
-- [`lag` fails on a row whose value it never reads](lag-fails-on-a-row-that-it-never-reads.md): broken promise, partly fixed
 - [A file that reaches the store very late stays until its table is dropped](late-file-outlasts-the-watch.md): broken promise, open
-- [A load that begins during a handover fails with "Connection refused"](load-that-was-passed-on-is-refused.md): broken promise, open
 - [Other programs can see a part of an export to a folder](other-programs-see-part-of-an-export.md): broken promise, open
-- [A partly sent task fails its query if it is computed again with other memory](partly-sent-task-gets-other-memory.md): broken promise, partly fixed
-- [A client that was passed on in a handover cannot cancel at the old address](passed-on-client-cannot-cancel-at-the-old-address.md): broken promise, open
-- [`REPEATABLE READ` sees an attached table or a folder as it is when first read, not at the first statement](repeatable-read-pins-other-parties-tables-late.md): broken promise, open
+- [A client that was passed on in a handover cannot cancel at the old address](passed-on-client-cannot-cancel-at-the-old-address.md): broken promise, partly fixed
+- [`REPEATABLE READ` sees an attached table or a folder as it is when first read, not at the first statement](repeatable-read-pins-other-parties-tables-late.md): broken promise, partly fixed
+- [A row past a correlated `LIMIT` fails in the select list](row-past-a-correlated-limit-fails.md): broken promise, partly fixed
+- [One tiny quotient fails a query that does not need its digits](tiny-quotient-fails-where-its-digits-are-not-needed.md): broken promise, partly fixed
 
 ## Fixed: lost data
 
@@ -52,12 +53,17 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Loads, ingestion and Flight's parameters drop nanoseconds, and accept zero bytes in text](arrow-data-loses-nanoseconds.md)
 - [Arrow values that lie outside their own type are stored](arrow-values-outside-their-type-are-stored.md)
 - [After a store goes back, the audit trail keeps only one copy](audit-trail-keeps-one-copy.md)
+- [A writer deletes a table's live file by spelling its name with a backslash](backslash-deletes-a-live-file.md)
+- [Our catalog acknowledges a change of the name mapping and drops it](catalog-drops-a-change-of-the-name-mapping.md)
 - [A store's clock that is far ahead for a moment erases the audit trail](clock-jump-erases-the-audit-trail.md)
 - [A clock that jumps ahead expires versions, and deletes files, before their time](clock-jump-expires-versions-early.md)
+- [A `numeric` column that an ingestion made rounds later values](column-made-by-an-ingestion-rounds.md)
 - [A commit is acknowledged although its files went with a disk that was put back](commit-names-files-that-the-store-lost.md)
+- [Another tool's commit can name a part of an unfinished upload as a data file](commit-takes-in-a-part-of-an-upload.md)
 - [A commit is acknowledged although the store could not sync it](commit-that-was-not-synced.md)
 - [`COPY FROM` drops rows](copy-drops-rows.md)
 - [A coordinator on a copy of the bucket deletes the copy's recent data files](copy-of-the-bucket-loses-its-files.md)
+- [`COPY` takes a null marker that it cannot find, and a binary `numeric` that is too long](copy-takes-a-null-marker-that-it-cannot-find.md)
 - [The shell's CSV leaves a lone `\.` unquoted](csv-output-leaves-the-end-marker-unquoted.md)
 - [Ctrl-C does not stop a script](ctrl-c-does-not-stop-a-script.md)
 - [In a table that we create in another catalog, defaults and types go to the wrong columns](defaults-go-to-other-columns-in-another-catalog.md)
@@ -66,9 +72,11 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [The commands that `demo` prints open the real cluster](demos-commands-open-the-real-cluster.md)
 - [`down` loses the last seconds of the audit trail](down-loses-the-end-of-the-audit-trail.md)
 - [`DROP TABLE t, t` dropped a temporary table, and then the table that it hid](drop-reached-the-table-behind-a-name.md)
+- [`DROP TABLE` drops a materialized view](drop-table-drops-a-materialized-view.md)
 - [A drop through the Iceberg catalog deletes the files at once, though no purge was asked for](drop-without-purge-deletes-files.md)
 - [Over Flight SQL, an empty batch of parameters repeats the last ones](empty-batch-repeats-the-last-parameters.md)
 - [`CALL expire_versions` in a transaction expired another table](expiry-in-a-transaction-hit-another-table.md)
+- [An export with `APPEND` replaces the file that it was to add to](export-with-append-replaces-a-file.md)
 - [A failed `CREATE TABLE AS` drops a table that others have since filled](failed-creation-drops-a-table-in-use.md)
 - [A file that changes during a load gives values that it never had](file-that-changes-during-a-load.md)
 - [The files of a commit that landed in another catalog are deleted](files-of-a-landed-commit-are-deleted.md)
@@ -77,8 +85,10 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [`FOR UPDATE` was ignored in a view and at the head of a pipeline, and did not exclude another](for-update-was-ignored.md)
 - [Tables of format version 1 lose their branches and tags](format-version-1-loses-branches-and-tags.md)
 - [An answer that is not the catalog's acknowledges a change](gateways-answer-acknowledges-a-commit.md)
+- [Digits that were given are rounded if a quotient shares their column](given-digits-are-rounded-beside-a-quotient.md)
 - [`CREATE OR REPLACE TABLE IF NOT EXISTS` replaced the table](if-not-exists-replaced-the-table.md)
 - [An ingested double loses digits in a `numeric` column](ingested-double-loses-digits-as-a-decimal.md)
+- [An empty list that is ingested into a JSON column becomes an object](ingested-empty-list-becomes-a-json-object.md)
 - [An instant that is ingested into a `timestamp` column gets another time than by `INSERT`](ingested-instant-takes-its-labels-time.md)
 - [An ingestion puts a struct's members in by position](ingestion-swaps-struct-members.md)
 - [An `INSERT` that meets `CREATE OR REPLACE` adds files of the old types](insert-adds-files-of-old-types.md)
@@ -86,9 +96,11 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [An `INSERT` lands twice if its answer is lost and its snapshot expires](insert-lands-twice-in-another-catalog.md)
 - [After `INSERT ... VALUES` in a transaction, later inserts used the table as it had been](inserts-after-gathered-rows-used-the-old-table.md)
 - [A single store goes back by a moment as its coordinator dies, and the standby serves it](last-commit-has-no-witness.md)
+- [A replaced coordinator's late delete takes a new file of the same name](late-delete-takes-a-new-file-of-the-same-name.md)
 - [A load drops some of the columns and rows that folders hold](load-drops-what-folders-hold.md)
 - [A load into a `uuid`, `jsonb` or `timestamp(0)` column ignores that type](load-ignores-uuid-jsonb-and-precision.md)
 - [To a load and an ingestion, a bare name means another table than to SQL](load-reaches-another-table-than-sql.md)
+- [A loaded JSON object loses its folder's value if another object has that key](loaded-object-loses-its-folders-value.md)
 - [The members of a loaded struct are swapped, or read as null](loaded-struct-members-swapped.md)
 - [An export to a local folder is acknowledged before it is synced](local-export-is-not-synced.md)
 - [Fractions with more digits than a double keeps are rounded](long-fractions-inferred-as-doubles.md)
@@ -104,6 +116,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Restoring a backup deletes files that were committed to another party's table](restore-deletes-files-of-another-party.md)
 - [The refusal of an old second store offers an option that leaves tables unreadable](restore-hint-for-lost-files.md)
 - [`--restore-revision` that is left in place gives up writes a second time](restore-option-excuses-a-later-accident.md)
+- [A commit that gives a removed snapshot's id to a new one lets a reader's files be deleted](reused-snapshot-id-hides-an-expiry.md)
 - [Rewriting a manifest erases partition values whose field's name is not an Avro name](rewritten-manifest-loses-partition-values.md)
 - [A version that was current a moment ago expires in spite of `keep_seconds`](rolled-back-version-expires-early.md)
 - [A load that was saved fails if it cannot print](saved-load-fails-if-it-cannot-print.md)
@@ -127,24 +140,35 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A `numeric` column without a declared scale rounds what is written](undeclared-numeric-scale-rounds.md)
 - [`UPDATE` and `DELETE` lose rows of a file that the table names twice](update-loses-rows-of-a-file-named-twice.md)
 - [`WITH ... INSERT ... VALUES` gives the rows a common type first](values-after-with-get-a-common-type.md)
+- [A worker that serves another coordinator is not heard, and then forgets what it witnessed](worker-of-another-coordinator-forgets-what-it-witnessed.md)
 - [Workers with the same `--host` count as one witness](workers-on-one-host-count-as-one-witness.md)
 
 ## Fixed: security holes
 
 - [An open transaction went by its own old copy of an object's rights](a-transaction-kept-an-old-copy-of-rights.md)
+- [A new attached table inherits the grants of one that was dropped](attached-table-inherits-the-grants-of-a-dropped-one.md)
 - [The audit trail can be got round](audit-trail-can-be-got-round.md)
+- [The audit trail keeps the key in a URL, and misses some attached tables](audit-trail-keeps-a-urls-key-and-misses-attached-tables.md)
 - [A backslash in an S3 URL opens a closed folder, and the cluster's own files](backslash-opens-a-closed-folder.md)
 - [A change that is in flight outlasts a new password, a demotion or a `REVOKE`](change-in-flight-undoes-a-revocation.md)
 - [`administrators_only` means nothing inside a wider location](closed-location-is-open-inside-another.md)
 - [A user with no rights writes to the catalog with `COMMENT ON SCHEMA pg_temp`](comment-on-the-temporary-schema-is-committed.md)
+- [A commit does not check the rights on a table that it renamed, or on an attached catalog](commit-forgets-rights-on-renamed-and-attached-objects.md)
+- [A demoted administrator's export lands in a closed location, and their portal ends sessions](demoted-administrator-finishes-an-export-or-a-signal.md)
+- [An empty attached table in the place of a list opens what a view hides](empty-attached-table-opens-what-a-view-hides.md)
+- [Flight SQL sends the values that a view turned into nulls](flight-sends-what-lies-under-nulls.md)
+- [A schema's former owner opens a view's hidden rows by making the schema again](former-owner-makes-a-schema-again.md)
+- [Having once made or renamed a table lets a user open what a view hides](former-placer-of-a-list-stays-trusted.md)
 - [A handover lends a stranger a node's proof](handover-lends-a-stranger-a-nodes-proof.md)
 - [An Iceberg client rewrites the query of an administrator's materialized view](iceberg-client-rewrites-a-materialized-view.md)
+- [An error from inspecting a view's files quotes a hidden line](inspecting-a-views-files-quotes-them.md)
 - [A load adds rows to a renamed table on which its user has no right](load-follows-a-rename-without-the-right.md)
 - [A local location opens the cluster's own files](local-location-opens-the-nodes-files.md)
 - [A long `LIKE` pattern tells what a view hides](long-pattern-fails-on-hidden-rows.md)
 - [A manifest can name any table's files](manifest-names-another-tables-files.md)
 - [An `ALTER TABLE` makes an old view trust whoever replaced its table](old-view-comes-to-trust-an-intruder.md)
 - [Going back one version erases every `REVOKE`](older-version-erases-revocations.md)
+- [The order of a join's rows tells the greatest value that a view masks](order-of-rows-tells-a-masked-value.md)
 - [A password in a query's text enters the history, the log and the audit trail](password-in-a-query-enters-the-history.md)
 - [Plans and counts give away what a view hides](plans-and-counts-give-hidden-values-away.md)
 - [A reader of all tables opens the audit trail by replacing a list](reader-opens-the-audit-trail-by-replacing-a-list.md)
@@ -163,6 +187,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A stranger keeps a connection to a store or to port 8080 open for ever](stranger-keeps-a-connection-for-ever.md)
 - [A stranger makes a node hold gigabytes, and fills its log](stranger-makes-a-node-hold-gigabytes.md)
 - [A token buys a new one for a full day](token-buys-another-day.md)
+- [A grant that is never committed outlasts a revocation](uncommitted-grant-outlasts-a-revocation.md)
 - [A statement that is not supported leaves its password in the audit trail](unsupported-statement-leaves-its-password-in-the-trail.md)
 - [Each `up` opens the whole machine's files again](up-opens-the-machines-files-again.md)
 - [A user's view makes an administrator's job store what only administrators see](users-view-feeds-an-administrators-job.md)
@@ -170,20 +195,26 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A user can make every check of their password 250 times as costly](verifier-with-a-million-iterations.md)
 - [A view's own expression meets the rows that it hides, and the error quotes them](views-own-cast-meets-hidden-rows.md)
 - [A view's own error quotes a row that it hides](views-own-error-quotes-a-hidden-row.md)
+- [A writer opens the audit trail by replacing a list through the Iceberg catalog](writer-opens-the-audit-trail-through-the-iceberg-catalog.md)
 
 ## Fixed: wrong answers
 
 - [A prepared statement cast a changed result to its old types](a-prepared-statement-cast-a-changed-result.md)
 - [A rollback left cursors, portals and modes behind](a-rollback-left-part-of-the-transaction-behind.md)
 - [`age` takes the later instant for the earlier in an hour that clocks repeat](age-in-a-repeated-hour.md)
+- [A column of `timestamp(0)[]` does not round](array-column-ignores-its-digits-of-a-second.md)
 - [Arrays of several dimensions are taken for lists of lists](arrays-of-arrays-differ.md)
 - [`ASOF JOIN .. USING` shows the right row's time if the two types differ](as-of-join-shows-the-right-time.md)
+- [`ASOF` before `RIGHT JOIN` or `FULL JOIN` is taken for an alias](asof-is-taken-for-an-alias.md)
 - [An attached table that was dropped and made again gives the old one's rows](attached-table-made-again-gives-old-rows.md)
 - [`system.attached_tables` repeats tables, or leaves them out](attached-tables-listed-twice-or-not-at-all.md)
 - [Calls over one window with `random()` in its keys each get another order](calls-over-a-random-window-disagree.md)
+- [`CASE` of a row does not match a row with the same nulls](case-of-a-row-misses-equal-nulls.md)
 - [Rewriting for the catalog changes what it should not](catalog-rewriting-reaches-too-far.md)
+- [A chain of unions converts each value straight to its last type](chain-of-unions-skips-a-type.md)
 - [A `char(n)` is plain text in an external table, and inside a materialized view's arrays](char-is-text-in-files-and-copies.md)
 - [After a clock has been ahead, `FOR TIMESTAMP AS OF` gives an old version](clock-jump-misdates-later-versions.md)
+- [A column of `USING` is not grouped with what it stands for](column-of-using-is-not-its-expression.md)
 - [`RANGE` offsets, `ntile` and percentiles differ from PostgreSQL in corners](corners-of-frames-and-percentiles.md)
 - [A correlated subquery does not always draw anew for each outer row](correlated-subquery-shares-draws.md)
 - [CSV confuses null with text](csv-confuses-null-with-text.md)
@@ -191,17 +222,30 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Damage that other programs' files themselves reveal gives wrong answers](damage-that-files-reveal-changes-answers.md)
 - [Templates of `to_char` and `to_date` differ from PostgreSQL](date-templates-differ.md)
 - [Declared columns read as null when a file spells them in another case](declared-columns-null-in-another-case.md)
+- [A default that another engine has put into the schema survives `DROP DEFAULT`, and ends the session when its column is widened](defaults-of-other-engines-are-not-altered.md)
+- [A load cuts a `.tsv` file at commas, and an empty first line hides the delimiter](delimiter-is-guessed-from-the-wrong-text.md)
 - [`FOR VERSION AS OF` on a view gives the present rows](earlier-version-of-a-view-is-the-present-one.md)
 - [An array's elements and a sorted subquery's rows lose their order](elements-and-sorted-subqueries-lose-their-order.md)
+- [An empty or null `numeric` gives 16 zeros to the values beside it](empty-numeric-array-pads-its-neighbours.md)
+- [Two equal window calls share their random numbers](equal-window-calls-share-their-draws.md)
+- [An expression is taken for a key of grouping sets that it only resembles](equivalent-expression-is-taken-for-a-key.md)
 - [A `timestamptz` without an offset in a CSV or JSON file is read as UTC in any session](file-times-ignore-the-sessions-zone.md)
 - [Files that are read in place lose their nanoseconds](files-in-place-lose-nanoseconds.md)
+- [A filter skips a file outside the sample that contradicts its folder](filter-skips-a-file-that-contradicts-its-folder.md)
+- [A filter skips a file that has values of its own in the folder for null](filter-skips-values-in-the-folder-for-null.md)
 - [The delimiter and the format of the first file are used for all](first-files-format-used-for-all.md)
+- [A time of day that Flight SQL's JDBC driver sends is stored as another](flight-jdbc-stores-another-time-of-day.md)
 - [A folder's name replaces the values that its files hold](folder-name-replaces-stored-values.md)
+- [`sin` of infinity is NaN, and a few other functions differ from PostgreSQL at their edges](functions-answer-outside-their-domain.md)
 - [Grouping turns a month into 30 days, and -0 into 0](grouping-changes-equal-values.md)
 - [Half a surrogate pair in `json` hides later members](half-a-surrogate-pair-hides-json-members.md)
+- [The hour in `2024-01-01-05` is read as a zone](hour-after-a-date-is-read-as-a-zone.md)
 - [`hour()` wraps around after the year 246953, so the wrong files are skipped](hour-partition-wraps-around.md)
 - [`IGNORE NULLS` is dropped when the last argument ends in a call](ignore-nulls-after-a-call-is-dropped.md)
+- [The test inside `nullif` or `CASE x` is taken for a key of grouping sets](implied-test-is-taken-for-a-key.md)
 - [A listing that is not complete is taken for the whole folder](incomplete-listing-taken-for-the-whole.md)
+- [An infinite date from another system is shown as a far year](infinite-date-is-shown-as-a-far-year.md)
+- [An inner `WITH` does not hide the name of the recursive query around it](inner-with-does-not-hide-a-recursive-name.md)
 - [JDBC rounds a quotient to the scale of its description](jdbc-rounds-a-quotient-to-its-described-scale.md)
 - [`json_agg(DISTINCT x)` sorts and compares the text of `x`](json-agg-distinct-compares-text.md)
 - [A JSON export changes values](json-export-changes-values.md)
@@ -214,31 +258,47 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Other engines misread the Parquet files that were loaded](loaded-parquet-misread-by-other-engines.md)
 - [A local time in Parquet is read as UTC](local-time-in-parquet-is-read-as-utc.md)
 - [Two rewrites take local time to rise with real time](local-time-taken-to-rise-with-real-time.md)
+- [A load gives one field the name of another](made-up-name-takes-another-fields.md)
 - [A map is stored with a key twice](map-is-stored-with-a-key-twice.md)
 - [A clause of `MERGE` saw the side that has no row](merge-clause-saw-the-side-without-a-row.md)
+- [Files that spell a name in different cases give two columns, each half null](names-in-two-cases-give-two-columns.md)
+- [A cast to `numeric[]`, and `TRY_CAST` to `numeric`, round a tiny number to zero](nested-cast-to-numeric-rounds.md)
 - [A null inside an array or a row is not the greatest in descending aggregates](null-inside-a-value-moves-with-the-key.md)
+- [A number that cannot be held becomes another](numbers-too-small-to-hold-become-others.md)
 - [A tag whose name is a number is taken for a version's number](numeric-tag-taken-for-a-version.md)
 - [An object hides the folder of the same name](object-hides-the-folder-of-its-name.md)
+- [A version from before a table was replaced is pruned by the new types](old-version-is-pruned-by-new-types.md)
+- [An infinite `y` makes `regr_avgx` and `regr_sxx` NaN](one-infinite-value-spoils-the-other-variable.md)
 - [`ORDER BY` is dropped over the elements of a single array](order-by-is-dropped-over-a-single-array.md)
 - [The order of a recursion or a `UNION ALL` is lost at a subquery](order-of-a-recursion-is-lost-at-a-subquery.md)
 - [Other Iceberg tools can change the rows of a materialized view](other-tools-change-a-materialized-view.md)
 - [`jsonb` and `char(n)` that another Iceberg tool wrote are compared as text](other-tools-write-jsonb-and-char-as-given.md)
 - [A client does not see its own acknowledged write](own-write-is-not-seen-after-a-takeover.md)
 - [A page index of another type hides rows](page-index-of-another-type-hides-rows.md)
+- [A parameter that is used twice is cut to the type of its later use](parameter-is-cut-to-the-type-of-a-later-use.md)
+- [`parse_ident` makes names out of any text](parse-ident-accepts-any-text.md)
 - [A percentile whose fraction differs from row to row gives an arbitrary number](percentile-whose-fraction-differs-by-row.md)
+- [A plain folder below `year=2024` makes that column null](plain-folder-hides-the-columns-above-it.md)
+- [What follows `set_config` in one query sees the old value](query-misses-its-own-set-config.md)
 - [A query that names a file in two ways can read two versions of it](query-reads-two-versions-of-a-file.md)
+- [Over Flight SQL, `?` beside `$1` is the same parameter](question-mark-repeats-a-numbered-parameter.md)
 - [`LEFT JOIN .. ON random() BETWEEN ..` draws once for each left row](random-join-condition-is-drawn-for-each-left-row.md)
 - [A random value that is both shown and sorted by is drawn twice](random-key-is-drawn-twice.md)
+- [Partial states of random values count as the same when they are computed again](random-partial-states-count-as-the-same.md)
 - [A `RANGE` frame of months or days moves back, where PostgreSQL's does not](range-frame-moves-back-at-a-month-end.md)
 - [`read_json` rounds long integers](read-json-rounds-long-integers.md)
 - [Two readers of a sorted `WITH` disagree about its ties](readers-of-a-sorted-with-disagree-on-ties.md)
 - [Readers that go by position mix two runs of a shared relation](recomputed-shared-rows-change-order.md)
+- [`'t'::regclass` in a view names the reader's table](regclass-in-a-view-follows-the-readers-path.md)
 - [`'name'::regclass` gives null for a missing table, and for a name in capitals](regclass-misses-or-invents-a-relation.md)
 - [Classes in regular expressions are ASCII only, and some flags mean what they do in Perl](regular-expression-classes-are-ascii-only.md)
 - [`REPEATABLE READ` and `FOR UPDATE` are ignored for attached tables and folders](repeatable-read-ignored-outside-the-cluster.md)
+- [A set-returning function that repeats a key of `GROUP BY` multiplies the groups](repeated-set-returning-key-multiplies-groups.md)
 - [A coordinator that was replaced, and is cut off from the store, answers from its old catalog](replaced-coordinator-answers-from-its-old-catalog.md)
 - [A file that is replaced by another of the same name and size is answered from the caches](replaced-file-answered-from-the-caches.md)
+- [A result that goes on after a loss takes one row for another](resumed-result-takes-one-row-for-another.md)
 - [`EXISTS` with an inequality, and filters above a window, take a month for 30 days](rewrites-take-equal-values-for-the-same.md)
+- [The files that our catalog serves all have one ETag, so a reader's cache gives a deleted file's rows](served-files-all-have-one-etag.md)
 - [`set_config` changed the session when it should not have](set-config-changed-the-session-when-it-should-not.md)
 - [The shell prints values under the wrong names if a table is replaced just then](shell-prints-values-under-the-wrong-names.md)
 - [`SHOW CREATE TABLE` gives a plain `numeric` a scale](show-create-declares-a-scale.md)
@@ -250,16 +310,22 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A row that an earlier version stored becomes a struct](stored-row-becomes-a-struct.md)
 - [A struct whose first member is called `c0` loses its names](struct-with-c0-is-taken-for-a-row.md)
 - [A correlated subquery gives the answer for another, equal value](subquery-answers-for-an-equal-value.md)
+- [A subquery reads a key that its grouping set lacks](subquery-reads-a-key-that-its-set-lacks.md)
 - [Templates, patterns and the text of floats differ from PostgreSQL on odd input](templates-and-patterns-differ-on-odd-input.md)
+- [A temporary table hides another although the search path puts `pg_temp` last](temporary-schema-always-comes-first.md)
 - [Values in CSV and JSON that do not fit their column are cut or rounded](text-values-cut-to-fit-their-column.md)
 - [A line of three zero bytes ends the scan of a CSV file](three-zero-bytes-end-a-csv-scan.md)
 - [A `timestamptz` in a folder's name is read as UTC](time-in-a-folders-name-is-read-as-utc.md)
+- [`FOR TIMESTAMP AS OF` gives an earlier version in place of one that has expired](time-travel-skips-an-expired-version.md)
 - [Trailing spaces count in `char(n)`](trailing-spaces-count-in-char.md)
 - [Two columns of one name in a file become one](two-columns-of-one-name-become-one.md)
 - [Two exports into one empty folder both succeed](two-exports-into-one-empty-folder.md)
 - [A type's modifier is ignored in arrays, qualified names and `TRY_CAST`](type-modifiers-are-ignored.md)
 - [`current_setting` of an unknown name gives null](unknown-setting-reads-as-null.md)
+- [A parameter that is sent as a `uuid` is taken for text](uuid-parameter-is-text.md)
 - [A view's `*` takes in columns that are added later](view-gains-columns-that-are-added-later.md)
+- [A view's `*` goes on without a column that has been dropped](view-goes-on-without-a-dropped-column.md)
+- [A view takes a renamed column for a whole row, or compares a subquery's columns in another order](view-takes-a-column-for-a-whole-row.md)
 - [`pg_terminate_backend` in a view ends no session, and gives its argument](view-that-ends-sessions-does-nothing.md)
 - [The whole row of a table takes the aliases of its columns](whole-row-takes-the-aliases-of-columns.md)
 - [`WITH TIES` gives no ties beside a set-returning function](with-ties-loses-ties-beside-unnest.md)
@@ -280,6 +346,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Exact numbers with hundreds of digits restart a worker](long-exact-numbers-restart-a-worker.md)
 - [A manifest list whose Avro schema holds itself aborts every coordinator](manifest-list-overflows-the-stack.md)
 - [An expression with tens of thousands of constants restarts a worker](many-constants-restart-a-worker.md)
+- [Hundreds of expressions that give one long value restart a worker, or the coordinator](many-expressions-give-one-long-value.md)
 - [One Flight message fills the coordinator](one-ingested-batch-fills-the-coordinator.md)
 - [A coordinator that is given one port twice deposes the one that serves, and then fails](one-port-twice-deposes-the-coordinator.md)
 - [One answer of 400 or 403 from S3 makes the coordinator exit](one-refused-request-stops-the-coordinator.md)
@@ -296,15 +363,18 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 
 ## Fixed: hangs
 
+- [A change that waits for a store ignores a cancel, and commits when the store is back](cancelled-truncate-commits-later.md)
 - [A task that waits to run alone closes its worker for as long as any task there runs](claim-closes-a-worker-for-good.md)
 - [Crossdock's own clients can miss that the coordinator's machine is gone](clients-miss-a-lost-coordinator.md)
 - [A correlated `LIMIT 0` runs its subquery](correlated-limit-of-zero-runs-its-subquery.md)
 - [A correlated recursion runs for rows that the query never asks about](correlated-recursion-runs-for-other-rows.md)
+- [An attempt that crashes while it measures memory is not blamed, and its worker dies](crash-while-memory-is-measured-goes-unreported.md)
 - [A lock that a crashed thread holds stops the worker's heartbeats](crashed-thread-blocks-the-heartbeat.md)
 - [Cutting a wide plan into stages stalls every client, and cannot be cancelled](cutting-a-plan-stalls-the-coordinator.md)
 - [`down` waits for ever if `up` was suspended](down-waits-for-a-suspended-up.md)
 - [A user's endless queries hold up that user's other heavy ones](endless-queries-hold-up-their-own-user.md)
 - [A query computes its inputs again for each output that the store has lost](finite-query-starves-beside-endless-ones.md)
+- [A task that hangs on one worker is started there again for ever](hanging-task-is-preempted-before-it-is-late.md)
 - [Healthy workers are called `cut off` when the other half has lost the store](healthy-workers-called-cut-off.md)
 - [An error message of over 64 MiB throws its worker out, again and again](huge-error-message-throws-workers-out.md)
 - [Beside endless queries, a worker that hangs can hold a query up for over ten minutes](hung-worker-keeps-getting-tasks.md)
@@ -313,6 +383,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Large tasks cost the workers their leases](large-tasks-cost-the-leases.md)
 - [A lateral recursion runs for rows that `IN` or `EXISTS` drops](lateral-recursion-runs-for-rows-that-in-drops.md)
 - [A `LIMIT` does not end a long series that a subquery filters](limit-does-not-end-a-filtered-series.md)
+- [Beside endless queries, a query that needs a lost store waits for over ten minutes](lost-store-is-noticed-late-beside-endless-queries.md)
 - [One user's long queries of one task each take the cluster from everyone else](one-users-long-queries-take-the-cluster.md)
 - [A query stands still because the one worker that was asked to upload an output cannot](only-the-producer-is-asked-to-upload.md)
 - [A result waits two minutes for each of its outputs on a lost store](result-waits-for-a-lost-store-again-and-again.md)
@@ -320,6 +391,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A standby does not take over while S3 fails a few requests](standby-never-takes-over-while-s3-fails.md)
 - [A store can spin for ever while its runtime shuts down](store-spins-while-its-runtime-shuts-down.md)
 - [A task on a disk that hangs is never run elsewhere](task-on-a-hung-disk-is-never-run-elsewhere.md)
+- [Beside endless queries, a task that has had trouble waits for over ten minutes](task-waits-anew-for-every-try.md)
 - [A task waits for ever if the only worker that is large enough hangs](task-waits-for-a-large-worker-that-hangs.md)
 - [Downloads that are not read cut the coordinator off from its store](unread-downloads-cut-the-coordinator-off.md)
 - [A file with tens of thousands of columns stalls the coordinator](very-wide-header-cannot-be-cancelled.md)
@@ -332,26 +404,37 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Dropping a table deleted the files that an open transaction had written to it](a-drop-deleted-the-files-of-an-open-transaction.md)
 - [A string of statements failed, kept a change that commits by itself, and said nothing](a-failed-string-kept-a-change-in-silence.md)
 - [A transaction was told that its new column does not exist, where a conflict was due](a-new-column-was-missing-after-its-table-was-replaced.md)
+- [A catalog that is away holds up the cleaning after every other write outside the cluster](absent-catalog-holds-up-all-cleaning.md)
 - [Some aggregates with one small result do not spill](aggregates-that-do-not-spill.md)
 - [A query's last attempt is preempted an instant too soon](attempt-is-preempted-at-exactly-two-seconds.md)
+- [Brackets within a grouping set make a row of its keys](brackets-within-a-grouping-set-make-a-row.md)
 - [`pg_cancel_backend` over `pg_stat_activity` waits for a store that is away](cancel-by-activity-waits-for-the-store.md)
 - [A cancel does not reach the ordering of `WITH RECURSIVE`](cancel-does-not-reach-the-ordering-of-recursive-queries.md)
 - [A cancelled `COPY` can leave a file on a store](cancelled-copy-leaves-a-file.md)
+- [`CASE` does not guard a subquery within a subquery](case-does-not-guard-a-nested-subquery.md)
 - [A `CASE` over arrays restarts a worker](case-over-arrays-restarts-a-worker.md)
 - [A cast to an array or to `jsonb` restarts a worker](casts-that-grow-restart-a-worker.md)
+- [A change that had waited for the catalog lands although `CANCEL QUERY` has stopped it](change-lands-after-cancel-query.md)
 - [The test of a worker's wrong clock may never give that worker a task](clock-test-depends-on-who-registers-first.md)
 - [A commit that another catalog keeps turning away cannot be cancelled](commit-to-another-catalog-cannot-be-cancelled.md)
 - [A commit to several tables through the Iceberg catalog is refused](commit-to-several-tables-is-refused.md)
 - [A condition has 8 MiB, however large the worker](condition-has-only-eight-mebibytes.md)
+- [A worker whose attempt crashes inside the allocator may end instead of restarting](crash-in-the-allocator-ends-the-worker.md)
 - [`CREATE TABLE` in another catalog ends in a plain error, and the table is there](creation-in-another-catalog-fails-and-stays.md)
+- [Whoever creates a table in an attached catalog cannot read it](creator-does-not-own-an-attached-table.md)
 - [A cursor gives rows after its right was revoked](cursor-outlasts-a-revocation.md)
 - [Files with a declared `timestamptz` cannot be read outside UTC](declared-timestamptz-fails-outside-utc.md)
+- [A wide argument of `lead` is refused memory if it fails for a row that nobody reads](deferred-window-argument-is-refused-memory.md)
 - [A difference of quotients cannot be stored or sent by Flight](difference-of-quotients-cannot-be-stored.md)
+- [`DISTINCT ON` refuses an element that it is sorted by](distinct-on-refuses-a-sorted-element.md)
 - [A failed `executemany` over Flight SQL leaves its first rows in another catalog](executemany-commits-a-part-to-another-catalog.md)
 - [A statement gets XX000 from a coordinator that is restarting](exiting-coordinator-reports-an-internal-error.md)
 - [`COPY TO` one Parquet file is refused although there is room](export-as-one-file-is-refused.md)
 - [An export that fails leaves files, and queries read them as the whole](failed-export-leaves-files.md)
 - [A filter that keeps only the long rows restarts a worker](filtered-scan-gathers-long-rows-by-count.md)
+- [The README's first command does not start](first-command-names-no-program.md)
+- [A Flight connection that is opened during a handover times out](flight-connection-times-out-in-a-handover.md)
+- [Flight SQL ignores parameters that the statement has no place for](flight-ignores-surplus-parameters.md)
 - [A user's floor stays in the scheduler after `RESET`](floor-outlasts-its-reset.md)
 - [The fourth broken disk ends a query, and so does one worker with a wrong key](fourth-broken-disk-ends-a-query.md)
 - [A function that copies a large constant for each row restarts a worker](function-copies-a-large-constant-for-each-row.md)
@@ -365,22 +448,32 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A correlated `IN` fails on rows that no outer row matches](in-computes-its-select-list-for-unmatched-rows.md)
 - [Tasks that carry their inputs take a worker past `--memory`](inline-inputs-pass-the-ceiling.md)
 - [An `INSERT` fails if another writer commits to another branch at that moment](insert-fails-beside-another-branch.md)
+- [`INSERT ... SELECT` fails once its table has gained a column](insert-of-a-query-needs-every-column.md)
 - [A demo that is stopped before its verdict exits with 0](interrupted-demo-exits-with-success.md)
+- [A coordinator that has lost both its store and its workers cannot be told `CANCEL QUERY`](isolated-coordinator-takes-no-cancel-by-statement.md)
 - [JSON lines that begin with a long line are called malformed](json-lines-that-begin-with-a-long-line.md)
 - [JSON lines with many different keys restart a worker](json-with-many-keys-restarts-a-worker.md)
+- [A key such as `k > ANY (list)` is not found inside another expression](key-that-searches-an-array-is-not-found.md)
+- [`lag` fails on a row whose value it never reads](lag-fails-on-a-row-that-it-never-reads.md)
 - [A large `COPY` does not outlast a store's outage of 50 s](large-copy-does-not-outlast-a-stores-outage.md)
 - [Large footers pass a worker's budget, and fail other queries](large-footers-pass-the-budget.md)
 - [An aggregation whose large groups lie together restarts a worker](large-groups-that-lie-together.md)
+- [Rows of tens of megabytes restart a small worker](large-row-is-copied-without-room.md)
 - [A task with a large plan passes its worker's budget](large-tasks-pass-the-budget.md)
 - [A late multipart upload stays in the bucket](late-upload-outlasts-the-last-sweep.md)
 - [A lost result with a `LIMIT` fails, though the same rows can be made again](limited-result-cannot-be-computed-again.md)
 - [Lists of booleans or short strings are counted at a fraction of what they take](lists-of-booleans-and-short-strings-are-undercounted.md)
+- [The manifest lists of a commit's earlier tries outlast its statement](lists-of-lost-races-outlast-their-statement.md)
+- [A quoted literal in the step of a recursion is taken for text](literal-in-a-step-is-text.md)
 - [A load accepts files that no query can read](load-accepts-unreadable-files.md)
 - [A load fails if it cannot send to a store directly, though the coordinator could](load-gives-up-on-a-store-before-the-coordinator.md)
+- [A load that begins during a handover fails with "Connection refused"](load-that-was-passed-on-is-refused.md)
+- [A full or failing local folder is reported as an error of configuration](local-folders-errors-are-called-configuration.md)
 - [An array of over 48 MiB in a result is refused](long-array-in-a-result-is-refused.md)
 - [A table whose long values lie together cannot be read or written again](long-values-that-lie-together.md)
 - [A change outside the cluster whose answer was lost ends in a plain error, and has happened](lost-answer-ends-in-a-plain-error.md)
 - [A query fails if the spool loses the answer of its scout](lost-answer-of-a-scout-fails-its-query.md)
+- [The manifest list of a try that lost stays for good if its one deletion fails](lost-manifest-list-gets-one-try.md)
 - [A write whose new file a store has lost fails as if a table were damaged](lost-new-file-is-reported-as-damage.md)
 - [A lost or damaged part of a result is never computed again](lost-result-is-not-computed-again.md)
 - [The test of a mass failure may pause the workers after their query has ended](mass-failure-test-pauses-too-late.md)
@@ -388,13 +481,18 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Modes of a transaction, and some clauses, were accepted and ignored](modes-and-clauses-were-accepted-and-ignored.md)
 - [During a handover, no query can be cancelled](no-cancel-during-a-handover.md)
 - [No table can be dropped while another program keeps the disk full](no-drop-while-the-disk-is-kept-full.md)
+- [`OFFSET 0` is dropped, and so keeps no condition out](offset-zero-is-dropped.md)
 - [Files that were deleted while a disk was away stay on it](old-disk-keeps-deleted-files.md)
+- [`string_agg` over a large union of sorted branches is refused memory](ordered-string-agg-is-refused-memory.md)
 - [Our own clients refuse the certificate that our documents make](our-clients-refuse-the-documents-certificate.md)
 - [A Parquet page that inflates restarts workers](pages-that-inflate-restart-workers.md)
+- [`UPDATE t SET due = $1` fails unless the client gives the parameter's type](parameter-does-not-take-its-columns-type.md)
 - [A table stops taking writes if its partition column is called `"Order Date"`](partition-name-stops-writes.md)
+- [A partly sent task fails its query if it is computed again with other memory](partly-sent-task-gets-other-memory.md)
 - [During a store's outage, a second's pause of the workers fails every waiting query](pause-during-an-outage-fails-queries.md)
 - [The tests' `pause` returns before the node has stopped](pausing-a-node-returns-too-early.md)
 - [`pg_cancel_backend` says true and stops nothing](pg-cancel-backend-stops-nothing.md)
+- [A plain `numeric` column refuses everyday computed values](plain-numeric-refuses-computed-values.md)
 - [A query fails for fear of contradicting rows that it has not sent](query-fails-for-rows-it-never-sent.md)
 - [A template with `fx` in quoted text is refused](quoted-fx-is-refused.md)
 - [`RANGE interval '7 days' PRECEDING` fails in a zone with summer time](range-of-days-fails-at-a-change-of-clocks.md)
@@ -402,7 +500,10 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A full store ends a query that only uploaded as a precaution](refused-precaution-ends-a-query.md)
 - [A refused token or S3 signature leaves no row in the audit trail](refused-token-leaves-no-row.md)
 - [`register_table` ignores `search_path`](register-table-ignores-search-path.md)
+- [A cursor or an old snapshot escapes a revocation by a rename](renaming-a-table-escapes-a-revocation.md)
 - [A column that is selected many times, and a member's long name, are counted once](repeated-columns-and-names-are-counted-once.md)
+- [Another tool's upload fails if it has to ask twice for its completion](repeated-completion-of-an-upload-is-refused.md)
+- [A repeated key of a `RANGE` window, and the ordinality of a very wide series, fail](repeated-window-key-and-widest-series-fail.md)
 - [A coordinator that was replaced still commits to other catalogs, and publishes exports](replaced-coordinator-commits-elsewhere.md)
 - [A replaced coordinator reports damage for files that its successor swept](replaced-coordinator-reports-damage.md)
 - [A partly sent result that depends on `random()` fails if its spool is lost](result-dealt-at-random-cannot-be-resumed.md)
@@ -419,9 +520,12 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Half a second's pause makes outputs count as lost, if a machine is lost at the same time](short-pause-turns-one-lost-machine-into-recomputation.md)
 - [Exporting lists as CSV or JSON restarts a worker](slice-of-lists-converts-all-rows.md)
 - [A small worker refuses a task memory though a larger one has room for it](small-worker-refuses-memory.md)
+- [A sort or an aggregate that could spill leaves no room for a long row](sort-leaves-no-room-for-a-long-row.md)
 - [The spool does not outlast a store's power](spool-does-not-outlast-power.md)
 - [Spooled data on a store that is gone is waited for, not computed again](spool-on-a-lost-store-is-waited-for.md)
 - [A statement about users that has waited enters the history and the log](statement-about-users-enters-the-history.md)
+- [After a store's outage, a moment's silence of a worker costs an output](store-outage-uses-up-an-uploads-tries.md)
+- [A store that serves reads and refuses writes causes a failover](store-that-refuses-writes-causes-a-failover.md)
 - [A subquery in an aggregate fails on a row that its `FILTER` rejects](subquery-fails-on-a-row-that-filter-rejects.md)
 - [`IN` in the select list fails on a row that a join drops](subquery-fails-on-rows-that-a-join-drops.md)
 - [A subquery's select list is computed for rows that no outer row matches](subquery-fails-on-rows-that-nothing-matches.md)
@@ -432,10 +536,13 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Another tool can delete the metadata that an open transaction needs](tool-deletes-metadata-of-an-open-transaction.md)
 - [After `ALTER USER admin PASSWORD`, `up` never starts again](up-cannot-start-after-a-new-password.md)
 - [`up` cannot start on a full disk](up-cannot-start-on-a-full-disk.md)
+- [`MOVE`, `FETCH` without `FROM` and other valid statements are called syntax errors](valid-statement-is-called-a-syntax-error.md)
 - [A view of `system.history` cannot be shared](view-of-the-history-cannot-be-shared.md)
 - [Ten rows of a very wide file cannot be read on a small worker](wide-file-needs-a-page-of-every-column.md)
 - [One column of a wide table cannot be summed](wide-table-cannot-be-summed.md)
 - [A window or an `ASOF JOIN` that gives arrays restarts a worker](windows-over-arrays-restart-a-worker.md)
+- [`WITH TIES` refuses a count that is a subquery](with-ties-refuses-a-computed-count.md)
+- [A write fails when one store loses its new files, though another has them](write-fails-though-a-second-copy-is-left.md)
 - [Writes outside the cluster leave the files and uploads of losing attempts](writes-elsewhere-leave-files-of-losing-attempts.md)
 - [We write files that break another party's schema](written-files-break-anothers-schema.md)
 - [A store with a wrong clock fails loads](wrong-clock-of-a-store-fails-loads.md)
