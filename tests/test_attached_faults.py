@@ -111,6 +111,50 @@ def test_whoever_creates_something_owns_it_until_another_engine_replaces_it(lake
             lake.theirs.drop_table("sales.t")
 
 
+@pytest.mark.parametrize("use", ["TABLE lake.mine.t", "INSERT INTO lake.mine.t VALUES (2)", "DROP TABLE lake.mine.t"])
+def test_a_schema_that_another_engine_makes_again_is_not_its_first_makers(lake, use):
+    login = new_user(lake.cluster, "none")
+    lake.cluster.query(f"GRANT CREATE ON CATALOG lake TO {login[0]}")
+    with lake.cluster.connect(*login) as connection:
+        connection.execute("CREATE SCHEMA lake.mine")
+        lake.theirs.drop_namespace("mine")
+        lake.theirs.create_namespace("mine")
+        lake.make([7], "mine.t")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute(use)
+    assert lake.their_numbers("mine.t") == [7]
+
+
+def test_a_reader_of_a_dropped_table_does_not_end_the_rights_on_its_successor(lake):
+    login = new_user(lake.cluster, "none")
+    lake.cluster.query("CREATE TABLE lake.sales.t AS SELECT 1 AS n")
+    with lake.cluster.connect() as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE lake.sales.t")
+        for statement in "DROP TABLE lake.sales.t", "CREATE TABLE lake.sales.t AS SELECT 2 AS n", f"GRANT SELECT ON lake.sales.t TO {login[0]}":
+            lake.cluster.query(statement)
+        with suppress(psycopg.Error):
+            reader.execute("TABLE lake.sales.t")
+        reader.execute("ROLLBACK")
+    with lake.cluster.connect(*login) as connection:
+        assert connection.execute("TABLE lake.sales.t").fetchall() == [(2,)]
+
+
+@pytest.mark.parametrize("is_dropped_here", [False, True])
+def test_having_once_owned_a_name_gives_no_say_in_another_engines_list(lake, is_dropped_here):
+    login = new_user(lake.cluster, "none")
+    lake.cluster.query(f"GRANT CREATE, ALTER ON SCHEMA lake.sales TO {login[0]}")
+    with lake.cluster.connect(*login) as connection:
+        connection.execute("CREATE TABLE lake.sales.t (n bigint)")
+        lake.cluster.query("""CREATE TABLE staff AS SELECT 2 AS n; CREATE VIEW v AS SELECT n FROM staff JOIN lake.sales.t USING (n);
+                              GRANT SELECT ON v TO public""")
+        connection.execute("DROP TABLE lake.sales.t") if is_dropped_here else lake.theirs.drop_table("sales.t")
+        lake.make([1])
+        connection.execute("DROP TABLE lake.sales.t")
+        connection.execute("CREATE TABLE lake.sales.t AS SELECT 2::bigint AS n")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="has been replaced"):
+            connection.execute("TABLE v")
+
+
 def test_an_old_snapshot_can_create_a_table_and_grant_it(lake):
     login = new_user(lake.cluster, "none")
     lake.cluster.query(f"GRANT CREATE ON SCHEMA lake.sales TO {login[0]}")

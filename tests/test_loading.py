@@ -22,7 +22,7 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
 from harness import BINARY, crossdock, wait_until
-from harness.clients import flight, new_user
+from harness.clients import flight, http, new_user, open_http
 
 
 def parquet(path, query):
@@ -321,3 +321,15 @@ def test_a_bad_csv_row_is_named_by_file_and_line(cluster, tmp_path):
     (tmp_path / "good.csv").write_bytes(rows)
     cluster.load("typed_csv", tmp_path / "good.csv")
     assert cluster.query("SELECT count(*), sum(amount) FROM typed_csv") == [(10000, Decimal("15000.00"))]
+
+
+def test_a_writers_loads_that_race_to_create_a_table_all_land(cluster, tmp_path):
+    login, loads = new_user(cluster, "write"), []
+    pq.write_table(pa.table({"n": [1]}), tmp_path / "row.parquet")
+    with ExitStack() as leases, ThreadPoolExecutor(8) as pool:
+        for _ in range(8):
+            lease = leases.enter_context(open_http(f"{cluster.http_url}/api/loads?table=raced_by_a_writer", login, b""))
+            loads.append(f"{cluster.http_url}/api/loads/{json.loads(lease.readline())['id']}")
+            open_http(f"{loads[-1]}/files/0", login, (tmp_path / "row.parquet").read_bytes(), method="PUT").close()
+        assert list(pool.map(lambda load: http(f"{load}/commit?files=1", login, ""), loads)) == [(200, {"rows": 1})] * 8
+    assert cluster.query("SELECT count(*) FROM raced_by_a_writer") == [(8,)]

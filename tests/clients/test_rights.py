@@ -583,6 +583,83 @@ def test_a_lists_owner_goes_on_swapping_it_for_a_new_one(scene):
         assert scene.sql("TABLE {s}.v") == scene.sql("TABLE {s}.m") == [(n,)]
 
 
+LISTED = "CREATE VIEW {s}.v AS SELECT note FROM {t} JOIN {s}.allowed USING (n); GRANT SELECT ON {s}.v TO public"
+NEW_LIST = "CREATE TABLE {s}.allowed AS SELECT 2 AS n"
+
+
+def is_refused(scene):
+    try:
+        assert scene.sql("TABLE {s}.v") == [(SECRET,)]
+    except errors.InsufficientPrivilege as refusal:
+        return "has been replaced" in str(refusal)
+    return False
+
+
+@pytest.mark.parametrize("loss, replacement", [
+    ("ALTER TABLE {s}.allowed OWNER TO admin", "CREATE OR REPLACE TABLE {s}.allowed AS SELECT 2 AS n"),
+    ("ALTER TABLE {s}.allowed OWNER TO admin", f"BEGIN; DROP TABLE {{s}}.allowed; COMMIT; {NEW_LIST}"),
+    ("ALTER TABLE {s}.allowed OWNER TO admin; DROP TABLE {s}.allowed", NEW_LIST),
+    ("CREATE OR REPLACE TABLE {s}.allowed AS SELECT 1 AS n", f"DROP TABLE {{s}}.allowed; {NEW_LIST}; DROP TABLE {{s}}.allowed; {NEW_LIST}"),
+    ("ALTER TABLE {s}.allowed RENAME TO old; CREATE TABLE {s}.allowed AS SELECT 1 AS n", "DROP TABLE {s}.allowed; UPDATE {s}.old SET n = 2; ALTER TABLE {s}.old RENAME TO allowed"),
+    ("DROP TABLE {s}.allowed; CREATE VIEW {s}.allowed AS SELECT 1 AS n; GRANT INSERT, DELETE ON SCHEMA {s} TO {user}", f"DROP VIEW {{s}}.allowed; {NEW_LIST}"),
+    ("DROP TABLE {s}.allowed; CREATE MATERIALIZED VIEW {s}.allowed AS SELECT 1 AS n; GRANT INSERT, DELETE ON SCHEMA {s} TO {user}",
+     f"DROP MATERIALIZED VIEW {{s}}.allowed; {NEW_LIST}"),
+], ids=["taken over", "dropped first", "left empty", "replaced", "renamed", "made a view", "made a materialized view"])
+def test_a_list_that_was_taken_from_its_owner_is_no_longer_theirs_to_replace(scene, loss, replacement):
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n", "ALTER TABLE {s}.allowed OWNER TO {user}", LISTED, "GRANT CREATE, ALTER ON SCHEMA {s} TO {user}", loss)
+    scene.sql(replacement)
+    assert is_refused(scene)
+
+
+def test_a_lists_former_owner_cannot_keep_a_claim_to_its_name_in_an_open_transaction(scene):
+    scene.admin("GRANT CREATE, ALTER ON SCHEMA {s} TO {user}")
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n", "ALTER TABLE {s}.allowed OWNER TO {user}", LISTED, "DROP TABLE {s}.allowed")
+    with scene.cluster.connect(*scene.login) as connection:
+        connection.execute(scene.fill(f"BEGIN; {NEW_LIST}"))
+        scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n")
+        scene.sql("DROP TABLE {s}.allowed")
+        connection.execute("COMMIT")
+    assert is_refused(scene)
+
+
+def test_a_lists_former_owner_does_not_fill_it_by_a_refresh(scene):
+    scene.admin("CREATE TABLE {s}.source AS SELECT 1 AS n", "CREATE MATERIALIZED VIEW {s}.allowed AS TABLE {s}.source", "ALTER TABLE {s}.allowed OWNER TO {user}",
+                LISTED, "ALTER TABLE {s}.allowed OWNER TO admin", "GRANT CREATE, ALTER ON SCHEMA {s} TO {user}")
+    scene.sql("CREATE OR REPLACE TABLE {s}.source AS SELECT 2 AS n; REFRESH MATERIALIZED VIEW {s}.allowed")
+    assert is_refused(scene)
+
+
+@pytest.mark.parametrize("right, revocation", [
+    ("ALTER TABLE {s}.allowed OWNER TO {group}", "REVOKE {group} FROM {user}"),
+    ("GRANT INSERT, DELETE ON SCHEMA {s} TO {user}", "REVOKE DELETE ON SCHEMA {s} FROM {user}"),
+])
+def test_a_replaced_list_is_trusted_while_its_maker_keeps_the_right_that_they_had_over_the_old_one(scene, right, revocation):
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n", LISTED, "GRANT CREATE, ALTER ON SCHEMA {s} TO {user}", right)
+    for statement in ["DROP TABLE {s}.allowed", NEW_LIST] * 2:
+        scene.sql(statement)
+    assert not is_refused(scene)
+    scene.admin(revocation)
+    assert is_refused(scene)
+
+
+def test_a_demoted_writer_has_no_say_through_a_list_that_they_replaced(scene):
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n", LISTED, "ALTER USER {user} ROLE write")
+    scene.sql("CREATE OR REPLACE TABLE {s}.allowed AS SELECT 1 AS n")
+    scene.admin("ALTER USER {user} ROLE none")
+    scene.sql("UPDATE {s}.allowed SET n = 2")
+    assert is_refused(scene)
+
+
+def test_a_lists_owner_drops_and_makes_it_again_however_many_names_fall_empty_meanwhile(scene):
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n", LISTED, "ALTER TABLE {s}.allowed OWNER TO {user}", "GRANT CREATE ON SCHEMA {s} TO {user}")
+    for _ in range(2):
+        scene.sql("DROP TABLE IF EXISTS {s}.allowed")
+    scene.sql("; ".join(f"CREATE VIEW {{s}}.v{n} AS SELECT 1; DROP VIEW {{s}}.v{n}" for n in range(210)))
+    scene.sql(NEW_LIST)
+    scene.admin("ALTER TABLE {s}.allowed OWNER TO admin")
+    assert not is_refused(scene)
+
+
 def test_a_user_goes_on_replacing_tables_in_a_schema_that_they_made_before_the_view(scene):
     scene.admin("GRANT CREATE ON CATALOG crossdock TO {group}")
     scene.sql("CREATE SCHEMA {s}_lists")

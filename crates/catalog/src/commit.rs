@@ -133,7 +133,9 @@ impl Catalog {
             tables.iter().try_for_each(|table| table.settle_folders(root))?;
             changes.check_reads(root, reads)?;
             changes.apply_to(root, &tables)?;
-            root.apply_acls(&changes.acls).and(permission)
+            root.apply_acls(&changes.acls)?;
+            root.apply_vacancies(&changes.vacancies);
+            permission
         });
         commit.await?;
         for table in tables {

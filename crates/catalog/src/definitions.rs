@@ -97,7 +97,11 @@ impl Transaction {
         if self.contains(name) {
             return Err(already_exists(name));
         }
-        self.own_new(&Object::relation(name))?;
+        let object = Object::relation(name);
+        self.own_new(&object)?;
+        if definition.properties.contains_key(QUERY) {
+            self.set_acl(&object, Acl { is_materialized_view: true, ..self.acl(&object) })?;
+        }
         self.bind(name, Some(Entry::Table(Arc::new(Pointer::unsaved(&draft.folder)))))?;
         self.changes_mut()?.drafts.insert(draft.folder.clone(), Arc::new(draft));
         Ok(())
@@ -184,6 +188,7 @@ impl Transaction {
 
     fn unbind(&mut self, name: &TableRef) -> Result<()> {
         self.require(Privilege::Alter, &Object::relation(name))?;
+        self.vacate(&Object::relation(name))?;
         self.set_acl(&Object::relation(name), Acl::default())?;
         if let Some(Entry::Table(pointer)) = self.entry(name) {
             self.changes_mut()?.drafts.remove(&pointer.folder);

@@ -22,9 +22,12 @@ use crate::history::{Update, milliseconds_of};
 use crate::layout::{built, creating, with_structs_marked, with_updates};
 use crate::names::check_name;
 use crate::root::Root;
+use crate::succession::VacancyChange;
 use crate::sweep::Chore;
 use crate::version::Version;
-use crate::{Acl, Catalog, KEEP_SECONDS, KEEP_VERSIONS, Object, Placer, QUERY, checksum, metadata};
+use crate::{
+    Acl, Catalog, KEEP_SECONDS, KEEP_VERSIONS, Object, Placer, Principal, QUERY, checksum, metadata,
+};
 
 /// Spark reads the versions that it has expired or dropped after its commit, to find their files. So we leave them
 /// for a while.
@@ -168,20 +171,23 @@ impl Catalog {
         new_files.push(path.clone());
         let commit = self.shared.ledger.commit_files(&new_files, |root| {
             self.check_requester(root)?;
+            let object = Object::relation(name);
+            let predecessor = root.vacancy(&object).unwrap_or_default();
             root.acls.set(
-                &Object::relation(name),
-                Acl { owner, ..Acl::default() }.placed_anew(self.foreign_placer()),
+                &object,
+                predecessor.succeeded_by(Acl { owner, ..Acl::default() }, self.foreign_placer()),
             );
+            root.apply_vacancies(&[(object, VacancyChange::default())].into());
             claim(root, name, folder, &path)
         });
         commit.await?;
         Ok(self.foreign_table(&path, json))
     }
 
-    /// The requester, as [`Acl::placed_by`] would list them. Whoever may write metadata may read every table.
-    fn foreign_placer(&self) -> Vec<Placer> {
-        let user = self.requester.iter().map(|requester| &requester.principal);
-        user.filter(|user| !user.is_administrator).map(|user| Placer::Reader { reader: user.id }).collect()
+    /// The requester, unless they are an administrator. Whoever may write metadata may read every table.
+    fn foreign_placer(&self) -> Option<(&Principal, Placer)> {
+        let user = &self.requester.as_ref()?.principal;
+        (!user.is_administrator).then_some((user, Placer::Reader { reader: user.id }))
     }
 
     /// The commit of a staged table has every update that builds it from nothing.
@@ -264,7 +270,10 @@ impl Catalog {
         }
         turn.commit(&paths, |root| {
             for view in &refilled_views {
-                root.acls.set(view, root.acls.get(view).with_placers(self.foreign_placer()));
+                root.acls.set(
+                    view,
+                    root.acls.get(view).with_placers(self.foreign_placer().map(|(_, placer)| placer)),
+                );
             }
             updates.iter().try_for_each(|update| update.apply(self, root, FOREIGN_GRACE))
         })

@@ -11,11 +11,12 @@ use std::sync::Arc;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result, UserId};
 use parking_lot::Mutex;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::requester::Right;
 use crate::root::Root;
+use crate::succession::{Placement, Placer, Predecessor, stored_placements};
 use crate::transaction::Change;
 use crate::{Requester, TEMPORARY_SCHEMA, Transaction};
 
@@ -128,48 +129,15 @@ pub struct Acl {
     pub owner: Option<UserId>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub grants: BTreeSet<(UserId, Privilege)>,
-    /// Who made a schema, or gave a relation its name or its query, and who has had a part in it since. A view
-    /// that was written for an earlier object of that name must not take their word for what to show.
-    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "one_or_many")]
-    pub placed_by: Vec<Placer>,
-    /// Drawn anew whenever someone places the object, so a view can tell whether it is as the view's author found it.
+    /// See [`crate::succession`]. Latest last.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "stored_placements")]
+    pub placed_by: Vec<Placement>,
+    /// Unlike a table's, its rows are not for those who may insert and delete to choose. Earlier versions left it unset.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_materialized_view: bool,
+    /// For an attached table or schema that was created here. The list does not hold for another that takes its name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub placement: Option<u64>,
-    /// For an attached table that was created here. The list does not hold for another that takes its name.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub table_uuid: Option<Uuid>,
-}
-
-/// An earlier version kept only one.
-fn one_or_many<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Placer>, D::Error> {
-    #[derive(Deserialize)]
-    #[serde(untagged)]
-    enum Placers {
-        Many(Vec<Placer>),
-        One(Placer),
-    }
-    Ok(match Placers::deserialize(deserializer)? {
-        Placers::Many(placers) => placers,
-        Placers::One(placer) => vec![placer],
-    })
-}
-
-/// See [`Acl::placed_by`]. An administrator is never one for a relation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(untagged)]
-pub enum Placer {
-    Restricted(UserId),
-    /// They could read every table of the cluster's own then, though not the audit trail or every attached catalog.
-    Reader {
-        reader: UserId,
-    },
-}
-
-impl Placer {
-    pub fn id(self) -> UserId {
-        let (Self::Restricted(id) | Self::Reader { reader: id }) = self;
-        id
-    }
+    pub uuid: Option<Uuid>,
 }
 
 impl Acl {
@@ -181,22 +149,19 @@ impl Acl {
         self.owner == Some(role) || self.grants.contains(&(role, privilege))
     }
 
-    pub(crate) fn with_placers(mut self, placers: Vec<Placer>) -> Self {
-        for placer in placers {
-            self.placed_by.retain(|earlier| *earlier != placer);
-            self.placed_by.push(placer);
-            self.placement = Some(rand::random());
-        }
+    /// For a relation that `placers` have filled without a right to.
+    pub(crate) fn with_placers(mut self, placers: impl IntoIterator<Item = Placer>) -> Self {
+        placers.into_iter().for_each(|placer| Placement::without_right(placer).add_to(&mut self.placed_by));
         self
     }
 
-    /// For an object that `placers` have put in its place without anyone's help.
-    pub(crate) fn placed_anew(self, placers: Vec<Placer>) -> Self {
-        Self { placed_by: Vec::new(), placement: None, ..self }.with_placers(placers)
+    /// Tells a schema from an earlier one of its name. It is 0 if an administrator made the schema.
+    pub(crate) fn latest_placement(&self) -> u64 {
+        self.placed_by.last().map_or(0, |placement| placement.id)
     }
 
     fn without_rights(self) -> Self {
-        Self { placed_by: self.placed_by, placement: self.placement, ..Self::default() }
+        Self { placed_by: self.placed_by, ..Self::default() }
     }
 
     /// What an object has until someone changes it.
@@ -256,7 +221,12 @@ impl Root {
     /// Fails with `Conflict` if another transaction has changed the same list otherwise.
     pub(crate) fn check_acl(&self, object: &Object, change: &Change<Acl>) -> Result<()> {
         let current = self.acls.get(object);
-        if current != change.before && current != change.after {
+        // Loads that race to create a table each draw a placement for it.
+        let is_same_creation = change.before == Acl::default()
+            && current.owner.is_some()
+            && change.after == Acl { placed_by: change.after.placed_by.clone(), ..current.clone() }
+            && !object.is_attached();
+        if current != change.before && current != change.after && !is_same_creation {
             return Err(ErrorKind::Conflict.with(format!("the rights on {object} were changed meanwhile")));
         }
         Ok(())
@@ -423,7 +393,7 @@ impl Transaction {
         let acl = self.acl(object);
         // A schema's owner who takes over a view in it can go on to replace its query, as its owner.
         let takes_over = acl.owner.is_none_or(|before| !self.acts_for(before));
-        let acl = if takes_over { acl.with_placers(self.placer()) } else { acl };
+        let acl = if takes_over { self.taken_over(object) } else { acl };
         self.change_acl(object, Acl { owner: Some(owner), ..acl })
     }
 
@@ -438,17 +408,7 @@ impl Transaction {
     /// Checks that the actor may make `object`, and makes them its owner.
     pub(crate) fn own_new(&mut self, object: &Object) -> Result<()> {
         self.require_creation(object)?;
-        self.set_acl(object, Acl { owner: self.actor_id(), ..Acl::default() }.placed_anew(self.placer()))
-    }
-
-    /// The actor, as [`Acl::placed_by`] would list them.
-    fn placer(&self) -> Vec<Placer> {
-        let reads_all = self.may(Privilege::Select, &Object::own_catalog());
-        let user = self.actor.iter().map(|actor| &actor.principal).filter(|user| !user.is_administrator);
-        user.map(
-            |user| if reads_all { Placer::Reader { reader: user.id } } else { Placer::Restricted(user.id) },
-        )
-        .collect()
+        self.occupy(object, Acl { owner: self.actor_id(), ..Acl::default() })
     }
 
     /// For a materialized view that has been filled from what `placers` put in the place of its sources.
@@ -462,45 +422,103 @@ impl Transaction {
 
     /// For a table that is about to be made in an attached catalog.
     pub async fn note_placer(&self, object: &Object) -> Result<()> {
-        self.commit_acl_apart(object, |acl| acl.with_placers(self.placer())).await
+        let Some(placer) = self.placer() else { return Ok(()) };
+        self.commit_apart(|apart| {
+            let acl = apart.acl(object);
+            let predecessor = apart.vacancy(object).unwrap_or_else(|| Predecessor::of_attached(&acl));
+            let Acl { placed_by, .. } = predecessor.succeeded_by(Acl::default(), Some(placer));
+            apart.set_acl(object, Acl { placed_by, ..acl })
+        })
+        .await
     }
 
     /// Makes the actor the owner of a schema or a table that they have made in an attached catalog.
-    pub async fn own_attached(&self, object: &Object, table_uuid: Option<Uuid>) -> Result<()> {
-        self.commit_acl_apart(object, |acl| {
+    pub async fn own_attached(&self, object: &Object, uuid: Option<Uuid>) -> Result<()> {
+        self.commit_apart(|apart| {
             // Grants can be made ahead of a table. But if the name has an owner, they were for an earlier one.
+            let acl = apart.acl(object);
             let acl = if acl.owner.is_some() { acl.without_rights() } else { acl };
-            Acl { owner: self.actor_id(), table_uuid, ..acl }.placed_anew(self.placer())
+            let acl = Acl { owner: self.actor_id(), uuid, ..acl };
+            apart.set_vacancy(object, None)?;
+            match self.placer() {
+                // The placer has been noted already.
+                Some(_) if object.kind() == "table" => apart.set_acl(object, acl),
+                placer => apart.set_acl(object, Predecessor::default().succeeded_by(acl, placer)),
+            }
         })
         .await
     }
 
     /// For a table that has been dropped from an attached catalog. The next one of its name must not inherit them.
-    pub async fn forget_rights_on(&self, object: &Object) -> Result<()> {
-        self.commit_acl_apart(object, Acl::without_rights).await
+    /// `dropped` is its UUID, if it was there and could be loaded.
+    pub async fn forget_rights_on(&self, object: &Object, dropped: Option<Uuid>) -> Result<()> {
+        self.commit_apart(|apart| {
+            let acl = apart.acl(object);
+            if dropped.is_some() {
+                // Its owner may have been the owner of one that another engine has replaced.
+                let owner = acl.owner.filter(|_| acl.uuid.is_none() || acl.uuid == dropped);
+                apart.set_acl(object, Acl { owner, uuid: dropped, ..acl.clone() })?;
+                apart.actor.clone_from(&self.actor);
+                apart.vacate(object)?;
+            }
+            apart.set_acl(object, acl.without_rights())
+        })
+        .await
     }
 
-    /// Ends the rights on an attached table if they were for another than `found`. Judge them again afterwards.
-    pub async fn forget_rights_if_replaced(&self, object: &Object, found: Uuid) -> Result<()> {
-        let known = self.acl(object).table_uuid;
-        if known.is_none_or(|known| known == found) {
+    /// Ends the rights on an attached table if another engine has put another in its place. Judge them again afterwards.
+    /// `seen` is the UUID of a table that had the name lately.
+    pub async fn forget_rights_if_replaced(&self, name: &TableRef, seen: Uuid) -> Result<()> {
+        let Origin::Catalog(catalog) = &name.origin else { return Ok(()) };
+        let table = Object::relation(name);
+        let Some(known) = self.known_uuid(&table).filter(|&known| known != seen) else { return Ok(()) };
+        // What was seen may be an earlier table than the known one, and not a later.
+        let found = self.outside().attached(catalog)?.uuid_of(name).await?;
+        self.forget_rights_unless_found(&table, known, found).await
+    }
+
+    /// The same for the schema of `name`.
+    pub async fn forget_rights_if_schema_replaced(&self, name: &TableRef) -> Result<()> {
+        let Origin::Catalog(catalog) = &name.origin else { return Ok(()) };
+        let schema = Object::relation(name).parent();
+        let Some(known) = self.known_uuid(&schema) else { return Ok(()) };
+        let found = self.outside().attached(catalog)?.uuid_of_namespace(&name.schema).await?;
+        self.forget_rights_unless_found(&schema, known, found).await
+    }
+
+    fn known_uuid(&self, object: &Object) -> Option<Uuid> {
+        self.acl(object).uuid.or_else(|| self.vacancy(object)?.uuid)
+    }
+
+    async fn forget_rights_unless_found(
+        &self,
+        object: &Object,
+        known: Uuid,
+        found: Option<Uuid>,
+    ) -> Result<()> {
+        if found.is_none_or(|found| found == known) {
             return Ok(());
         }
-        self.commit_acl_apart(object, |acl| if acl.table_uuid == known { acl.without_rights() } else { acl })
-            .await?;
+        self.commit_apart(|apart| {
+            if apart.known_uuid(object) != Some(known) {
+                return Ok(());
+            }
+            apart.set_vacancy(object, None)?;
+            let acl = apart.acl(object);
+            apart.set_acl(object, if acl.uuid.is_some() { acl.without_rights() } else { acl })
+        })
+        .await?;
         self.check_changes_still_apply()
     }
 
     /// Like a change to an attached catalog, this commits by itself.
-    async fn commit_acl_apart(&self, object: &Object, change: impl FnOnce(Acl) -> Acl) -> Result<()> {
+    async fn commit_apart(&self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
         let mut apart = self.outside().transaction();
-        let before = apart.acl(object);
-        let after = change(before.clone());
-        if after == before {
-            return Ok(());
-        }
-        apart.set_acl(object, after)?;
-        apart.commit().await
+        change(&mut apart)?;
+        let (root, changes) = (apart.root(), &apart.changes);
+        let is_idle = changes.acls.values().all(|change| change.before == change.after)
+            && changes.vacancies.iter().all(|(name, change)| root.vacancy(name) == change.after);
+        if is_idle { Ok(()) } else { apart.commit().await }
     }
 
     pub fn require_creation(&self, object: &Object) -> Result<()> {
@@ -515,7 +533,11 @@ impl Transaction {
     pub(crate) fn take_ownership(&mut self, object: &Object) -> Result<()> {
         let acl = self.acl(object);
         let owner = acl.owner.filter(|&owner| self.acts_for(owner)).or(self.actor_id());
-        let acl = if owner == acl.owner { acl } else { acl.placed_anew(self.placer()) };
+        let acl = if owner == acl.owner {
+            acl
+        } else {
+            self.holder_of(object).succeeded_by(Acl { owner, ..acl }, self.placer())
+        };
         // Set even if it is the same, so that the commit fails if the view has been given away meanwhile.
         self.set_acl(object, Acl { owner, ..acl })?;
         owner.inspect(|&owner| self.rely_on(Right::Membership(owner), object));
@@ -532,11 +554,12 @@ impl Transaction {
         }
         // Views name what they read, so taking a name is as good as making a table there.
         self.require_creation(to)?;
-        self.set_acl(to, self.acl(from).placed_anew(self.placer()))?;
+        self.occupy(to, self.acl(from))?;
+        self.vacate(from)?;
         self.set_acl(from, Acl::default())
     }
 
-    fn actor_id(&self) -> Option<UserId> {
+    pub(crate) fn actor_id(&self) -> Option<UserId> {
         self.actor.as_ref().map(|actor| actor.principal.id)
     }
 

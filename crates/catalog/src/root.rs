@@ -36,6 +36,7 @@ use crate::rollback::Witnesses;
 use crate::root_store::RootStore;
 use crate::sources::staging::Leftovers;
 use crate::stores::{self, Sequence, Stores};
+use crate::succession::Vacancies;
 use crate::sweep::Chore;
 use crate::{Candidate, DEFAULT_SCHEMA, View, checksum, takeover};
 
@@ -95,6 +96,8 @@ pub(crate) struct Root {
     pub values: BTreeMap<String, String>,
     #[serde(default)]
     pub acls: Acls,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub vacancies: Vacancies,
     /// Where there may be files to delete, by path.
     pub chores: BTreeMap<String, Chore>,
     /// The same for writes outside the cluster, by the write's id.
@@ -152,6 +155,7 @@ impl Root {
             schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), BTreeMap::new())]),
             values: BTreeMap::new(),
             acls: Acls::default(),
+            vacancies: Vacancies::default(),
             chores: BTreeMap::new(),
             leftovers: BTreeMap::new(),
             being_deleted: BTreeSet::new(),
@@ -254,6 +258,7 @@ impl Root {
         self.schemas == other.schemas
             && self.values == other.values
             && self.acls == other.acls
+            && self.vacancies == other.vacancies
             && exports(self) == exports(other)
     }
 

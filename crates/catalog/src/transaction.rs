@@ -21,6 +21,7 @@ use crate::foreign::FOREIGN_GRACE;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::root::{Entry, Pointer, Root};
 use crate::sources::pins::Pins;
+use crate::succession::VacancyChange;
 use crate::{Acl, Actor, Catalog, Object, Table, View};
 
 /// Holds the temporary tables and views of whoever names it.
@@ -62,6 +63,7 @@ pub(crate) struct Changes {
     pub drafts: BTreeMap<String, Arc<Draft>>,
     pub values: Vec<(String, ValueChange)>,
     pub acls: BTreeMap<Object, Change<Acl>>,
+    pub vacancies: BTreeMap<Object, VacancyChange>,
     /// By their folders, tables that must still be as they were read.
     pub watched: BTreeMap<String, Watch>,
     /// Each committed name under which a table was written to or altered, with the folder of the table that had it.

@@ -46,15 +46,15 @@ pub struct QueryEnvironment {
     /// The names of its result's columns when it was written.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub column_names: Vec<String>,
-    /// By the name of each relation that it reads, that one's owner when it was written. They may go on replacing it.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub trusted: BTreeMap<String, BTreeSet<UserId>>,
-    /// Those of the relations that were views, materialized or not. A right to change rows gave no say in theirs.
+    /// By the name of each relation that it reads, the ids of the [`crate::Placement`]s that its author found.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty", alias = "trusted")]
+    pub placements: BTreeMap<String, BTreeSet<u64>>,
+    /// Those of the relations that were views. The list of an earlier version's materialized view does not say so itself.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub views_read: BTreeSet<String>,
-    /// The [`crate::Acl::placement`] that each of those relations and their schemas had. Earlier versions listed users.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty", alias = "schemas_placed_by")]
-    pub placements: BTreeMap<String, Option<u64>>,
+    /// Only an earlier version wrote it.
+    #[serde(skip_serializing)]
+    pub schemas_placed_by: BTreeMap<String, UserId>,
 }
 
 /// Older roots hold only a view's query.
@@ -88,8 +88,7 @@ impl View {
     pub(crate) fn bytes(&self) -> usize {
         let columns = self.environment.columns_read.values().flat_map(BTreeMap::keys);
         let texts = self.comments.iter().flat_map(|(column, text)| [column, text]).chain(columns);
-        let texts =
-            texts.chain(self.environment.resolutions.iter().flatten()).chain(self.environment.trusted.keys());
+        let texts = texts.chain(self.environment.resolutions.iter().flatten());
         let texts = texts.chain(&self.environment.views_read).chain(self.environment.placements.keys());
         let of_views = self.environment.columns_of_views.values().flat_map(BTreeMap::values).flatten();
         let texts = texts.chain(of_views).chain(&self.environment.column_names);

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::DataType;
-use crossdock_catalog::Object;
 use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle, planning};
 use crossdock_plan::{Assignment, FileFormat, Origin, TableColumn, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -374,7 +373,8 @@ impl Session {
                 continue;
             };
             if let (Origin::Catalog(_), Some(found)) = (&name.origin, pinned.get(&name)) {
-                self.catalog.forget_rights_if_replaced(&Object::relation(&name), found.uuid()).await?;
+                self.catalog.forget_rights_if_schema_replaced(&name).await?;
+                self.catalog.forget_rights_if_replaced(&name, found.uuid()).await?;
                 rights.may_read.remove(&(reading_view.clone(), name.clone()));
                 if !self.judge_read(&mut rights, reading_view, &name) {
                     continue;

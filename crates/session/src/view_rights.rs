@@ -6,7 +6,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use crossdock_catalog::{Object, Placer, Principal, Privilege, QUERY, QueryEnvironment};
+use crossdock_catalog::{Object, Placement, Placer, Principal, Privilege, QUERY, QueryEnvironment};
 use crossdock_coordinator::Pinned;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result, UserId};
@@ -24,7 +24,7 @@ pub(crate) type Read = (Option<TableRef>, TableRef);
 const LISTINGS: [&str; 4] = ["_relations", "_columns", "_keys", "_key_columns"];
 
 impl Session {
-    /// For a view that is being written: who can already choose the rows of each relation that it names.
+    /// For a view that is being written: how each relation that it names came to be there, which its author accepts.
     pub(crate) fn trust_in(&self, named: &[TableRef], pinned: &Pinned) -> QueryEnvironment {
         let mut environment = QueryEnvironment::default();
         for name in named
@@ -32,17 +32,10 @@ impl Session {
             .filter(|name| self.catalog.contains(name) || matches!(name.origin, Origin::Catalog(_)))
         {
             let object = Object::relation(name);
-            environment
-                .trusted
-                .insert(name.to_string(), self.catalog.acl(&object).owner.into_iter().collect());
+            let found = self.catalog.acl(&object).placed_by.iter().map(|placement| placement.id).collect();
+            environment.placements.insert(object.to_string(), found);
             if pinned.get(name).is_none_or(|table| table.properties().contains_key(QUERY)) {
                 environment.views_read.insert(name.to_string());
-            }
-            for object in [object.parent(), object] {
-                let acl = self.catalog.acl(&object);
-                if !acl.placed_by.is_empty() {
-                    environment.placements.insert(object.to_string(), acl.placement);
-                }
             }
         }
         environment
@@ -145,7 +138,7 @@ impl Session {
         Ok(())
     }
 
-    /// Who put `name` in its place, if that let them choose rows which they could not when `view` was written.
+    /// Who has put `name` in its place since `view` was written, without a right over its predecessor that they still have.
     fn untrusted_placers(
         &self,
         statement: &Statement,
@@ -158,33 +151,26 @@ impl Session {
             None => statement.environment.as_deref(),
         };
         let Some(then) = then else { return Vec::new() };
-        let mut placers = self.placers_since(then, &Object::relation(name));
-        placers.retain(|placer| !self.could_choose_rows(&self.placer_of_id(placer.id()), name, then));
-        placers
+        let object = Object::relation(name);
+        let found = then.placements.get(&object.to_string());
+        let was_table = !then.views_read.contains(&name.to_string());
+        let is_trusted = |placement: &Placement| {
+            let user = self.placer_of_id(placement.placer.id());
+            found.is_some_and(|found| found.contains(&placement.id))
+                || self.catalog.is_placed_by_right(&object, placement, &user, was_table)
+        };
+        let placements = self.catalog.acl(&object).placed_by.into_iter();
+        let untrusted = placements.filter(|placement| !is_trusted(placement));
+        untrusted.map(|placement| self.as_of_now(placement.placer, &object)).collect()
     }
 
-    /// Nobody, if `object` is as the author of the view of the environment `then` found it.
-    fn placers_since(&self, then: &QueryEnvironment, object: &Object) -> Vec<Placer> {
-        let acl = self.catalog.acl(object);
-        if then.placements.get(&object.to_string()) == Some(&acl.placement) {
-            Vec::new()
-        } else {
-            acl.placed_by
-        }
-    }
-
-    /// Whether `user` owned `name` when the view of the environment `then` was written, or may change its rows anyway.
-    fn could_choose_rows(&self, user: &Principal, name: &TableRef, then: &QueryEnvironment) -> bool {
-        if then.trusted.get(&name.to_string()).is_some_and(|users| !user.roles.is_disjoint(users)) {
-            return true;
-        }
-        // Whoever makes a schema again has every right on the new one, which says nothing of the old.
-        let schema = Object::relation(name).parent();
-        let scope = if self.placers_since(then, &schema).is_empty() { schema } else { Object::own_catalog() };
-        !then.views_read.contains(&name.to_string())
-            && [Privilege::Insert, Privilege::Delete]
-                .into_iter()
-                .all(|right| self.catalog.allows(user, right, &scope))
+    /// To have read every table once is no excuse for someone who no longer may, and can still change `object`.
+    fn as_of_now(&self, placer: Placer, object: &Object) -> Placer {
+        let has_kept_a_say = self.database.users().principal(placer.id()).is_some_and(|user| {
+            !self.catalog.allows(&user, Privilege::Select, &Object::own_catalog())
+                && self.catalog.allows(&user, Privilege::Insert, object)
+        });
+        if has_kept_a_say { Placer::Restricted(placer.id()) } else { placer }
     }
 
     pub(crate) fn may_read_all(&self, reads: &[Read]) -> bool {

@@ -140,6 +140,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.permit_change()?;
         let table = Object::relation(name);
+        self.catalog.forget_rights_if_schema_replaced(name).await?;
         match statement.syntax() {
             Some(ast::Statement::Insert(_)) => {
                 self.require_on_attached(Privilege::Insert, catalog, name).await
@@ -176,21 +177,19 @@ impl Session {
                 clone: None,
                 schema_name: _,
             }) => {
-                let outcome = catalog.create_namespace(&name.schema).await;
-                if outcome.is_ok() {
-                    let owned = self.catalog.own_attached(&table.parent(), None).await;
-                    self.warnings.extend(warning_of_no_owner(owned, &table.parent()));
-                }
+                let outcome = self.create_attached_schema(&catalog, name).await;
                 self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE SCHEMA".into())?
             }
             Some(ast::Statement::Drop { if_exists, purge: false, temporary: false, table: None, .. }) => {
+                // A table that the catalog cannot load may still be dropped.
+                let found = catalog.uuid_of(name).await.ok().flatten();
                 match catalog.drop_table(name).await {
                     Err(error) if !(*if_exists && error.kind == ErrorKind::UndefinedTable) => {
                         return Err(error);
                     }
                     _ => {
                         self.catalog.unpin(name);
-                        self.catalog.forget_rights_on(&table).await?;
+                        self.catalog.forget_rights_on(&table, found).await?;
                         "DROP TABLE".into()
                     }
                 }
@@ -201,6 +200,23 @@ impl Session {
         self.changed(tag)
     }
 
+    /// An administrator gains nothing by owning a schema, so theirs goes by its name alone.
+    async fn create_attached_schema(&mut self, catalog: &AttachedCatalog, name: &TableRef) -> Result<()> {
+        let schema = Object::relation(name).parent();
+        let mark = catalog.create_namespace(&name.schema, !self.is_administrator()).await?;
+        let own = async {
+            if mark.is_some() && catalog.uuid_of_namespace(&name.schema).await? != mark {
+                return Err(
+                    ErrorKind::Unsupported.with("the catalog did not keep the property by which we know it")
+                );
+            }
+            self.catalog.own_attached(&schema, mark).await
+        };
+        let warning = warning_of_no_owner(own.await, &schema);
+        self.warnings.extend(warning);
+        Ok(())
+    }
+
     /// A right on the table alone may be left from an earlier one that another engine has replaced.
     async fn require_on_attached(&self, privilege: Privilege, catalog: &str, name: &TableRef) -> Result<()> {
         let table = Object::relation(name);
@@ -208,7 +224,7 @@ impl Session {
             && !self.catalog.may(privilege, &table.parent())
             && let Some(found) = self.catalog.outside().attached(catalog)?.uuid_of(name).await?
         {
-            self.catalog.forget_rights_if_replaced(&table, found).await?;
+            self.catalog.forget_rights_if_replaced(name, found).await?;
         }
         self.catalog.require(privilege, &table)
     }

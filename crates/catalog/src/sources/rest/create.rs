@@ -149,19 +149,22 @@ impl AttachedCatalog {
         }))
     }
 
-    pub async fn create_namespace(&self, namespace: &str) -> Result<()> {
+    /// Returns the UUID that it was asked to keep, if `is_marked`.
+    pub async fn create_namespace(&self, namespace: &str, is_marked: bool) -> Result<Option<uuid::Uuid>> {
         let levels = self.levels_of(namespace).await?;
         if self.has_namespace(&levels).await? {
             return Err(ErrorKind::AlreadyExists.with(format!("schema \"{namespace}\" already exists")));
         }
         self.confirm_epoch().await?;
-        let request = json!({"namespace": levels, "properties": {}});
+        let mark = is_marked.then(uuid::Uuid::new_v4);
+        let properties = mark.map_or(json!({}), |mark| json!({super::NAMESPACE_UUID: mark}));
+        let request = json!({"namespace": levels, "properties": properties});
         let outcome = self.client.change::<Value>(Method::POST, "namespaces", Some(&request)).await;
         if outcome.as_ref().is_ok_and(|answer| answer["namespace"] == request["namespace"]) {
-            return Ok(());
+            return Ok(mark);
         }
         match (outcome, self.has_namespace(&levels).await.map_err(in_doubt)?) {
-            (_, true) => Ok(()),
+            (_, true) => Ok(mark),
             (Err(refusal), false) if refusal.kind != ErrorKind::StoreUnavailable => Err(refusal),
             (Err(error), false) => Err(in_doubt(error)),
             (Ok(_), false) => Err(in_doubt(unconfirmed(namespace))),

@@ -36,6 +36,9 @@ use crate::names::{missing, quoted};
 use crate::version::Version;
 use crate::{Shared, Table, metadata};
 
+/// Iceberg gives a namespace no identity, so one that must be told from a later one of its name gets this property.
+const NAMESPACE_UUID: &str = "crossdock_uuid";
+
 /// Namespaces and tables together, in one listing.
 const MAX_LISTED: usize = 100_000;
 /// The store's own patience would outlast that of a commit, which tries again by itself.
@@ -184,13 +187,25 @@ impl AttachedCatalog {
     }
 
     async fn has_namespace(&self, levels: &[String]) -> Result<bool> {
+        Ok(self.mark_on(levels).await?.is_some())
+    }
+
+    /// `None` if there is no such namespace. One that was not created here has the nil UUID.
+    pub async fn uuid_of_namespace(&self, namespace: &str) -> Result<Option<uuid::Uuid>> {
+        self.mark_on(&self.levels_of(namespace).await?).await
+    }
+
+    async fn mark_on(&self, levels: &[String]) -> Result<Option<uuid::Uuid>> {
         #[derive(Deserialize)]
         struct Found {
             #[serde(rename = "namespace")]
             _levels: Vec<String>,
+            #[serde(default)]
+            properties: Value,
         }
+        let mark = |found: Found| found.properties[NAMESPACE_UUID].as_str()?.parse().ok();
         match self.client.get::<Found>(&format!("namespaces/{}", self.client.route_of(levels).await?)).await {
-            Ok(_) => Ok(true),
+            Ok(found) => Ok(Some(mark(found).unwrap_or_default())),
             Err(error)
                 if matches!(
                     error.kind,
@@ -200,7 +215,7 @@ impl AttachedCatalog {
                 Err(error)
             }
             // A catalog may also refuse a name that it does not allow.
-            Err(_) => Ok(false),
+            Err(_) => Ok(None),
         }
     }
 
