@@ -5,11 +5,11 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
 | Lost data | 100 | 3 | 2 |
-| Security holes | 51 | 1 | 1 |
+| Security holes | 53 | 1 | 0 |
 | Wrong answers | 130 | 3 | 3 |
 | Crashes | 28 | 0 | 0 |
 | Hangs | 34 | 1 | 3 |
-| Other broken promises | 147 | 5 | 4 |
+| Other broken promises | 149 | 5 | 4 |
 
 ## Open, or only partly fixed
 
@@ -18,7 +18,6 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Old disks are served while the only worker that remembers is late, and for good after a restart](late-worker-is-not-believed.md): lost data, partly fixed
 - [A `numeric` column that an earlier version made from a query still rounds](older-numeric-column-from-a-query-rounds.md): lost data, open
 - [A replaced coordinator believes a disk from before it was replaced](paused-coordinator-believes-a-disk-from-before-its-successor.md): lost data, partly fixed
-- [A list's former owner can still replace it, and so open what a view hides](former-owner-of-a-list-replaces-it.md): security hole, open
 - [A replaced coordinator serves users who have been dropped](replaced-coordinator-serves-dropped-users.md): security hole, partly fixed
 - [A sum of over 292 years of hours counts them as days](long-sum-of-hours-becomes-days.md): wrong answer, open
 - [Views and defaults that an earlier version stored are still read in their reader's zone](old-stored-sql-has-no-time-zone.md): wrong answer, open
@@ -158,6 +157,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [An empty attached table in the place of a list opens what a view hides](empty-attached-table-opens-what-a-view-hides.md)
 - [Flight SQL sends the values that a view turned into nulls](flight-sends-what-lies-under-nulls.md)
 - [A schema's former owner opens a view's hidden rows by making the schema again](former-owner-makes-a-schema-again.md)
+- [A list's former owner can still replace it, and so open what a view hides](former-owner-of-a-list-replaces-it.md)
 - [Having once made or renamed a table lets a user open what a view hides](former-placer-of-a-list-stays-trusted.md)
 - [A handover lends a stranger a node's proof](handover-lends-a-stranger-a-nodes-proof.md)
 - [An Iceberg client rewrites the query of an administrator's materialized view](iceberg-client-rewrites-a-materialized-view.md)
@@ -165,6 +165,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A load adds rows to a renamed table on which its user has no right](load-follows-a-rename-without-the-right.md)
 - [A local location opens the cluster's own files](local-location-opens-the-nodes-files.md)
 - [A long `LIKE` pattern tells what a view hides](long-pattern-fails-on-hidden-rows.md)
+- [Whoever made an attached schema owns any later one of its name](maker-of-an-attached-schema-owns-its-successor.md)
 - [A manifest can name any table's files](manifest-names-another-tables-files.md)
 - [An `ALTER TABLE` makes an old view trust whoever replaced its table](old-view-comes-to-trust-an-intruder.md)
 - [Going back one version erases every `REVOKE`](older-version-erases-revocations.md)
@@ -483,6 +484,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [No table can be dropped while another program keeps the disk full](no-drop-while-the-disk-is-kept-full.md)
 - [`OFFSET 0` is dropped, and so keeps no condition out](offset-zero-is-dropped.md)
 - [Files that were deleted while a disk was away stay on it](old-disk-keeps-deleted-files.md)
+- [A reader of a dropped attached table ends the rights on its successor](old-snapshot-ends-the-rights-on-an-attached-table.md)
 - [`string_agg` over a large union of sorted branches is refused memory](ordered-string-agg-is-refused-memory.md)
 - [Our own clients refuse the certificate that our documents make](our-clients-refuse-the-documents-certificate.md)
 - [A Parquet page that inflates restarts workers](pages-that-inflate-restart-workers.md)
@@ -495,6 +497,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A plain `numeric` column refuses everyday computed values](plain-numeric-refuses-computed-values.md)
 - [A query fails for fear of contradicting rows that it has not sent](query-fails-for-rows-it-never-sent.md)
 - [A template with `fx` in quoted text is refused](quoted-fx-is-refused.md)
+- [Loads that race to create a table conflict, unless an administrator sends them](racing-loads-of-a-writer-conflict.md)
 - [`RANGE interval '7 days' PRECEDING` fails in a zone with summer time](range-of-days-fails-at-a-change-of-clocks.md)
 - [`FOR UPDATE` is accepted in a read-only transaction, and `DISCARD ALL` in any](read-only-block-takes-locks.md)
 - [A full store ends a query that only uploaded as a precaution](refused-precaution-ends-a-query.md)
