@@ -199,7 +199,10 @@ def test_the_tables_bucket_leads_nowhere_else(target):
             refused(bucket.put_object, Key=path, Body=b"")
             refused(bucket.delete_object, Key=path)
         refused(bucket.copy_object, Key=inside, CopySource="crossdock/catalog/root.json")
-        refused(bucket.delete_objects, Delete={"Objects": [{"Key": key}]})
+        for path in [*OUTSIDE, key] + [inside] * (role == "read"):
+            answer = bucket.delete_objects(Bucket="crossdock", Delete={"Objects": [{"Key": path}]})
+            assert [error["Key"] for error in answer["Errors"]] == [path] and not answer.get("Deleted")
+        assert bucket.get_object(Bucket="crossdock", Key=key)["Body"].read(4) == b"PAR1"
 
 
 def test_a_backslash_gives_a_live_file_no_second_name_to_delete_it_by(start_cluster, bucket):
@@ -316,7 +319,8 @@ def test_requests_to_the_tables_bucket_count_towards_their_users_memory(start_cl
                     link.sendall(head + body)
             return {link.recv(12)[-3:] for link in (select.select(links, [], [], 60)[0] if body else links)}
 
-    assert statuses("POST", "/crossdock?delete", 1, b" " * 1000) == {b"501"}
+    assert statuses("POST", f"/crossdock/{largest}?restore", 1, b" " * 1000) == {b"501"}
+    assert statuses("POST", "/crossdock?delete", 20, b" " * 4_000_000), "no request to delete was refused"
     assert statuses("POST", f"/crossdock/{largest}?uploadId=1", 20, b" " * 4_000_000), "no request was refused"
     assert statuses("GET", f"/crossdock/{largest}", 60) == {b"200", b"503"}
 
