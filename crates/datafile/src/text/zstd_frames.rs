@@ -2,6 +2,7 @@
 //!
 //! The usual levels take up to 8 MiB, but `zstd --long` and `--ultra` take 128 MiB.
 
+use std::hint::black_box;
 use std::io::{self, BufRead, Read};
 
 use zstd::stream::raw::{Decoder, InBuffer, Operation, OutBuffer};
@@ -22,12 +23,21 @@ pub(super) struct Frames<R> {
     ahead: Vec<u8>,
     is_between_frames: bool,
     held: Option<Held>,
+    /// Of the frames so far. The decoder keeps its window from one to the next.
+    largest_window_bytes: usize,
 }
 
 impl<R: BufRead> Frames<R> {
     /// Only a reader that takes little of the text may do without `held`. It never touches most of a window.
     pub fn new(input: R, held: Option<Held>) -> io::Result<Self> {
-        Ok(Self { input, decoder: Decoder::new()?, ahead: Vec::new(), is_between_frames: true, held })
+        Ok(Self {
+            input,
+            decoder: Decoder::new()?,
+            ahead: Vec::new(),
+            is_between_frames: true,
+            held,
+            largest_window_bytes: 0,
+        })
     }
 
     /// Returns false at the end of the input.
@@ -35,8 +45,14 @@ impl<R: BufRead> Frames<R> {
         let missing = LONGEST_HEADER_BYTES - self.ahead.len();
         self.input.by_ref().take(missing as u64).read_to_end(&mut self.ahead)?;
         if let Some(held) = &mut self.held {
-            let window_bytes = window_bytes(&self.ahead).unwrap_or(0).min(LARGEST_WINDOW_BYTES);
-            held.grow_to(DECODER_BYTES + window_bytes as usize).map_err(io::Error::other)?;
+            let window_bytes = window_bytes(&self.ahead).unwrap_or(0).min(LARGEST_WINDOW_BYTES) as usize;
+            held.grow_to(DECODER_BYTES + window_bytes).map_err(io::Error::other)?;
+            if window_bytes > self.largest_window_bytes {
+                self.largest_window_bytes = window_bytes;
+                // zstd calls `malloc`, which a worker's memory ceiling does not see. Allocating as much first
+                // has the ceiling make room for it.
+                black_box(Vec::<u8>::with_capacity(DECODER_BYTES + window_bytes));
+            }
         }
         self.is_between_frames = self.ahead.is_empty();
         Ok(!self.ahead.is_empty())
