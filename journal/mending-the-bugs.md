@@ -34,15 +34,21 @@ Each bug's page has the details.
 
 The main job, on 8 workers of one quiet machine, with the two commits taking turns. Every answer was exact.
 
-| Seconds, three runs each | 5eb2023 | c60b7657, which has nearly all of the fixes |
+| Three runs each | 5eb2023 | d763df13, which has nearly all of the fixes |
 |---|---|---|
-| Our own store, no faults | 5.24, 5.25, 4.41 | 4.94, 4.91, 4.37 |
-| Our own store, a worker killed | 4.27, 5.04, 4.44 | 4.75, 4.89, 4.52 |
-| S3 through 7 Gbit/s, caches empty, no faults | 8.94, 8.83, 8.87 | 8.76, 8.89, 9.29 |
-| Likewise, a worker killed | 9.78, 9.56, 10.29 | 9.84, 9.68, 9.70 |
+| Our own store, no faults | 4.96, 4.39, 4.61 s | 4.61, 4.45, 5.01 s |
+| Our own store, a worker killed | 4.72, 4.45, 5.02 s | 4.64, 4.58, 4.95 s |
+| S3 through 7 Gbit/s, caches empty, no faults | 8.91, 8.82, 8.78 s | 8.86, 9.17, 9.23 s |
+| Likewise, a worker killed | 9.95, 9.57, 10.03 s | 9.69, 9.63, 9.82 s |
 
-The medians differ by less than the runs do. So they did halfway through the work, at b67184a. Short queries, writes and loads were not timed
-on a quiet machine, and they pay more.
+The ranges overlap, as they did at b67184a and c60b7657, though three runs cannot rule out a few percent. Small things pay more. On two workers of that machine:
+
+| The median in each of three runs | 5eb2023 | d763df13 |
+|---|---|---|
+| A short query on 1,000 rows | 1.27, 1.35, 1.37 ms | 2.87, 3.12, 2.54 ms |
+| A one-row `INSERT` | 17.9, 15.7, 18.1 ms | 21.7, 22.3, 21.2 ms |
+| Fetching 40 million rows by Flight SQL | 509, 446, 450 ms | 663, 688, 677 ms |
+| `COPY` of 10 million rows to the client | 282, 276, 292 ms | 326, 309, 307 ms |
 
 - **Time.** Every statement that uses the catalog first reads its root, which is one more round trip to the store. On several stores a one-row insert took
   134 ms where it had taken 55, in debug builds on a busy machine. The spool is synced. A load encodes again any Parquet that is not Iceberg's own.
