@@ -7,7 +7,7 @@ from contextlib import closing
 import psycopg
 import pyarrow as pa
 import pytest
-from harness import wait_until
+from harness import paths_under, wait_until
 from harness.clients import flight
 from lake.catalogs import KEYS, Gate, Warehouse
 from pyiceberg.catalog.rest import RestCatalog
@@ -158,7 +158,7 @@ def test_each_login_works_and_its_secret_is_never_shown(start_cluster, open_gate
     shown = [str(refusal.value), *(node.log() for node in cluster.nodes),
              *(str(cluster.query(sql)) for sql in ["SELECT * FROM system.connections", "SELECT * FROM system.queries",
                                                    "EXPLAIN ANALYZE SELECT * FROM lake.sales.numbers"]),
-             *(path.read_text(errors="replace") for path in cluster.stores[0].dir.rglob("root.json"))]
+             *(path.read_text(errors="replace") for path in paths_under(cluster.stores[0].dir, "root.json"))]
     assert any("connections" in text for text in shown[-1:])
     assert not [secret for secret in [gate.CLIENT_SECRET, "a-wrong-secret", "vended-"] if secret in " ".join(shown)]
 

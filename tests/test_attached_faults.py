@@ -12,7 +12,7 @@ from contextlib import suppress
 import psycopg
 import pyarrow as pa
 import pytest
-from harness import wait_until
+from harness import paths_under, wait_until
 from harness.clients import new_user
 from harness.clock import ShiftedClock
 from harness.s3 import CREDENTIALS
@@ -499,7 +499,7 @@ def test_a_catalog_that_is_away_holds_up_no_other_cleaning(start_cluster, tmp_pa
     owner.coordinator.pause()
     time.sleep(3)  # Those writes are then due to be cleaned again.
     fail_after_writing_files(writer, f"COPY ({{}}) TO '{tmp_path}/out'")
-    wait_until(lambda: not list(tmp_path.rglob("*.parquet")), "the export's files to go", timeout_s=10)
+    wait_until(lambda: not paths_under(tmp_path, "*.parquet"), "the export's files to go", timeout_s=10)
 
 
 def test_a_catalog_that_ignores_the_request_to_stage_shows_no_empty_table(lake):

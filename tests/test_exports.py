@@ -12,7 +12,7 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import Running, require, wait_until
+from harness import Running, paths_under, require, wait_until
 from harness.cluster import preloading
 from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
 from lake.catalogs import KEYS
@@ -272,7 +272,7 @@ def test_an_export_that_replaced_a_file_does_not_end_in_a_plain_error(place):
 
 
 def test_an_export_to_a_local_folder_leaves_nothing_when_its_coordinator_dies(start_cluster, tmp_path):
-    cluster, files = start_cluster(), lambda: [path for path in (tmp_path / "out").rglob("*") if path.is_file()]
+    cluster, files = start_cluster(), lambda: [path for path in paths_under(tmp_path / "out") if path.is_file()]
     cluster.query(f"CREATE LOCATION exports '{tmp_path}' WITH (writable)")
     rows = "SELECT n, md5(md5(md5(n::text))) AS digest FROM generate_series(1, 60000000) AS s(n)"
     export = Running(cluster, f"COPY ({rows}) TO '{tmp_path}/out'", {"crossdock.task_bytes": 4 << 20})

@@ -14,7 +14,7 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import harrowgate_query, wait_until
+from harness import harrowgate_query, paths_under, wait_until
 from harness.clients import new_user
 from lake.catalogs import KEYS
 from psycopg.errors import BadCopyFileFormat, InsufficientPrivilege
@@ -322,7 +322,7 @@ def test_exports_are_read_back_by_us_and_by_duckdb(cluster, folder):
     assert pq.read_table(folder / "empty.parquet").column_names == ["n"]
     cluster.query(f"COPY (SELECT '{'1' * 32}'::uuid AS id) TO '{folder}/id.json'")
     assert json.loads((folder / "id.json").read_text()) == {"id": "11111111-1111-1111-1111-111111111111"}
-    wait_until(lambda: not list(folder.rglob("_temporary*")), "the attempts' own files to be deleted")
+    wait_until(lambda: not paths_under(folder, "_temporary*"), "the attempts' own files to be deleted")
 
 
 def test_an_export_shows_only_the_winners_files_and_a_failed_one_shows_none(start_cluster, bucket):

@@ -14,7 +14,7 @@ from http.client import HTTPConnection
 import adbc_driver_manager as adbc
 import psycopg
 import pytest
-from harness import require, wait_until
+from harness import paths_under, require, wait_until
 from harness.clients import Wire, flight, http, message, new_user, silent_query, state_of, wait_for_state
 from harness.clock import ShiftedClock
 from psycopg import errors
@@ -208,7 +208,7 @@ def test_users_outlast_the_coordinator_and_no_password_is_kept_or_logged(start_c
     cluster.coordinator.environment["CROSSDOCK_PASSWORD"] = "only the first coordinator's counts"
     cluster.coordinator.restart(wipe_disk=True)
     cluster.restore().connect(name, password).close()
-    written = b"".join(path.read_bytes() for path in cluster.dir.rglob("*") if path.is_file())
+    written = b"".join(path.read_bytes() for path in paths_under(cluster.dir) if path.is_file())
     assert b"SCRAM-SHA-256$" in written
     assert not any(secret.encode() in written for secret in (password, cluster.password, cluster.secret))
 

@@ -201,7 +201,7 @@ def test_the_tables_bucket_leads_nowhere_else(target):
         refused(bucket.copy_object, Key=inside, CopySource="crossdock/catalog/root.json")
         for path in [*OUTSIDE, key] + [inside] * (role == "read"):
             answer = bucket.delete_objects(Bucket="crossdock", Delete={"Objects": [{"Key": path}]})
-            assert [error["Key"] for error in answer["Errors"]] == [path] and not answer.get("Deleted")
+            assert [(error["Key"], error["Code"]) for error in answer["Errors"]] == [(path, "AccessDenied")] and not answer.get("Deleted")
         assert bucket.get_object(Bucket="crossdock", Key=key)["Body"].read(4) == b"PAR1"
 
 

@@ -5,6 +5,8 @@ import socket
 import time
 from pathlib import Path
 
+from harness import paths_under
+
 
 class Recorder:
     """Each line is one write, so threads may share a recorder, and a crash loses no earlier line."""
@@ -20,5 +22,5 @@ class Recorder:
 
 def read_record(folder):
     """Every event under `folder`, in order of time. A line that is still being written is left out."""
-    lines = (line for path in Path(folder).rglob("*.jsonl") for line in path.read_text().split("\n")[:-1])
+    lines = (line for path in paths_under(folder, "*.jsonl") for line in path.read_text().split("\n")[:-1])
     return sorted(map(json.loads, lines), key=lambda event: event["at"])
