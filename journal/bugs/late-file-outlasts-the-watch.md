@@ -4,6 +4,7 @@ Broken promise. Open.
 
 **How it showed.** It was found by reading, and staged: a file that appears in a committed write's folder after 300 more commits stays.
 It takes space, and is never read.
+Once, among many faults, two metadata files also outlasted their dropped table. A dropped folder leaves the same watch, but that cause is not established.
 
 **Cause.** The sweeper watches a write's folder for an hour, or until 128 to 256 newer ones crowd it out of the root. A paused worker,
 or a request that the network holds up, can be later than that.
