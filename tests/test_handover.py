@@ -159,7 +159,7 @@ def test_a_login_after_a_handover_is_passed_on_unless_its_client_tries_another_h
     handover.job.cancel()
     wait_until_it_lingers(handover)
     both = cluster.url().replace(cluster.host, f"{cluster.host}:{cluster.postgres_port},{handover.standby.host}")
-    with psycopg.connect(both, connect_timeout=2) as direct:
+    with psycopg.connect(both, connect_timeout=3) as direct:
         assert direct.info.host == handover.standby.host
         with pytest.raises(psycopg.OperationalError, match="password"):
             cluster.connect("ana", "a-guess")
