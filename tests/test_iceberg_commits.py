@@ -12,9 +12,11 @@ import pytest
 from harness import wait_until
 from harness.clients import http, new_user
 from harness.clock import ShiftedClock
+from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
 from pyiceberg.exceptions import BadRequestError, CommitFailedException, RESTError
-from pyiceberg.manifest import DataFileContent
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.table.update import SetSnapshotRefUpdate
+from pyiceberg.typedef import Record
 from test_iceberg import catalog_of, commit_deletes, no_proxy, write_parquet  # noqa: F401
 
 
@@ -84,6 +86,19 @@ def test_a_commit_cannot_take_in_a_file_of_another_table(cluster, session, s):
     with pytest.raises(RESTError, match="belongs to another table"):
         add_files(catalog.load_table(f"{s}.facts"), catalog.load_table(f"{s}.staging"))
     assert rows(session, "SELECT * FROM facts") == []
+
+
+def test_a_commit_cannot_name_a_file_by_a_path_that_leads_out_of_its_table(start_cluster, bucket):
+    cluster = start_cluster(workers=1, **bucket.cluster_options)
+    cluster.query("CREATE TABLE t (id bigint)")
+    keys = {"s3.endpoint": bucket.url, "s3.access-key-id": ACCESS_KEY, "s3.secret-access-key": SECRET_KEY, "s3.region": REGION}
+    table = catalog_of(cluster, **keys).load_table("public.t")
+    for way_up in "../../../", "..\\..\\..\\":
+        file = DataFile.from_args(content=DataFileContent.DATA, file_path=f"{table.location()}/data/{way_up}catalog/root.json",
+                                  file_format=FileFormat.PARQUET, partition=Record(), record_count=1, file_size_in_bytes=10)
+        file.spec_id = 0
+        with pytest.raises(RESTError, match="lies outside"), table.transaction() as change, change.update_snapshot().fast_append() as append:
+            append.append_data_file(file)
 
 
 def test_a_commit_can_add_a_file_again_only_while_some_version_keeps_it(cluster, session, s):

@@ -222,6 +222,7 @@ impl Transaction {
         };
         if changes.iter().any(moves_columns) {
             self.require(Privilege::Select, &Object::relation(name))?;
+            self.note_moved_columns(&Object::relation(name))?;
         }
         self.check_means_what_was_read(name)?;
         self.note_write(name, &draft.folder)?;

@@ -252,13 +252,13 @@ impl Catalog {
         let (turn, pointers) = self.turn_at(&names).await?;
         let mut checked = Vec::new();
         let mut paths = Vec::new();
-        let mut refilled_views = Vec::new();
+        let mut changed_views = Vec::new();
         for ((name, commit), pointer) in commits.into_iter().zip(&pointers) {
             let update = self.begin_update(&name, pointer).await?;
             let after = self.apply_foreign(&update, commit)?;
             paths.extend(self.check_new_snapshots(&pointer.folder, Some(&update.before), &after).await?);
-            if is_refilled_view(&update.before, &after) {
-                refilled_views.push(Object::relation(&name));
+            if is_changed_view(&update.before, &after) {
+                changed_views.push(Object::relation(&name));
             }
             checked.push((update, after));
         }
@@ -269,7 +269,7 @@ impl Catalog {
             updates.push(update);
         }
         turn.commit(&paths, |root| {
-            for view in &refilled_views {
+            for view in &changed_views {
                 root.acls.set(
                     view,
                     root.acls.get(view).with_placers(self.foreign_placer().map(|(_, placer)| placer)),
@@ -392,10 +392,11 @@ fn check_own_properties(before: &TableMetadata, after: &TableMetadata) -> Result
     }
 }
 
-/// Whether a materialized view gets other files. We have only the client's word that they hold the same rows.
-fn is_refilled_view(before: &TableMetadata, after: &TableMetadata) -> bool {
-    let files_of = |table: &TableMetadata| Some(table.current_snapshot()?.manifest_list().to_owned());
-    before.properties().contains_key(QUERY) && files_of(before) != files_of(after)
+/// Whether a materialized view gets another snapshot or schema. We have only the client's word that it keeps its values.
+fn is_changed_view(before: &TableMetadata, after: &TableMetadata) -> bool {
+    before.properties().contains_key(QUERY)
+        && (before.current_snapshot() != after.current_snapshot()
+            || before.current_schema() != after.current_schema())
 }
 
 /// Other tools may compact one, and expire its versions.
@@ -404,7 +405,9 @@ fn check_materialized_view_keeps_its_rows(before: &TableMetadata, after: &TableM
     let compacts = |snapshot: &SnapshotRef| {
         snapshot.summary().operation == Operation::Replace && snapshot.parent_snapshot_id() == current
     };
-    if !is_refilled_view(before, after) || after.current_snapshot().is_some_and(compacts) {
+    let files_of = |table: &TableMetadata| Some(table.current_snapshot()?.manifest_list().to_owned());
+    let is_refilled = before.properties().contains_key(QUERY) && files_of(before) != files_of(after);
+    if !is_refilled || after.current_snapshot().is_some_and(compacts) {
         return Ok(());
     }
     Err(ErrorKind::Forbidden.with("the rows of a materialized view can be changed only by REFRESH"))

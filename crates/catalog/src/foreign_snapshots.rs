@@ -143,7 +143,12 @@ impl Catalog {
 
     /// A file outside every location is not looked for. A query that needs it is refused.
     async fn check_exists(&self, url: &str) -> Result<()> {
-        let Ok((store, path)) = self.shared.files.resolve(url) else { return Ok(()) };
+        let (store, path) = match self.shared.files.resolve(url) {
+            Ok(found) => found,
+            // The sweeper would take it for one of the table's own, wherever a `..` in it leads.
+            Err(refusal) if self.shared.files.own_path(url).is_some() => return Err(refusal),
+            Err(_) => return Ok(()),
+        };
         match store.find(path).await? {
             Some(_) => Ok(()),
             None => {

@@ -80,6 +80,7 @@ use futures::future::{BoxFuture, join};
 pub use history::{KEEP_SECONDS, KEEP_VERSIONS, PastVersion};
 pub use layout::{NewColumn, TableDefinition};
 pub use locks::TableLock;
+pub use outline::SUFFIX as OUTLINE_SUFFIX;
 use requester::Reliances;
 pub use requester::Requester;
 pub use rights::{Acl, Actor, Object, PUBLIC, Principal, Privilege, READERS, WRITERS};

@@ -19,7 +19,7 @@ use crate::manifest::Manifest;
 use crate::types::{decode_values, encode_value};
 use crate::version::CONCURRENT_READS;
 
-pub(crate) const SUFFIX: &str = "outline";
+pub const SUFFIX: &str = "outline";
 /// Other writers' commits have no outline until they are first read.
 const ANCESTORS_TRIED: usize = 8;
 /// Manifests of this size, about 20,000 files, are decoded in a few tenths of a second.

@@ -141,7 +141,7 @@ pub struct Acl {
 }
 
 impl Acl {
-    fn is_owned_by(&self, principal: &Principal) -> bool {
+    pub(crate) fn is_owned_by(&self, principal: &Principal) -> bool {
         self.owner.is_some_and(|owner| principal.roles.contains(&owner))
     }
 
@@ -420,18 +420,6 @@ impl Transaction {
         self.change_acl(&object, self.acl(&object).with_placers(placers))
     }
 
-    /// For a table that is about to be made in an attached catalog.
-    pub async fn note_placer(&self, object: &Object) -> Result<()> {
-        let Some(placer) = self.placer() else { return Ok(()) };
-        self.commit_apart(|apart| {
-            let acl = apart.acl(object);
-            let predecessor = apart.vacancy(object).unwrap_or_else(|| Predecessor::of_attached(&acl));
-            let Acl { placed_by, .. } = predecessor.succeeded_by(Acl::default(), Some(placer));
-            apart.set_acl(object, Acl { placed_by, ..acl })
-        })
-        .await
-    }
-
     /// Makes the actor the owner of a schema or a table that they have made in an attached catalog.
     pub async fn own_attached(&self, object: &Object, uuid: Option<Uuid>) -> Result<()> {
         self.commit_apart(|apart| {
@@ -440,10 +428,10 @@ impl Transaction {
             let acl = if acl.owner.is_some() { acl.without_rights() } else { acl };
             let acl = Acl { owner: self.actor_id(), uuid, ..acl };
             apart.set_vacancy(object, None)?;
-            match self.placer() {
-                // The placer has been noted already.
-                Some(_) if object.kind() == "table" => apart.set_acl(object, acl),
-                placer => apart.set_acl(object, Predecessor::default().succeeded_by(acl, placer)),
+            match object.kind() {
+                // Its placer has been noted already.
+                "table" => apart.set_acl(object, acl),
+                _ => apart.set_acl(object, Predecessor::default().succeeded_by(acl, self.placer())),
             }
         })
         .await
@@ -512,7 +500,7 @@ impl Transaction {
     }
 
     /// Like a change to an attached catalog, this commits by itself.
-    async fn commit_apart(&self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+    pub(crate) async fn commit_apart(&self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
         let mut apart = self.outside().transaction();
         change(&mut apart)?;
         let (root, changes) = (apart.root(), &apart.changes);

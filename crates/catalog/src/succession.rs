@@ -6,6 +6,9 @@
 //!
 //! A name can stand empty between a `DROP` and a `CREATE`, so the root remembers what last had it. Whoever takes a
 //! name that has been forgotten had no right over anything.
+//!
+//! In an attached catalog, a table does not appear in the same commit as its record, and a creation may fail or be
+//! overtaken. So there a placement is noted before the attempt, and no later one takes it away.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -97,11 +100,6 @@ pub(crate) struct Predecessor {
 }
 
 impl Predecessor {
-    /// Nothing is known of an attached table that another engine has dropped, but what its list says.
-    pub fn of_attached(acl: &Acl) -> Self {
-        Self { owner: acl.owner, placed_by: acl.placed_by.clone(), table_in: Some(0), uuid: acl.uuid }
-    }
-
     fn placement_by(&self, user: &Principal, placer: Placer) -> Placement {
         let owning_role = self.owner.filter(|owner| user.roles.contains(owner));
         Placement { owning_role, table_in: self.table_in, ..Placement::without_right(placer) }
@@ -244,6 +242,34 @@ impl Transaction {
             self.changes_mut()?.vacancies.entry(object.clone()).or_insert(first).after = None;
         }
         self.set_acl(object, acl)
+    }
+
+    /// For a table that is about to be made in an attached catalog.
+    pub async fn note_placer(&self, object: &Object) -> Result<()> {
+        let Some((user, placer)) = self.placer() else { return Ok(()) };
+        self.commit_apart(|apart| {
+            let mut acl = apart.acl(object);
+            // Nothing is known of a table that another engine has dropped, but what its list says.
+            let listed = Predecessor { owner: acl.owner, table_in: Some(0), ..Predecessor::default() };
+            let last = apart.vacancy(object).unwrap_or(listed);
+            if last.owner != Some(user.id) {
+                last.placement_by(user, placer).add_to(&mut acl.placed_by);
+            }
+            apart.set_acl(object, acl)
+        })
+        .await
+    }
+
+    /// To drop or rename a column changes what a view finds under its name, as to replace the table does.
+    pub(crate) fn note_moved_columns(&mut self, table: &Object) -> Result<()> {
+        let Some((user, placer)) = self.placer() else { return Ok(()) };
+        let acl = self.acl(table);
+        let may_change_rows = !acl.is_materialized_view
+            && [Privilege::Insert, Privilege::Delete].into_iter().all(|right| self.may(right, table));
+        if may_change_rows || acl.is_owned_by(user) {
+            return Ok(());
+        }
+        self.set_acl(table, acl.with_placers([placer]))
     }
 
     /// The list of `object` once the actor has made themselves its owner. What others put there stays.

@@ -290,6 +290,7 @@ impl Session {
             self.pin_tables(statement, parameters, Facts::default()).await?;
         self.note_reads(&context);
         self.check_replaced_sources(statement, &context)?;
+        self.check_attached_tables_are_current(&context, &pinned).await?;
         *self.reads.lock() = reads_of(&context).into_iter().cloned().collect();
         if self.stores_rows {
             self.check_reads_of_others_views(statement, &mut context).await?;
@@ -368,9 +369,10 @@ impl Session {
                     ErrorKind::TooComplex.with(format!("a query may read at most {MAX_TABLES} tables"))
                 );
             }
-            let found = self.look_up(&name, &mut pinned, &mut facts).await;
-            let Some(table) = found.map_err(|error| self.without_closed_rows(error, &name))? else {
-                continue;
+            let table = match self.look_up(&name, &mut pinned, &mut facts).await {
+                Ok(Some(table)) => table,
+                Ok(None) => continue,
+                Err(error) => return Err(self.without_closed_rows(error, &name).await),
             };
             if let (Origin::Catalog(_), Some(found)) = (&name.origin, pinned.get(&name)) {
                 self.catalog.forget_rights_if_schema_replaced(&name).await?;

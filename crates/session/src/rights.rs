@@ -3,8 +3,11 @@
 //! The catalog keeps the rights, and checks every change to itself. This adds what only a statement can
 //! tell, such as an `UPDATE` from a `DELETE`, and decides with whose rights a view reads.
 
+use std::collections::HashSet;
+
 use arrow::array::RecordBatch;
 use crossdock_catalog::{Object, PUBLIC, Principal, Privilege, READERS, TEMPORARY_SCHEMA, WRITERS};
+use crossdock_coordinator::Pinned;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 use crossdock_sql::{
@@ -13,7 +16,7 @@ use crossdock_sql::{
 };
 
 use crate::table_builder::TableBuilder;
-use crate::view_rights::Read;
+use crate::view_rights::{Read, reads_of};
 use crate::{Session, Statement, audit, pg_catalog, system};
 
 /// A relation that a query reads, and with whose rights.
@@ -254,11 +257,35 @@ impl Session {
 
     /// Leaves out the message of an error from looking `name` up, if it may quote what is closed to the client.
     /// Looking at files reads their first lines, and the names of their folders.
-    pub(crate) fn without_closed_rows(&self, error: Error, name: &TableRef) -> Error {
-        let client = self.database.users().principal(self.client.unwrap_or(self.user.id));
-        let is_closed = client.is_none_or(|client| !self.may_read(&client, name));
+    pub(crate) async fn without_closed_rows(&self, error: Error, name: &TableRef) -> Error {
         let may_quote_a_row = matches!(name.origin, Origin::Files(_)) && error.kind.may_quote_a_row();
-        if is_closed && may_quote_a_row { error.without_hidden_value() } else { error }
+        if may_quote_a_row && !self.is_open_to_client(name).await {
+            error.without_hidden_value()
+        } else {
+            error
+        }
+    }
+
+    /// The rights on an attached table are those of the one that has its name now, and a query may have pinned an
+    /// earlier one. Call it after they have been judged. A right on the whole catalog holds for both.
+    pub(crate) async fn check_attached_tables_are_current(
+        &self,
+        context: &Context,
+        pinned: &Pinned,
+    ) -> Result<()> {
+        let mut checked = HashSet::new();
+        for (view, name) in reads_of(context) {
+            let (Origin::Catalog(catalog), Some(table)) = (&name.origin, pinned.get(name)) else { continue };
+            let reads_all =
+                |reader| self.catalog.allows(&reader, Privilege::Select, &Object::catalog(catalog));
+            if self.reader_for(view.as_ref()).is_some_and(reads_all) || !checked.insert(name) {
+                continue;
+            }
+            if self.catalog.outside().attached(catalog)?.uuid_of(name).await? != Some(table.uuid()) {
+                return Err(ErrorKind::Conflict.with(format!("{name} was dropped or replaced meanwhile")));
+            }
+        }
+        Ok(())
     }
 
     /// For a change that lands outside the catalog, where no commit of ours can ask again.

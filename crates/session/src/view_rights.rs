@@ -7,7 +7,7 @@
 use std::collections::{HashMap, HashSet};
 
 use crossdock_catalog::{Object, Placement, Placer, Principal, Privilege, QUERY, QueryEnvironment};
-use crossdock_coordinator::Pinned;
+use crossdock_coordinator::{Pinned, planning};
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 use crossdock_sql::Context;
@@ -173,8 +173,16 @@ impl Session {
         if has_kept_a_say { Placer::Restricted(placer.id()) } else { placer }
     }
 
-    pub(crate) fn may_read_all(&self, reads: &[Read]) -> bool {
-        self.reader_for(None).is_some_and(|user| reads.iter().all(|(_, name)| self.may_read(&user, name)))
+    /// Whether the user who is told this session's errors may read as much of `name` as the session does.
+    /// No grant gives them another's part of a system table, or the locations that are for administrators.
+    pub(crate) async fn is_open_to_client(&self, name: &TableRef) -> bool {
+        let client = self.database.users().principal(self.client.unwrap_or(self.user.id));
+        let Some(client) = client.filter(|client| self.may_read(client, name)) else { return false };
+        match name.origin {
+            _ if client.is_administrator || client.id == self.user.id => true,
+            Origin::Files(_) => !self.is_administrator() || self.open_as_anyone(name).await.is_ok(),
+            _ => !self.shows_others_more_than(&client, name),
+        }
     }
 
     /// Those who have replaced sources of the materialized view whose query `statement` is.
@@ -203,33 +211,60 @@ impl Session {
         let mut refusals = HashMap::new();
         // Others can ask for a refresh. Any other statement of an ordinary user stores their rows by their own choice.
         let is_job = statement.environment.is_some() || self.is_administrator();
-        for (owner, below) in self.reads_by_other_owners(&reads) {
-            let guarded = self.views_that_hide_from(&owner, &below, &reads).filter(|_| is_job);
-            let guarded = reachable(guarded, downwards(&reads));
-            for name in below {
-                let refusal = || {
-                    let owner = &owner.name;
-                    ErrorKind::Forbidden.with(format!(
-                        "permission denied: a view of {owner}'s would store your part of {name}"
-                    ))
-                };
-                if self.shows_others_more_than(&owner, name)
-                    || guarded.contains(name) && is_table_of_settings(name)
-                {
-                    return Err(refusal());
-                }
-                if guarded.contains(name) {
-                    refusals.insert(name.clone(), refusal());
-                }
-                if matches!(name.origin, Origin::Files(_)) && self.is_administrator() {
-                    self.open_as_anyone(name).await?;
-                }
-            }
+        let mut others = self.reads_by_other_owners(&reads);
+        others.extend(self.reads_steered_by_others(statement, &reads));
+        for (owner, below) in others {
+            let refusal = |name: &TableRef| {
+                let owner = &owner.name;
+                ErrorKind::Forbidden.with(format!(
+                    "permission denied: what {owner} has put in place would store your part of {name}"
+                ))
+            };
+            refusals.extend(self.check_shows_no_more_than_to(&owner, &below, &reads, is_job, refusal).await?);
         }
         if let Some(rights) = &mut context.rights {
             rights.refusals_to_name_the_user = refusals;
         }
         Ok(())
+    }
+
+    /// Fails if one of `names` may show another user more than it does `user`. If they may feed a job, returns the
+    /// views that would if they asked who the user is, each with its refusal.
+    async fn check_shows_no_more_than_to(
+        &self,
+        user: &Principal,
+        names: &HashSet<&TableRef>,
+        reads: &[&Read],
+        is_job: bool,
+        refusal: impl Fn(&TableRef) -> Error,
+    ) -> Result<HashMap<TableRef, Error>> {
+        let guarded = self.views_that_hide_from(user, names, reads).filter(|_| is_job);
+        let guarded = reachable(guarded, downwards(reads));
+        for &name in names {
+            if self.shows_others_more_than(user, name) || guarded.contains(name) && is_table_of_settings(name)
+            {
+                return Err(refusal(name));
+            }
+            if matches!(name.origin, Origin::Files(_)) && self.is_administrator() {
+                self.open_as_anyone(name).await?;
+            }
+        }
+        Ok(guarded.into_iter().map(|name| (name.clone(), refusal(name))).collect())
+    }
+
+    /// Whoever has replaced a source of the materialized view that `statement` refreshes has a say in all that it reads.
+    fn reads_steered_by_others<'a>(
+        &self,
+        statement: &Statement,
+        reads: &[&'a Read],
+    ) -> Vec<(Principal, HashSet<&'a TableRef>)> {
+        let of_refresh = reads.iter().filter(|_| statement.environment.is_some());
+        let placers =
+            of_refresh.flat_map(|(view, name)| self.untrusted_placers(statement, view.as_ref(), name));
+        let users =
+            placers.map(Placer::id).collect::<HashSet<_>>().into_iter().map(|id| self.placer_of_id(id));
+        let others = users.filter(|user| user.id != self.user.id && !user.is_administrator);
+        others.map(|user| (user, reads.iter().map(|(_, name)| name).collect())).collect()
     }
 
     /// Whether `name` is a system table in which another user may see what `user` may not.
@@ -261,15 +296,26 @@ impl Session {
         if user.is_administrator || owner.is_some_and(|owner| user.roles.contains(&owner)) {
             return Ok(());
         }
-        let query = self.parse(format!("TABLE {}.{}", quoted(&name.schema), quoted(&name.name))).await?;
-        let found = self.pin_tables(&query[0], Vec::new(), Facts::without_relations()).await;
-        let (context, ..) = found.map_err(|error| Error { position: None, ..error })?;
-        match context.tables.keys().find(|read| self.shows_others_more_than(user, read)) {
-            Some(read) => {
-                Err(ErrorKind::Forbidden.with(format!("must be owner of view {name}, since it reads {read}")))
-            }
-            None => Ok(()),
-        }
+        let check = async {
+            let query = self.parse(format!("TABLE {}.{}", quoted(&name.schema), quoted(&name.name))).await?;
+            let (mut context, ..) =
+                self.pin_tables(&query[0], Vec::new(), Facts::without_relations()).await?;
+            let refusal = |read: &TableRef| {
+                ErrorKind::Forbidden.with(format!(
+                    "must be owner of view {name}, since {read} shows each user their own part"
+                ))
+            };
+            let (names, reads) = (context.tables.keys().collect(), reads_of(&context));
+            let refusals = self.check_shows_no_more_than_to(user, &names, &reads, true, refusal).await?;
+            let Some(rights) = context.rights.as_mut().filter(|_| !refusals.is_empty()) else {
+                return Ok(());
+            };
+            rights.refusals_to_name_the_user = refusals;
+            planning(&self.allowance(), move || query[0].planned(&context, crossdock_sql::describe))
+                .await
+                .map(drop)
+        };
+        check.await.map_err(|error| Error { position: None, ..error })
     }
 }
 

@@ -100,8 +100,9 @@ async fn begin(
     let session = database.session(user.clone());
     let name = session.table_to_load(&parse_name(&request.table)?)?;
     let rights = database.transaction(&user);
-    database.audit().begin("begin load", &user).watching(&rights).note(rights.require_loading(&name))?;
-    session.check_loadable(&name).await?;
+    let mut entry = database.audit().begin("begin load", &user).watching(&rights);
+    entry.note(rights.require_loading(&name))?;
+    entry.note(session.check_loadable(&name).await)?;
     if loads.open.lock().len() >= MAX_LOADS {
         return Err(ErrorKind::Overloaded.with(format!("{MAX_LOADS} loads are under way already")).into());
     }

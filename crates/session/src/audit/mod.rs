@@ -166,7 +166,7 @@ impl Entry {
         outcome.inspect_err(|error| self.note_error(error))
     }
 
-    fn note_error(&mut self, error: &Error) {
+    pub fn note_error(&mut self, error: &Error) {
         self.event.error = Some(error.kind.with(recorded(&error.message)));
     }
 }

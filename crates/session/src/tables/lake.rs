@@ -16,6 +16,7 @@ use crossdock_sql::{
 };
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
+use uuid::Uuid;
 
 use super::declarations::{literal, quoted, renumbered};
 use super::write::{Insertion, writing, written_files};
@@ -156,15 +157,15 @@ impl Session {
             }
             Some(ast::Statement::CreateTable(create)) if !create.or_replace && !create.temporary => {
                 let outcome = self.create_attached(statement, create, &catalog, name, parameters).await;
-                if outcome.is_ok() {
-                    let own = async {
-                        let Some(uuid) = catalog.uuid_of(name).await? else { return Ok(()) };
-                        self.catalog.own_attached(&table, Some(uuid)).await
+                if let Ok((uuid, _)) = outcome {
+                    let owned = match uuid.is_nil() {
+                        true => Err(ErrorKind::Unsupported.with("the catalog gave it no UUID to know it by")),
+                        false => self.catalog.own_attached(&table, Some(uuid)).await,
                     };
-                    self.warnings.extend(warning_of_no_owner(own.await, &table));
+                    self.warnings.extend(warning_of_no_owner(owned, &table));
                 }
                 match self.unless_it_exists(create.if_not_exists, outcome)? {
-                    Some(rows) if create.query.is_some() => format!("SELECT {rows}"),
+                    Some((_, rows)) if create.query.is_some() => format!("SELECT {rows}"),
                     _ => "CREATE TABLE".into(),
                 }
             }
@@ -250,6 +251,7 @@ impl Session {
         self.commit_attached(statement, &name, append).await
     }
 
+    /// Returns the new table's UUID, and the number of its rows. Another table may have its name by then.
     async fn create_attached(
         &mut self,
         statement: &Statement,
@@ -257,7 +259,7 @@ impl Session {
         catalog: &AttachedCatalog,
         name: &TableRef,
         parameters: Vec<ScalarValue>,
-    ) -> Result<u64> {
+    ) -> Result<(Uuid, u64)> {
         let mut columns = definition::declared_columns(create)?;
         if create.query.is_none() {
             let definition = self.table_definition(create, &name.name, columns).await?;
@@ -265,11 +267,11 @@ impl Session {
             if !self.is_administrator() && catalog.uuid_of(name).await?.is_none() {
                 self.catalog.note_placer(&Object::relation(name)).await?;
             }
-            let append = catalog.begin_creation(name, &definition, false, renumbered).await?;
+            let (uuid, append) = catalog.begin_creation(name, &definition, false, renumbered).await?;
             self.catalog.unpin(name);
             return match append {
-                Some(append) => self.commit_attached(statement, name, append).await,
-                None => Ok(0),
+                Some(append) => Ok((uuid, self.commit_attached(statement, name, append).await?)),
+                None => Ok((uuid, 0)),
             };
         }
         let (handle, _deadline) = self.begin_query(statement)?;
@@ -281,15 +283,15 @@ impl Session {
             }
             let given: Vec<_> = (0..columns.len()).collect();
             let definition = self.table_definition(create, &name.name, columns).await?;
-            let append = catalog.begin_creation(name, &definition, true, renumbered).await?;
+            let (uuid, append) = catalog.begin_creation(name, &definition, true, renumbered).await?;
             let append =
                 append.ok_or_else(|| ErrorKind::Internal.with("a table was created before its rows"))?;
-            Ok((append, given, bound.query, pinned))
+            Ok((uuid, append, given, bound.query, pinned))
         });
-        let (append, given, query, pinned) = plan.await?;
+        let (uuid, append, given, query, pinned) = plan.await?;
         let append = self.fill(handle, append, &given, query, pinned).await?;
         self.catalog.unpin(name);
-        self.commit_attached(statement, name, append).await
+        Ok((uuid, self.commit_attached(statement, name, append).await?))
     }
 
     /// Has the workers write the query's rows. `given` has the position in the table of each
@@ -324,7 +326,10 @@ impl Session {
         let commit = async {
             let table = Object::relation(name);
             match statement.syntax() {
-                Some(ast::Statement::Insert(_)) => self.require_again(Privilege::Insert, &table)?,
+                Some(ast::Statement::Insert(_)) => {
+                    self.catalog.forget_rights_if_replaced(name, append.layout()?.uuid()).await?;
+                    self.require_again(Privilege::Insert, &table)?;
+                }
                 _ => {
                     self.require_again(Privilege::Create, &table.parent())?;
                     self.catalog.note_placer(&table).await?;

@@ -229,7 +229,10 @@ impl Session {
             check_resolutions(name, environment.resolutions.as_ref(), &bound.resolutions)?;
             check_columns_read(name, &environment, &pinned)?;
             let reads = reader.reads.lock().clone();
-            let is_confidential = owner.is_some() && !self.may_read_all(&reads);
+            let mut is_confidential = false;
+            for (_, name) in reads.iter().filter(|_| owner.is_some()) {
+                is_confidential = is_confidential || !reader.is_open_to_client(name).await;
+            }
             Ok((bound, pinned, reader.untrusted_placers_among(&reads, &source), is_confidential))
         });
         let (bound, pinned, placers, is_confidential) = plan.await.map_err(without_position)?;

@@ -27,7 +27,8 @@ pub(super) const TEMPORARY_PREFIX: &str = "crossdock_staging_";
 type Properties = HashMap<String, String>;
 
 impl AttachedCatalog {
-    /// The table appears once the append commits. `None` means that nothing was left to commit, and it is there already.
+    /// Returns the table's UUID, which is nil if it has none, and an append. The table appears once that commits.
+    /// `None` means that nothing was left to commit, and it is there already.
     /// A catalog may number the columns anew, so `renumber` is given the definition's properties and the new field ids,
     /// and returns the properties for those ids.
     pub async fn begin_creation(
@@ -36,7 +37,7 @@ impl AttachedCatalog {
         definition: &TableDefinition,
         has_rows: bool,
         renumber: fn(&Properties, &[i32]) -> Properties,
-    ) -> Result<Option<AttachedAppend>> {
+    ) -> Result<(uuid::Uuid, Option<AttachedAppend>)> {
         if [KEEP_VERSIONS, KEEP_SECONDS].iter().any(|key| definition.properties.contains_key(*key)) {
             return Err(ErrorKind::Unsupported
                 .with("a table in another catalog cannot have keep_versions or keep_seconds"));
@@ -49,7 +50,9 @@ impl AttachedCatalog {
         let staging = Staging::new(&self.shared);
         let (target, loaded, creation) = match self.stage(name, &layout).await? {
             Some(staged) => (name.clone(), staged, Creation::Staged),
-            None if is_complete_at_once => return self.create(name, &layout, false).await.map(|_| None),
+            None if is_complete_at_once => {
+                return Ok((self.create(name, &layout, false).await?.uuid(), None));
+            }
             None => {
                 let temporary =
                     TableRef { name: format!("{TEMPORARY_PREFIX}{}", staging.id.simple()), ..name.clone() };
@@ -82,7 +85,8 @@ impl AttachedCatalog {
         let mut properties = renumber(&definition.properties, &ids);
         properties
             .extend(definition.columns.iter().zip(ids).filter_map(|(column, id)| column.type_property(id)));
-        AttachedAppend::begin(self, target, loaded, creation, properties, staging).await.map(Some)
+        let append = AttachedAppend::begin(self, target, loaded, creation, properties, staging).await?;
+        Ok((created.uuid(), Some(append)))
     }
 
     /// `None` if the catalog cannot stage a table.
@@ -176,10 +180,9 @@ impl AttachedCatalog {
         if self.drop_if_exists(name).await? { Ok(()) } else { Err(missing(name)) }
     }
 
-    /// `None` if there is no such table. A table of format 1 may have no UUID, and is then given the nil one.
+    /// `None` if there is no such table.
     pub async fn uuid_of(&self, name: &TableRef) -> Result<Option<uuid::Uuid>> {
-        let uuid = |found: Loaded| found.metadata["table-uuid"].as_str()?.parse().ok();
-        Ok(self.load(name).await?.map(|found| uuid(found).unwrap_or_default()))
+        Ok(self.load(name).await?.map(|found| found.uuid()))
     }
 
     /// Returns whether there was such a table.

@@ -59,6 +59,13 @@ struct Loaded {
     vended: Vended,
 }
 
+impl Loaded {
+    /// A table of format 1 may have no UUID, and is then given the nil one.
+    fn uuid(&self) -> Uuid {
+        self.metadata["table-uuid"].as_str().and_then(|uuid| uuid.parse().ok()).unwrap_or_default()
+    }
+}
+
 impl AttachedCatalog {
     pub(crate) fn new(shared: Arc<Shared>, client: Arc<Client>) -> Self {
         Self { shared, client }

@@ -215,9 +215,9 @@ async fn load_table(
     headers: HeaderMap,
 ) -> Answer {
     let (name, rights) = (TableRef::current(schema, name), database.transaction(&user));
-    let table = catalog(&database).load_foreign(&name).await?;
-    let permission = rights.require(Privilege::Select, &Object::relation(&name));
-    database.audit().begin("open table", &user).watching(&rights).note(permission)?;
+    let mut entry = database.audit().begin("open table", &user).of_object(Object::relation(&name));
+    let table = entry.note(catalog(&database).load_foreign(&name).await)?;
+    entry.note(rights.require(Privilege::Select, &Object::relation(&name)))?;
     Ok(with_credentials(table, &database, &user, scheme, &headers))
 }
 

@@ -19,7 +19,7 @@ use axum::middleware::from_fn;
 use axum::response::IntoResponse;
 use axum::routing::post;
 use axum::{Extension, Router};
-use crossdock_catalog::{Object as CatalogObject, PARTS_FOLDER, Privilege, TABLES_FOLDER};
+use crossdock_catalog::{OUTLINE_SUFFIX, Object as CatalogObject, PARTS_FOLDER, Privilege, TABLES_FOLDER};
 use crossdock_protocol::{Error, ErrorKind};
 use crossdock_resources::spawn;
 use crossdock_session::{Database, Entry, User};
@@ -147,7 +147,7 @@ struct Bucket {
 #[async_trait]
 impl S3 for Bucket {
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
-        self.permit_reading(&request, "look up file", &request.input.key).await?;
+        self.permit_reading(&request, "look up file", &request.input.key)?;
         let found = self.find(&request.input.key).await?;
         let (content_length, last_modified) = (Some(found.bytes as i64), Some(found.modified.into()));
         Ok(S3Response::new(HeadObjectOutput {
@@ -159,7 +159,7 @@ impl S3 for Bucket {
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
-        self.permit_reading(&request, "download", &request.input.key).await?;
+        self.permit_reading(&request, "download", &request.input.key)?;
         let found = self.find(&request.input.key).await?;
         let asked = request.input.range.map(|range| range.check(found.bytes)).transpose()?;
         let content_range =
@@ -185,10 +185,10 @@ impl S3 for Bucket {
     /// Clients list a path only to learn whether it is a folder, so the listing is flat.
     async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Answer<ListObjectsV2Output> {
         let prefix = request.input.prefix.clone().unwrap_or_default();
-        self.permit_reading(&request, "list files", &prefix).await?;
+        let prefix = prefix.trim_end_matches('/');
+        self.permit_reading(&request, "list files", prefix)?;
         let input = request.input;
-        let listing =
-            self.storage.list(check_readable(prefix.trim_end_matches('/'))?).await.map_err(failure)?;
+        let listing = self.storage.list(prefix).await.map_err(failure)?;
         let after = input.continuation_token.or(input.start_after).unwrap_or_default();
         let rest = &listing[listing.partition_point(|object| object.path <= after)..];
         let wanted = input.max_keys.map_or(MAX_KEYS, |asked| asked.clamp(1, MAX_KEYS as i32) as usize);
@@ -216,12 +216,12 @@ impl S3 for Bucket {
             let e_tag = Some(Digest::default().tag());
             return Ok(S3Response::new(PutObjectOutput { e_tag, ..Default::default() }));
         }
-        self.check_writable(&request, UPLOAD, &request.input.key).await?;
+        let entry = self.permit_writing(&request, UPLOAD, &request.input.key)?;
         let PutObjectInput { key, body, if_none_match, .. } = request.input;
         let _turn = self.uploads.acquire().await;
         let (upload, tag) = self.receive(&key, body).await?;
         let parts = if_none_match.is_none().then(|| vec![tag.clone()]);
-        self.create(&key, Ok(upload), parts).await?;
+        self.create(&key, Ok(upload), parts, entry).await?;
         Ok(S3Response::new(PutObjectOutput { e_tag: Some(tag), ..Default::default() }))
     }
 
@@ -259,14 +259,14 @@ impl S3 for Bucket {
         &self,
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Answer<CreateMultipartUploadOutput> {
-        self.check_writable(&request, UPLOAD, &request.input.key).await?;
+        self.permit_writing(&request, UPLOAD, &request.input.key)?;
         let (bucket, key, upload_id) =
             (Some(request.input.bucket), Some(request.input.key), Some(Uuid::new_v4().to_string()));
         Ok(S3Response::new(CreateMultipartUploadOutput { bucket, key, upload_id, ..Default::default() }))
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Answer<UploadPartOutput> {
-        self.check_writable(&request, UPLOAD, &request.input.key).await?;
+        self.permit_writing(&request, UPLOAD, &request.input.key)?;
         let input = request.input;
         let path = format!("{}/{}", parts_folder(&input.key, &input.upload_id)?, input.part_number);
         let _turn = self.uploads.acquire().await;
@@ -279,12 +279,12 @@ impl S3 for Bucket {
         &self,
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> Answer<CompleteMultipartUploadOutput> {
-        self.check_writable(&request, UPLOAD, &request.input.key).await?;
+        let entry = self.permit_writing(&request, UPLOAD, &request.input.key)?;
         let CompleteMultipartUploadInput { bucket, key, upload_id, multipart_upload, .. } = request.input;
         let parts = multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
         let (folder, _turn) = (parts_folder(&key, &upload_id)?, self.uploads.acquire().await);
         let upload = self.join_parts(&key, &folder, &parts).await;
-        self.create(&key, upload, parts.into_iter().map(|part| part.e_tag).collect()).await?;
+        self.create(&key, upload, parts.into_iter().map(|part| part.e_tag).collect(), entry).await?;
         self.storage.delete_prefix(&folder).await.map_err(failure)?;
         Ok(S3Response::new(CompleteMultipartUploadOutput {
             bucket: Some(bucket),
@@ -298,7 +298,7 @@ impl S3 for Bucket {
         &self,
         request: S3Request<AbortMultipartUploadInput>,
     ) -> Answer<AbortMultipartUploadOutput> {
-        self.check_writable(&request, DELETE, &request.input.key).await?;
+        self.permit_writing(&request, DELETE, &request.input.key)?;
         self.storage
             .delete_prefix(&parts_folder(&request.input.key, &request.input.upload_id)?)
             .await
@@ -312,9 +312,8 @@ impl S3 for Bucket {
         request: S3Request<ListMultipartUploadsInput>,
     ) -> Answer<ListMultipartUploadsOutput> {
         let prefix = request.input.prefix.clone().unwrap_or_default();
-        self.permit_reading(&request, "list files", &prefix).await?;
-        let folder =
-            format!("{}/{PARTS_FOLDER}", table_folder(check_readable(prefix.trim_end_matches('/'))?));
+        self.permit_reading(&request, "list files", prefix.trim_end_matches('/'))?;
+        let folder = format!("{}/{PARTS_FOLDER}", table_folder(&prefix));
         let parts = self.storage.list(&folder).await.map_err(failure)?;
         let uploads: BTreeSet<_> = parts.iter().filter_map(|part| upload_of(&part.path)).collect();
         let uploads = uploads
@@ -331,7 +330,7 @@ impl S3 for Bucket {
 
 impl Bucket {
     async fn find(&self, key: &str) -> S3Result<Stored> {
-        self.storage.find(check_readable(key)?).await.map_err(failure)?.ok_or_else(|| s3_error!(NoSuchKey))
+        self.storage.find(key).await.map_err(failure)?.ok_or_else(|| s3_error!(NoSuchKey))
     }
 
     /// The body may have been held back since the signature was checked.
@@ -341,18 +340,14 @@ impl Bucket {
     }
 
     /// A folder that is no table's, or not yet, is for those who may read every table.
-    async fn permit_reading<T>(
-        &self,
-        request: &S3Request<T>,
-        action: &'static str,
-        key: &str,
-    ) -> S3Result<()> {
+    fn permit_reading<T>(&self, request: &S3Request<T>, action: &'static str, key: &str) -> S3Result<()> {
         let user = self.user_of(request)?;
         let rights = self.database.transaction(&user);
         let object = rights
             .table_in(&table_folder(key))
             .map_or_else(CatalogObject::own_catalog, |table| CatalogObject::relation(&table));
-        self.entry(action, &user, key).note(rights.require(Privilege::Select, &object)).map_err(failure)
+        let permission = rights.require(Privilege::Select, &object).and_then(|()| check_readable(key));
+        self.entry(action, &user, key).note(permission).map_err(failure)
     }
 
     fn entry(&self, action: &'static str, user: &User, key: &str) -> Entry {
@@ -361,22 +356,13 @@ impl Bucket {
         table.into_iter().fold(self.database.audit().begin(action, user), Entry::of_object).of_object(key)
     }
 
-    async fn check_writable<T>(
-        &self,
-        request: &S3Request<T>,
-        action: &'static str,
-        key: &str,
-    ) -> S3Result<()> {
+    /// Returns the request's entry in the audit trail, which can note a later refusal.
+    fn permit_writing<T>(&self, request: &S3Request<T>, action: &'static str, key: &str) -> S3Result<Entry> {
         let user = self.user_of(request)?;
-        self.entry(action, &user, key)
-            .note(self.database.transaction(&user).require_trust_with_files())
-            .map_err(failure)?;
-        match check_readable(key)?.split('/').collect::<Vec<_>>()[..] {
-            [_tables, _table, "data" | "metadata", _, ..] => Ok(()),
-            _ => {
-                Err(s3_error!(AccessDenied, "files may be written only under a table's data/ and metadata/"))
-            }
-        }
+        let mut entry = self.entry(action, &user, key);
+        let trust = self.database.transaction(&user).require_trust_with_files();
+        entry.note(trust.and_then(|()| check_writable(key, action))).map_err(failure)?;
+        Ok(entry)
     }
 
     /// Returns the keys that are refused, each with the reason.
@@ -386,18 +372,21 @@ impl Bucket {
         keys: BTreeSet<&String>,
     ) -> S3Result<BTreeMap<String, S3Error>> {
         let mut refusals = BTreeMap::new();
-        let mut by_table = BTreeMap::<_, Vec<_>>::new();
+        let mut by_table = BTreeMap::<_, BTreeMap<_, _>>::new();
         for key in keys {
-            match self.check_writable(request, DELETE, key).await {
-                Ok(()) => by_table.entry(table_folder(key)).or_default().push(key.clone()),
+            match self.permit_writing(request, DELETE, key) {
+                Ok(entry) => _ = by_table.entry(table_folder(key)).or_default().insert(key.clone(), entry),
                 Err(refusal) => _ = refusals.insert(key.clone(), refusal),
             }
         }
         let catalog = self.database.coordinator().catalog();
-        for (folder, keys) in by_table {
-            for live in catalog.delete_foreign_files(&folder, keys).await.map_err(failure)? {
-                let refusal = s3_error!(AccessDenied, "{live} belongs to a version of its table");
-                refusals.insert(live, refusal);
+        for (folder, entries) in by_table {
+            let keys = entries.keys().cloned().collect();
+            let live = catalog.delete_foreign_files(&folder, keys).await.map_err(failure)?;
+            for (key, mut entry) in entries.into_iter().filter(|(key, _)| live.contains(key)) {
+                let refusal = ErrorKind::Forbidden.with(format!("{key} belongs to a version of its table"));
+                entry.note_error(&refusal);
+                refusals.insert(key, failure(refusal));
             }
         }
         Ok(refusals)
@@ -439,7 +428,13 @@ impl Bucket {
 
     /// Finishes `upload` if `key` is free. Otherwise it succeeds if the file consists of the parts with these `tags`,
     /// even if `upload` is an error: an earlier request for the same upload has then deleted the parts.
-    async fn create(&self, key: &str, upload: S3Result<Upload>, tags: Option<Vec<ETag>>) -> S3Result<()> {
+    async fn create(
+        &self,
+        key: &str,
+        upload: S3Result<Upload>,
+        tags: Option<Vec<ETag>>,
+        mut entry: Entry,
+    ) -> S3Result<()> {
         let lock = &self.key_locks[self.key_hasher.hash_one(key) as usize % self.key_locks.len()];
         let guard = lock.clone().lock_owned().await;
         let write = match (self.storage.find(key).await.map_err(failure)?, tags) {
@@ -447,14 +442,18 @@ impl Bucket {
             (Some(file), Some(tags)) if self.consists_of(&file, &tags).await? => {
                 complete_copies(self.storage.clone(), file).boxed()
             }
-            _ => return Err(s3_error!(PreconditionFailed, "a table's files cannot be replaced")),
+            _ => {
+                let refusal = ErrorKind::Forbidden.with("a table's files cannot be replaced");
+                entry.note_error(&refusal);
+                return Err(S3Error::with_message(S3ErrorCode::PreconditionFailed, refusal.message));
+            }
         };
         // If the client hangs up, the write may land all the same, so the lock is kept until it has.
         let writing = tokio::runtime::Handle::current().spawn(async move {
             let _guard = guard;
             write.await
         });
-        writing.await.map_err(|_| s3_error!(InternalError))?.map_err(failure)
+        entry.note(writing.await.map_err(|_| s3_error!(InternalError))?).map_err(failure)
     }
 
     async fn consists_of(&self, file: &Stored, tags: &[ETag]) -> S3Result<bool> {
@@ -518,13 +517,25 @@ async fn copy(chunks: impl Stream<Item = Result<bytes::Bytes, Error>>, upload: &
     Ok(())
 }
 
-fn check_readable(key: &str) -> S3Result<&str> {
+fn check_readable(key: &str) -> Result<(), Error> {
     // Some S3 services take a backslash for a slash, so a name that has one may be another file's.
     let is_plain = |part: &&str| !matches!(*part, "" | "." | "..") && !part.contains('\\');
     let parts: Vec<_> = key.split('/').collect();
     match parts[..] {
-        [TABLES_FOLDER, _, ..] if parts.iter().all(is_plain) => Ok(key),
-        _ => Err(s3_error!(AccessDenied, "only the tables' files are served here")),
+        [TABLES_FOLDER, _, ..] if parts.iter().all(is_plain) => Ok(()),
+        _ => Err(ErrorKind::Forbidden.with("only the tables' files are served here")),
+    }
+}
+
+fn check_writable(key: &str, action: &str) -> Result<(), Error> {
+    check_readable(key)?;
+    // Queries skip manifests by what an outline says, so a forged one would hide rows. A deleted one is made again.
+    if action == UPLOAD && key.rsplit('.').next() == Some(OUTLINE_SUFFIX) {
+        return Err(ErrorKind::Forbidden.with(format!("the suffix .{OUTLINE_SUFFIX} is reserved")));
+    }
+    match key.split('/').collect::<Vec<_>>()[..] {
+        [_tables, _table, "data" | "metadata", _, ..] => Ok(()),
+        _ => Err(ErrorKind::Forbidden.with("files may be written only under a table's data/ and metadata/")),
     }
 }
 
