@@ -122,6 +122,13 @@ def a_result_that_a_damaged_spool_cut_short(history):
     fail_a_read_during(history, "damage", "XX001")
 
 
+@caught_by("failures_have_a_cause")
+def a_query_that_failed_when_another_coordinator_died(history):
+    read = history.completed("read")[0]
+    vars(read).update(host="elsewhere", complete=False, sqlstate="57P01", error="shutting down")
+    history.faults.append(Event(kind="kill", nodes=["coordinator0"], hosts=["here"], at=read.sent, until=read.at))
+
+
 @caught_by("handovers_interrupt_nothing")
 def a_query_that_a_handover_gave_no_time(history):
     read = history.completed("read")[0]
@@ -147,6 +154,11 @@ def a_cancelled_thread_that_waits_for_a_paused_coordinator(history):
     cancelled = {statement.number for statement in history.statements if statement.sqlstate == "57014"}
     later(history, "worker", 6, queries=[next(query.query for query in history.events["query"] if query.number in cancelled)])
     history.faults.append(Event(kind="pause", nodes=["coordinator0"], at=0, until=math.inf))
+
+
+@caught_by("cancel_means_stop")
+def a_write_that_landed_after_it_was_stopped(history):
+    history.completed("append")[0].was_stopped = True
 
 
 @caught_by("nothing_is_left")

@@ -15,15 +15,16 @@ from harness import Reference, crossdock
 
 from . import bank, diary
 from .protocols import PATIENCE_S, PROTOCOLS, Manner, is_serving, over_postgres, request, texts
+from .races import Racer
 from .record import Recorder
-from .reruns import EXPORTS, RERUNS
+from .reruns import EXPORTS, RERUNS, RESUMABLE, Dawdler
 from .workload import (FOR_DUCKDB, LEDGER, LISTING, LOG_FILES, READS, REWRITTEN_READS, SET_UP, SUMMARY, Canceller, Statement, Workload,
                        digest)
 
 # Clients are processes, so that none waits for another's interpreter. Flight's driver does not survive a fork.
 PROCESSES = multiprocessing.get_context("spawn")
 NUMBERS_A_CLIENT = 1_000_000
-SIDE_CLIENTS = [bank.Banker, bank.Banker, bank.Loner, diary.Diarist, diary.Rebuilder, diary.Rebuilder, Canceller]
+SIDE_CLIENTS = [bank.Banker, bank.Banker, bank.Loner, diary.Diarist, diary.Rebuilder, diary.Rebuilder, Canceller, Racer, Dawdler]
 
 
 class Client:
@@ -58,7 +59,7 @@ class Client:
             assert crossdock("generate", data, "--orders", orders).returncode == 0
             write_log(Path(data))
             reference = Reference(Path(data))
-            reads = {name: sql for name, (sql, _) in (READS | REWRITTEN_READS).items()} | FOR_DUCKDB | RERUNS
+            reads = {name: sql for name, (sql, _) in (READS | REWRITTEN_READS).items()} | FOR_DUCKDB | RERUNS | RESUMABLE
             answers = {name: digest(list(map(texts, reference.rows(sql))), name in EXPORTS) for name, sql in reads.items()}
             self.recorder.note("expected", answers=answers)
             loads = [Statement("set up", [table, f"{data}/{table}"], "load") for table in ("orders", "events", "sensor_readings", "log")]
@@ -141,6 +142,4 @@ def keep_sending(chooser, index, hosts, password, folder, seed, is_over, busy_si
         while not is_over.is_set():
             busy_since[index], number = time.time(), next(client.numbers)
             statement = workload.next(number)
-            answer = client.send(statement, number)
-            if statement.kind == "listing" and answer.complete:
-                workload.tables = sorted(table for [table] in answer.rows)
+            workload.hear(statement, client.send(statement, number))

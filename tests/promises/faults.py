@@ -14,7 +14,7 @@ from functools import partial
 from harness import wait_until
 
 from .protocols import PATIENCE_S, Manner, connect, is_serving, over_postgres
-from .workload import LEDGER, LISTING, SOURCES, Statement
+from .workload import LEDGER, LISTING, Statement, empty_table, small_append
 
 WAYS = ("out", "in", "both")
 
@@ -27,7 +27,7 @@ class Faults:
     @contextmanager
     def noted(self, kind, nodes, **details):
         names = [node.name for node in nodes]
-        self.client.recorder.note("fault", kind=kind, nodes=names, **details)
+        self.client.recorder.note("fault", kind=kind, nodes=names, hosts=[node.host for node in nodes], **details)
         yield
         self.client.recorder.note("mended", kind=kind, nodes=names)
 
@@ -121,7 +121,7 @@ class WorkerFaults(Faults):
 class CoreFaults(Faults):
     def all(self):
         return [self.restart_store, self.pause_store, self.cut_store, self.damage_spool, self.empty_store, self.old_store,
-                self.restart_coordinator, self.stop_coordinator, self.pause_coordinator, self.cut_coordinator,
+                self.move_stores, self.restart_coordinator, self.stop_coordinator, self.pause_coordinator, self.cut_coordinator,
                 *(partial(self.replace_coordinator, state) for state in ("paused", "cut off", "well"))]
 
     def wait_for_coordinator(self):
@@ -133,6 +133,20 @@ class CoreFaults(Faults):
             store.kill()
             self.linger(self.outage_s)
             store.start()
+
+    def move_stores(self):
+        """Each goes on with a full copy of its folder, as on a new disk. Such a copy might be old, but these lack nothing."""
+        stores = self.testbed.stores
+        with self.noted("kill", stores):
+            for store in stores:
+                store.kill()
+            for store in stores:
+                copy = store.dir.with_suffix(".moved")
+                subprocess.run(["cp", "--archive", store.dir, copy], check=True)
+                shutil.rmtree(store.dir)
+                copy.rename(store.dir)
+                store.start()
+        self.wait_for_a_write("the copies to be believed")
 
     def pause_store(self):
         self.pause(self.rng.choice(self.testbed.stores))
@@ -256,7 +270,8 @@ class CoreFaults(Faults):
                     harm.enter_context(self.cut([stale], testbed.stores, "both"))
                 testbed.appoint(successor.start())
                 self.wait_for_coordinator()
-                self.client.send(self.empty_table(), host=successor.host)
+                # It is the soonest that a successor can acknowledge anything.
+                self.client.send(empty_table(next(self.client.numbers)), host=successor.host)
                 statements = [Statement("listing", LISTING), Statement("ledger", LEDGER), self.append()]
                 for connection, statement in zip(loyal, statements):
                     pool.submit(self.client.send, statement, host=stale.host, connection=connection)
@@ -265,14 +280,7 @@ class CoreFaults(Faults):
             assert stale.wait() != 0, "a coordinator that was replaced must exit"
 
     def append(self):
-        facts = {"write": next(self.client.numbers), "size": 10}
-        return Statement("append", "INSERT INTO ledger " + SOURCES[0].format(**facts), facts=facts)
-
-    def empty_table(self):
-        """It needs no worker, so it is the soonest that a successor can acknowledge anything."""
-        number = next(self.client.numbers)
-        facts = {"table": f"made_{number}", "write": number, "size": 0}
-        return Statement("create", f"CREATE TABLE made_{number} (write bigint, n bigint, note text)", facts=facts)
+        return small_append(next(self.client.numbers))
 
 
 def wait_for_workers(client, count):

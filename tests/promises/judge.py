@@ -108,7 +108,8 @@ def exact_or_an_error(history):
 
 
 def failures_have_a_cause(history):
-    """Workers' faults are never one, and neither is a store's restart, pause or damaged spool, or another query."""
+    """Workers' faults are never one, and neither is a store's restart, pause or damaged spool, another query,
+    or the end of another coordinator than the one that was asked."""
     deaths, wrong_disks = history.faults_on("coordinator", FATAL), history.faults_on("store", {"empty", "old"})
     has_one_store = len({seen.node for seen in history.seen("store")}) == 1
     for statement in (statement for statement in history.statements if not statement.complete):
@@ -121,7 +122,8 @@ def failures_have_a_cause(history):
         is_expected = is_expected or sqlstate == "40001" and lost_to_diarists(statement, history)
         # One of several stores catches up, but the only one is refused.
         is_store_refused = has_one_store and overlaps(wrong_disks, *span) and sqlstate == "F0000"
-        is_orphaned = overlaps(deaths, *span) and (sqlstate in (None, "57P01") or is_store_refused)
+        own_deaths = [death for death in deaths if not death.hosts or statement.host in death.hosts]
+        is_orphaned = overlaps(own_deaths, *span) and (sqlstate in (None, "57P01") or is_store_refused)
         if statement.at - statement.sent >= PATIENCE_S:
             yield f"{statement} hung"
         elif not (is_own_doing or is_expected or is_orphaned):
@@ -179,6 +181,7 @@ def query_ends(history):
 def cancel_means_stop(history):
     """The clock stands still while the worker is paused, since it cannot act. Unless the client was answered,
     it does while the coordinator is too, since that cannot hear that a client has left."""
+    yield from (f"{statement} outlasted its cancel" for statement in history.statements if statement.was_stopped and statement.complete)
     end_of, reported = query_ends(history), set()
     numbers = {statement.number for statement in history.statements if statement.complete or statement.sqlstate}
     answered = {query.query for query in history.events["query"] if query.number in numbers}
@@ -325,8 +328,11 @@ def survivals(history):
             if query.cause == "recomputation":
                 yield f"recomputed: {statement.name or statement.kind}"
     for statement in completed.values():
-        if statement.first_rows_at and any(statement.first_rows_at < fault.at < statement.at for fault in history.faults_on("worker")):
-            yield "complete after a fault while it was read"
+        for what, faults in ("a fault", history.faults_on("worker")), ("a damaged spool", history.faults_on("store", {"damage"})):
+            if statement.first_rows_at and any(statement.first_rows_at < fault.at < statement.at for fault in faults):
+                yield f"complete after {what} while it was read"
+        if statement.gave_up and statement.give_up in ("cancel", *CANCELS) and statement.write:
+            yield "landed in spite of a late cancel"
 
 
 def tally(history):

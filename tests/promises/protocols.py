@@ -47,6 +47,7 @@ class Answer:
     sqlstate: str | None = None
     error: str | None = None
     gave_up: bool = False
+    was_stopped: bool = False  # `CANCEL QUERY` found it running.
     first_rows_at: float | None = None
 
 
@@ -76,18 +77,21 @@ def over_postgres(host, password, sql, manner, connection=None):
                 pass
             cancel = partial(cancel_by_request, connection)
             if manner.give_up in CANCELS:
-                cancel = partial(cancel_by_statement, host, password, manner.give_up, connection.info.backend_pid, sql)
+                cancel = partial(cancel_by_statement, host, password, manner.give_up, connection.info.backend_pid, sql, answer)
             read_postgres(connection, manner, answer, cancel)
     except psycopg.Error as error:
         answer.sqlstate, answer.error = answer.sqlstate or error.sqlstate, answer.error or str(error)
     return answer
 
 
-def cancel_by_statement(host, password, way, pid, sql):
+def cancel_by_statement(host, password, way, pid, sql, answer):
     """Returns whether it was acknowledged. It is not sent before the query is listed, so that it cannot overtake it."""
     with suppress(psycopg.Error), closing(connect(host, password)) as other:
         for [query] in other.execute("SELECT query_id FROM system.queries WHERE sql = %s", [sql]).fetchall():
+            warnings = []
+            other.add_notice_handler(warnings.append)
             other.execute(CANCELS[way].format(pid=pid, query=query))
+            answer.was_stopped = way == "CANCEL QUERY" and not warnings
             return True
 
 

@@ -3,7 +3,8 @@
 If one reader of a task saw its first run and another its second, rows would be lost or doubled, and the answer would show it.
 Every row carries a hash, so that outputs are too large to ride along to the coordinator and only workers hold them.
 """
-from .workload import READS, Workload
+from .protocols import Manner
+from .workload import READS, Statement, Workload
 
 ROWS = 200_000
 DRAWN = f"SELECT n, md5(n::text) AS pad, floor(random() * 1000)::bigint AS lot FROM generate_series(1, {ROWS}) AS s(n)"
@@ -39,11 +40,21 @@ RERUNS = {
                    JOIN (SELECT n AS key, pad AS other FROM ({STEADY}) AS steady) AS keys USING (key) WHERE other || pad <> ''""",
     "steady hot key": f"""SELECT {TOTALS}, max(other || pad) FROM (SELECT *, CASE WHEN n % 2 = 0 THEN 1 ELSE n END AS key FROM ({STEADY}) AS a) AS skewed
                           JOIN (SELECT n AS key, pad AS other FROM ({STEADY}) AS b) AS keys USING (key)""",
+    # Each task finishes the average for itself, from the same partial states.
+    "drawn average": f"""SELECT count(DISTINCT average), count(DISTINCT pad) FROM (
+                           SELECT pad, (SELECT avg(random()) FROM ({STEADY}) AS a) AS average FROM ({STEADY}) AS b GROUP BY pad) AS grouped""",
     "shuffled export": f"SELECT 0 AS tie, n, pad FROM ({WIDE}) AS wide ORDER BY random()",
     "tied export": f"{WIDE} ORDER BY tie",
 }
+# If these are lost while they are read, a rerun may give the rows in another order, and the client must get just those that it lacks.
+RESUMABLE = {
+    "groups export": f"SELECT 0 AS tie, n, max(pad) FROM ({WIDE}) AS wide GROUP BY n",
+    "triplets export": f"""SELECT 0 AS tie, n, pad FROM ({WIDE} WHERE n % 3 = 0) AS wide
+                           JOIN (SELECT n % 7 AS tie FROM generate_series(1, 21) AS s(n)) AS thrice USING (tie)""",
+    "tied groups export": f"SELECT DISTINCT * FROM ({WIDE}) AS wide ORDER BY tie",
+}
 # These are ordered only by their first column, and are read slowly.
-EXPORTS = {"shuffled export", "tied export"}
+EXPORTS = {"shuffled export", "tied export", *RESUMABLE}
 
 DEALT_SOURCE = """SELECT {write}::bigint AS write, n, left(before, 4) AS note FROM (
                     SELECT n, lag(pad, 1, '') OVER (PARTITION BY lot ORDER BY pad) AS before FROM (
@@ -71,3 +82,12 @@ class Rerunner(Workload):
     def dealt_insert(self, number):
         facts = {"write": number, "size": DEALT_WRITE_ROWS}
         return self.sql("append", f"INSERT INTO ledger {DEALT_SOURCE.format(**facts)}", give_up_share=0.05, name="dealt insert", **facts)
+
+
+class Dawdler(Workload):
+    """Most of the time it has some rows of a long result, and has stopped reading."""
+
+    def next(self, _):
+        name, protocol = self.rng.choice(list(RESUMABLE)), self.rng.choice(["postgres", "flight"])
+        manner = Manner(stall_s=self.rng.uniform(4, 10), small_tasks=self.rng.random() < 0.5)
+        return Statement("read", RESUMABLE[name], protocol, manner, {"name": name, "has_ties": True})

@@ -97,6 +97,17 @@ def digest(rows, has_ties=False):
     return f"{len(rows)} rows, {hashlib.sha256(json.dumps(canonical).encode()).hexdigest()[:16]}"
 
 
+def small_append(number):
+    facts = {"write": number, "size": 10}
+    return Statement("append", "INSERT INTO ledger " + SOURCES[0].format(**facts), facts=facts)
+
+
+def empty_table(number):
+    """It runs no query, and so needs no worker."""
+    facts = {"table": f"made_{number}", "write": number, "size": 0}
+    return Statement("create", f"CREATE TABLE made_{number} (write bigint, n bigint, note text)", facts=facts)
+
+
 class Workload:
     """One client's seeded choices. `tables` are the made tables that it saw last."""
 
@@ -111,6 +122,10 @@ class Workload:
                    self.endless: 4, self.too_large: 0.5}
         [choice] = self.rng.choices(list(weights), weights.values())
         return choice(number)
+
+    def hear(self, statement, answer):
+        if statement.kind == "listing" and answer.complete:
+            self.tables = sorted(table for [table] in answer.rows)
 
     def sql(self, kind, text, is_short=True, give_up_share=0.2, **facts):
         rng = self.rng
