@@ -112,3 +112,23 @@ def test_a_store_that_serves_reads_and_refuses_writes_causes_no_failover(start_c
         tap.rule = lambda request: None
         time.sleep(2)
         assert refused and "has been replaced" not in cluster.coordinator.log()
+
+
+def test_the_lease_does_not_expire_while_the_store_takes_only_empty_objects(start_cluster, seaweedfs):
+    cluster, holders_tap = cluster_behind_a_tap(start_cluster, seaweedfs, workers=0, coordinator_options=["--standby"])
+    standby, tap, writes = cluster.add_node("coordinator", list(cluster.coordinator.options)), Tap(seaweedfs, holders_tap.bucket), []
+    standby.environment |= tap.environment
+    standby.start()
+    wait_until(lambda: "standing by" in standby.log(), "a standby")
+
+    def refuse_data(request):
+        return Tap.refusal(500, "InternalError") if request.method == "PUT" and request.body else None
+
+    def note_writes(request):
+        if request.method == "PUT":
+            writes.append(request.path)
+        return refuse_data(request)
+
+    holders_tap.rule, tap.rule = refuse_data, note_writes
+    wait_until(lambda: len(writes) >= 25, "more of the standby's looks than the lease lasts")
+    assert not [path for path in writes if path.endswith("/lease.json")]

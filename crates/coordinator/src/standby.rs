@@ -17,7 +17,8 @@ use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 
 const PATH: &str = "catalog/lease.json";
-/// A standby writes this, to learn whether the holder could have renewed the lease.
+/// A standby writes a lease here, to learn whether the holder could have renewed the real one.
+/// An empty object would not tell, since a disk that takes no data may still take that.
 const PROBE_PATH: &str = "catalog/lease-probe";
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(400);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -49,6 +50,12 @@ struct Document {
     is_released: bool,
     #[serde(default)]
     checkpoint: Option<Checkpoint>,
+}
+
+impl Document {
+    fn to_json(&self) -> String {
+        serde_json::json!(self).to_string()
+    }
 }
 
 /// A lease that this process holds, or held when it last looked.
@@ -119,7 +126,7 @@ impl Lease {
                 if is_taken {
                     lease.write().await?;
                 } else if let Some(sighting) = sighting.as_mut().filter(|sighting| sighting.is_overdue()) {
-                    within_time(lease.store.put(PROBE_PATH, "".into())).await?;
+                    within_time(lease.store.put(PROBE_PATH, lease.document.to_json().into())).await?;
                     // A slow write is no outage. But the holder's may be as slow, so only a part of its time counts.
                     let taken = std::mem::replace(&mut last_answer, Instant::now()).elapsed();
                     sighting.count(taken.min(RENEWAL_INTERVAL), had_failures);
@@ -255,7 +262,7 @@ impl Lease {
     async fn write(&mut self) -> Result<()> {
         self.document.renewals += 1;
         self.document.checkpoint = self.file.read()?;
-        let bytes = serde_json::json!(self.document).to_string().into();
+        let bytes = self.document.to_json().into();
         self.version = Some(match &self.version {
             Some(version) => within_time(self.store.put_if_unchanged(PATH, bytes, version)).await?,
             None => within_time(self.store.put_if_absent(PATH, bytes)).await?,
