@@ -2,6 +2,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 from contextlib import contextmanager, suppress
@@ -158,6 +159,30 @@ def test_the_demo_deletes_no_file_of_the_users(home):
     plant()
     succeed(*demo)
     assert (home / "moved/slides/talk.md").exists() and (home / "demo/slides/talk.md").exists()
+
+
+def test_the_demo_leaves_the_folders_of_nodes_that_were_started_by_hand(start_cluster, home):
+    """Their coordinator has the folder that the demo wants, and their store has one below it."""
+    cluster = start_cluster(workers=0)
+    cluster.query("CREATE TABLE t (n int)")
+    shutil.copytree(cluster.coordinator.dir, home / "demo")
+    cluster.stores[0].kill()
+    cluster.stores[0].dir.rename(home / "demo/store")
+    assert "did not make" in crossdock("demo", "--home", home, "--orders", 20_000, "--exit", *SMALL).stderr
+    assert (home / "demo/store/identity").exists()
+
+
+@pytest.mark.parametrize("role", ["coordinator", "worker"])
+def test_a_node_writes_over_no_file_of_another_program(start_cluster, role):
+    cluster = start_cluster(start=False, workers=1)
+    node = cluster.coordinator if role == "coordinator" else cluster.workers[0]
+    node.dir.mkdir(parents=True, exist_ok=True)
+    (node.dir / "cluster-id").write_text("kafka-east\n")
+    for each in cluster.nodes:
+        each.start()
+    wait_until(lambda: not node.is_running() or (node.dir / "cluster-id").read_text() != "kafka-east\n", "the node to stop or to write")
+    assert (node.dir / "cluster-id").read_text() == "kafka-east\n"
+    assert node.wait() == 1 and "another program's file" in node.log()
 
 
 def test_a_demo_is_reached_by_the_commands_that_it_prints_and_by_no_others(tmp_path):

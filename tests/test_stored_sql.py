@@ -1,11 +1,13 @@
 """Views, materialized views and defaults go on meaning what their author wrote, or fail."""
 import json
 import secrets
+from contextlib import suppress
 
 import psycopg
 import pytest
 from lake.files import catalog_of
 from harness.clients import new_user
+from pyiceberg.types import IntegerType
 
 
 @pytest.fixture
@@ -56,12 +58,42 @@ def test_a_literal_keeps_its_authors_zone_and_a_function_follows_the_readers(run
     "ALTER TABLE t DROP COLUMN net, ADD COLUMN net int",
     "ALTER TABLE t RENAME net TO x; ALTER TABLE t RENAME gross TO net; ALTER TABLE t RENAME x TO gross",
     "CREATE OR REPLACE TABLE t AS SELECT 1.6 AS net, 2 AS gross",
-    "ALTER TABLE m DROP COLUMN net, ADD COLUMN net int",
 ])
 def test_a_refresh_neither_shifts_nor_rounds_a_value(run, change):
     run("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross", "CREATE MATERIALIZED VIEW m AS SELECT * FROM t", change)
     with pytest.raises(psycopg.errors.DatatypeMismatch):
         run("REFRESH MATERIALIZED VIEW m")
+
+
+def test_a_refresh_shifts_no_value_after_another_tool_has_changed_the_views_columns(cluster, run):
+    [(schema,)] = run("CREATE MATERIALIZED VIEW m AS SELECT 1 AS net, 2 AS gross", "SELECT current_schema()")
+    table = catalog_of(cluster).load_table(f"{schema}.m")
+    table.update_schema().delete_column("net").commit()
+    table.update_schema().add_column("net", IntegerType()).commit()
+    with pytest.raises(psycopg.errors.DatatypeMismatch):
+        run("REFRESH MATERIALIZED VIEW m")
+
+
+@pytest.mark.parametrize("sql, kinds", [
+    ("ALTER TABLE {} RENAME TO other", "tevm"), ("ALTER VIEW IF EXISTS {} RENAME TO other", "v"), ("ALTER MATERIALIZED VIEW {} RENAME TO other", "m"),
+    ("ALTER TABLE {} OWNER TO admin", "tevm"), ("ALTER VIEW {} OWNER TO admin", "v"), ("ALTER MATERIALIZED VIEW {} OWNER TO admin", "m"),
+    ("COMMENT ON TABLE {} IS 'a'", "te"), ("COMMENT ON VIEW {} IS 'a'", "v"), ("COMMENT ON MATERIALIZED VIEW {} IS 'a'", "m"),
+    ("DROP TABLE {}", "te"), ("DROP VIEW {}", "v"), ("DROP MATERIALIZED VIEW {}", "m"),
+    ("ALTER TABLE {} ADD COLUMN c int", "t"), ("ALTER TABLE {} RENAME a TO c, DROP b", "t"), ("ALTER TABLE {} ALTER a TYPE bigint", "t"),
+    ("ALTER TABLE {} RENAME a TO c", "tm"), ("ALTER TABLE {} SET (keep_versions = 3)", "tm"),
+    ("CREATE OR REPLACE VIEW {} AS SELECT 1 AS a, 2 AS b", "v"), ("CREATE OR REPLACE EXTERNAL TABLE {} LOCATION '{files}'", "e")])
+def test_a_statement_works_only_on_its_own_kinds_of_relation(run, tmp_path, sql, kinds):
+    (tmp_path / "e.csv").write_text("a,b\n1,2\n")
+    location, accepted = f"l{secrets.token_hex(4)}", ""
+    run(f"CREATE LOCATION {location} '{tmp_path}'", f"CREATE EXTERNAL TABLE e LOCATION '{tmp_path}'",
+        "CREATE TABLE t (a int, b int); CREATE VIEW v AS TABLE t; CREATE MATERIALIZED VIEW m AS TABLE t")
+    for name in "tevm":
+        with suppress(psycopg.errors.WrongObjectType, psycopg.errors.DuplicateTable):
+            run("BEGIN", sql.format(name, files=tmp_path))
+            accepted += name
+        run("ROLLBACK")
+    run(f"DROP LOCATION {location}")
+    assert accepted == kinds
 
 
 def test_a_view_fails_rather_than_read_another_column_and_follows_a_table_that_is_replaced(run):

@@ -455,6 +455,12 @@ def test_clauses_that_tools_send_are_accepted(a):
     a.execute("EXPLAIN (ANALYZE 'off', COSTS false, FORMAT JSON) SELECT 1 / n FROM generate_series(0, 1) s(n)")
 
 
+def test_an_index_is_found_anywhere_on_the_search_path(a, s):
+    a.execute("CREATE TABLE t (n int); CREATE TEMP TABLE own (n int); CREATE INDEX on_t ON t (n); CREATE INDEX on_own ON own (n)")
+    a.execute(f"SET search_path = public, {s}; DROP INDEX IF EXISTS on_t, on_own")
+    assert rows(a, "SELECT indexname FROM pg_indexes WHERE indexname IN ('on_t', 'on_own')") == []
+
+
 def test_a_read_only_transaction_may_explain_a_lock_and_lock_its_own_temporary_table(a):
     a.execute("CREATE TABLE t (n int); CREATE TEMP TABLE own (n int)")
     a.execute("BEGIN READ ONLY; EXPLAIN SELECT * FROM t FOR UPDATE; SELECT * FROM own FOR UPDATE; COMMIT")

@@ -10,4 +10,8 @@ user's called `history`.
 **Fix.** A cluster's folder gets a mark when it is made, and one that has files and no mark is refused. Only the nodes' folders
 and the generated data are deleted. The history is kept only in a file that is new or has the line editor's header.
 
-**Test.** `tests/test_local_cluster.py::test_the_demo_deletes_no_file_of_the_users`
+Every node leaves the same mark, so the folder of one that was started by hand passed too, and a real store below it was deleted.
+The folder must now also have the file in which `demo` names its process.
+
+**Test.** `tests/test_local_cluster.py::test_the_demo_deletes_no_file_of_the_users`,
+`test_the_demo_leaves_the_folders_of_nodes_that_were_started_by_hand`

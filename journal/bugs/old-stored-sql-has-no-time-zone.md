@@ -4,7 +4,8 @@ Wrong answer. Open.
 
 **How it showed.** A time without a zone in such a view, materialized view or `DEFAULT` is another moment for a user in another zone.
 
-**Cause.** Its author's zone was never stored: not in the root, the table's properties or the audit trail.
+**Cause.** Its author's zone was never stored: not in the root, the table's properties or the audit trail. We checked that with the earlier version: after a session that
+logged in with `Asia/Tokyo` had made all three, no file of any node named the zone or its offset. So authors in two zones leave the same catalog, and no reading of it is right for both.
 
 **Fix.** None can restore it. Taking UTC would change the answers of a team that works in one other zone, for whom they are right today.
 An error only where the zone matters was weighed too. The binder knows that place: a quoted literal without an offset that becomes a `timestamptz`.

@@ -143,6 +143,25 @@ def test_a_parameter_that_is_stored_in_two_columns_is_not_cut_to_the_narrower(co
     assert connection.execute("SELECT max(seen)::text FROM own").fetchall() == [("2024-03-01 12:00:00",)]
 
 
+@pytest.mark.parametrize("sql", [
+    "MERGE INTO own USING (SELECT) AS s ON true WHEN MATCHED THEN UPDATE SET code = $1 WHEN NOT MATCHED THEN INSERT (n) VALUES ($1::int)",
+    "MERGE INTO own USING (SELECT $1 AS given) AS s ON n = $1::int WHEN MATCHED THEN UPDATE SET code = given",
+    "WITH s AS (SELECT $1 AS given) UPDATE own SET code = given FROM s WHERE n = $1::int",
+    "UPDATE own SET code = (SELECT $1), n = $1::int", "UPDATE own SET code = CASE WHEN n = 7 THEN $1 END, n = $1::int",
+    "UPDATE own SET code = (ARRAY[$1])[1], n = $1::int"])
+def test_a_parameter_that_is_first_used_as_text_is_not_read_as_a_number(connection, sql):
+    connection.execute("CREATE TEMP TABLE own AS SELECT 7 AS n, '' AS code")
+    psycopg.RawCursor(connection).execute(sql, ["007"])
+    assert connection.execute("TABLE own").fetchall() == [(7, "007")]
+
+
+def test_a_parameter_in_an_array_or_a_subquery_takes_the_type_that_is_wanted_there(connection):
+    connection.execute("CREATE TEMP TABLE own (n int, day date)")
+    cursor = psycopg.RawCursor(connection)
+    cursor.execute("INSERT INTO own SELECT * FROM (SELECT $1 AS n, $2 AS day) AS given", ["7", "2024-03-01"])
+    assert cursor.execute("SELECT n FROM own WHERE n = ANY (ARRAY[$1, $2])", ["6", "7"]).fetchall() == [(7,)]
+
+
 def test_a_decimal_parameter_is_refused_rather_than_rounded(connection):
     for placeholder in "%t", "%b":
         for value in Decimal("0." + "1" * 39), Decimal(10**38), Decimal("NaN"):

@@ -4,7 +4,7 @@
 use std::ffi::OsStr;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -14,7 +14,7 @@ use crossdock_coordinator::{CoordinatorConfig, EmptyStores};
 use crossdock_frontend::{FrontendConfig, Handover, Tls};
 use crossdock_link::RUNNING_EXECUTABLE;
 use crossdock_protocol::{Error, ErrorKind, Secret};
-use crossdock_resources::{AbortOnDropHandle, mark_folder};
+use crossdock_resources::{AbortOnDropHandle, CheckpointFile, is_marked_folder, mark_folder};
 use crossdock_store::StoreConfig;
 use crossdock_worker::{Ending, WorkerConfig};
 use tokio::runtime::{Builder, Runtime};
@@ -297,6 +297,14 @@ struct Node {
     shutdown: CancellationToken,
 }
 
+/// A folder may hold other people's files, but none that the node would write over.
+fn claim_folder(folder: &Path) -> Result<()> {
+    if !is_marked_folder(folder) {
+        CheckpointFile::in_folder(folder).check_is_ours()?;
+    }
+    Ok(mark_folder(folder)?)
+}
+
 impl Node {
     fn prepare(options: &NodeOptions, role: &str) -> Result<Self> {
         let secret = settings::secret()?;
@@ -305,7 +313,7 @@ impl Node {
         let folder = options.dir.display();
         // A store marks its folder only once it has accepted it.
         if role != "store" {
-            mark_folder(&options.dir).with_context(|| format!("cannot use the folder {folder}"))?;
+            claim_folder(&options.dir).with_context(|| format!("cannot use the folder {folder}"))?;
         }
         let build = crossdock_link::build_fingerprint()?;
         tracing::info!(role, build, host = %options.host, %folder, "starting");

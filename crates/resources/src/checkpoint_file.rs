@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{ErrorKind::NotFound, Write};
 use std::path::{Path, PathBuf};
 
-use crossdock_protocol::{Checkpoint, Error, Result};
+use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
 /// A read in the middle of a write could see a revision that never was.
@@ -26,6 +26,16 @@ impl CheckpointFile {
             Err(error) if error.kind() == NotFound => Ok(None),
             Err(error) => Err(Error::from(error).context(self.0.display())),
         }
+    }
+
+    /// Fails if another program has put something under this file's name.
+    pub fn check_is_ours(&self) -> Result<()> {
+        if self.0.metadata().is_ok_and(|file| file.len() > 0) && self.read()?.is_none() {
+            return Err(
+                ErrorKind::Configuration.with(format!("{} is another program's file", self.0.display()))
+            );
+        }
+        Ok(())
     }
 
     /// Writes in place, which neither a crash nor a full disk can leave half done. A failure is only logged.

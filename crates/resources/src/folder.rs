@@ -18,6 +18,10 @@ pub fn mark_folder(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
+pub fn is_marked_folder(folder: &Path) -> bool {
+    folder.join(FOLDER_MARK).is_file()
+}
+
 /// The file's inode and time of creation. No program that copies a file can keep both.
 pub fn file_identity(path: &Path) -> io::Result<String> {
     let file = fs::metadata(path)?;

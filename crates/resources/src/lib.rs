@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 pub use checkpoint_file::CheckpointFile;
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Profile, Result, messages::Usage};
 pub use essential::{EssentialMutex, abort_on_panic, essential};
-pub use folder::{file_identity, is_copied_folder, mark_folder, note_folder_is_current};
+pub use folder::{file_identity, is_copied_folder, is_marked_folder, mark_folder, note_folder_is_current};
 pub use gate::{
     admit_allocation, blocking, blocking_with_permit, check_blocking_room, limit_blocking_work,
     too_much_abandoned,

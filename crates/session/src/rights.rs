@@ -30,7 +30,7 @@ pub(crate) struct RightUsed {
 
 impl Session {
     /// Returns the command tag.
-    pub(crate) fn change_rights(&mut self, change: &RightsChange) -> Result<&'static str> {
+    pub(crate) async fn change_rights(&mut self, change: &RightsChange) -> Result<String> {
         match change {
             RightsChange::Privileges { is_grant, privileges, kind, objects, roles } => {
                 let privileges = self.privileges_named(privileges, *kind, *is_grant)?;
@@ -43,9 +43,9 @@ impl Session {
                         }
                     }
                 }
-                Ok(if *is_grant { "GRANT" } else { "REVOKE" })
+                Ok(if *is_grant { "GRANT" } else { "REVOKE" }.into())
             }
-            RightsChange::Owner { kind, object, if_exists, owner } => {
+            RightsChange::Owner { kind, kind_of_view, object, if_exists, owner } => {
                 let owner = match owner.as_str() {
                     "current_user" | "session_user" | "current_role" => self.user.id,
                     name => self.database.users().role_id(name)?,
@@ -57,8 +57,16 @@ impl Session {
                     Err(error) if *if_exists && error.kind == ErrorKind::UndefinedTable => Vec::new(),
                     objects => objects?,
                 };
+                if let Some(view) = kind_of_view {
+                    self.check_kind(&self.resolve(object)?, *view).await?;
+                }
                 objects.iter().try_for_each(|object| self.catalog.set_owner(object, owner))?;
-                Ok(if *kind == ObjectKind::Schema { "ALTER SCHEMA" } else { "ALTER TABLE" })
+                let otherwise = if *kind == ObjectKind::Schema {
+                    ast::ObjectType::Schema
+                } else {
+                    ast::ObjectType::Table
+                };
+                Ok(format!("ALTER {}", kind_of_view.unwrap_or(otherwise)))
             }
         }
     }
@@ -154,6 +162,7 @@ impl Session {
         let syntax = match (&statement.parsed.kind, statement.syntax()) {
             (StatementKind::Optimize(optimize), _) => return require(&optimize.table, &[Alter, Select]),
             (StatementKind::Refresh(name), _) => return require(name, &[Alter]),
+            (StatementKind::RenameView(rename), _) => return require(&rename.name, &[Alter]),
             (_, None) => return Ok(()),
             (_, Some(syntax)) => syntax,
         };

@@ -236,9 +236,10 @@ impl Session {
             _ if let Some((catalog, name)) = crate::tables::lake::attached_target(statement) => {
                 self.change_attached(statement, &catalog, &name, parameters).await
             }
-            StatementKind::Optimize(_) | StatementKind::Refresh(_) | StatementKind::Rights(_) => {
-                self.change(statement, parameters).await
-            }
+            StatementKind::Optimize(_)
+            | StatementKind::Refresh(_)
+            | StatementKind::RenameView(_)
+            | StatementKind::Rights(_) => self.change(statement, parameters).await,
             _ if statement.changes_tables() => self.change(statement, parameters).await,
             StatementKind::Sql(syntax) => self.execute_standard(statement, syntax, parameters).await,
             StatementKind::CancelQuery(id) => {

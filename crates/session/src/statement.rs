@@ -231,10 +231,9 @@ impl Statement {
     }
 
     pub fn changes_tables(&self) -> bool {
-        matches!(
-            self.parsed.kind,
-            StatementKind::Optimize(_) | StatementKind::Refresh(_) | StatementKind::Rights(_)
-        ) || self.syntax().is_some_and(crate::tables::handles)
+        use StatementKind::{Optimize, Refresh, RenameView, Rights};
+        matches!(self.parsed.kind, Optimize(_) | Refresh(_) | RenameView(_) | Rights(_))
+            || self.syntax().is_some_and(crate::tables::handles)
     }
 
     /// Whether it changes nothing unless a query of its own has succeeded first.

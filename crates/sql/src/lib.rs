@@ -30,7 +30,7 @@ pub use bind::{Resolutions, check_resolutions, declares_scale, meaning_has_chang
 pub use context::{ColumnStatistics, Context, ReadRights, Table, TableStatistics, View};
 pub use files::READ_FILES;
 pub use references::{DATABASE_NAME, any_table_name, identifier, table_name, table_references};
-pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, RightsChange};
+pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, RenameView, RightsChange};
 pub use syntax::{
     Modifier, Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within,
 };
@@ -58,7 +58,10 @@ pub struct Bound {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Description {
+    /// Text where neither the client nor a use gives a type.
     pub parameter_types: Vec<DataType>,
+    /// The indexes of those that a use gave their type.
+    pub inferred_parameters: Vec<usize>,
     pub column_names: Vec<String>,
     pub column_types: Vec<DataType>,
     /// One for each column.

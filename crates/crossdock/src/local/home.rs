@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use crossdock_protocol::{FOLDER_MARK, Secret};
-use crossdock_resources::mark_folder;
+use crossdock_resources::{is_marked_folder, mark_folder};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
@@ -152,11 +152,14 @@ fn shell_word(path: &Path) -> String {
     if is_plain { text } else { format!("'{}'", text.replace('\'', r"'\''")) }
 }
 
-/// Makes the folder ours, unless it holds somebody else's files. Earlier builds left no mark, only the access file.
+/// Makes the folder ours, unless it holds somebody else's files. A node that was started by hand leaves a mark too, but
+/// no owner. Earlier builds left no mark, only the access file.
 fn open_owner_file(folder: &Path) -> Result<File> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    let is_ours = folder.join(FOLDER_MARK).exists() || matches!(Access::read(folder), Ok(Some(_)));
-    let is_empty = fs::read_dir(folder)?.next().is_none();
+    let is_ours = is_marked_folder(folder) && folder.join(OWNER_FILE).exists()
+        || matches!(Access::read(folder), Ok(Some(_)));
+    let is_empty =
+        fs::read_dir(folder)?.all(|entry| entry.is_ok_and(|entry| entry.file_name() == FOLDER_MARK));
     ensure!(is_ours || is_empty, "it holds files that Crossdock did not make: give another --home");
     mark_folder(folder)?;
     Ok(File::options().create(true).write(true).truncate(false).open(folder.join(OWNER_FILE))?)

@@ -6,11 +6,13 @@ use crossdock_catalog::{ColumnChange, Object, Privilege, TEMPORARY_SCHEMA, Table
 use crossdock_plan::Extension;
 use crossdock_plan::{TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::{ast, data_type, identifier};
+use crossdock_sql::ast::{self, ObjectType};
+use crossdock_sql::{RenameView, data_type, identifier};
 
 use super::declarations::{COMMENT, Key, KeyKind, default_property, default_zone_property, properties_of};
 use super::definition::{self, DeclaredKey, key_columns, no_column};
 use super::drop::reads_a_column;
+use super::kinds::wrong_kind;
 use super::{missing, simple_name, unsupported};
 use crate::Session;
 
@@ -30,10 +32,15 @@ impl Session {
             ast::AlterTableOperation::RenameTable { table_name: ast::RenameTableNameKind::To(new_name) },
         ] = alter.operations.as_slice()
         {
-            self.check_view_may_be_renamed(&name).await?;
-            return self.catalog.rename(&name, &TableRef { name: simple_name(new_name)?, ..name.clone() });
+            // As in PostgreSQL, it renames views too.
+            return self.rename(&name, new_name).await;
         }
-        use ast::AlterTableOperation::{AddColumn, DropColumn, RenameColumn};
+        use ast::AlterTableOperation::{AddColumn, DropColumn, RenameColumn, SetOptionsParens};
+        // The query of a materialized view decides all else about its columns.
+        if !alter.operations.iter().all(|step| matches!(step, RenameColumn { .. } | SetOptionsParens { .. }))
+        {
+            self.check_kind(&name, ObjectType::Table).await?;
+        }
         if alter
             .operations
             .iter()
@@ -47,6 +54,20 @@ impl Session {
             self.catalog.alter_table(&name, changes).await?;
         }
         Ok(())
+    }
+
+    pub(super) async fn rename_view(&mut self, rename: &RenameView) -> Result<()> {
+        let name = self.resolve(&rename.name)?;
+        if rename.if_exists && !self.catalog.contains(&name) {
+            return Ok(());
+        }
+        self.check_kind(&name, rename.kind).await?;
+        self.rename(&name, &rename.new_name).await
+    }
+
+    async fn rename(&mut self, name: &TableRef, new_name: &ast::ObjectName) -> Result<()> {
+        self.check_view_may_be_renamed(name).await?;
+        self.catalog.rename(name, &TableRef { name: simple_name(new_name)?, ..name.clone() })
     }
 
     async fn changes_for(
@@ -174,8 +195,18 @@ impl Session {
         self.catalog.alter_table(&name, vec![change]).await
     }
 
-    pub(super) async fn drop_index(&mut self, index: &TableRef, if_exists: bool) -> Result<()> {
-        for name in self.catalog.tables().iter().filter(|name| name.schema == index.schema) {
+    pub(super) async fn drop_index(&mut self, written: &ast::ObjectName, if_exists: bool) -> Result<()> {
+        let index = self.resolve(written)?;
+        let schemas = match written.0.len() {
+            1 => [vec![TEMPORARY_SCHEMA.to_owned()], self.search_path()].concat(),
+            _ => vec![index.schema],
+        };
+        let tables = self.catalog.tables();
+        let candidates: Vec<_> = schemas
+            .iter()
+            .flat_map(|schema| tables.iter().filter(move |name| name.schema == *schema))
+            .collect();
+        for name in candidates {
             let Ok(table) = self.table(name).await else { continue };
             let mut keys = Key::all_of(&table).into_iter();
             if keys.any(|key| key.name == index.name && matches!(key.kind, KeyKind::Index { .. })) {
@@ -200,7 +231,16 @@ impl Session {
         let text = text.filter(|text| !text.is_empty());
         let (relation, column) = match (kind, name.0.split_last()) {
             (Schema, _) => return self.comment_on_schema(&simple_name(name)?, text),
-            (Table | View | MaterializedView, _) => (self.resolve(name)?, None),
+            (Table | View | MaterializedView, _) => {
+                let wanted = match kind {
+                    Table => ObjectType::Table,
+                    View => ObjectType::View,
+                    _ => ObjectType::MaterializedView,
+                };
+                let relation = self.resolve(name)?;
+                self.check_kind(&relation, wanted).await?;
+                (relation, None)
+            }
             (Column, Some((ast::ObjectNamePart::Identifier(column), relation))) if !relation.is_empty() => {
                 (self.resolve(&ast::ObjectName(relation.to_vec()))?, Some(identifier(column)))
             }
@@ -261,8 +301,7 @@ impl Session {
     pub(crate) async fn table(&self, name: &TableRef) -> Result<Arc<Table>> {
         match self.catalog.pin_anywhere(name, self.is_administrator(), self.time_zone()).await? {
             Some(table) => self.catalog.require_sight(name).map(|()| table),
-            None if self.catalog.contains(name) => Err(ErrorKind::WrongObjectType
-                .with(format!("\"{}.{}\" is a view, not a table", name.schema, name.name))),
+            None if self.catalog.contains(name) => Err(wrong_kind(name, ObjectType::View, ObjectType::Table)),
             None => Err(missing(name)),
         }
     }

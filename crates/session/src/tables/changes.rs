@@ -94,9 +94,8 @@ impl Session {
             let earlier = ast::Statement::Merge(ast::Merge { clauses, ..merge.clone() });
             let Some(change) = self.restate_change(statement, &earlier).await? else { break };
             let found = self.describe_query(&change.statement, declared.clone(), Some(change.types)).await?;
-            // Text is also the type of a parameter that has not been used yet.
-            for (known, found) in declared.iter_mut().zip(found.parameter_types) {
-                *known = known.take().or((found != DataType::Utf8View).then_some(found));
+            for index in found.inferred_parameters {
+                declared[index] = Some(found.parameter_types[index].clone());
             }
         }
         Ok(())

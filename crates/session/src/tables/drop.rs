@@ -9,7 +9,6 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{Ident, ObjectName, ObjectType};
 use crossdock_sql::identifier;
 
-use super::replace::not_materialized;
 use super::views::may_name;
 use super::{simple_name, unsupported};
 use crate::Session;
@@ -28,6 +27,12 @@ impl Session {
                 .iter()
                 .try_for_each(|name| self.drop_schema(&simple_name(name)?, if_exists, cascade));
         }
+        if what == ObjectType::Index {
+            for name in names {
+                self.drop_index(name, if_exists).await?;
+            }
+            return Ok(());
+        }
         // All are resolved first, since dropping one could uncover another of its name further down the search path.
         let mut names: Vec<_> = names.iter().map(|name| self.resolve(name)).collect::<Result<_>>()?;
         let mut seen = std::collections::HashSet::new();
@@ -35,30 +40,28 @@ impl Session {
         let existing: Vec<_> = names.iter().filter(|name| self.catalog.contains(name)).cloned().collect();
         for name in &names {
             match what {
-                ObjectType::Table => self.drop_table(name, if_exists).await,
-                ObjectType::View => self.catalog.drop(Kind::View, std::slice::from_ref(name), if_exists),
-                ObjectType::MaterializedView => self.drop_materialized_view(name, if_exists).await,
-                ObjectType::Index => self.drop_index(name, if_exists).await,
+                ObjectType::Table | ObjectType::View | ObjectType::MaterializedView => {
+                    self.drop_relation(what, name, if_exists).await
+                }
                 _ => Err(unsupported(format_args!("DROP {what}"))),
             }?;
         }
-        if what == ObjectType::Index || !(cascade || restrict) {
+        if !(cascade || restrict) {
             return Ok(());
         }
         let allowance = self.allowance();
         self.keep_views(|view| reads_one_of(&existing, &view.query, &allowance), restrict).await
     }
 
-    /// A materialized view is refused, since its query would be lost.
-    pub(super) async fn drop_table(&mut self, name: &TableRef, if_exists: bool) -> Result<()> {
-        // A damaged table can be dropped too.
-        let old = self.catalog.pin(name).await.ok().flatten();
-        self.catalog.drop(Kind::Table, std::slice::from_ref(name), if_exists)?;
-        if old.is_some_and(|old| old.properties().contains_key(QUERY)) {
-            let message = format!("\"{}\" is a materialized view, not a table", name.name);
-            return Err(ErrorKind::WrongObjectType.with(message).with_hint("Use DROP MATERIALIZED VIEW."));
-        }
-        Ok(())
+    pub(super) async fn drop_relation(
+        &mut self,
+        what: ObjectType,
+        name: &TableRef,
+        if_exists: bool,
+    ) -> Result<()> {
+        self.check_kind(name, what).await?;
+        let kept_as = if what == ObjectType::View { Kind::View } else { Kind::Table };
+        self.catalog.drop(kept_as, std::slice::from_ref(name), if_exists)
     }
 
     /// `RESTRICT` refuses to drop what a view reads, and `CASCADE` says that the view stays. Only views that the user
@@ -91,13 +94,6 @@ impl Session {
         }
         self.comment_on_schema(schema, None)?;
         self.catalog.drop_schema(schema, cascade)
-    }
-
-    async fn drop_materialized_view(&mut self, name: &TableRef, if_exists: bool) -> Result<()> {
-        if self.catalog.pin(name).await?.is_some_and(|table| !table.properties().contains_key(QUERY)) {
-            return Err(not_materialized(name));
-        }
-        self.catalog.drop(Kind::Table, std::slice::from_ref(name), if_exists)
     }
 }
 

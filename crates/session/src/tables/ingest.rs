@@ -22,6 +22,7 @@ use crossdock_plan::{
 };
 use crossdock_protocol::{AttemptId, Error, ErrorKind, QueryId, Result, StageId, TaskId};
 use crossdock_resources::{AbortOnDropHandle, Resources, Scratch, spawn};
+use crossdock_sql::ast::ObjectType;
 use crossdock_storage::Storage;
 use tokio::sync::Semaphore;
 
@@ -263,7 +264,7 @@ impl Session {
         }
         if !exists || if_exists != IfExists::Append {
             if if_exists == IfExists::Replace {
-                self.drop_table(name, true).await?;
+                self.drop_relation(ObjectType::Table, name, true).await?;
             }
             // Clients infer a decimal's scale from the values at hand, so nobody has asked for later ones to be rounded.
             let columns = schema.fields().iter().map(|field| NewColumn {

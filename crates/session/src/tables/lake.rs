@@ -80,6 +80,9 @@ impl Session {
         if !create.constraints.is_empty() {
             return Err(unsupported("a constraint on an external table"));
         }
+        if create.or_replace {
+            self.check_kind(&name, ast::ObjectType::Table).await?;
+        }
         let mut arguments = vec![literal(create.location.as_deref().unwrap_or_default())];
         if let ast::CreateTableOptions::With(options) = &create.table_options {
             arguments.extend(options.iter().filter_map(|option| match option {

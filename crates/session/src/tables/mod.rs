@@ -8,6 +8,7 @@ mod defaults;
 mod definition;
 mod drop;
 mod ingest;
+mod kinds;
 pub(crate) mod lake;
 mod modify;
 mod replace;
@@ -59,7 +60,10 @@ impl Session {
         self.permit_change()?;
         self.require_on_target(statement)?;
         let tag = match (&statement.parsed.kind, statement.syntax()) {
-            (StatementKind::Rights(change), _) => self.change_rights(change)?.into(),
+            (StatementKind::Rights(change), _) => self.change_rights(change).await?,
+            (StatementKind::RenameView(rename), _) => {
+                self.rename_view(rename).await.map(|()| format!("ALTER {}", rename.kind))?
+            }
             (StatementKind::Optimize(optimize), _) => {
                 let count = self.optimize(statement, optimize).await?;
                 if optimize.command == "VACUUM" {

@@ -171,10 +171,6 @@ impl Session {
     }
 }
 
-pub(super) fn not_materialized(name: &TableRef) -> crossdock_protocol::Error {
-    ErrorKind::WrongObjectType.with(format!("\"{}\" is not a materialized view", name.name))
-}
-
 /// Files that have deletes, files that belong to no partition, and small files that have company in theirs.
 fn worth_compacting(mut files: Vec<DataFile>) -> Vec<DataFile> {
     let mut small_counts = HashMap::new();

@@ -19,7 +19,8 @@ use crossdock_sql::{ast, check_resolutions, identifier, meaning_has_changed};
 
 use super::declarations::quoted;
 use super::definition::new_column;
-use super::replace::{not_materialized, urls_of};
+use super::kinds::wrong_kind;
+use super::replace::urls_of;
 use super::unsupported;
 use super::write::positions_of;
 use crate::pg_catalog::Facts;
@@ -58,6 +59,7 @@ impl Session {
             return self.create_materialized_view(statement, &name, query, &environment).await.map(drop);
         }
         if create.or_replace && self.catalog.view(&name).is_some() {
+            self.check_kind(&name, ast::ObjectType::View).await?;
             self.settle_old_views_of(&name).await?;
         }
         let comments = self.catalog.view(&name).map(|old| old.comments.clone()).unwrap_or_default();
@@ -208,7 +210,10 @@ impl Session {
 
     pub(super) async fn refresh(&mut self, statement: &Statement, name: &TableRef) -> Result<u64> {
         let table = self.table(name).await?;
-        let query = table.properties().get(QUERY).ok_or_else(|| not_materialized(name))?;
+        let query = table
+            .properties()
+            .get(QUERY)
+            .ok_or_else(|| wrong_kind(name, ast::ObjectType::Table, ast::ObjectType::MaterializedView))?;
         let environment = table.properties().get(QUERY_ENVIRONMENT).map(|json| serde_json::from_str(json));
         let damaged =
             |error| ErrorKind::Corrupt.with(format!("{QUERY_ENVIRONMENT} of {name} is damaged: {error}"));

@@ -186,7 +186,7 @@ impl Session {
     ) -> Result<()> {
         let definition = self.table_definition(create, &name.name, columns).await?;
         if create.or_replace {
-            self.drop_table(name, true).await?;
+            self.drop_relation(ast::ObjectType::Table, name, true).await?;
         }
         self.catalog.create_table(name, &definition)?;
         if create.on_commit == Some(ast::OnCommit::Drop) {

@@ -63,9 +63,9 @@ impl Binder<'_> {
                 }
                 TableFactor::Derived { lateral: is_lateral, subquery, alias, sample: None } => {
                     let result = if *is_lateral {
-                        binder.in_level(beside(), |binder| binder.query(subquery))?.0
+                        binder.in_level(beside(), |binder| binder.inner_query(subquery))?.0
                     } else {
-                        binder.query(subquery)?
+                        binder.inner_query(subquery)?
                     };
                     (binder.as_from_item(result, None), alias)
                 }

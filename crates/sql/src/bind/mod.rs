@@ -84,8 +84,11 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
     binder.untyped = Some(BTreeMap::new());
     binder.statement(statement)?;
     let mut parameters = context.parameters.clone();
+    let count = binder.untyped.iter().flatten().last().map_or(0, |(index, _)| index + 1);
+    parameters.resize(parameters.len().max(count), ScalarValue::Null);
+    let mut inferred_parameters = Vec::new();
     for (index, data_type) in binder.inferred_types() {
-        parameters.resize(parameters.len().max(index + 1), ScalarValue::Null);
+        inferred_parameters.push(index);
         parameters[index] = ScalarValue::try_from(&typing::strings::plain_type(&data_type))?;
     }
     parameters
@@ -102,6 +105,7 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
     let column_types = binder.tree.columns.types_of(&binder.tree.root.columns);
     Ok(Description {
         parameter_types: parameters.iter().map(ScalarValue::data_type).collect(),
+        inferred_parameters,
         column_names,
         column_types,
         declarations,
@@ -132,6 +136,8 @@ struct Binder<'a> {
     untyped: Option<BTreeMap<usize, Column>>,
     /// While describing: see `parameters`.
     first_casts: FirstCasts,
+    /// While describing: the parameters that are whole columns of a subquery.
+    parameters_as_columns: BTreeSet<Column>,
     /// While describing: expressions that were used up, and so are not in the tree.
     consumed: Vec<Expression>,
     nesting: usize,
@@ -179,6 +185,7 @@ impl<'a> Binder<'a> {
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
             first_casts: FirstCasts::new(),
+            parameters_as_columns: BTreeSet::new(),
             consumed: Vec::new(),
             nesting: 0,
             clauses: 0,

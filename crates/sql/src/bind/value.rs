@@ -323,7 +323,7 @@ impl Binder<'_> {
         query: &ast::Query,
         join: impl FnOnce(&mut Tree, &mut Pending, Output) -> Result<T>,
     ) -> Result<T> {
-        let rows = self.query(query)?.output;
+        let rows = self.inner_query(query)?.output;
         self.join_subquery(rows, join)
     }
 

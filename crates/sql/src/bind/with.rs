@@ -71,7 +71,7 @@ impl Binder<'_> {
                         "a recursive query that is not a UNION, or has ORDER BY or LIMIT,",
                     ));
                 }
-                _ => self.query(query)?,
+                _ => self.inner_query(query)?,
             };
             self.rename_columns(names.iter_mut(), &table.alias)?;
             let scales = self.scales_of(&output);

@@ -6,6 +6,7 @@ use sqlparser::ast::{self, AssignmentTarget, MergeAction, MergeClauseKind, State
 use sqlparser::parser::Parser;
 
 use super::Optimize;
+use super::RenameView;
 use super::grammar::Grammar;
 
 impl Grammar {
@@ -207,18 +208,23 @@ impl Grammar {
         Ok(())
     }
 
-    /// As in PostgreSQL, `ALTER TABLE` renames a view too.
-    pub fn rename_view(&mut self) -> Result<Statement> {
+    /// Consumes `VIEW` or `MATERIALIZED VIEW`, if one comes next.
+    pub fn kind_of_view(&mut self) -> Option<ast::ObjectType> {
+        self.choose([
+            ("view", ast::ObjectType::View),
+            ("materialized view", ast::ObjectType::MaterializedView),
+        ])
+    }
+
+    pub fn rename_view(&mut self) -> Result<RenameView> {
         self.expect("alter")?;
-        self.eat("materialized");
-        self.expect("view")?;
+        let kind = self.kind_of_view().ok_or_else(|| self.expected("VIEW"))?;
         let if_exists = self.eat("if exists");
         let name = self.qualified_name()?;
         if !self.eat("rename to") {
             return Err(self.unsupported("this form of ALTER VIEW"));
         }
-        let table_name = ast::RenameTableNameKind::To(self.qualified_name()?);
-        Ok(alteration(name, if_exists, vec![ast::AlterTableOperation::RenameTable { table_name }]))
+        Ok(RenameView { kind, if_exists, name, new_name: self.qualified_name()? })
     }
 
     pub fn alter_table(&mut self) -> Result<Statement> {
@@ -227,7 +233,16 @@ impl Grammar {
         // No table has children.
         self.eat("only");
         let name = self.borrow(|parser| parser.parse_object_name(false))?;
-        Ok(alteration(name, if_exists, self.list(Self::table_operation)?))
+        Ok(Statement::AlterTable(ast::AlterTable {
+            name,
+            if_exists,
+            only: false,
+            operations: self.list(Self::table_operation)?,
+            location: None,
+            on_cluster: None,
+            table_type: None,
+            end_token: AttachedToken::empty(),
+        }))
     }
 
     fn rows_to_change(&mut self) -> Result<Option<ast::Expr>> {
@@ -276,21 +291,4 @@ impl Grammar {
     fn returning(&mut self) -> Result<Option<Vec<ast::SelectItem>>> {
         self.after("returning", |grammar| grammar.list(Self::select_item))
     }
-}
-
-fn alteration(
-    name: ast::ObjectName,
-    if_exists: bool,
-    operations: Vec<ast::AlterTableOperation>,
-) -> Statement {
-    Statement::AlterTable(ast::AlterTable {
-        name,
-        if_exists,
-        only: false,
-        operations,
-        location: None,
-        on_cluster: None,
-        table_type: None,
-        end_token: AttachedToken::empty(),
-    })
 }

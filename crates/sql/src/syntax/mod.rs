@@ -78,6 +78,16 @@ pub enum StatementKind {
     Optimize(Arc<Optimize>),
     /// `REFRESH MATERIALIZED VIEW name`.
     Refresh(ast::ObjectName),
+    RenameView(RenameView),
+}
+
+/// `ALTER [MATERIALIZED] VIEW [IF EXISTS] name RENAME TO new_name`.
+#[derive(Clone, Debug)]
+pub struct RenameView {
+    pub kind: ast::ObjectType,
+    pub if_exists: bool,
+    pub name: ast::ObjectName,
+    pub new_name: ast::ObjectName,
 }
 
 /// `OPTIMIZE table [WHERE condition] [ORDER BY columns]`, or PostgreSQL's `VACUUM table`.
@@ -310,9 +320,13 @@ impl Height {
                 optimize.condition.visit(self)?;
                 optimize.order.visit(self)
             }
-            CancelQuery(_) | Connection(_) | Rights(_) | Membership { .. } | User { .. } | Refresh(_) => {
-                ControlFlow::Continue(())
-            }
+            CancelQuery(_)
+            | Connection(_)
+            | Rights(_)
+            | Membership { .. }
+            | User { .. }
+            | Refresh(_)
+            | RenameView(_) => ControlFlow::Continue(()),
         }
     }
 

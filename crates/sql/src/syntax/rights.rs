@@ -1,7 +1,7 @@
 //! `GRANT`, `REVOKE` and `ALTER ... OWNER TO`.
 
 use crossdock_protocol::Result;
-use sqlparser::ast::ObjectName;
+use sqlparser::ast::{ObjectName, ObjectType};
 
 use super::StatementKind;
 use super::grammar::Grammar;
@@ -19,6 +19,8 @@ pub enum RightsChange {
     },
     Owner {
         kind: ObjectKind,
+        /// Present if the statement names a kind of view, which the object must then be.
+        kind_of_view: Option<ObjectType>,
         object: ObjectName,
         if_exists: bool,
         owner: String,
@@ -114,11 +116,12 @@ impl Grammar {
 
     fn change_of_owner(&mut self) -> Result<StatementKind> {
         self.expect("alter")?;
-        let kind = self.object_kind();
+        let kind_of_view = self.kind_of_view();
+        let kind = if kind_of_view.is_some() { ObjectKind::Relation } else { self.object_kind() };
         let if_exists = self.eat("if exists");
         let object = self.qualified_name()?;
         self.expect("owner to")?;
         let owner = identifier(&self.label()?);
-        Ok(StatementKind::Rights(RightsChange::Owner { kind, object, if_exists, owner }))
+        Ok(StatementKind::Rights(RightsChange::Owner { kind, kind_of_view, object, if_exists, owner }))
     }
 }

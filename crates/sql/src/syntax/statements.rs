@@ -39,6 +39,8 @@ impl Grammar {
             kind
         } else if let Some(kind) = self.rights_statement()? {
             kind
+        } else if self.at("alter view") || self.at("alter materialized view") {
+            StatementKind::RenameView(self.rename_view()?)
         } else if let Some(kind) = self.borrow(parse_user_statement)? {
             kind
         } else {
@@ -65,7 +67,6 @@ impl Grammar {
             None if self.at("update") => self.update(),
             None if self.at("delete") => self.delete(),
             None if self.at("merge") => self.merge(),
-            None if self.at("alter view") || self.at("alter materialized view") => self.rename_view(),
             None if self.at("alter table") => self.alter_table(),
             None if self.at("explain") => self.explain(),
             None if self.at_one_of(0, "describe desc") && self.at_one_of(1, "select with values (") => {
