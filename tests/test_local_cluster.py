@@ -32,9 +32,9 @@ def node_ids(home):
 
 
 @contextmanager
-def up(home, command=("up",)):
+def up(home, command=("up",), environment=None):
     """The process's `printed` is what it said before it was ready."""
-    with subprocess.Popen([BINARY, *command, "--home", home, *SMALL], env=base_environment(),
+    with subprocess.Popen([BINARY, *command, "--home", home, *SMALL], env=base_environment() | (environment or {}),
                           stdout=subprocess.PIPE, text=True) as process:
         try:
             process.printed = ""
@@ -196,6 +196,18 @@ def test_a_demo_is_reached_by_the_commands_that_it_prints_and_by_no_others(tmp_p
                 subprocess.run(command, shell=True, input="DROP TABLE orders", text=True, env=base_environment(), check=True)
             assert demo.wait(60) == 0
             assert succeed("sql", "--home", home, "--format", "csv", "TABLE orders") == "n\n7\n"
+
+
+def test_a_command_for_a_local_cluster_never_follows_the_environment_to_another(cluster, home, harrowgate):
+    elsewhere = {"CROSSDOCK_URL": cluster.url(), "CROSSDOCK_SERVER": cluster.http_url, "CROSSDOCK_PASSWORD": cluster.password}
+    create = "CREATE TABLE meant_for_home (n int)"
+    with up(home, environment=elsewhere) as process:
+        for command, *arguments in ("sql", create), ("load", "meant_for_home", harrowgate / "depots"):
+            assert "names one cluster" in crossdock(command, "--home", home, *arguments, environment=elsewhere).stderr
+        printed = re.search("Shell +(.*)", process.printed).group(1)
+        subprocess.run(printed, shell=True, input=create, text=True, env=base_environment() | elsewhere, check=True)
+        succeed("sql", "--home", home, "TABLE meant_for_home")
+    assert cluster.value("SELECT count(*) FROM pg_tables WHERE tablename = 'meant_for_home'") == 0
 
 
 def test_a_demo_that_is_stopped_before_its_verdict_fails(home):

@@ -352,6 +352,20 @@ def test_a_view_means_its_authors_tables_in_regclass_literals_and_in_arguments_o
     [(schema,)] = run("CREATE TABLE t AS SELECT 23 AS type", "SELECT current_schema()")
     run("CREATE VIEW v AS SELECT 'é', 't'::regclass::oid AS oid, format_type((TABLE t), NULL)", "SET search_path = public")
     assert run(f"SELECT oid = '{schema}.t'::regclass::oid, format_type FROM {schema}.v") == [(True, "integer")]
+    run(f"SET search_path = {schema}", "CREATE VIEW w AS SELECT ($$t$$)::regclass::oid AS oid", "SET search_path = public")
+    assert run(f"SELECT oid FROM {schema}.w") == run(f"SELECT oid FROM {schema}.v")
+
+
+@pytest.mark.parametrize("value", [
+    "'now'::timestamptz", "CAST((E' NOW') AS timestamp)", "time 'now'", "'now'::date", "date 'today'", "$$tomorrow$$::timestamptz",
+    "(ARRAY['yesterday', 'now']::timestamp[])[1]"])
+def test_a_word_for_the_present_in_stored_sql_means_when_it_was_written(run, value):
+    """The two zones are 25 hours apart, so they never have the same date."""
+    [(type_name,)] = run("SET timezone = 'Pacific/Kiritimati'", f"SELECT pg_typeof({value})::text")
+    run(f"""CREATE TABLE t (n int, x {type_name} DEFAULT {value}); INSERT INTO t VALUES (1, {value});
+        CREATE VIEW v AS SELECT 'é', {value} AS x; CREATE MATERIALIZED VIEW m AS SELECT {value} AS x""")
+    run("SET timezone = 'Pacific/Pago_Pago'", "INSERT INTO t (n) VALUES (2)", "REFRESH MATERIALIZED VIEW m")
+    assert len(run("SELECT x FROM t UNION SELECT x FROM v UNION TABLE m")) == 1
 
 
 def test_a_temporary_table_hides_another_unless_the_search_path_puts_it_later(run):

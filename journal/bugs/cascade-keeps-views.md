@@ -9,8 +9,11 @@ Broken promise. Open.
 **Fix.** For now the statement warns of each plain view that it keeps, and `RESTRICT` refuses the drop. dbt puts `CASCADE` on every drop,
 so it cannot be refused. Nor can it simply be obeyed: dbt learns from `pg_depend`, which is empty here, which views go, and fails when it
 renames one that it believes to exist. We tried it with a hook that drops a seed's view: `dbt build --full-refresh` then fails.
-If `pg_depend` were filled, dbt would expect views to follow a renamed table, which they do not.
+We then also gave dbt the links that a filled `pg_depend` would. The second `dbt build` fails, with "already exists" for the view of a table model:
+dbt expects it to have followed the renamed table and gone with it, and here it has not. Links for seeds alone would do, but the server cannot tell a seed from an incremental model.
 To agree with dbt, `CASCADE` would also have to drop the views that were written on a table that has since been renamed. dbt replaces a model by renaming it
 and dropping it with `CASCADE`, so each run would then delete the analysts' own views of that model, which today go on working. That loses more than it mends.
+Dropping the views at the commit, unless the transaction has given the name to a new table, might spare dbt. But a script that drops with `CASCADE` and creates
+in two transactions has always kept its views, and would lose their text for good on the first night after an upgrade. So that was not built.
 
 **Test.** `tests/known_issues/test_views.py::test_cascade_drops_the_views_that_read_a_table`

@@ -5,6 +5,10 @@
 use crossdock_protocol::{ErrorKind, Result, Secret};
 
 pub const SECRET_VARIABLE: &str = "CROSSDOCK_SECRET";
+/// Where `crossdock sql` connects.
+pub const URL_VARIABLE: &str = "CROSSDOCK_URL";
+/// Where `crossdock load` connects.
+pub const SERVER_VARIABLE: &str = "CROSSDOCK_SERVER";
 pub const PASSWORD_VARIABLE: &str = "CROSSDOCK_PASSWORD";
 
 /// Whoever can reach a node can test guesses at the secret offline, so it must not be guessable.

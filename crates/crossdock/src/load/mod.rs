@@ -43,7 +43,7 @@ const DEEPEST_FOLDER: usize = 32;
 #[derive(Args)]
 pub struct Options {
     /// The coordinator's HTTP address, such as http://10.0.0.1:8080 [default: the running local cluster]
-    #[arg(long, env = "CROSSDOCK_SERVER", value_name = "URL", value_parser = parse_server)]
+    #[arg(long, env = settings::SERVER_VARIABLE, value_name = "URL", value_parser = parse_server)]
     server: Option<String>,
     /// Logs in with the password in CROSSDOCK_PASSWORD
     #[arg(long, env = "CROSSDOCK_USER", default_value = "admin")]
@@ -78,7 +78,7 @@ pub struct Login {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let login = match options.server.filter(|_| !options.local.demo) {
+    let login = match options.local.unless_local(options.server, settings::SERVER_VARIABLE)? {
         Some(server) => Login {
             server,
             user: options.user,

@@ -20,7 +20,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
 use crate::client::{Client, ServerError};
-use crate::{load::Login, settings};
+use crate::load::Login;
+use crate::settings::{self, SERVER_VARIABLE, URL_VARIABLE};
 
 pub(super) const HOST: Ipv4Addr = Ipv4Addr::LOCALHOST;
 
@@ -49,13 +50,26 @@ pub struct Target {
 }
 
 impl Target {
+    /// The address of another cluster, if that is the one meant. It was `given` by an option, or else by `variable`.
+    pub fn unless_local(&self, given: Option<String>, variable: &str) -> Result<Option<String>> {
+        let Some(address) = given.filter(|_| !self.demo) else { return Ok(None) };
+        let is_inherited = std::env::var(variable).is_ok_and(|value| value == address);
+        if is_inherited && self.home.home.is_some() && self.running(Purpose::Local).is_some() {
+            bail!(
+                "{variable} names one cluster, and another is running in the home that was given: leave one out"
+            );
+        }
+        Ok(Some(address))
+    }
+
+    fn running(&self, purpose: Purpose) -> Option<Access> {
+        let folder = self.home.folder(purpose).ok().filter(|folder| owner(folder).is_some())?;
+        Access::read(&folder).ok()?
+    }
+
     /// How to reach it. The error suggests `option`, by which the caller takes another cluster's address.
     pub fn access(&self, option: &str) -> Result<Access> {
-        let running = |purpose| {
-            let folder = self.home.folder(purpose).ok().filter(|folder| owner(folder).is_some())?;
-            Access::read(&folder).ok()?
-        };
-        let access = match (self.demo, running(Purpose::Local), running(Purpose::Demo)) {
+        let access = match (self.demo, self.running(Purpose::Local), self.running(Purpose::Demo)) {
             (true, _, Some(access)) | (false, Some(access), _) => access,
             (true, _, None) => bail!("no demo is running"),
             (false, None, Some(_)) => {
@@ -88,7 +102,10 @@ impl Home {
         let program = PathBuf::from(std::env::args_os().next().unwrap_or_else(|| "crossdock".into()));
         let home = self.home.as_ref().map(|home| format!(" --home {}", shell_word(home)));
         let demo = if purpose == Purpose::Demo { " --demo" } else { "" };
-        format!("{} {command}{}{demo}", shell_word(&program), home.unwrap_or_default())
+        let inherited =
+            [URL_VARIABLE, SERVER_VARIABLE].into_iter().filter(|name| std::env::var_os(name).is_some());
+        let unset: String = inherited.map(|name| format!("env -u {name} ")).collect();
+        format!("{unset}{} {command}{}{demo}", shell_word(&program), home.unwrap_or_default())
     }
 
     /// Where the shell keeps the lines that were typed. The line editor rewrites that file, so it must be its own.

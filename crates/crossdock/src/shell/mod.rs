@@ -16,6 +16,7 @@ use self::output::Format;
 use self::session::{Outcome, Session};
 use crate::client::{self, Client, Transaction};
 use crate::local::Target;
+use crate::settings::URL_VARIABLE;
 
 #[derive(Args)]
 #[command(
@@ -25,7 +26,7 @@ pub struct Options {
     /// Statements to run. Without them, they are read from standard input
     sql: Option<String>,
     /// Such as postgresql://admin@10.0.0.1:5432/crossdock [default: the running local cluster]
-    #[arg(long, env = "CROSSDOCK_URL", hide_env_values = true)]
+    #[arg(long, env = URL_VARIABLE, hide_env_values = true)]
     url: Option<String>,
     #[arg(long, default_value = "table")]
     format: Format,
@@ -34,7 +35,7 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let url = match options.url.filter(|_| !options.local.demo) {
+    let url = match options.local.unless_local(options.url, URL_VARIABLE)? {
         Some(url) => url,
         None => options.local.access("--url")?.postgres_url(),
     };

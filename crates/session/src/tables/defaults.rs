@@ -28,8 +28,9 @@ impl Session {
     ) -> Result<[(String, String); 2]> {
         let text = crossdock_sql::written_text(value).ok_or_else(|| unsupported("this form of DEFAULT"))?;
         self.bind_default(text, None, column).await?;
+        let text = self.with_literals_settled(&format!("SELECT {text}"))?.split_off("SELECT ".len());
         Ok([
-            (default_property(column.field_id), text.to_owned()),
+            (default_property(column.field_id), text),
             (default_zone_property(column.field_id), self.time_zone_to_store()),
         ])
     }

@@ -10,6 +10,7 @@ mod drop;
 mod ingest;
 mod kinds;
 pub(crate) mod lake;
+mod literals;
 mod modify;
 mod replace;
 mod show_create;

@@ -4,8 +4,6 @@
 //! its meaning depends on is kept beside it, so that it means the same to every reader, or fails.
 
 use std::collections::{HashMap, HashSet};
-use std::convert::Infallible;
-use std::ops::ControlFlow::Continue;
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{
@@ -45,7 +43,7 @@ impl Session {
         let reads_temporaries = read.iter().any(|name| name.schema == TEMPORARY_SCHEMA);
         let name = self.place(&create.name, create.temporary || reads_temporaries)?;
         let query = statement.parsed.view_text().ok_or_else(|| unsupported("this form of CREATE VIEW"))?;
-        let mut query = self.with_schemas_in_regclass_literals(query)?;
+        let mut query = self.with_literals_settled(&query)?;
         let mut environment = self.check_view(&name, &query, create.or_replace).await?;
         if !create.columns.is_empty() {
             query = with_columns_renamed(&query, &environment.column_names, &create.columns);
@@ -68,28 +66,6 @@ impl Session {
             View { query, environment, comments, ..View::default() },
             create.or_replace,
         )
-    }
-
-    /// `'orders'::regclass` must name the same table whatever the search path of the view's reader is.
-    fn with_schemas_in_regclass_literals(&self, query: String) -> Result<String> {
-        let mut schemas = HashMap::new();
-        let Continue(()) = ast::visit_expressions(&parse_query(&query)?, |value| {
-            if let ast::Expr::Cast { expr, data_type: ast::DataType::Regclass, .. } = value
-                && let ast::Expr::Value(literal) = &**expr
-                && let ast::Value::SingleQuotedString(text) = &literal.value
-                && let Some(name) = crossdock_sql::parse_name(text).ok().filter(|name| name.0.len() == 1)
-                && let Some(table) = self.resolve(&name).ok().filter(|table| self.catalog.contains(table))
-            {
-                schemas.insert(literal.span.start.column, quoted(&table.schema).replace('\'', "''") + ".");
-            }
-            Continue::<Infallible>(())
-        });
-        let mut qualified = String::new();
-        for (letter, column) in query.chars().zip(1..) {
-            qualified.push(letter);
-            qualified.extend(schemas.remove(&column).filter(|_| letter == '\''));
-        }
-        Ok(qualified)
     }
 
     /// Binds a view's query, and notes what its meaning depends on.

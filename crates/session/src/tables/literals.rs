@@ -1,0 +1,98 @@
+//! Literals that would mean something else each time that stored SQL is bound. As in PostgreSQL, they are
+//! settled when it is written.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::ControlFlow::Continue;
+
+use arrow::datatypes::DataType;
+use chrono::{NaiveDate, TimeDelta};
+use crossdock_plan::has_part;
+use crossdock_protocol::Result;
+use crossdock_sql::ast::{self, CastKind, Expr};
+use datafusion_common::ScalarValue;
+
+use super::declarations::{literal, quoted};
+use crate::statement::parse_query;
+use crate::{Session, in_zone};
+
+impl Session {
+    /// Gives `'orders'::regclass` its schema, and puts the present time in the place of `'now'::timestamp` and its like.
+    pub(super) fn with_literals_settled(&self, query: &str) -> Result<String> {
+        let now = self.now_as_text()?;
+        let mut settled = BTreeMap::new();
+        let Continue(()) = ast::visit_expressions(&parse_query(query)?, |value| {
+            let (literals, data_type) = match value {
+                Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, .. } => {
+                    (literals_in(expr), data_type)
+                }
+                Expr::TypedString(typed) => (vec![&typed.value], &typed.data_type),
+                _ => return Continue(()),
+            };
+            for ast::ValueWithSpan { value, span } in literals {
+                let ast::Value::SingleQuotedString(text) = value else { continue };
+                let text = match data_type {
+                    ast::DataType::Regclass => self.name_with_schema(text),
+                    _ if is_for_times(data_type) => moment_named(text, &now),
+                    _ => None,
+                };
+                settled.extend(text.map(|text| (span.start.column, (span.end.column, literal(&text)))));
+            }
+            Continue::<Infallible>(())
+        });
+        let (mut result, mut resume_at) = (String::new(), 0);
+        for (letter, column) in query.chars().zip(1..) {
+            if let Some((end, text)) = settled.remove(&column) {
+                result += &text;
+                resume_at = end;
+            } else if column >= resume_at {
+                result.push(letter);
+            }
+        }
+        Ok(result)
+    }
+
+    /// `None` unless `text` is the bare name of a relation.
+    fn name_with_schema(&self, text: &str) -> Option<String> {
+        let name = crossdock_sql::parse_name(text).ok().filter(|name| name.0.len() == 1)?;
+        let table = self.resolve(&name).ok().filter(|table| self.catalog.contains(table))?;
+        Some(format!("{}.{text}", quoted(&table.schema)))
+    }
+
+    /// The transaction's time, in the session's zone.
+    fn now_as_text(&self) -> Result<String> {
+        let now =
+            ScalarValue::TimestampMicrosecond(Some(self.times().0.timestamp_micros()), Some("UTC".into()));
+        let local = crossdock_expression::cast(
+            &now.to_array()?,
+            &in_zone(&now.data_type(), self.time_zone().as_deref()),
+        )?;
+        Ok(crossdock_expression::shown(&local)?.value(0).to_owned())
+    }
+}
+
+/// Those that a cast of `value` gives their type.
+fn literals_in(value: &Expr) -> Vec<&ast::ValueWithSpan> {
+    match value {
+        Expr::Value(literal) => vec![literal],
+        Expr::Nested(inner) => literals_in(inner),
+        Expr::Array(array) => array.elem.iter().flat_map(literals_in).collect(),
+        _ => Vec::new(),
+    }
+}
+
+fn is_for_times(data_type: &ast::DataType) -> bool {
+    crossdock_sql::data_type(data_type).is_ok_and(|data_type| has_part(&data_type, &DataType::is_temporal))
+}
+
+fn moment_named(word: &str, now: &str) -> Option<String> {
+    let days = match word.trim().to_ascii_lowercase().as_str() {
+        "now" => return Some(now.to_owned()),
+        "yesterday" => -1,
+        "today" => 0,
+        "tomorrow" => 1,
+        _ => return None,
+    };
+    let (today, _time) = NaiveDate::parse_and_remainder(now, "%F").ok()?;
+    Some((today + TimeDelta::days(days)).to_string())
+}
