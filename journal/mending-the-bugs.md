@@ -70,6 +70,9 @@ Of those in [the promises](../docs/promises.md#what-is-known-not-to-hold):
 - **Nothing on our side can lift these.** A machine without power sends nothing, and a client that is cut off looks like one that has gone. A cancel request travels on
   its own connection by PostgreSQL's protocol. A paused node cannot act. A single disk that is put back, with no witness, looks like a cluster that stood still. A file
   without checksums cannot be checked. A secret in a literal looks like any other text.
+- **A slow client hears of its cancel late.** With 300 Python threads cancelling queries, one large result in some ten thousand took over 10 s to end for its client.
+  We had under 0.5 MB queued for it. Such clients held up to 2.4 MB unread in their own kernel (8 MB with 5eb2023), and were as slow when they had shut
+  the socket themselves. The receiver chooses that buffer's size, and TCP does not tell the sender how full it is.
 - **These could be lifted, and have not been tried.** Interrupting one pass over one huge value, and TLS to the stores by default.
 - **These were narrowed.** The coordinator's allocator stops planning and encoding that take too much, though not its I/O. The time of a query through a view
   tells how much the view reads, and no longer what values it hides. A task whose worker is killed from outside costs 33 restarts, where it cost 1,000. Slow readers make a user's other results wait, and seldom fail them.
