@@ -122,6 +122,8 @@ def crowd(cluster, table, count=300):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--files", type=int, default=700_000)
+    # Both are off so that the plain command times the harder case in our own catalog, which needs no S3 server. Turn them on to
+    # time an attached table: partitions cut its planning from 16 s to 0.68 s. See journal/data-in-place.md.
     parser.add_argument("--elsewhere", action="store_true")
     parser.add_argument("--partitioned", action="store_true")
     options = parser.parse_args()

@@ -20,6 +20,8 @@ pub struct Options {
     /// Each million takes 0.8 GB of disk at the peak [default: 250,000 for each core, from 1 to 8 million]
     #[arg(long, value_parser = value_parser!(i64).range(1..=MAX_ORDERS))]
     orders: Option<i64>,
+    // Ends without waiting for Ctrl-C, which is no gain to measure. Off so that a newcomer can look around.
+    // Turn it on in scripts. It has no journal entry.
     /// Stop the cluster at the end, instead of leaving it up to be explored
     #[arg(long)]
     exit: bool,

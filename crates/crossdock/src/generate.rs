@@ -20,6 +20,8 @@ pub struct Options {
     /// Write only every Nth file, from the Ith, so that N machines can share the work
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     share: Share,
+    // Gives data with no skew, and makes nothing faster in the engine. Off because the main job is defined
+    // with hot keys. Turn it on to measure what they cost. See journal/skew.md.
     /// Spread the blanket orders' events evenly over the other orders
     #[arg(long)]
     without_hot_keys: bool,

@@ -55,6 +55,8 @@ pub struct StoreOptions {
     /// The port of the S3 API
     #[arg(long, env = "CROSSDOCK_STORE_PORT", default_value_t = 9000)]
     port: u16,
+    // Hides tables and exchange data from the network. Off because it cost the main job 9% more CPU, and the
+    // store 55%. Turn it on unless the whole network is trusted. See journal/locks-on-the-doors.md.
     /// Refuse unencrypted connections. The coordinator must then name this store as https://IP:PORT
     #[arg(long, env = "CROSSDOCK_REQUIRE_TLS")]
     require_tls: bool,
@@ -81,6 +83,9 @@ pub struct CoordinatorOptions {
     /// For workers
     #[arg(long, env = "CROSSDOCK_WORKER_PORT", value_name = "PORT", default_value_t = 7400)]
     worker_port: u16,
+    // Hides clients' logins, SQL and rows from the network, at a cost that was not measured. Off because only
+    // the operator can supply a certificate. Turn it on unless the whole network is trusted.
+    // journal/locks-on-the-doors.md has the other uses of TLS, and no entry covers this one.
     /// A PEM certificate chain. With one, every port for clients requires TLS
     #[arg(long, env = "CROSSDOCK_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -93,6 +98,9 @@ pub struct CoordinatorOptions {
     /// What clients' statements and unread rows may take together, and one user half of [default: half of the machine's]
     #[arg(long, env = "CROSSDOCK_CLIENT_MEMORY", value_name = "SIZE", value_parser = parse_bytes)]
     client_memory: Option<u64>,
+    // Writes resume a median of 4.8 s after a coordinator fails, with nobody there to restart it. Off because
+    // it needs a second coordinator, and its lease costs about $1.40 a day on S3. Turn it on when two
+    // coordinators run on different machines. See journal/the-standby.md.
     /// Serve only while holding a lease in the store, and otherwise stand by to take over. Give it to every coordinator
     #[arg(long, env = "CROSSDOCK_STANDBY")]
     standby: bool,
@@ -102,6 +110,9 @@ pub struct CoordinatorOptions {
     /// How long the audit trail and the history of queries are kept
     #[arg(long, env = "CROSSDOCK_HISTORY_DAYS", value_name = "DAYS", default_value_t = 90, value_parser = clap::value_parser!(u32).range(1..))]
     history_days: u32,
+    // Lets a backup be served, which is no gain to measure. Off because it gives up acknowledged writes. Give
+    // it only for the first start after a restore. See
+    // journal/bugs/restore-option-excuses-a-later-accident.md.
     /// Accept stores that were put back to a backup, and give up later writes. The refusal without it names the revision
     #[arg(long, env = "CROSSDOCK_RESTORE_REVISION", value_name = "NUMBER")]
     restore_revision: Option<u64>,
@@ -109,6 +120,9 @@ pub struct CoordinatorOptions {
     /// If their folders have been replaced by copies, it counts from the first worker whose folder has not, unless it is 0
     #[arg(long, env = "CROSSDOCK_WITNESS_SECONDS", value_name = "SECONDS", default_value_t = 12)]
     witness_seconds: u32,
+    // `refuse` keeps lost disks from being taken for a new cluster. It is off because no cluster could then
+    // be founded: turn it on once the cluster exists. `found` saves the wait of 12 s. It is off because it
+    // hears no witness: use it for the first start only. See journal/bugs/emptied-cluster-is-founded-anew.md.
     /// If the stores are empty: wait for --witness-seconds and then found a cluster, found one at once, or refuse to start
     #[arg(long, env = "CROSSDOCK_EMPTY_STORES", value_name = "ACTION", default_value = "wait", value_parser = parse_empty_stores())]
     empty_stores: EmptyStores,

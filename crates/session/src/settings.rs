@@ -55,13 +55,15 @@ const DEFINITIONS: &[Definition] = &[
     define("crossdock.task_bytes", "auto", Accepts::Amount(BYTES)),
     define("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "mdy", "us", "iso,mdy", "mdy,iso", "iso,us"])),
     define("default_transaction_isolation", "read committed", Accepts::Isolation),
+    // Guards against writing by mistake, which is no gain to measure. Off as in PostgreSQL. Turn it on in
+    // sessions that should only read. See journal/bugs/modes-and-clauses-were-accepted-and-ignored.md.
     define("default_transaction_read_only", "off", Accepts::Switch),
     // Any of these asks PostgreSQL for the shortest text that reads back exactly.
     define("extra_float_digits", "1", Accepts::Only(&["1", "2", "3"])),
     define("in_hot_standby", "off", Accepts::Nothing),
     define("integer_datetimes", "on", Accepts::Nothing),
     define("IntervalStyle", "postgres", Accepts::Only(&["postgres"])),
-    // Some drivers turn it off before they look types up.
+    // There is no JIT to turn on. Some drivers turn it off before they look types up.
     define("jit", "off", Accepts::Only(&["off", "false", "0"])),
     // Nothing ever waits for a lock.
     define("lock_timeout", "0", Accepts::Amount(MILLISECONDS)),
@@ -73,6 +75,8 @@ const DEFINITIONS: &[Definition] = &[
     define("server_version_num", "160000", Accepts::Nothing),
     define("session_authorization", "", Accepts::Nothing),
     define("standard_conforming_strings", "on", Accepts::Only(&["on", "true"])),
+    // Ends runaway queries, a gain that was not measured. Off as in PostgreSQL, since no limit suits every
+    // query. Set it where nobody is there to cancel. See journal/checking-the-promises.md.
     define("statement_timeout", "0", Accepts::Amount(MILLISECONDS)),
     define("TimeZone", "UTC", Accepts::TimeZone),
     define("transaction_isolation", "read committed", Accepts::Nothing),

@@ -36,6 +36,11 @@ const OF_A_LOCATION: &[&str] =
     &["credential", "endpoint", "region", "anonymous", "writable", "administrators_only", "except"];
 const OF_A_CATALOG: &[&str] =
     &["credential", "endpoint", "region", "warehouse", "scope", "oauth2_server_uri", "signing_name"];
+// All are off unless given, and none has a gain to measure. `anonymous` sends no keys, which a private bucket
+// would refuse: turn it on for a public one. `writable` allows exports, which can replace files: turn it on
+// for a folder that is meant for them. See journal/data-in-place.md. `administrators_only` shuts out other
+// users, for whom locations are mostly made: turn it on for files that they must not read. See
+// journal/bugs/closed-location-is-open-inside-another.md.
 const FLAGS: &[&str] = &["anonymous", "writable", "administrators_only"];
 /// The options that the storage client takes as they are.
 const OF_STORAGE: &[&str] = &["access_key_id", "secret_access_key", "session_token", "endpoint", "region"];

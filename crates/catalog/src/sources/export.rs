@@ -63,6 +63,9 @@ impl Catalog {
         if !partitioning.is_empty() && (is_one_file || format != FileFormat::Parquet) {
             return Err(ErrorKind::Unsupported.with("partition_by needs a folder, and the Parquet format"));
         }
+        // `append` adds to a folder that has files, which is no gain to measure. Off because an export that
+        // is run twice would double its rows. Turn it on for a folder that grows by design. See
+        // journal/bugs/export-with-append-replaces-a-file.md.
         let appends = given.flag("append", false)?;
         if appends && is_one_file {
             return Err(

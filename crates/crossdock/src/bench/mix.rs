@@ -33,15 +33,21 @@ pub(super) struct Traffic {
     /// At each rate. The first burst comes after 10 s, and then one every 20 s
     #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..=3600))]
     seconds: u32,
+    // This and the next three change what is measured, and have no gain of their own. They are off so that
+    // the plain command is the mix of docs/benchmarks.md. Turn this one on to test the caches. See
+    // journal/the-table-cache.md.
     /// Add lookups by ids that no table is sorted by, text search and month-wide joins
     #[arg(long)]
     heavier: bool,
+    // Turn it on to test sharing among users. See journal/fair-sharing.md.
     /// Send the queries as this many users, who are created first and dropped afterwards [default: send all as one]
     #[arg(long, value_parser = value_parser!(u32).range(1..=1000))]
     users: Option<u32>,
+    // Turn it on to learn the latencies of an otherwise idle cluster. See journal/fair-sharing.md.
     /// Without the reconciliation, which otherwise runs again and again
     #[arg(long)]
     pub alone: bool,
+    // Turn it on to test cancelling under load. It has no journal entry.
     /// The share of queries that are cancelled or abandoned on the way. They are left out of the latencies
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = value_parser!(u32).range(0..=90))]
     give_up: u32,

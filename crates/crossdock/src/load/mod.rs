@@ -53,6 +53,9 @@ pub struct Options {
     /// Parquet, CSV or JSON files, folders of them, or - for standard input. Text may be compressed with gzip or zstd
     #[arg(required = true, value_name = "FILE_OR_FOLDER")]
     paths: Vec<PathBuf>,
+    // Saves trying the store first, a gain that was not measured. Off because the coordinator limits such a
+    // load, to 264 MB/s when last timed. Turn it on if this machine must not, or can only slowly, reach the
+    // store. See journal/data-in-place.md.
     /// Send the files through the coordinator. That also happens by itself if the store cannot be reached from here
     #[arg(long)]
     through_coordinator: bool,

@@ -33,6 +33,8 @@ pub struct Reading {
     /// A field of CSV that is null, as an empty one is, such as NA
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     null: Option<String>,
+    // Keeps the first line as a row, which is no gain to measure. Off because most files begin with names.
+    // Turn it on for one that does not. It has no journal entry.
     /// The first line of CSV is a row. Its fields are the table's columns in order, or column1, column2 and so on
     #[arg(long)]
     no_header: bool,
@@ -42,6 +44,8 @@ pub struct Reading {
     /// [default: utf-8, or utf-16 if the file begins with its mark]
     #[arg(long, ignore_case = true)]
     encoding: Option<Encoding>,
+    // Loads files that would be refused, which is no gain to measure. Off because it loses digits. Turn it on
+    // if they do not matter. See journal/bugs/arrow-data-loses-nanoseconds.md.
     /// Cut the times in Parquet files to microseconds. Otherwise a finer one fails the load
     #[arg(long)]
     pub drop_nanoseconds: bool,

@@ -42,6 +42,8 @@ pub struct Home {
 /// The local cluster that a command is meant for. A demo is never chosen unasked, since its tables do not last.
 #[derive(Args)]
 pub struct Target {
+    // Reaches the demo's cluster, which is no gain to measure. Off because writes there do not last. Turn it
+    // on to explore a running demo. See journal/bugs/demos-commands-open-the-real-cluster.md.
     /// Mean the cluster of `crossdock demo`, and no other
     #[arg(long)]
     pub demo: bool,

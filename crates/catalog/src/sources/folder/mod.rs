@@ -260,6 +260,8 @@ fn path_columns(listed: &[ListedFile], shared_depth: usize, given: &Given) -> Re
             }
         }
     }
+    // `filename` tells which file a row is from, which is no gain to measure. Off because it adds a column to
+    // `*`. Turn it on to trace rows. It has no journal entry.
     if given.flag(FILENAME, false)? {
         let key = |file: &ListedFile| {
             let path = file.id.url.trim_start_matches("file://");

@@ -45,6 +45,9 @@ impl Shape {
         has_declared_columns: bool,
     ) -> Result<Self> {
         let usual_count = if format == FileFormat::Parquet { FOOTERS_SAMPLED } else { TEXTS_SAMPLED };
+        // `union_by_name` finds the columns that a sample misses. Off because it costs a request for each
+        // file before the first task, which was not timed. Turn it on if few files have some column. See
+        // journal/data-in-place.md.
         let sampled =
             sample(listed, if given.flag("union_by_name", false)? { listed.len() } else { usual_count });
         match format {
@@ -107,6 +110,9 @@ impl Shape {
             }
         });
         let mut reads = stream::iter(reads.collect::<Vec<_>>()).buffered(TEXTS_SAMPLED);
+        // `multiline` reads line breaks in quotes that come after the sample. Off because one task must then
+        // read the whole file, which was not timed. Turn it on when a query's error asks for it. It has no
+        // journal entry.
         let mut is_multiline = given.flag("multiline", false)?;
         let mut inferences = Vec::new();
         let mut objects = JsonInference::default();
@@ -134,6 +140,8 @@ impl Shape {
         let mut columns = objects.members();
         columns.extend(inferences.into_iter().map(|(name, inference)| (name, inference.data_type())));
         check_column_count(columns.len())?;
+        // `all_varchar` reads values that do not fit the inferred types, which is no gain to measure. Off
+        // because every use then needs a cast. Turn it on for untidy files. It has no journal entry.
         if given.flag("all_varchar", false)? {
             columns
                 .iter_mut()
