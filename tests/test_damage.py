@@ -132,6 +132,34 @@ def test_a_flipped_bit_in_the_catalogs_root_stops_the_coordinator(start_cluster)
     assert cluster.restore().value("SELECT cents FROM price") == 1234567
 
 
+@pytest.mark.parametrize("position, name", [(0, "root.json"), (1, "root-copy.json")])
+def test_a_damaged_root_is_replaced_by_the_other_stores(start_cluster, position, name):
+    cluster, rng = start_cluster(workers=1, stores=2), random.Random(SEED)
+    root = cluster.stores[position].dir / "objects/catalog" / name
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    cluster.coordinator.kill()
+    bit = flip_at_random(root, rng)
+    cluster.restore().query("INSERT INTO t VALUES (2)")
+    assert f"{name} is damaged" in cluster.coordinator.log(), (SEED, bit)
+    cluster.coordinator.kill()
+    cluster.stores[1 - position].restart(wipe_disk=True)
+    assert cluster.restore().value("SELECT sum(n) FROM t") == 3, (SEED, bit)
+
+
+def test_a_commit_that_meets_a_damaged_copy_of_the_root_is_acknowledged(start_cluster):
+    cluster = start_cluster(workers=1, stores=2)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    with cluster.connect() as session:
+        session.execute("BEGIN; INSERT INTO t SELECT 2")
+        # A commit in the background may replace the file just as its bit flips.
+        for _ in range(5):
+            flip(cluster.stores[1].dir / "objects/catalog/root-copy.json", 1600)
+            session.execute("COMMIT")
+            session.execute("BEGIN; INSERT INTO t SELECT 0")
+    assert "root-copy.json is damaged" in cluster.coordinator.log()
+    assert cluster.value("SELECT sum(n) FROM t") == 3
+
+
 def test_other_readers_accept_our_files_and_their_page_crcs(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     cluster.query(f"CREATE TABLE written AS {ROWS}")

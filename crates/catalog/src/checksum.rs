@@ -39,6 +39,11 @@ pub(crate) fn verify(path: &str, file: Bytes) -> Result<Bytes> {
     Ok(file)
 }
 
+/// Whether a JSON document has a checksum, and that is right.
+pub(crate) fn proves_whole(file: Bytes) -> bool {
+    file.starts_with(JSON.before) && verify("", file).is_ok()
+}
+
 /// A JSON document without its checksum, which would be wrong for any document that is derived from it.
 pub(crate) fn parse_json(file: &[u8]) -> serde_json::Result<serde_json::Value> {
     let mut members: serde_json::Map<_, _> = serde_json::from_slice(file)?;

@@ -54,16 +54,14 @@ impl Transaction {
         let reads = std::mem::take(&mut *self.reads.lock()).versions;
         Box::pin(async move {
             let Some(changes) = changes else { return Ok(()) };
-            let outcome = catalog.commit(&changes, &reads, interruption).await;
-            if outcome
-                .as_ref()
-                .is_err_and(|error| matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Conflict))
-            {
+            match catalog.commit(&changes, &reads, interruption).await {
                 // A successor deletes its predecessor's unfinished writes. Then nothing is damaged,
                 // and nobody else got there first: we were replaced.
-                catalog.confirm_epoch().await?;
+                Err(error) if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Conflict) => {
+                    Err(crate::explained_by(error, catalog.confirm_epoch().await))
+                }
+                outcome => outcome,
             }
-            outcome
         })
     }
 

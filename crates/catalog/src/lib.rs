@@ -85,7 +85,7 @@ use requester::Reliances;
 pub use requester::Requester;
 pub use rights::{Acl, Actor, Object, PUBLIC, Principal, Privilege, READERS, WRITERS};
 pub use rollback::Awaited;
-pub use root::{EPOCH_TRUSTED_FOR, may_have_landed};
+pub use root::{EPOCH_TRUSTED_FOR, explained_by, may_have_landed};
 use root::{Ledger, Pointer};
 pub use sources::connections::{Connection, ConnectionKind};
 pub use sources::export::Export;

@@ -45,7 +45,7 @@ use crate::{Candidate, DEFAULT_SCHEMA, View, checksum, takeover};
 const FORMAT: u32 = 2;
 /// A swap loses only to a late write of our own, or because the store has restarted.
 const TRIES: usize = 8;
-const IN_DOUBT: &str = "The change may have been saved. Look before you repeat it.";
+pub(crate) const IN_DOUBT: &str = "The change may have been saved. Look before you repeat it.";
 
 /// How long a coordinator may answer from memory after it asked whether its epoch is current.
 pub const EPOCH_TRUSTED_FOR: Duration = Duration::from_millis(1500);
@@ -474,12 +474,12 @@ impl Ledger {
     /// A write reads some of its new files, at `paths`, before it commits. If that fails because a store has lost
     /// one, nothing that was saved is damaged, and this gives the error that the commit would have given.
     pub async fn explain_by_loss(&self, error: Error, paths: &[String]) -> Error {
-        if error.kind != ErrorKind::Corrupt || !self.may_lose_files {
+        if error.kind != ErrorKind::Corrupt || may_have_landed(&error) || !self.may_lose_files {
             return error;
         }
         match self.stores.find_loss(paths, self.root().checkpoint()).await {
             // A successor deletes its predecessor's unfinished writes.
-            Ok(Some(loss)) => self.confirm_current().await.err().unwrap_or(loss),
+            Ok(Some(loss)) => explained_by(loss, self.confirm_current().await),
             _ => error,
         }
     }
@@ -705,4 +705,26 @@ fn landed_unsafely(error: Error) -> Error {
 /// Whether `error` tells its client that the change may have been saved.
 pub fn may_have_landed(error: &Error) -> bool {
     error.hint.as_deref() == Some(IN_DOUBT)
+}
+
+/// The error to give in place of `error`, once a `check` has looked for its cause. The change stays in doubt if it was.
+pub fn explained_by(error: Error, check: Result<()>) -> Error {
+    match check {
+        Err(cause) if may_have_landed(&error) => landed_unsafely(cause),
+        Err(cause) => cause,
+        Ok(()) => error,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_stays_in_doubt_when_its_error_is_explained() {
+        let damage = || ErrorKind::Corrupt.with("damaged");
+        let replaced = || Err(ErrorKind::Superseded.with("replaced"));
+        assert!(may_have_landed(&explained_by(landed_unsafely(damage()), replaced())));
+        assert!(!may_have_landed(&explained_by(damage(), replaced())));
+    }
 }

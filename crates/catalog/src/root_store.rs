@@ -3,14 +3,15 @@
 //! The first store alone decides races, by compare-and-swap. The copy is written after it, and before the
 //! commit is acknowledged or shown to anyone. So the copy is never ahead of a first store that is well, and it
 //! never lacks a commit that a client knows of. If the root does not include the copy, the first store has
-//! lost writes, and the copy takes its place at the next takeover.
+//! lost writes, and the copy takes its place at the next takeover. Either counts as lost if it is
+//! damaged while the other is whole.
 
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::wire::was_put_back;
 use crossdock_storage::{Storage, Version};
 
 use crate::root::Root;
-use crate::{rollback, stores};
+use crate::{checksum, rollback, stores};
 
 const PATH: &str = "catalog/root.json";
 const COPY_PATH: &str = "catalog/root-copy.json";
@@ -31,6 +32,21 @@ pub(crate) struct Latest {
     pub is_put_back: bool,
 }
 
+/// What one store holds in the root's place.
+#[derive(Default)]
+struct Stored {
+    root: Option<Root>,
+    version: Option<Version>,
+    /// Why there is a version, and no root.
+    damage: Option<Error>,
+}
+
+impl Stored {
+    fn whole(self) -> Option<(Root, Version)> {
+        self.root.zip(self.version)
+    }
+}
+
 impl RootStore {
     pub fn new(storage: &Storage) -> Self {
         Self { first: storage.store(0), second: storage.each_store().nth(1) }
@@ -40,20 +56,21 @@ impl RootStore {
         // The copy is read first, so that a commit between the two reads cannot put it ahead.
         let copy = self.read_copy().await?;
         let stored = read(&self.first, PATH).await?;
+        let (version, damage) = (stored.version.clone(), stored.damage.clone().or(copy.damage.clone()));
+        let (stored, copy) = (stored.whole(), copy.whole());
         let is_certain =
             stored.iter().chain(&copy).any(|(root, version)| root.incarnation == version.incarnation());
         let is_put_back = stored.iter().chain(&copy).all(|(root, version)| {
             root.incarnation.zip(version.incarnation()).is_some_and(|(then, now)| was_put_back(then, now))
         });
-        let (stored, version) = stored.unzip();
-        let root = match (stored, copy) {
+        let root = match (stored.map(|(root, _)| root), copy) {
             (Some(root), Some((copy, _)))
                 if copy.cluster != root.cluster || root.includes(copy.checkpoint()) =>
             {
                 root
             }
             (_, Some((root, _))) | (Some(root), None) => root,
-            (None, None) => return Ok(None),
+            (None, None) => return damage.map_or(Ok(None), Err),
         };
         Ok(Some(Latest { root, version, is_certain, is_put_back }))
     }
@@ -66,7 +83,11 @@ impl RootStore {
     }
 
     pub async fn read_first(&self) -> Result<Option<(Root, Version)>> {
-        read(&self.first, PATH).await
+        let stored = read(&self.first, PATH).await?;
+        match stored.damage {
+            Some(damage) if self.read_copy().await?.root.is_none() => Err(damage),
+            _ => Ok(stored.whole()),
+        }
     }
 
     /// `root` and `version` are what the first store held at some moment after `known` had been stored. Fails unless that
@@ -95,7 +116,7 @@ impl RootStore {
 
     /// `None` also if it is a predecessor's.
     async fn read_our_copy(&self, known: &Root) -> Result<Option<(Root, Version)>> {
-        match self.read_copy().await? {
+        match self.read_copy().await?.whole() {
             Some((copy, version)) if copy.coordinator == known.coordinator => Ok(Some((copy, version))),
             Some((copy, _)) if !known.includes(copy.checkpoint()) => Err(divergence(1, known, &copy)),
             _ => Ok(None),
@@ -120,7 +141,7 @@ impl RootStore {
         let mut tries = 0;
         loop {
             tries += 1;
-            let (copy, version) = self.read_copy().await?.unzip();
+            let Stored { root: copy, version, .. } = self.read_copy().await?;
             if let Some(copy) = copy.filter(|copy| !root.includes(copy.checkpoint())) {
                 let is_ahead = copy.includes(root.checkpoint());
                 return if is_ahead { Ok(()) } else { Err(divergence(1, root, &copy)) };
@@ -133,15 +154,23 @@ impl RootStore {
         }
     }
 
-    async fn read_copy(&self) -> Result<Option<(Root, Version)>> {
-        let Some(second) = &self.second else { return Ok(None) };
+    async fn read_copy(&self) -> Result<Stored> {
+        let Some(second) = &self.second else { return Ok(Stored::default()) };
         read(second, COPY_PATH).await
     }
 }
 
-async fn read(store: &Storage, path: &str) -> Result<Option<(Root, Version)>> {
-    let Some((bytes, version)) = store.get_versioned(path).await? else { return Ok(None) };
-    Ok(Some((Root::decode(path, bytes)?, version)))
+async fn read(store: &Storage, path: &str) -> Result<Stored> {
+    let Some((bytes, version)) = store.get_versioned(path).await? else { return Ok(Stored::default()) };
+    match Root::decode(path, bytes.clone()) {
+        Ok(root) => Ok(Stored { root: Some(root), version: Some(version), damage: None }),
+        // A later version wrote it, and it must not be replaced.
+        Err(error) if checksum::proves_whole(bytes) => Err(error),
+        Err(error) => {
+            tracing::warn!(%error, "a store holds a damaged root");
+            Ok(Stored { root: None, version: Some(version), damage: Some(error) })
+        }
+    }
 }
 
 async fn write(store: &Storage, path: &str, root: &Root, expected: Option<&Version>) -> Result<Version> {

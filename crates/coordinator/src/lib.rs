@@ -297,7 +297,9 @@ impl Coordinator {
     pub fn diagnose(&self, error: Error) -> BoxFuture<'_, Error> {
         Box::pin(async move {
             let error = match error.kind {
-                ErrorKind::Corrupt => self.0.tenure.confirm_with_every_store().await.err().unwrap_or(error),
+                ErrorKind::Corrupt => {
+                    crossdock_catalog::explained_by(error, self.0.tenure.confirm_with_every_store().await)
+                }
                 _ => error,
             };
             self.for_clients(error)

@@ -22,5 +22,5 @@ fn in_doubt(failure: Error) -> Error {
         ErrorKind::Cancelled | ErrorKind::Superseded => failure.kind,
         _ => ErrorKind::StoreUnavailable,
     };
-    kind.with(failure.message).with_hint("The change may have been saved. Look before you repeat it.")
+    kind.with(failure.message).with_hint(crate::root::IN_DOUBT)
 }
