@@ -669,25 +669,28 @@ def test_repeatable_read_holds_for_an_attached_table_and_shows_its_own_inserts(l
 
 
 def test_repeatable_read_sees_attached_tables_as_they_were_at_the_first_statement(lake):
-    for name in "appended", "written", "expired", "again", "replaced", "emptied":
+    for name in "appended", "written", "expired", "again", "again_empty", "replaced", "emptied":
         lake.make([1], f"sales.{name}")
     lake.theirs.create_table("sales.empty", pa.schema([("n", pa.int64())]))
     with lake.cluster.connect() as connection:
         numbers = lambda name: [n for n, in connection.execute(f"SELECT n FROM lake.sales.{name} ORDER BY n")]
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         connection.execute("INSERT INTO lake.sales.written VALUES (0)")
+        time.sleep(4)  # Dates have whole seconds, so they prove nothing about a commit that comes sooner.
         for name in "appended", "written", "expired", "empty", "replaced":
             lake.append([2], f"sales.{name}")
         lake.append([3], "sales.appended")
         expire_all_but_the_newest(lake, "sales.expired")
         lake.theirs.drop_table("sales.again")
         lake.make([2], "sales.again")
+        lake.theirs.drop_table("sales.again_empty")
+        lake.theirs.create_table("sales.again_empty", pa.schema([("n", pa.int64())]))
         schema = AddSchemaUpdate(schema=Schema(NestedField(2, "n", StringType()), schema_id=1))
         for name, updates in ("replaced", (schema, SetCurrentSchemaUpdate(schema_id=-1))), ("emptied", ()):
             lake.theirs.commit_table(lake.theirs.load_table(f"sales.{name}"), (), (*updates, RemoveSnapshotRefUpdate(ref_name="main")))
         assert [numbers("appended"), numbers("written"), numbers("empty")] == [[1], [0, 1], []]
         connection.execute("SAVEPOINT s")
-        for name in "expired", "again", "replaced", "emptied":
+        for name in "expired", "again", "again_empty", "replaced", "emptied":
             with pytest.raises(psycopg.errors.SerializationFailure):
                 numbers(name)
             connection.execute("ROLLBACK TO s")
@@ -695,25 +698,61 @@ def test_repeatable_read_sees_attached_tables_as_they_were_at_the_first_statemen
         assert numbers("appended") == [1, 2, 3]
 
 
-def test_a_writers_clock_that_is_ahead_does_not_hide_its_commit_from_repeatable_read(lake):
-    lake.make([1])
-    lake.append([2])
-    time.sleep(1.5)  # The store dates its files in whole seconds.
-
-    def date_the_last_commit_now(request):
-        status, _, body = request.forward()
-        answer = json.loads(body)
-        table, now = answer["metadata"], int(time.time() * 1000)
-        table["last-updated-ms"] = table["snapshot-log"][-1]["timestamp-ms"] = table["snapshots"][-1]["timestamp-ms"] = now
-        return status, {}, json.dumps(answer).encode()
-
-    lake.catalog.always(lambda request: request.path.endswith("/tables/t"), date_the_last_commit_now)
+def test_repeatable_read_leaves_out_another_sessions_insert_at_once_and_sees_the_tables_that_it_made(lake):
+    for name in "sales.t", "sales.old":
+        table = lake.make([1], name, properties={"format-version": "1" if name == "sales.old" else "2"})
+    table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "kept").commit()
     with lake.cluster.connect() as connection:
-        assert connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ").execute("SELECT sum(n) FROM lake.sales.t").fetchall() == [(3,)]
-        connection.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        numbers = lambda name: [n for n, in connection.execute(f"SELECT n FROM lake.sales.{name} ORDER BY n")]
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
+        connection.execute("""CREATE TABLE lake.sales.made AS SELECT 5 AS n; CREATE TABLE lake.sales.no_rows AS SELECT 5 AS n WHERE false;
+                              CREATE TABLE lake.sales.bare (n int); CREATE TABLE lake.sales.filled (n int);
+                              INSERT INTO lake.sales.filled VALUES (6); CREATE TABLE lake.sales.taken (n bigint)""")
+        read = {"t": [1], "old": [1], "old FOR VERSION AS OF 'kept'": [1], "made": [5], "no_rows": [], "bare": [], "filled": [6]}
+        assert {name: numbers(name) for name in read} == read
+        lake.append([7], "sales.taken")
+        with suppress(psycopg.errors.SerializationFailure):
+            assert numbers("taken") == []
+        connection.close()
+
+
+def date_the_last_commit(lake, when):
+    def redate(request):
+        _, headers, body = request.forward()
+        answer = json.loads(body)
+        table = answer["metadata"]
+        table["last-updated-ms"] = table["snapshot-log"][-1]["timestamp-ms"] = table["snapshots"][-1]["timestamp-ms"] = int(when() * 1000)
+        return 200, {"Date": headers["Date"]}, json.dumps(answer).encode()
+
+    lake.catalog.always(lambda request: request.path.endswith("/tables/t"), redate)
+
+
+@pytest.mark.parametrize("age", [0, 1.5], ids=["in the same second", "earlier"])
+def test_a_writers_clock_that_is_ahead_does_not_hide_its_commit_from_repeatable_read(lake, age):
+    lake.make([1])
+    date_the_last_commit(lake, time.time)
+    with lake.cluster.connect() as connection:
+        time.sleep(1 - time.time() % 1)  # The store dates its files in whole seconds.
+        lake.append([2])
+        time.sleep(age)
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         time.sleep(0.01)
         with pytest.raises(psycopg.errors.SerializationFailure):
             connection.execute("SELECT n FROM lake.sales.t")
+        connection.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert connection.execute("SELECT sum(n) FROM lake.sales.t").fetchall() == [(3,)]
+
+
+def test_a_writers_clock_that_is_behind_does_not_show_its_later_commit_to_repeatable_read(lake):
+    lake.make([1])
+    earlier = time.time()
+    date_the_last_commit(lake, lambda: earlier)
+    with lake.cluster.connect() as connection, pytest.raises(psycopg.errors.SerializationFailure):
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        time.sleep(1.1)  # The store dates its files in whole seconds.
+        lake.append([2])
+        connection.execute("SELECT n FROM lake.sales.t")
 
 
 def test_a_coordinators_wrong_clock_changes_nothing_that_repeatable_read_sees(lake, tmp_path):

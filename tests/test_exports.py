@@ -7,6 +7,8 @@ import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from datetime import datetime, timedelta
+from email.utils import formatdate
 
 import psycopg
 import pyarrow as pa
@@ -108,6 +110,26 @@ def test_repeatable_read_lists_a_folder_once_and_shows_its_own_exports(place):
         assert connection.execute(count).fetchall() == [(1,)]
         connection.execute(f"COPY (SELECT 3 AS n) TO '{place.url}/events' (FORMAT csv, HEADER, APPEND)")
         assert connection.execute(f"SELECT n FROM '{place.url}/events' ORDER BY n").fetchall() == [(1,), (3,)]
+
+
+def test_repeatable_read_dates_a_new_file_by_the_stores_own_clock(place):
+    def an_hour_behind(request):
+        status, headers, body = request.forward()
+        earlier = lambda date: (datetime.fromisoformat(date[0][:-1].decode()) - timedelta(hours=1)).isoformat().encode() + b"Z"
+        body = re.sub(rb"(?<=<LastModified>)[^<Z]+Z", earlier, body)
+        return status, {"Date": formatdate(time.time() - 3600, usegmt=True)}, body
+
+    place.put("old/a.csv", b"n\n1\n")
+    time.sleep(2)  # Dates have whole seconds, and may lag.
+    place.proxy.always(lambda request: "list-type" in request.path, an_hour_behind)
+    with place.cluster.connect() as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        assert connection.execute(f"SELECT n FROM '{place.url}/old/'").fetchall() == [(1,)]
+        time.sleep(2)
+        place.put("new/a.csv", b"n\n1\n")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute(f"SELECT n FROM '{place.url}/new/'")
+        connection.close()
 
 
 def test_repeatable_read_sees_no_part_of_its_own_export_that_failed(place):

@@ -2,6 +2,8 @@
 import gzip
 import json
 import os
+import shutil
+import time
 from datetime import datetime, timezone
 from decimal import Decimal
 
@@ -309,6 +311,46 @@ def test_an_export_that_would_lose_rows_or_could_not_be_read_back_is_refused(lak
     file = write(tmp_path / "a.csv", "n\n1\n")
     assert answer(lake, f"COPY (SELECT 2 AS n, {{'a': 1}} AS s) TO '{tmp_path}/{name}' ({options})") == REFUSED
     assert list(tmp_path.iterdir()) == [file] and file.read_text() == "n\n1\n"
+
+
+@pytest.mark.parametrize("text, options, row", [
+    ("'x;y;z',n\n'p;q;r',2\n", "quote => ''''", ("p;q;r", 2)),
+    ('"a;b\n1;2\n', "quote => ''", (1, 2)),
+    ('"a\\";;",b\n1,2\n', "escape => '\\'", (1, 2)),
+])
+def test_the_delimiter_is_guessed_with_the_quote_and_the_escape_that_were_given(lake, tmp_path, text, options, row):
+    assert lake.query(f"SELECT * FROM read_csv('{write(tmp_path / 'a.csv', text)}', {options})") == [row]
+
+
+def test_a_declared_column_is_filled_by_a_folder_at_any_height(lake, tmp_path):
+    write(tmp_path / "n=old/year=2024/batch/a.parquet", {"n": [1]})
+    write(tmp_path / "n=old/year=2024/batch/a.json", '{"n": 1}')
+    for reader, name in ("parquet", "a.parquet"), ("json", "*.json"):
+        files = f"read_{reader}('{tmp_path}/n=old/year=2024/batch/{name}', columns => 'n bigint, year int')"
+        assert lake.query(f"SELECT * FROM {files} WHERE year = 2024") == [(1, 2024)]
+
+
+@pytest.mark.parametrize("pattern", ["", "/*/*.csv"])
+def test_repeatable_read_notices_local_files_that_were_deleted_or_came_with_old_dates(lake, tmp_path, pattern):
+    for folder in "deleted", "moved", "overwritten", "unchanged":
+        for name in "ab":
+            write(tmp_path / folder / name / "0.csv", "n\n1\n")
+    (tmp_path / "unchanged/.hidden").mkdir()
+    old = write(tmp_path / "old.csv", "n\n2\n")
+    with lake.connect() as connection:
+        total = lambda path: connection.execute(f"SELECT sum(n) FROM '{tmp_path}/{path}'").fetchall()
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT s")
+        time.sleep(0.05)  # The kernel dates files by a coarse clock.
+        (tmp_path / "deleted/b/0.csv").unlink()
+        shutil.copy2(old, tmp_path / "overwritten/b/0.csv")
+        old.rename(tmp_path / "moved/b/1.csv")
+        write(tmp_path / "unchanged/.hidden/0.csv", "n\n1\n")
+        assert total("deleted/[a]/*.csv") == [(1,)]
+        assert total(f"unchanged{pattern}") == [(2,)] and total("moved/b/0.csv") == [(1,)]
+        for path in f"deleted{pattern}", f"moved{pattern}", f"overwritten{pattern}", "overwritten/b/0.csv":
+            with pytest.raises(psycopg.errors.SerializationFailure):
+                total(path)
+            connection.execute("ROLLBACK TO s")
 
 
 def test_repeatable_read_sees_a_folder_as_it_was_at_the_first_statement_or_fails(lake, tmp_path):

@@ -1,6 +1,4 @@
 """Known issues of other parties' catalogs and buckets."""
-import json
-import time
 from contextlib import suppress
 
 import psycopg
@@ -15,7 +13,7 @@ from test_exports import EXPORT, is_copy_to, place  # noqa: F401
 from test_spark import spark  # noqa: F401
 
 
-@pytest.mark.xfail(strict=True, reason="REPEATABLE READ cannot tell that a file was deleted before it first listed the folder")
+@pytest.mark.xfail(strict=True, reason="REPEATABLE READ cannot tell that an object on S3 was deleted before it first listed the folder")
 def test_repeatable_read_notices_a_file_that_was_deleted_after_the_first_statement(place):
     for name in "ab":
         place.put(f"events/{name}.csv", b"n\n1\n")
@@ -23,25 +21,6 @@ def test_repeatable_read_notices_a_file_that_was_deleted_after_the_first_stateme
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         place.client.delete_object(Bucket=place.bucket, Key="events/b.csv")
         assert connection.execute(f"SELECT count(*) FROM '{place.url}/events'").fetchall() == [(2,)]
-
-
-@pytest.mark.xfail(strict=False, reason="a writer's clock that is under a second ahead hides its commit from REPEATABLE READ")
-def test_repeatable_read_sees_a_commit_from_just_before_its_first_statement(lake):
-    def date_the_last_commit_now(request):
-        status, headers, body = request.forward()
-        answer, now = json.loads(body), int(time.time() * 1000)
-        table = answer["metadata"]
-        table["last-updated-ms"] = table["snapshot-log"][-1]["timestamp-ms"] = table["snapshots"][-1]["timestamp-ms"] = now
-        return status, {"Date": headers["Date"]}, json.dumps(answer).encode()
-
-    lake.make([1])
-    lake.catalog.always(lambda request: request.path.endswith("/tables/t"), date_the_last_commit_now)
-    with lake.cluster.connect() as connection, suppress(psycopg.errors.SerializationFailure):
-        time.sleep(1 - time.time() % 1)  # What follows should fall within one second.
-        lake.append([2])
-        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-        time.sleep(0.01)
-        assert connection.execute("SELECT sum(n) FROM lake.sales.t").fetchall() == [(3,)]
 
 
 @pytest.mark.xfail(strict=True, reason="a commit to another catalog that stays in doubt leaves its files, even if it did not land")

@@ -24,7 +24,7 @@ struct Readings {
 }
 
 /// What some clock showed at an instant.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Reading {
     time: SystemTime,
     taken: Instant,
@@ -84,8 +84,7 @@ pub fn latest_shown() -> SystemTime {
 }
 
 /// Takes the time from an answer of one of the cluster's stores.
-pub(crate) fn note_answer(headers: &HeaderMap) {
-    let Some(of_store) = Reading::of_answer(headers) else { return };
+pub(crate) fn note_answer(of_store: Reading) {
     let (own, mut readings) = (SystemTime::now(), READINGS.lock());
     readings.of_store = Some(of_store);
     if agree(own, of_store.time) {

@@ -16,6 +16,7 @@ use object_store::client::{
 };
 use tokio_rustls::rustls;
 
+use crate::clock::{self, Reading};
 use crate::hedge::Hedger;
 use crate::watch::Contact;
 use crate::wire::{IDENTITY_HEADER, unproven, wrong_credentials, wrong_identity};
@@ -122,8 +123,10 @@ impl Transport {
         if let Some(identity) = identity {
             self.identity.get_or_init(|| identity);
         }
-        if self.tells_time {
-            crate::clock::note_answer(response.headers());
+        let reading = Reading::of_answer(response.headers());
+        *self.contact.clock.lock() = reading;
+        if let Some(reading) = reading.filter(|_| self.tells_time) {
+            clock::note_answer(reading);
         }
         let status = response.status();
         if !status.is_client_error() && !status.is_server_error() {

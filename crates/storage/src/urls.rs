@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Grant, R
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectMeta, ObjectStoreExt};
 
+use crate::clock::Reading;
 use crate::{Storage, local, parse};
 
 /// Every folder of the cluster's own tables is in this one, and nothing else is.
@@ -183,15 +185,39 @@ impl Storage {
     /// The local files that listings leave out because of their names. They cannot be read, so their sizes are
     /// made up. A query that ought to read one then fails, and does not go without its rows.
     pub async fn unreadable_files(&self, url: &str, is_deep: bool) -> Result<Vec<ListedFile>> {
+        let found = self.search_locally(url, move |folder| local::unreadable_files(folder, is_deep)).await?;
+        let urls = found.iter().flatten().map(|path| format!("{}{}", local::BUCKET, path.display()));
+        Ok(urls.map(|url| ListedFile { id: FileId::unique(url, 1), modified: i64::MAX }).collect())
+    }
+
+    /// What has changed after `date_ms` at `url`, or in the folders below whose depth and name `enters` accepts.
+    /// `None` unless it is local.
+    pub async fn local_changes(
+        &self,
+        url: &str,
+        enters: impl Fn(usize, &str) -> bool + Send + 'static,
+        date_ms: i64,
+    ) -> Result<Option<local::Changes>> {
+        self.search_locally(url, move |start| local::changes_after(start, enters, date_ms)).await
+    }
+
+    async fn search_locally<T: Send + 'static>(
+        &self,
+        url: &str,
+        search: impl FnOnce(PathBuf) -> T + Send + 'static,
+    ) -> Result<Option<T>> {
         let (store, path) = self.resolve(url)?;
         if store.shards[0].root_url != local::BUCKET {
-            return Ok(Vec::new());
+            return Ok(None);
         }
-        let folder = format!("/{path}").into();
-        let found = tokio::task::spawn_blocking(move || local::unreadable_files(folder, is_deep)).await;
-        let found = found.map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
-        let urls = found.iter().map(|path| format!("{}{}", local::BUCKET, path.display()));
-        Ok(urls.map(|url| ListedFile { id: FileId::unique(url, 1), modified: i64::MAX }).collect())
+        let start = format!("/{path}").into();
+        let found = tokio::task::spawn_blocking(move || search(start)).await;
+        found.map(Some).map_err(|error| ErrorKind::Internal.with(error.to_string()))
+    }
+
+    /// The clock of a store that [`Self::resolve`] gave, if its last answer had a date.
+    pub fn clock(&self) -> Option<Reading> {
+        *self.shards[0].contact.clock.lock()
     }
 
     /// Has the store copy a file within its bucket, so that none of it passes through this node.

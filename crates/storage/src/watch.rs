@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Storage;
+use crate::clock::Reading;
 use crate::shard::Shard;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -35,6 +36,8 @@ pub(crate) struct Contact {
     is_lost: watch::Sender<bool>,
     /// When a check last found it lost, after one that had not.
     lost_since: Mutex<Instant>,
+    /// The store's clock, if its last answer had a date.
+    pub clock: Mutex<Option<Reading>>,
 }
 
 /// A request that expects to hear from the store soon.
@@ -49,6 +52,7 @@ impl Contact {
             is_doubted: true.into(),
             is_lost: watch::Sender::new(false),
             lost_since: Mutex::new(Instant::now()),
+            clock: Mutex::default(),
         }
     }
 

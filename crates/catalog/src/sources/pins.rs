@@ -12,11 +12,12 @@ use std::time::Instant;
 use arrow::datatypes::DataType;
 use crossdock_plan::{AsOf, Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
+use crossdock_storage::clock::Reading;
 use parking_lot::Mutex;
 
 use super::connections::Connections;
 use super::folder::Folder;
-use crate::history::now_ms;
+use crate::history::{milliseconds_of, now_ms};
 use crate::manifest::{File, Manifest};
 use crate::names::changed_meanwhile;
 use crate::root::Root;
@@ -24,6 +25,8 @@ use crate::{AttachedAppend, Table, Transaction};
 
 /// Each may hold the listing of a folder.
 const MAX_PINS: usize = 2000;
+/// How far the `Date` of an answer may be behind its sender's clock, having been cut to seconds and delayed.
+const LONGEST_DATE_LAG_MS: i64 = 5000;
 
 pub(crate) struct Pins {
     tables: Mutex<HashMap<TableRef, Pin>>,
@@ -38,13 +41,23 @@ pub(crate) struct Pins {
 #[derive(Clone, Copy)]
 pub(crate) struct Moment {
     /// By this machine's clock, which may be wrong.
-    pub date_ms: i64,
+    date_ms: i64,
     pub instant: Instant,
+}
+
+impl Moment {
+    /// Its date by another machine's `clock`, or up to a second less. Our own is more precise, and is used if the two agree.
+    pub fn by(self, clock: Option<Reading>) -> i64 {
+        let Some(clock) = clock else { return self.date_ms };
+        let earliest_ms = milliseconds_of(clock.at(self.instant));
+        let agrees = (earliest_ms..earliest_ms + LONGEST_DATE_LAG_MS).contains(&self.date_ms);
+        if agrees { self.date_ms } else { earliest_ms }
+    }
 }
 
 /// A snapshot that an earlier statement took.
 pub(super) struct Past {
-    pub moment_ms: i64,
+    pub moment: Moment,
     pub root: Arc<Root>,
     pub own_files: Arc<HashSet<String>>,
     /// The files of the folder that is being pinned, if the snapshot has listed it before.
@@ -79,6 +92,8 @@ enum Pin {
         is_administrator: bool,
         time_zone: Option<String>,
     },
+    /// The transaction itself has created an attached table of this name, and has yet to read or fill it.
+    Created,
     /// The transaction's own insert has made this Iceberg snapshot from the one that it had read.
     Written(i64),
     /// Its insert came after another writer's commit. No version has its own rows and lacks the other's.
@@ -108,7 +123,7 @@ impl Transaction {
             _ => None,
         };
         Some(Past {
-            moment_ms: pins.moment.date_ms,
+            moment: pins.moment,
             root: self.root(),
             own_files: pins.own_files.lock().clone(),
             listed,
@@ -125,8 +140,10 @@ impl Transaction {
     ) -> Result<Option<Arc<Table>>> {
         let connections = self.catalog.connections();
         let known = self.pins.as_ref().and_then(|pins| pins.tables.lock().get(name).cloned());
+        let moment = self.reused_pins().filter(|_| known.is_none()).map(|pins| pins.moment);
+        let is_created = matches!(known, Some(Pin::Created));
         let version = match known {
-            None | Some(Pin::Exported(_)) => name.version.clone(),
+            None | Some(Pin::Created | Pin::Exported(_)) => name.version.clone(),
             Some(Pin::Written(snapshot_id)) => Some(AsOf::Number(snapshot_id)),
             // A table holds the credentials that it was read with, which must not outlast their location.
             Some(Pin::Read { table, connections: then, is_administrator: was, time_zone: zone })
@@ -141,7 +158,6 @@ impl Transaction {
         let table = match &name.origin {
             Origin::Cluster => return self.pin(name).await,
             Origin::Catalog(catalog) => {
-                let moment = self.reused_pins().map(|pins| pins.moment);
                 self.catalog.attached(catalog)?.pin(&TableRef { version, ..name.clone() }, moment).await?
             }
             Origin::Files(set) => {
@@ -150,6 +166,9 @@ impl Transaction {
             }
         };
         if let Some((pins, table)) = self.pins.as_ref().zip(table.clone()) {
+            if is_created && table.version.snapshot_id.is_some() {
+                return Err(changed_meanwhile(name));
+            }
             let mut pins = pins.tables.lock();
             if pins.len() >= MAX_PINS {
                 let message =
@@ -170,14 +189,19 @@ impl Transaction {
             Some(Pin::Read { table, .. }) => append.follows(table.version.snapshot_id),
             Some(Pin::Written(previous)) => append.follows(Some(*previous)),
             Some(Pin::Overtaken | Pin::Exported(_)) => false,
-            None => {
-                append.follows_version_at(self.reused_pins().map_or(i64::MAX, |pins| pins.moment.date_ms))
-            }
+            Some(Pin::Created) => append.follows(None),
+            None => append.follows_version_at(self.reused_pins().map(|pins| pins.moment)),
         };
         tables.insert(name.clone(), if follows { Pin::Written(snapshot_id) } else { Pin::Overtaken });
     }
 
-    /// For an attached table that this transaction has dropped or created.
+    /// Lets later statements see an attached table that this transaction has created.
+    pub fn note_creation(&self, name: &TableRef) {
+        self.unpin(name);
+        self.pins.iter().for_each(|pins| _ = pins.tables.lock().insert(name.clone(), Pin::Created));
+    }
+
+    /// For an attached table that this transaction has dropped.
     pub fn unpin(&self, name: &TableRef) {
         let is_other = |other: &TableRef| TableRef { version: None, ..other.clone() } != *name;
         self.pins.iter().for_each(|pins| pins.tables.lock().retain(|other, _| is_other(other)));

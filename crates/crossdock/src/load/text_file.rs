@@ -158,9 +158,10 @@ impl TextFile {
         }
         let mut start = Vec::new();
         input.take(LONGEST_HEADER_BYTES).read_to_end(&mut start)?;
-        let has_tabs = delimiters_of_first_record(&start).contains(&b'\t');
+        let has_tabs = delimiters_of_first_record(&start, Some(b'"'), None).contains(&b'\t');
         let by_name = (extension(&self.path) == "tsv" && has_tabs).then_some(b'\t');
-        self.delimiter = reading.delimiter.or(by_name).unwrap_or_else(|| likely_delimiter(&start));
+        self.delimiter =
+            reading.delimiter.or(by_name).unwrap_or_else(|| likely_delimiter(&start, Some(b'"'), None));
         let mut reader = csv::ReaderBuilder::new().delimiter(self.delimiter).from_reader(&start[..]);
         let line = self.first_line;
         let header = reader.byte_headers()?;

@@ -55,22 +55,25 @@ enum State {
 const USUAL_DELIMITERS: &[u8] = b"|\t;,";
 
 /// Whichever of the usual ones the first record of `text` has most of, outside quotes.
-pub fn likely_delimiter(text: &[u8]) -> u8 {
-    let found = delimiters_of_first_record(text);
+pub fn likely_delimiter(text: &[u8], quote: Option<u8>, escape: Option<u8>) -> u8 {
+    let found = delimiters_of_first_record(text, quote, escape);
     let count = |delimiter: &u8| found.iter().filter(|&byte| byte == delimiter).count();
     USUAL_DELIMITERS.iter().copied().max_by_key(count).unwrap_or(b',')
 }
 
 /// A quote in the middle of a field, as for inches, opens nothing.
-pub fn delimiters_of_first_record(text: &[u8]) -> Vec<u8> {
+pub fn delimiters_of_first_record(text: &[u8], quote: Option<u8>, escape: Option<u8>) -> Vec<u8> {
     let is_break = |byte: &u8| matches!(byte, b'\n' | b'\r');
     let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);
     let mut found = Vec::new();
     let mut is_quoted = false;
     let mut may_open = true;
-    for &byte in text.iter().skip_while(|byte| is_break(byte)) {
-        if is_quoted || byte == b'"' && may_open {
-            is_quoted ^= byte == b'"';
+    let mut bytes = text.iter().copied().skip_while(is_break);
+    while let Some(byte) = bytes.next() {
+        if is_quoted && Some(byte) == escape && escape != quote {
+            bytes.next();
+        } else if is_quoted || Some(byte) == quote && may_open {
+            is_quoted ^= Some(byte) == quote;
         } else if is_break(&byte) {
             break;
         } else {

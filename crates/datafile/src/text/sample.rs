@@ -60,8 +60,8 @@ impl Sample {
         self.text.iter().filter(|&&byte| byte == b'\n').count() as u64
     }
 
-    pub fn likely_delimiter(&self) -> u8 {
-        likely_delimiter(&self.text)
+    pub fn likely_delimiter(&self, dialect: &CsvDialect) -> u8 {
+        likely_delimiter(&self.text, dialect.quote, dialect.escape)
     }
 
     /// Adds what this file shows to `columns`. Returns whether any field holds a line break.

@@ -271,11 +271,11 @@ impl Session {
                 self.catalog.note_placer(&Object::relation(name)).await?;
             }
             let (uuid, append) = catalog.begin_creation(name, &definition, false, renumbered).await?;
-            self.catalog.unpin(name);
-            return match append {
-                Some(append) => Ok((uuid, self.commit_attached(statement, name, append).await?)),
-                None => Ok((uuid, 0)),
-            };
+            if let Some(append) = append {
+                return Ok((uuid, self.commit_attached(statement, name, append).await?));
+            }
+            self.catalog.note_creation(name);
+            return Ok((uuid, 0));
         }
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
@@ -293,7 +293,6 @@ impl Session {
         });
         let (uuid, append, given, query, pinned) = plan.await?;
         let append = self.fill(handle, append, &given, query, pinned).await?;
-        self.catalog.unpin(name);
         Ok((uuid, self.commit_attached(statement, name, append).await?))
     }
 
@@ -346,6 +345,9 @@ impl Session {
         };
         // A cancel that comes now is too late.
         handle.succeed().ok();
+        if !matches!(statement.syntax(), Some(ast::Statement::Insert(_))) {
+            self.catalog.note_creation(name);
+        }
         self.catalog.note_insert(name, &append);
         Ok(rows)
     }

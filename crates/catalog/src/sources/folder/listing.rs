@@ -85,6 +85,21 @@ pub(super) async fn files_matching(
     Ok(if files.is_empty() { Vec::from_iter(named) } else { files })
 }
 
+/// Tells whether `pattern` looks into a folder below its fixed part, given the folder's depth there and its name.
+pub(super) fn reach_of(pattern: &str) -> Result<impl Fn(usize, &str) -> bool + Send + 'static> {
+    let wanted = pattern.get(fixed_part(pattern).len() + 1..).unwrap_or("**");
+    let is_deep = wanted.contains("**");
+    let levels = wanted.split('/').take_while(|name| !name.contains("**"));
+    let mut levels = levels.map(matcher_of).collect::<Result<Vec<_>>>()?;
+    // The last level has the files.
+    levels.truncate(wanted.matches('/').count());
+    let names_hidden = wanted.split('/').any(|part| part.starts_with(['.', '_']));
+    Ok(move |depth: usize, name: &str| {
+        (names_hidden || !is_hidden(name, true))
+            && levels.get(depth).map_or(is_deep, |level| level.is_match(name))
+    })
+}
+
 fn path_below<'a>(base: &str, file: &'a ListedFile) -> &'a str {
     file.id.url.get(base.len() + 1..).unwrap_or_default()
 }

@@ -19,7 +19,7 @@ use crossdock_datafile::prune::Bounds;
 use crossdock_datafile::text::{Conversion, infer};
 use crossdock_plan::{FileFormat, FileSet, TableColumn, TextFormat};
 use crossdock_protocol::{Access, ErrorKind, FileId, FileVersion, Result};
-use crossdock_storage::{ListedFile, Object, clock};
+use crossdock_storage::{ListedFile, Object, Storage};
 use futures::future::BoxFuture;
 pub(crate) use listing::absolute_url;
 pub use listing::is_hidden;
@@ -29,7 +29,7 @@ use shape::Shape;
 use super::export::{Exports, author_of};
 use super::pins::{Past, changed_since_snapshot};
 use crate::files::Files;
-use crate::history::now_ms;
+use crate::foreign_snapshots::is_in;
 use crate::manifest::{Constants, Content, File, Manifest, ManifestColumn};
 use crate::version::Version;
 use crate::{Catalog, ColumnStatistics, Table, TableStatistics};
@@ -78,7 +78,7 @@ impl Folder {
                 check_one_format(&listed)?;
             }
             let mut shape = Shape::of(&files, &listed, format, &given, !self.set.columns.is_empty()).await?;
-            let mut from_paths = path_columns(&listed, hive::shared_depth(&self.roots()?), &given)?;
+            let mut from_paths = self.path_columns(&listed, &shape, &given)?;
             let mut columns = self.columns(&mut shape, &mut from_paths)?;
             if given.flag(FILENAME, false)? && shape.has(FILENAME) {
                 return Err(ErrorKind::DuplicateColumn
@@ -155,7 +155,7 @@ impl Folder {
             let mut found = listing::files_matching(&files.storage, pattern, given.ends_with('/')).await?;
             found.retain(|file| !exports.is_unfinished(file));
             if let Some(past) = past.filter(|past| past.listed.is_none()) {
-                self.rewind(&mut found, past)?;
+                self.rewind(&files.storage, pattern, &mut found, past).await?;
             }
             if found.is_empty() {
                 return Err(ErrorKind::UndefinedTable.with(format!("no files match {pattern}")));
@@ -177,17 +177,65 @@ impl Folder {
     }
 
     /// Leaves out the files that other sessions have exported since `past`. Any other new file is a conflict, since
-    /// it may have replaced one.
-    fn rewind(&self, files: &mut Vec<ListedFile>, past: &Past) -> Result<()> {
+    /// it may have replaced one. So is a change to a local folder, which is the only trace of a file that was deleted.
+    async fn rewind(
+        &self,
+        storage: &Storage,
+        pattern: &str,
+        files: &mut Vec<ListedFile>,
+        past: &Past,
+    ) -> Result<()> {
         let exports = Exports::as_of(&self.catalog, past.root.clone());
         let is_own = |file: &ListedFile| past.own_files.contains(&*file.id.url);
         files.retain(|file| is_own(file) || !exports.is_unfinished(file));
-        // A date in the future says nothing of when a file came.
-        let since = past.moment_ms + 1..=now_ms() + clock::TOLERANCE.as_millis() as i64;
-        match files.iter().find(|file| since.contains(&file.modified) && !is_own(file)) {
-            Some(file) => Err(changed_since_snapshot(&file.id)),
-            None => Ok(()),
+        let base = listing::fixed_part(pattern);
+        let moment_ms = past.moment.by(storage.resolve(base)?.0.clock());
+        let mut others = files.iter().filter(|file| !is_own(file));
+        let has_changed = match storage.local_changes(base, listing::reach_of(pattern)?, moment_ms).await? {
+            None => others.any(|file| file.modified > moment_ms),
+            Some(changes) => {
+                let has_own_file = |folder: &String| past.own_files.iter().any(|url| is_in(url, folder));
+                others.any(|file| changes.files.contains(&*file.id.url))
+                    || !changes.folders.iter().all(has_own_file)
+            }
+        };
+        if has_changed { Err(changed_since_snapshot(pattern)) } else { Ok(()) }
+    }
+
+    fn path_columns(&self, listed: &[ListedFile], shape: &Shape, given: &Given) -> Result<Vec<PathColumn>> {
+        let shared_depth = hive::shared_depth(&self.roots()?);
+        // Any folder may fill a declared column that would otherwise be null. In CSV it would be a field.
+        let is_csv = matches!(shape.format, FileFormat::Text(TextFormat { csv: Some(_), .. }));
+        let declared = self.set.columns.iter().map(|(name, _)| name);
+        let unfilled: Vec<_> = declared.filter(|name| !is_csv && !shape.has(name)).collect();
+        let keys_of = |file: &ListedFile| {
+            let mut keys = if unfilled.is_empty() { Vec::new() } else { hive::keys_of(&file.id.url, 0) };
+            keys.retain(|key| unfilled.iter().any(|name| name.eq_ignore_ascii_case(&key.name)));
+            keys.into_iter().chain(hive::keys_of(&file.id.url, shared_depth))
+        };
+        let mut columns: Vec<PathColumn> = Vec::new();
+        if given.flag("hive_partitioning", true)? {
+            for (index, file) in listed.iter().enumerate() {
+                for key in keys_of(file) {
+                    let known = columns.iter().position(|column| column.name.eq_ignore_ascii_case(&key.name));
+                    let place = known.unwrap_or(columns.len());
+                    if known.is_none() {
+                        columns.push(PathColumn { name: key.name.clone(), keys: vec![None; listed.len()] });
+                    }
+                    columns[place].keys[index] = Some(key);
+                }
+            }
         }
+        // `filename` tells which file a row is from, which is no gain to measure. Off because it adds a column to
+        // `*`. Turn it on to trace rows. It has no journal entry.
+        if given.flag(FILENAME, false)? {
+            let key = |file: &ListedFile| {
+                let path = file.id.url.trim_start_matches("file://");
+                Some(hive::Key { name: String::new(), value: Some(path.to_owned()) })
+            };
+            columns.push(PathColumn { name: FILENAME.to_owned(), keys: listed.iter().map(key).collect() });
+        }
+        Ok(columns)
     }
 
     /// The declared columns or else the files' own, and then those that only the paths give. Each of `from_paths`
@@ -244,32 +292,6 @@ fn check_one_format(listed: &[ListedFile]) -> Result<()> {
         }
         None => Ok(()),
     }
-}
-
-fn path_columns(listed: &[ListedFile], shared_depth: usize, given: &Given) -> Result<Vec<PathColumn>> {
-    let mut columns: Vec<PathColumn> = Vec::new();
-    if given.flag("hive_partitioning", true)? {
-        for (index, file) in listed.iter().enumerate() {
-            for key in hive::keys_of(&file.id.url, shared_depth) {
-                let known = columns.iter().position(|column| column.name.eq_ignore_ascii_case(&key.name));
-                let place = known.unwrap_or(columns.len());
-                if known.is_none() {
-                    columns.push(PathColumn { name: key.name.clone(), keys: vec![None; listed.len()] });
-                }
-                columns[place].keys[index] = Some(key);
-            }
-        }
-    }
-    // `filename` tells which file a row is from, which is no gain to measure. Off because it adds a column to
-    // `*`. Turn it on to trace rows. It has no journal entry.
-    if given.flag(FILENAME, false)? {
-        let key = |file: &ListedFile| {
-            let path = file.id.url.trim_start_matches("file://");
-            Some(hive::Key { name: String::new(), value: Some(path.to_owned()) })
-        };
-        columns.push(PathColumn { name: FILENAME.to_owned(), keys: listed.iter().map(key).collect() });
-    }
-    Ok(columns)
 }
 
 /// What the folders' `values` say of a column in each file, so that a filter can rule files out unopened.

@@ -122,7 +122,7 @@ impl Shape {
             match &mut format.csv {
                 Some(dialect) => {
                     if inferences.is_empty() && given.text("delimiter").is_none() && !is_tsv(&file.id.url) {
-                        dialect.delimiter = sample.likely_delimiter();
+                        dialect.delimiter = sample.likely_delimiter(dialect);
                     }
                     is_multiline |= dialect.escape.is_some()
                         | sample.infer_csv(dialect, &mut inferences).map_err(in_file(file))?;

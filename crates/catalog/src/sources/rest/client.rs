@@ -17,6 +17,7 @@ use serde_json::Value;
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::Instant;
 
+use super::rewind::OwnCommits;
 use crate::sources::connections::{Connection, Options, storage_settings};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -33,6 +34,7 @@ pub(crate) struct Client {
     pub name: String,
     pub url: String,
     pub options: Options,
+    pub(super) own_commits: OwnCommits,
     http: reqwest::Client,
     signer: Option<AwsSigner>,
     /// From an OAuth2 login, with the time at which to get the next.
@@ -77,6 +79,7 @@ impl Client {
             })?,
             signer: signer.transpose()?,
             options,
+            own_commits: OwnCommits::default(),
             token: Mutex::default(),
             configuration: OnceCell::new(),
             clock: Default::default(),

@@ -83,7 +83,7 @@ impl AttachedCatalog {
             let rewound = match moment {
                 Some(moment) => {
                     let metadata = metadata::parse(&loaded.metadata)?;
-                    rewind(&files, &metadata, name, moment, self.client.clock()).await?
+                    rewind(&self.client, &files, &metadata, name, moment).await?
                 }
                 None => Rewound::Unchanged,
             };

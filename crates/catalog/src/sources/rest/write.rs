@@ -33,6 +33,7 @@ use crate::layout::{built, changing, children_of, columns_of};
 use crate::manifest_writer::added_entries;
 use crate::names::{already_exists, missing, quoted};
 use crate::snapshot::{FILES_IN_A_MANIFEST, new_snapshot_id, snapshot_after};
+use crate::sources::pins::Moment;
 use crate::sources::staging::{Leftovers, Staging, delete_all, file_name};
 use crate::types::from_iceberg;
 use crate::version::Version;
@@ -247,8 +248,9 @@ impl AttachedAppend {
         self.parents.iter().all(|tried| *tried == parent)
     }
 
-    /// Whether it is certain to be a child of the snapshot that was current at `moment_ms`.
-    pub(crate) fn follows_version_at(&self, moment_ms: i64) -> bool {
+    /// Whether it is certain to be a child of the snapshot that was current when the write began, and at `moment`.
+    pub(crate) fn follows_version_at(&self, moment: Option<Moment>) -> bool {
+        let moment_ms = moment.map_or(i64::MAX, |moment| moment.by(self.catalog.client.clock()));
         is_unchanged_since(&self.planned, moment_ms) && self.follows(self.planned.current_snapshot_id())
     }
 
@@ -370,6 +372,7 @@ impl AttachedAppend {
         self.catalog.confirm_epoch().await?;
 
         let number = self.undecided.len();
+        self.catalog.client.own_commits.note(self.snapshot_id);
         self.parents.insert(sent.parent);
         self.undecided.push(sent);
         match self.catalog.client.change::<Value>(Method::POST, &route, Some(&request)).await {
