@@ -1,16 +1,22 @@
 """No statement or message makes the coordinator take much more than its --client-memory, or keeps it from serving others."""
 import os
+import re
 import struct
 import time
+import zlib
+from pathlib import Path
 
 import numpy
 import psycopg
 import pyarrow
 import pyarrow.flight
 import pytest
+import zstandard
 
 from harness import Running, wait_until
 from harness.memory import MIB, check_answered, check_no_restart, is_refusal, numbers, outcome, write_many_row_groups
+from test_hostile_files import varint
+from test_iceberg_metadata import local_catalog
 
 # With --client-memory 512MiB, of which one user gets half.
 COORDINATOR_MAY_HOLD = 1280 * MIB
@@ -164,9 +170,6 @@ def test_large_footers_cannot_fill_the_coordinator(watched, tmp_path):
 
 def write_footer(path, columns, groups, histogram_items=0):
     """A Parquet file without rows, whose column chunks say as little as they can."""
-    def varint(number):
-        return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
-
     structs = lambda items: b"\x19\xfc" + varint(len(items)) + b"".join(item + b"\0" for item in items)
     names = [b"\x05c%04d" % number for number in range(columns)]
     schema = structs([b"\x48\x01r\x15" + varint(2 * columns)] + [b"\x15\x02\x25\x00\x18" + name for name in names])
@@ -185,6 +188,23 @@ def test_a_footer_that_is_too_large_to_decode_is_refused_before_that_begins(watc
         (tmp_path / f"{name}.parquet").unlink()
         assert isinstance(result, list) if name == "small" else is_refusal(result), result
         check_coordinator_stayed_small(cluster)
+
+
+@pytest.mark.parametrize("columns, entries, padding_mib", [(1, 1, 400), (1000, 10_000, 0)], ids=["long", "wide"])
+def test_a_manifest_that_is_too_large_to_decode_is_refused_without_losing_memory(watched, tmp_path, columns, entries, padding_mib):
+    cluster, row = watched(), pyarrow.table({f"c{n}": [1] for n in range(columns)})
+    table = local_catalog(tmp_path).create_table("n.t", row.schema, properties={"write.metadata.metrics.default": "none"})
+    table.append(row)
+    path = Path(table.current_snapshot().manifests(table.io)[0].manifest_path.removeprefix("file://"))
+    sync = path.read_bytes()[-16:]
+    header, block, _ = path.read_bytes().split(sync)
+    entry = zlib.decompress(re.sub(rb"^\x02[\x80-\xff]*[\x00-\x7f]", b"", block), wbits=-15)
+    block = zstandard.compress(entry * entries + bytes(padding_mib * MIB))
+    header = header.replace(b"\x0edeflate", b"\x12zstandard")
+    path.write_bytes(header + sync + varint(2 * entries) + varint(2 * len(block)) + block + sync)
+    result = outcome(cluster, f"CALL register_table(huge, '{table.metadata_location}'); EXPLAIN SELECT * FROM huge")
+    assert is_refusal(result), result
+    check_coordinator_stayed_small(cluster)
 
 
 def test_others_are_served_while_a_plan_is_cut_into_stages_and_a_cancel_stops_that(watched):

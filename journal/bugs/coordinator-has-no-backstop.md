@@ -24,6 +24,6 @@ What they take is only charged.
 
 That memory cannot be given back. An allocator may neither fail nor unwind, so the step's own code never runs again to free it. Freeing it from outside would
 be unsound, since some of it may be shared by then, as in a cache. So each statement that is found to get this far is a bug, and is bounded in advance, as were
-[these](many-expressions-give-one-long-value.md). None is known now.
+[long values](many-expressions-give-one-long-value.md) and [manifests](manifest-is-abandoned-half-decoded.md). None is known now.
 
 **Test.** `crates/worker/tests/gate.rs`.

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::io::Read;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_resources::check_blocking_room;
 use serde_json::Value;
 
 const MAGIC: &[u8] = b"Obj\x01";
@@ -16,6 +17,9 @@ const SYNC_BYTES: usize = 16;
 /// Other readers hold a block at a time.
 const RECORDS_IN_A_BLOCK: usize = 64;
 const LARGEST_CONTENT_BYTES: usize = 512 << 20;
+const FIRST_CONTENT_BYTES: usize = 16 << 10;
+/// With the longest window that zstd accepts.
+const LARGEST_ZSTD_DECODER_BYTES: usize = 129 << 20;
 
 /// A schema, reduced to what decides the bytes.
 #[derive(Clone, Debug)]
@@ -92,14 +96,20 @@ impl Container {
 }
 
 fn decompress(codec: &[u8], block: &[u8], content: &mut Vec<u8>) -> Result<()> {
+    let mut decoder_bytes = 0;
     let mut decoder: Box<dyn Read> = match codec {
         b"null" => Box::new(block),
         b"deflate" => Box::new(flate2::bufread::DeflateDecoder::new(block)),
-        b"zstandard" => Box::new(zstd::Decoder::with_buffer(block)?),
+        b"zstandard" => {
+            decoder_bytes = LARGEST_ZSTD_DECODER_BYTES;
+            Box::new(zstd::Decoder::with_buffer(block)?)
+        }
         b"snappy" => {
             let (block, crc) = block.split_last_chunk::<4>().ok_or_else(damaged)?;
-            let fits = snap::raw::decompress_len(block).is_ok_and(|length| length < LARGEST_CONTENT_BYTES);
-            let whole = fits.then(|| snap::raw::Decoder::new().decompress_vec(block).ok()).flatten();
+            let length = snap::raw::decompress_len(block).ok();
+            decoder_bytes = length.filter(|&length| length < LARGEST_CONTENT_BYTES).ok_or_else(damaged)?;
+            check_blocking_room(decoder_bytes + content.capacity())?;
+            let whole = snap::raw::Decoder::new().decompress_vec(block).ok();
             let whole = whole.filter(|whole| crc32fast::hash(whole).to_be_bytes() == *crc);
             Box::new(std::io::Cursor::new(whole.ok_or_else(damaged)?))
         }
@@ -109,8 +119,19 @@ fn decompress(codec: &[u8], block: &[u8], content: &mut Vec<u8>) -> Result<()> {
             );
         }
     };
-    let room = LARGEST_CONTENT_BYTES - content.len();
-    decoder.by_ref().take(room as u64).read_to_end(content).map(drop).map_err(|_| damaged())
+    while content.len() < LARGEST_CONTENT_BYTES {
+        if content.len() == content.capacity() {
+            let added_bytes = content.len().max(FIRST_CONTENT_BYTES);
+            // The old buffer is held while the new one is filled.
+            check_blocking_room(decoder_bytes + 2 * content.len() + added_bytes)?;
+            content.reserve_exact(added_bytes);
+        }
+        let room = content.capacity() - content.len();
+        if decoder.by_ref().take(room as u64).read_to_end(content).map_err(|_| damaged())? < room {
+            break;
+        }
+    }
+    Ok(())
 }
 
 impl Shape {

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use crossdock_protocol::Result;
+use crossdock_resources::check_blocking_room;
 use iceberg::spec::ManifestStatus;
 
 use crate::avro::{Container, Input, Shape, damaged};
@@ -45,6 +46,10 @@ pub(crate) struct Metrics<'a> {
 /// Those of deleted files too. `ids` are sorted.
 pub(crate) fn entries<'a>(container: &'a Container, ids: &[i64]) -> Result<Vec<RawEntry<'a>>> {
     let mut input = Input(&container.content);
+    // What the callers build from the entries takes about twice as much as these, and copies their values.
+    let entry_bytes = 3 * size_of::<RawEntry>() + ids.len() * size_of::<Metrics>();
+    let content_bytes = container.content.capacity() + container.content.len();
+    check_blocking_room(container.count.saturating_mul(entry_bytes).saturating_add(content_bytes))?;
     let mut entries = Vec::new();
     // Some writers put -1 where they mean that the manifest's number is inherited.
     let own = |number: i64| (number != -1).then_some(number);

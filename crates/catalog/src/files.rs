@@ -240,7 +240,10 @@ impl Files {
         let decoded = crossdock_resources::blocking(move || Ok(decode(&bytes))).await;
         decoded
             .map_err(|error| if error.kind == ErrorKind::Internal { damaged(url, error) } else { error })?
-            .map_err(|error| error.context(format_args!("{url} is damaged")))
+            .map_err(|error| match error.kind {
+                ErrorKind::OutOfMemory => error.context(url),
+                _ => error.context(format_args!("{url} is damaged")),
+            })
     }
 
     pub async fn write_manifest_list(
