@@ -83,6 +83,27 @@ def test_a_zstd_file_with_a_long_window_keeps_to_the_budget(watched, tmp_path):
     check_no_restart(cluster, results)
 
 
+def write_one_page(path, values, zstd_level):
+    table = pyarrow.table({"k": range(len(values)), "v": values})
+    pyarrow.parquet.write_table(table, path, compression="zstd", compression_level=zstd_level, use_dictionary=False, write_statistics=False,
+                                data_page_size=1 << 30)
+
+
+def test_a_parquet_page_with_a_long_zstd_window_keeps_to_the_budget(watched, tmp_path):
+    """One read of the value fills a window that is as long, and the two do not fit."""
+    cluster, path = watched(memory_mib=256, cores=2), tmp_path / "a.parquet"
+    write_one_page(path, [b"a" * (125 << 20)], zstd_level=22)
+    check_answered_or_refused(cluster, f"SELECT length(v) FROM '{path}'", [(125 << 20,)])
+
+
+def test_long_strings_that_lie_together_in_one_page_are_skipped_or_reserved(watched, tmp_path):
+    cluster, path = watched(memory_mib=256, cores=2), tmp_path / "a.parquet"
+    write_one_page(path, [b"a" * (300 << 10)] * 1000 + [b"%d" % n for n in range(1000, 1020)], zstd_level=1)
+    check_answered(cluster, f"SELECT v FROM '{path}' WHERE k IN (1001, 1019) ORDER BY k", [(b"1001",), (b"1019",)])
+    write_one_page(path, [b"a" * (30 << 20)] * 10 + [b""] * 10_000, zstd_level=1)
+    check_answered_or_refused(cluster, f"SELECT sum(length(v)) FROM '{path}'", [(300 << 20,)])
+
+
 @pytest.mark.parametrize("codec", ["gzip", "brotli"])
 def test_a_page_that_inflates_beyond_its_stated_size_is_refused_without_a_restart(watched, tmp_path, codec):
     if codec == "gzip":

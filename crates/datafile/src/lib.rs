@@ -21,6 +21,7 @@ mod scan;
 pub mod text;
 mod values;
 mod write;
+mod zstd_frames;
 
 use std::sync::Arc;
 

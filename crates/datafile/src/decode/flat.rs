@@ -68,7 +68,8 @@ impl Decoder {
         #[expect(deprecated)]
         let all_known =
             chunk.encodings().all(|encoding| is_known(encoding) || encoding == Encoding::BIT_PACKED);
-        let plain = Plain::new(chunk.column_descr(), footer.fields()[field].data_type());
+        let plain =
+            Plain::new(chunk.column_descr(), footer.fields()[field].data_type(), fetcher.memory.hold(0)?);
         let (true, Some(plain), Some(codec)) = (all_known, plain, Codec::of(chunk.compression())) else {
             return Ok(None);
         };

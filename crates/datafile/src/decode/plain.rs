@@ -14,12 +14,16 @@ use parquet::schema::types::ColumnDescriptor;
 
 use super::damaged;
 use super::pages::{Pages, too_short};
+use crate::memory::Held;
 
 const LENGTH_BYTES: usize = 4;
 /// A view holds a string of up to this length by itself.
 const INLINE_BYTES: usize = 12;
 const VIEW_BYTES: usize = 16;
-const SKIP_ROWS: usize = 1024;
+/// How much of a page is read at a time to find the lengths of strings that are skipped.
+const SKIP_BYTES: usize = 8 << 10;
+/// A batch's strings are reserved by the average length in their page. They may pass that up to this size unreserved.
+const UNRESERVED_BYTES: usize = 8 << 20;
 
 pub(super) struct Plain {
     layout: Layout,
@@ -29,6 +33,7 @@ pub(super) struct Plain {
     left: usize,
     /// Bytes that were read past the last string, from a page that is not in memory.
     carried: Vec<u8>,
+    held_for_long_strings: Held,
 }
 
 #[derive(Clone, Copy)]
@@ -60,7 +65,7 @@ impl Layout {
 
 impl Plain {
     /// `None` for a type that is left to the `parquet` crate.
-    pub fn new(column: &ColumnDescriptor, data_type: &DataType) -> Option<Self> {
+    pub fn new(column: &ColumnDescriptor, data_type: &DataType, held_for_long_strings: Held) -> Option<Self> {
         let is_decimal = matches!(data_type, DataType::Decimal128(..));
         let layout = match (column.physical_type(), data_type.primitive_width()) {
             (PhysicalType::INT32 | PhysicalType::FLOAT, width) if is_decimal || width == Some(4) => {
@@ -81,7 +86,13 @@ impl Plain {
             }
             _ => return None,
         };
-        Some(Self { layout, data_type: data_type.clone(), left: 0, carried: Vec::new() })
+        Some(Self {
+            layout,
+            data_type: data_type.clone(),
+            left: 0,
+            carried: Vec::new(),
+            held_for_long_strings,
+        })
     }
 
     pub fn begin_page(&mut self, values: usize) {
@@ -147,16 +158,30 @@ impl Plain {
         let bytes = match (pages.in_memory(), self.layout.width()) {
             (_, Some(width)) => values * width,
             (Some(page), None) => string_bytes(page, values).ok_or_else(too_short)?,
-            (None, None) => {
-                for step in (0..values).step_by(SKIP_ROWS).map(|done| SKIP_ROWS.min(values - done)) {
-                    self.strings(pages, step)?;
-                    self.left -= step;
-                }
-                return Ok(());
-            }
+            (None, None) => self.skip_to_last_string(pages, values)?,
         };
         self.left -= values;
         pages.skip(bytes)
+    }
+
+    /// Passes `count` strings without holding any of them. Returns how many bytes of the last are still in `pages`.
+    fn skip_to_last_string(&mut self, pages: &mut Pages, count: usize) -> Result<usize> {
+        // It counts from the start of `carried`, and may lie beyond its end.
+        let mut position = 0;
+        for _ in 0..count {
+            if position + LENGTH_BYTES > self.carried.len() {
+                pages.skip(self.drop_carried(position))?;
+                pages.read_onto(&mut self.carried, SKIP_BYTES.min(pages.remaining()))?;
+                position = 0;
+            }
+            position = end_of_string(&self.carried, position).ok_or_else(too_short)?;
+        }
+        Ok(self.drop_carried(position))
+    }
+
+    /// Drops the first `length` carried bytes. Returns how many of those were missing.
+    fn drop_carried(&mut self, length: usize) -> usize {
+        length - self.carried.drain(..length.min(self.carried.len())).len()
     }
 
     /// Gives what [`Self::read`] returned the type that the file declares.
@@ -198,6 +223,7 @@ impl Plain {
         let mut wanted_end = guess(count);
         while views.len() < count {
             let missing = wanted_end.saturating_sub(bytes.len()).min(pages.remaining());
+            self.make_room(&mut bytes, missing + VIEW_BYTES)?;
             pages.read_onto(&mut bytes, missing)?;
             let end = bytes.len();
             bytes.extend([0; VIEW_BYTES]);
@@ -213,6 +239,16 @@ impl Plain {
         }
         bytes.truncate(position);
         Ok((views, bytes))
+    }
+
+    fn make_room(&mut self, bytes: &mut Vec<u8>, added_bytes: usize) -> Result<()> {
+        let needed_bytes = bytes.len() + added_bytes;
+        if needed_bytes > bytes.capacity().max(UNRESERVED_BYTES) {
+            let capacity = needed_bytes.max(bytes.capacity() / 4 * 5);
+            self.held_for_long_strings.grow_to(capacity)?;
+            bytes.reserve_exact(capacity - bytes.len());
+        }
+        Ok(())
     }
 
     fn string_array(
@@ -286,12 +322,16 @@ fn add_views(bytes: &[u8], position: &mut usize, views: &mut Vec<u128>, count: u
 
 /// What the first `count` strings of `page` take. `None` if it has fewer.
 fn string_bytes(page: &[u8], count: usize) -> Option<usize> {
-    let after =
-        |at: usize| Some(at + LENGTH_BYTES + u32::from_le_bytes(*page.get(at..)?.first_chunk()?) as usize);
+    let after = |at: usize| end_of_string(page, at);
     // As in `add_views`, strings of one length are passed without waiting for each length in turn.
     let stride = after(0).unwrap_or(0);
     let even = (0..count).take_while(|index| after(index * stride) == Some((index + 1) * stride)).count();
     (even..count).try_fold(even * stride, |at, _| after(at))
+}
+
+/// For the string whose length is at `start`. `None` if `page` ends before that length does.
+fn end_of_string(page: &[u8], start: usize) -> Option<usize> {
+    Some(start + LENGTH_BYTES + u32::from_le_bytes(*page.get(start..)?.first_chunk()?) as usize)
 }
 
 fn numbers<T: Pod>(pages: &mut Pages, count: usize) -> Result<Vec<T>> {

@@ -4,17 +4,19 @@
 //! piece at a time, straight into each batch's buffer, and never the part that nobody asks for.
 
 use std::cell::RefCell;
+use std::io::{self, BufRead};
 
 use bytes::{Buf, Bytes};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use parquet::basic::Compression;
-use zstd::zstd_safe::{self, DCtx, InBuffer, OutBuffer, ResetDirective};
+use zstd::zstd_safe::DCtx;
 
 use super::damaged;
 use super::header::Header;
 use super::pages::too_short;
 use crate::fetch::{ChunkBytes, past_the_end};
 use crate::memory::{Held, Memory};
+use crate::zstd_frames::FrameDecoder;
 
 /// A stream needs about this much for itself, so a page that is no larger is decompressed whole.
 const SMALL_PAGE_BYTES: usize = 1 << 20;
@@ -40,7 +42,8 @@ pub(super) struct Stream {
     unchecked_crc: Option<u32>,
     /// What is left of a page that was read whole to check its CRC. Other pages are read from `bytes`.
     checked: Option<Bytes>,
-    zstd: Option<DCtx<'static>>,
+    zstd: Option<FrameDecoder>,
+    memory: Memory,
     held: Held,
 }
 
@@ -66,6 +69,7 @@ impl Stream {
             unchecked_crc: None,
             checked: None,
             zstd: None,
+            memory: memory.clone(),
             held,
         })
     }
@@ -112,10 +116,11 @@ impl Stream {
                 SHARED_CONTEXT.with_borrow_mut(|context| context.decompress(page, stored).ok())
             }),
             Codec::Zstd => {
-                let context = self.zstd.take().or_else(DCtx::try_create);
-                let mut context = context.ok_or_else(|| ErrorKind::OutOfMemory.with("zstd"))?;
-                context.reset(ResetDirective::SessionOnly).map_err(zstd_failure)?;
-                (self.zstd, self.is_decompressing) = (Some(context), true);
+                match &mut self.zstd {
+                    Some(decoder) => decoder.reset()?,
+                    None => self.zstd = Some(FrameDecoder::new(Some(self.memory.hold(0)?))?),
+                }
+                self.is_decompressing = true;
                 Ok(None)
             }
         }
@@ -126,7 +131,7 @@ impl Stream {
         length: usize,
         decompress: impl FnOnce(&[u8], &mut Vec<u8>) -> Option<usize>,
     ) -> Result<Option<Bytes>> {
-        self.held.grow_to(length + self.stored_left() + self.zstd.as_ref().map_or(0, DCtx::sizeof))?;
+        self.held.grow_to(length + self.stored_left())?;
         let stored = match &mut self.checked {
             Some(checked) => std::mem::take(checked),
             None => self.bytes.take(self.stored_left())?,
@@ -160,32 +165,24 @@ impl Stream {
         Ok(())
     }
 
-    fn decompress_into(&mut self, output: &mut [u8]) -> Result<()> {
-        let Some(context) = &mut self.zstd else {
+    fn decompress_into(&mut self, mut output: &mut [u8]) -> Result<()> {
+        let Some(decoder) = &mut self.zstd else {
             return Err(ErrorKind::Internal.with("no zstd stream has begun"));
         };
-        let wanted = output.len();
-        let mut output = OutBuffer::around(output);
-        while output.pos() < wanted {
-            let (position, written) = (self.bytes.position(), output.pos());
-            let mut input = InBuffer::around(match &self.checked {
-                Some(checked) => checked,
+        while !output.is_empty() {
+            let written = match &mut self.checked {
+                Some(checked) => decoder.read(&mut checked.reader(), output),
                 None => {
-                    let window = self.bytes.peek()?;
-                    &window[..window.len().min((self.end - position) as usize)]
+                    let left = self.end - self.bytes.position();
+                    decoder.read(&mut io::Read::take(Reader(&mut self.bytes), left), output)
                 }
-            });
-            context.decompress_stream(&mut output, &mut input).map_err(zstd_failure)?;
-            let consumed = input.pos();
-            if consumed == 0 && output.pos() == written {
-                return Err(too_short());
-            }
-            match &mut self.checked {
-                Some(checked) => checked.advance(consumed),
-                None => self.bytes.seek(position + consumed as u64),
+            };
+            match written.map_err(zstd_failure)? {
+                0 => return Err(too_short()),
+                written => output = &mut output[written..],
             }
         }
-        self.held.grow_to(context.sizeof() + self.checked.as_ref().map_or(0, Bytes::len))
+        Ok(())
     }
 
     fn stored_left(&self) -> usize {
@@ -193,6 +190,27 @@ impl Stream {
     }
 }
 
-fn zstd_failure(code: usize) -> crossdock_protocol::Error {
-    damaged(format!("a page cannot be decompressed: {}", zstd_safe::get_error_name(code)))
+struct Reader<'a>(&'a mut ChunkBytes);
+
+impl io::Read for Reader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = io::Read::read(&mut self.fill_buf()?, buffer)?;
+        self.consume(length);
+        Ok(length)
+    }
+}
+
+impl BufRead for Reader<'_> {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        Ok(self.0.peek().map_err(io::Error::other)?)
+    }
+
+    fn consume(&mut self, length: usize) {
+        self.0.seek(self.0.position() + length as u64);
+    }
+}
+
+/// One of our own errors keeps its kind.
+fn zstd_failure(error: io::Error) -> Error {
+    error.downcast().unwrap_or_else(|error| damaged(format!("a page cannot be decompressed: {error}")))
 }

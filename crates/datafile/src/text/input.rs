@@ -11,8 +11,8 @@ use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use crossdock_resources::{AbortOnDropHandle, Resources};
 use crossdock_storage::Storage;
 
-use super::zstd_frames::Frames;
 use crate::memory::{Held, Memory};
+use crate::zstd_frames::Frames;
 
 const WINDOW_BYTES: u64 = 4 << 20;
 /// Past the end of a split, only the rest of one line is wanted.

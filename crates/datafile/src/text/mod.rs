@@ -12,7 +12,6 @@ mod leaves;
 pub mod records;
 mod sample;
 mod write;
-mod zstd_frames;
 
 use arrow::array::{Array, RecordBatch, StringViewArray};
 use arrow::compute::{filter_record_batch, is_null, kernels::zip::zip};
