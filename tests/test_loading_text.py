@@ -30,6 +30,13 @@ def test_compressed_and_piped_text_is_loaded_whole_or_not_at_all(cluster, tmp_pa
     assert cluster.query("SELECT count(*), count(DISTINCT name) FROM packed") == [(150_001, 50_000)]
 
 
+def test_the_format_of_a_pipe_goes_by_its_first_character_after_any_blanks(cluster):
+    texts = ['    {"a":1}\n    {"a":2}\n', '\ufeff\n\n\n\n[{"a":1},{"a":2}]', "é[,a\n0,1\n0,2\n"]
+    for number, text in enumerate(texts):
+        assert load(cluster, f"after_blanks_{number}", "-", input=text).returncode == 0
+        assert cluster.query(f"SELECT a FROM after_blanks_{number} ORDER BY a") == [(1,), (2,)]
+
+
 def test_json_keeps_its_types_and_its_nulls(cluster, tmp_path):
     objects = [{"id": 1, "zip": "10115", "day": "2024-05-01", "note": "", "tags": ["a", 1]},
                {"note": 'two\n"lines"', "id": 2, "zip": None, "weight": 1.5}]

@@ -20,13 +20,9 @@ pub struct Keys {
 
 /// Writes a record for each object: its number, and a field for each key that has been seen so far.
 /// A field holds the JSON text of its value, or nothing.
-pub fn to_csv(mut input: impl BufRead, output: impl Write) -> Result<Keys> {
+pub fn to_csv(input: impl BufRead, is_array: bool, output: impl Write) -> Result<Keys> {
     let output = csv::WriterBuilder::new().flexible(true).from_writer(output);
     let mut rows = Rows { output, keys: Keys::default(), count: 0 };
-    if input.fill_buf()?.starts_with("\u{feff}".as_bytes()) {
-        input.consume(3);
-    }
-    let is_array = input.fill_buf()?.trim_ascii_start().starts_with(b"[");
     let mut parser = serde_json::Deserializer::from_reader(input);
     if is_array {
         parser.deserialize_seq(&mut rows)?;

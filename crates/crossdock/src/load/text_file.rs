@@ -123,7 +123,10 @@ impl TextFile {
     /// `columns` are those of the table, if it exists.
     pub fn open(path: &Path, reading: &Reading, columns: &[String]) -> Result<Self> {
         let (mut input, is_as_stored) = unpack(path, reading.encoding)?;
-        let first = input.fill_buf()?.iter().find(|byte| byte.is_ascii_graphic()).copied();
+        let mut start = Vec::new();
+        input.by_ref().take(LONGEST_HEADER_BYTES).read_to_end(&mut start)?;
+        let unmarked = start.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&start);
+        let first = unmarked.trim_ascii_start().first().copied();
         let is_json =
             reading.format_of(path).map_or(matches!(first, Some(b'{' | b'[')), |it| it == Format::Json);
         let mut file = Self {
@@ -137,11 +140,12 @@ impl TextFile {
             layout: if reading.no_header { Layout::WithoutHeader } else { Layout::WithHeader },
         };
         if is_json {
-            let (copy, keys) = spool(|output| json::to_csv(input, output))?;
+            let (copy, keys) =
+                spool(|output| json::to_csv(unmarked.chain(input), first == Some(b'['), output))?;
             (file.copy, file.names) = (Some(copy.into()), keys.names);
             file.layout = Layout::FromJson { names_with_strings: keys.with_strings };
         } else if !is_as_stored {
-            file.copy = Some(spool(|output| Ok(std::io::copy(&mut input, output)?))?.0.into());
+            file.copy = Some(spool(|output| Ok(std::io::copy(&mut start.chain(input), output)?))?.0.into());
         }
         file.bytes.end = file.contents()?.metadata()?.len();
         if !is_json {
