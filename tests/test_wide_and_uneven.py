@@ -90,10 +90,11 @@ def write_one_page(path, values, zstd_level):
 
 
 def test_a_parquet_page_with_a_long_zstd_window_keeps_to_the_budget(watched, tmp_path):
-    """One read of the value fills a window that is as long, and the two do not fit."""
+    """One read of the value fills a window that is as long, and the two do not fit. A page that arrives in one piece needs no window."""
     cluster, path = watched(memory_mib=256, cores=2), tmp_path / "a.parquet"
-    write_one_page(path, [b"a" * (125 << 20)], zstd_level=22)
-    check_answered_or_refused(cluster, f"SELECT length(v) FROM '{path}'", [(125 << 20,)])
+    for check, random_mib in (check_answered, 0), (check_answered_or_refused, 3):
+        write_one_page(path, [os.urandom(random_mib << 20).ljust(114 << 20)], zstd_level=22)
+        check(cluster, f"SELECT length(v) FROM '{path}'", [(114 << 20,)])
 
 
 def test_long_strings_that_lie_together_in_one_page_are_skipped_or_reserved(watched, tmp_path):

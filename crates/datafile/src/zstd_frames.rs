@@ -6,6 +6,7 @@ use std::hint::black_box;
 use std::io::{self, BufRead, Read};
 
 use zstd::stream::raw::{Decoder, InBuffer, Operation, OutBuffer};
+use zstd::zstd_safe::{find_frame_compressed_size, get_frame_content_size};
 
 use crate::memory::Held;
 
@@ -62,7 +63,7 @@ impl FrameDecoder {
     pub fn read(&mut self, source: &mut impl BufRead, buffer: &mut [u8]) -> io::Result<usize> {
         let mut output = OutBuffer::around(buffer);
         while output.pos() == 0 && output.capacity() > 0 {
-            if self.is_between_frames && !self.begin_frame(source)? {
+            if self.is_between_frames && !self.begin_frame(source, output.capacity())? {
                 break;
             }
             let mut input =
@@ -82,14 +83,14 @@ impl FrameDecoder {
     }
 
     /// Returns false at the end of the input.
-    fn begin_frame(&mut self, source: &mut impl BufRead) -> io::Result<bool> {
-        // Reading ahead is the exception, since zstd is faster if it is given a whole frame at once.
+    fn begin_frame(&mut self, source: &mut impl BufRead, output_bytes: usize) -> io::Result<bool> {
+        // Reading ahead is the exception, since it would keep a frame from being decompressed at once.
         if !self.ahead.is_empty() || source.fill_buf()?.len() < LONGEST_HEADER_BYTES {
             let missing = LONGEST_HEADER_BYTES - self.ahead.len();
             source.take(missing as u64).read_to_end(&mut self.ahead)?;
         }
         let header = if self.ahead.is_empty() { source.fill_buf()? } else { &self.ahead };
-        if let Some(held) = &mut self.held {
+        if let Some(held) = self.held.as_mut().filter(|_| !is_decompressed_at_once(header, output_bytes)) {
             let window_bytes = window_bytes(header).unwrap_or(0).min(LARGEST_WINDOW_BYTES) as usize;
             held.grow_to(DECODER_BYTES + window_bytes).map_err(io::Error::other)?;
             if window_bytes > self.largest_window_bytes {
@@ -102,6 +103,12 @@ impl FrameDecoder {
         self.is_between_frames = header.is_empty();
         Ok(!header.is_empty())
     }
+}
+
+/// zstd needs no window if it is given all of a frame, and room for all its content.
+fn is_decompressed_at_once(input: &[u8], output_bytes: usize) -> bool {
+    matches!(get_frame_content_size(input), Ok(Some(bytes)) if bytes <= output_bytes as u64)
+        && find_frame_compressed_size(input).is_ok()
 }
 
 /// As RFC 8878 lays out a frame's header. `None` for a frame that is skipped or damaged.

@@ -245,7 +245,8 @@ impl Plain {
         let needed_bytes = bytes.len() + added_bytes;
         if needed_bytes > bytes.capacity().max(UNRESERVED_BYTES) {
             let capacity = needed_bytes.max(bytes.capacity() / 4 * 5);
-            self.held_for_long_strings.grow_to(capacity)?;
+            // The old buffer is held while it is copied.
+            self.held_for_long_strings.grow_to(capacity + bytes.capacity())?;
             bytes.reserve_exact(capacity - bytes.len());
         }
         Ok(())
