@@ -9,6 +9,8 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from botocore.config import Config
+from botocore.exceptions import ClientError
 from harness import wait_until
 from harness.clients import http, new_user
 from harness.clock import ShiftedClock
@@ -60,11 +62,11 @@ def wait_for_a_sweep(cluster, s):
         wait_until(lambda: not table.io.new_input(table.metadata_location).exists(), "the sweeper")
 
 
-def bucket_of(table):
+def bucket_of(table, **options):
     """An S3 client with the keys that the catalog gave with `table`, and the table's folder in the bucket `crossdock`."""
     keys = table.io.properties
     client = boto3.client("s3", endpoint_url=keys["s3.endpoint"], aws_access_key_id=keys["s3.access-key-id"],
-                          aws_secret_access_key=keys["s3.secret-access-key"], region_name="us-east-1")
+                          aws_secret_access_key=keys["s3.secret-access-key"], region_name="us-east-1", **options)
     return client, table.location().removeprefix("s3://crossdock/")
 
 
@@ -118,6 +120,47 @@ def test_a_commit_can_add_a_file_again_only_while_some_version_keeps_it(cluster,
     status, reply = post(cluster, f"namespaces/{s}/tables/t", {"requirements": [], "updates": [
         {"action": "add-snapshot", "snapshot": json.loads(revived.model_dump_json())}]})
     assert status == 409, reply
+
+
+def test_a_commit_cannot_bring_back_a_file_of_an_earlier_write_that_was_restored(start_cluster):
+    """A request to delete it may still be on its way."""
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1::bigint AS id")
+    [file] = [path for path in cluster.table_files() if path.suffix == ".parquet"]
+    backup, [task] = file.read_bytes(), catalog_of(cluster).load_table("public.t").scan().plan_files()
+    cluster.query("TRUNCATE t")
+    cluster.query("CALL expire_versions(t, 1)")
+    wait_until(lambda: b'"successor"' not in (cluster.stores[0].dir / "objects/catalog/root.json").read_bytes(), "the sweeper")
+    assert not file.exists()
+    file.parent.mkdir(exist_ok=True)
+    file.write_bytes(backup)
+    with pytest.raises(BadRequestError, match="folder of an earlier write"):
+        catalog_of(cluster).load_table("public.t").add_files([task.file.file_path])
+
+
+@pytest.mark.parametrize("spell", [lambda url: url.replace("s3:", "s3a:"), lambda url: f"{url}/", lambda url: url.replace("/data/", "/data/../data/")],
+                         ids=["s3a", "final slash", "dots"])
+def test_a_commit_cannot_name_a_file_by_another_spelling(cluster, session, s, spell):
+    """The file would not be known to be live, and could be deleted."""
+    session.execute("CREATE TABLE t (id bigint)")
+    table = catalog_of(cluster).load_table(f"{s}.t")
+    table.append(pa.table({"id": [1]}))
+    [task] = table.scan().plan_files()
+    table.delete()
+    task.file[1] = spell(task.file.file_path)
+    with pytest.raises(BadRequestError, match="not how the cluster names"):
+        with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+            append.append_data_file(task.file)
+
+
+def test_a_request_that_outgrows_its_users_memory_is_told_to_slow_down(start_cluster):
+    cluster = start_cluster(workers=0, coordinator_options=["--client-memory", "16MiB"])
+    cluster.query("CREATE TABLE t (id bigint)")
+    table = catalog_of(cluster).load_table("public.t")
+    client, folder = bucket_of(table, config=Config(retries={"total_max_attempts": 1}))
+    with pytest.raises(ClientError, match="SlowDown") as refused:
+        client.delete_objects(Bucket="crossdock", Delete={"Objects": [{"Key": f"{folder}/data/{'x' * 3000}"}] * 1000})
+    assert refused.value.response["ResponseMetadata"]["HTTPStatusCode"] == 503
 
 
 def test_a_commit_that_names_a_missing_file_is_refused(cluster, session, s):

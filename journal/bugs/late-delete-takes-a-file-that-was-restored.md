@@ -1,11 +1,16 @@
 # On S3, a late delete takes an expired file that was restored under its old name
 
-Lost data. Open.
+Lost data. Fixed.
 
 **How it showed.** The request to delete an expired file got no answer, and its repeat succeeded. The file was put back, byte for byte, and another tool added it to the table again. Then the first request arrived.
 
-**Cause.** The root lists the names for which a delete may be on its way, but not those with a UUID, which no writer chooses twice. Someone who restores a file does.
+**Cause.** Names with a UUID were taken never to come back, since no writer chooses one twice. Someone who restores a file does. That was assumed both of other tools' files and of our own.
 
-**Fix.** None has been tried. Listing every name would do, at two more commits for each 256 files that expire, and with a root that grows for good by each delete that goes unanswered. Until then, restore a file under a new name.
+**Fix.** The root now [lists every name](late-delete-takes-a-new-file-of-the-same-name.md) of another tool's file for which a delete may be on its way, whether the sweeper or that tool asked for it.
+Our own files expire far more often, and need no list: no commit may bring back a file from the folder of one of our writes unless some version still has it.
 
-**Test.** `tests/known_issues/test_disks.py::test_a_late_delete_on_s3_spares_an_expired_file_that_was_restored`
+**Cost.** On S3, two more commits for each 256 of another tool's files that are deleted. Each name whose delete goes unanswered stays in the root until its table is dropped.
+A file of our own that is restored must be copied to the table's `data/` folder before it is added.
+
+**Test.** `tests/test_replaced_coordinator.py::test_a_name_is_not_used_again_while_a_delete_of_it_may_be_on_its_way` and
+`tests/test_iceberg_commits.py::test_a_commit_cannot_bring_back_a_file_of_an_earlier_write_that_was_restored`.

@@ -10,8 +10,8 @@ since a pause may follow it. Expiry, another tool's deletion and a store's catch
 
 **Fix.** The coordinator reads each such file's tag, then confirms its epoch, and deletes on the condition that the tag is the same. Our stores give each write a new tag.
 
-That was not enough on S3, whose tags depend only on the bytes, and where a service may refuse or ignore the condition. So there the root lists each name before it is deleted, unless it
-holds a UUID. The name is taken off once every request to delete it has been answered. If one was not, or the coordinator was replaced first, it stays, and a commit that brings it in is refused.
+That was not enough on S3, whose tags depend only on the bytes, and where a service may refuse or ignore the condition. So there the root lists each name before it is deleted.
+The name is taken off once every request to delete it has been answered. If one was not, or the coordinator was replaced first, it stays, and a commit that brings it in is refused.
 
 **Cost.** One more request for each copy of such a file that is deleted, and on S3 two commits for up to 256 of them. After an unanswered delete, that table can never have that name again.
 The root then has a new member.

@@ -80,7 +80,7 @@ impl Expired {
             let (foreign, own): (Vec<_>, _) =
                 paths.into_iter().partition(|path| reused_names::may_be_reused(path));
             files.delete(own).await?;
-            reused_names::delete_expired(&files.storage, &foreign, ledger).await?;
+            reused_names::delete_from_table(&files.storage, &foreign, ledger).await?;
         }
         Ok(())
     }

@@ -58,8 +58,7 @@ impl Catalog {
             self.shared.writers.forget_metadata(table_folder, vec![storage.url_of(&pinned)]);
         }
         if !waste.is_empty() {
-            let files = waste.into_iter().map(|path| (storage.clone(), path)).collect();
-            reused_names::delete(files, self.confirm_epoch()).await?;
+            reused_names::delete_from_table(storage, &waste, &self.shared.ledger).await?;
             if storage.store_count() > 1 {
                 self.shared.ledger.commit_deletions(|_| Ok(())).await?;
             }
@@ -68,7 +67,7 @@ impl Catalog {
     }
 
     /// `None` if no table is in that folder.
-    async fn live_files_in(&self, table_folder: &str) -> Result<Option<Arc<FileSet>>> {
+    pub(crate) async fn live_files_in(&self, table_folder: &str) -> Result<Option<Arc<FileSet>>> {
         let root = self.shared.ledger.root();
         let Some(pointer) = root.pointer_in(table_folder) else { return Ok(None) };
         let load = FileSet::of_table(&self.shared.files, &pointer.metadata);

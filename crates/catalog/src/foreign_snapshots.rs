@@ -7,13 +7,14 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_storage::canonical_url;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{ManifestFile, Snapshot, TableMetadata};
 
 use crate::Catalog;
 use crate::expiry::{Expired, unless_gone};
 use crate::foreign_files::{FileSet, PARTS_FOLDER};
-use crate::reused_names::check_not_being_deleted;
+use crate::reused_names::{check_not_being_deleted, may_be_reused};
 use crate::sweep::{Chore, committed_files};
 use crate::version::CONCURRENT_READS;
 
@@ -51,8 +52,10 @@ impl Catalog {
         if urls.is_empty() {
             return Ok(Vec::new());
         }
+        urls.iter().try_for_each(|url| self.check_spelling(url))?;
         // In this order, since the sweeper forgets what it has deleted.
         self.check_not_waste(table_folder, &urls).await?;
+        self.check_not_restored(table_folder, &urls).await?;
         let checks: Vec<_> = urls.iter().map(|url| self.check_exists(url)).collect();
         stream::iter(checks).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await?;
         Ok(urls.iter().filter_map(|url| self.shared.files.own_path(url)).map(str::to_owned).collect())
@@ -89,6 +92,40 @@ impl Catalog {
             manifest.files.iter().for_each(|file| _ = urls.remove(&file.url));
         }
         Ok(urls)
+    }
+
+    /// The sweeper compares files by their URLs, so it would not see that a file is needed under another spelling.
+    fn check_spelling(&self, url: &str) -> Result<()> {
+        let (files, canonical) = (&self.shared.files, canonical_url(url));
+        let Some(path) = files.own_path(&canonical) else { return Ok(()) };
+        // Under another scheme, a location may lead to another cluster's bucket of the same name.
+        let is_alias = canonical != url && files.resolve(url).is_err();
+        if is_alias || path.split('/').any(|part| matches!(part, "" | "." | "..")) {
+            let error =
+                ErrorKind::InvalidArgument.with(format!("{url} is not how the cluster names that file"));
+            return Err(
+                error.with_hint("Begin it with the table's location, exactly as the catalog gives that.")
+            );
+        }
+        Ok(())
+    }
+
+    /// The files of our own writes are deleted without the care that [`crate::reused_names`] takes. So one that no
+    /// version has any more must not come back, even from a backup: a late delete could take it.
+    async fn check_not_restored(&self, table_folder: &str, urls: &HashSet<Arc<str>>) -> Result<()> {
+        let is_ours =
+            |url: &&Arc<str>| self.shared.files.own_path(url).is_some_and(|path| !may_be_reused(path));
+        let mut ours = urls.iter().filter(is_ours).peekable();
+        if ours.peek().is_some()
+            && let Some(live) = self.live_files_in(table_folder).await?
+            && let Some(url) = ours.find(|url| !live.contains(url))
+        {
+            let message = format!("{url} lies in the folder of an earlier write, and no version has it");
+            return Err(ErrorKind::InvalidArgument
+                .with(message)
+                .with_hint("Copy it into the table's data/ folder."));
+        }
+        Ok(())
     }
 
     async fn check_not_waste(&self, table_folder: &str, urls: &HashSet<Arc<str>>) -> Result<()> {

@@ -19,9 +19,9 @@ use crate::root::{Ledger, Root};
 const CONCURRENT_REQUESTS: usize = 16;
 /// A crash leaves at most so many names listed.
 const NAMES_AT_ONCE: usize = 256;
-const UUID_CHARACTERS: usize = 36;
 
-/// Each of our own writes has a folder that is named by a UUID. Other tools may use a deleted file's name again.
+/// Each of our own writes has a folder that is named by a UUID, and no commit may bring back a file that has left one.
+/// Other tools may use a deleted file's name again.
 pub(crate) fn may_be_reused(path: &str) -> bool {
     path.split('/').nth(2).is_none_or(|folder| Uuid::try_parse(folder).is_err())
 }
@@ -42,13 +42,13 @@ pub(crate) async fn delete(
     stream::iter(deletions).buffered(CONCURRENT_REQUESTS).try_collect().await
 }
 
-pub(crate) async fn delete_expired(storage: &Storage, paths: &[String], ledger: &Ledger) -> Result<()> {
+/// Deletes files of a table that is still in use.
+pub(crate) async fn delete_from_table(storage: &Storage, paths: &[String], ledger: &Ledger) -> Result<()> {
     for paths in paths.chunks(NAMES_AT_ONCE) {
         let files = paths.iter().map(|path| (storage.clone(), path.clone())).collect();
         // One that is listed already stays so, for the sake of an earlier delete.
         let root = ledger.root();
-        let is_to_be_listed =
-            |path: &&String| storage.is_service() && !has_a_uuid(path) && !root.being_deleted.contains(*path);
+        let is_to_be_listed = |path: &&String| storage.is_service() && !root.being_deleted.contains(*path);
         let mut listed: BTreeSet<_> = paths.iter().filter(is_to_be_listed).cloned().collect();
         drop(root);
         if listed.is_empty() {
@@ -70,12 +70,6 @@ pub(crate) async fn delete_expired(storage: &Storage, paths: &[String], ledger: 
         unlist.await?;
     }
     Ok(())
-}
-
-/// As the names do that Spark and PyIceberg choose. No second file gets such a name.
-fn has_a_uuid(path: &str) -> bool {
-    let name = path.rsplit('/').next().unwrap_or_default();
-    name.as_bytes().windows(UUID_CHARACTERS).any(|part| Uuid::try_parse_ascii(part).is_ok())
 }
 
 pub(crate) fn check_not_being_deleted(root: &Root, paths: &[&str]) -> Result<()> {

@@ -9,8 +9,9 @@
 //! The ETag that a client is given for a part says which bytes it had, and so outlasts the part itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::error::Error as _;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use axum::extract::Request;
@@ -91,7 +92,12 @@ pub(super) fn routes(database: &Database) -> Router<Database> {
         if !may_be_parsed(request.headers(), request.method()) {
             return StatusCode::FORBIDDEN.into_response();
         }
-        let Ok(response) = service.call(request.map(s3s::Body::http_body_unsync)).await else {
+        // The library takes any failure of a body for an internal error, even our refusal to hold more of it.
+        let refusal = Arc::new(OnceLock::new());
+        let request = request.map(|body| s3s::Body::http_body_unsync(noting_refusal(body, refusal.clone())));
+        let answer = service.call(request).await.ok();
+        let refused = refusal.get().and_then(|error| failure(error.clone()).to_http_response().ok());
+        let Some(response) = refused.or(answer) else {
             return StatusCode::INTERNAL_SERVER_ERROR.into_response();
         };
         // Anyone whose signature holds has become the payer.
@@ -104,6 +110,17 @@ pub(super) fn routes(database: &Database) -> Router<Database> {
     let serve = post(answer.clone()).layer(from_fn(charge_for_body)).fallback(answer);
     let paths = [format!("/{BUCKET}"), format!("/{BUCKET}/"), format!("/{BUCKET}/{{*key}}")];
     paths.iter().fold(Router::new(), |router, path| router.route(path, serve.clone()))
+}
+
+/// Keeps in `refusal` the error of our own, if any, with which `body` fails.
+fn noting_refusal(body: axum::body::Body, refusal: Arc<OnceLock<Error>>) -> axum::body::Body {
+    axum::body::Body::new(http_body_util::BodyExt::map_err(body, move |failure| {
+        let mut causes = std::iter::successors(failure.source(), |&cause| cause.source());
+        if let Some(error) = causes.find_map(|cause| cause.downcast_ref::<Error>()) {
+            refusal.get_or_init(|| error.clone());
+        }
+        failure
+    }))
 }
 
 struct Keys(Database);
