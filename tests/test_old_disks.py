@@ -140,6 +140,28 @@ def test_a_copy_of_a_disk_is_not_served_however_late_the_only_witness_is(start_c
     assert "coordinating" not in this_life_of(cluster.coordinator)
 
 
+@pytest.mark.parametrize("workers", [1, 3])
+def test_a_snapshot_is_not_served_while_most_workers_are_away(start_cluster, tmp_path, workers):
+    """Any worker that comes at once has a snapshot too."""
+    cluster = start_cluster(workers=workers, coordinator_options=["--witness-seconds", 1])
+    put_back = [cluster.coordinator, cluster.stores[0], *cluster.workers[:workers // 2]]
+    set_version(cluster, 1)
+    wait_until_it_knows(cluster.workers[0], cluster)
+    backups = [node.copy_disk(tmp_path / node.name) for node in put_back]
+    set_version(cluster, 2)
+    wait_until_it_knows(witness := cluster.workers[-1], cluster)
+    for node in cluster.nodes:
+        node.kill()
+    for node, backup in zip(put_back, backups):
+        node.restore_snapshot(backup).start()
+    wait_until(lambda: WAITING in this_life_of(cluster.coordinator), "the coordinator to say what it waits for")
+    with pytest.raises(AssertionError):
+        wait_until(lambda: "coordinating" in this_life_of(cluster.coordinator), "the old state", timeout_s=4)
+    witness.start()
+    refusal(cluster.coordinator)
+    assert "coordinating" not in this_life_of(cluster.coordinator)
+
+
 @pytest.mark.parametrize("witness", ["coordinator", "worker"])
 def test_a_copy_that_is_known_to_be_old_is_refused_without_the_other_witnesses(start_cluster, tmp_path, witness):
     cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 2])
@@ -153,19 +175,31 @@ def test_a_copy_that_is_known_to_be_old_is_refused_without_the_other_witnesses(s
     refusal(cluster.coordinator.start())
 
 
-@pytest.mark.parametrize("event", ["a power cut", "a move to another folder"])
+@pytest.mark.parametrize("event", ["half are back", "one takes the place of half", "the operator's word", "a move to another folder"])
 def test_a_worker_that_is_gone_for_good_is_given_up(start_cluster, tmp_path, event):
-    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 1])
+    cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 1])
     set_version(cluster, 1)
-    if event == "a power cut":
-        for node in cluster.nodes:
-            node.kill()
-        successor = cluster
+    for node in cluster.nodes:
+        node.kill()
+    if event == "half are back":
+        cluster.workers[0].start()
+    elif event == "one takes the place of half":
+        cluster.add_worker().start()
+    elif event == "the operator's word":
+        cluster.coordinator.options[-1] = 0
     else:
-        successor = start_cluster(start=False, workers=0, coordinator_options=["--witness-seconds", 1])
-        cluster.stores[0].copy_disk(successor.stores[0].dir)
-    successor.stores[0].start(), successor.coordinator.start()
-    wait_until(lambda: "without hearing from these workers" in this_life_of(successor.coordinator), "the wait to end")
+        moved, cluster = cluster.stores[0].dir, start_cluster(start=False, workers=0, coordinator_options=["--witness-seconds", 1])
+        shutil.copytree(moved, cluster.stores[0].dir)
+    cluster.stores[0].start(), cluster.coordinator.start()
+    wait_until(lambda: "coordinating" in this_life_of(cluster.coordinator), "the wait to end")
+
+
+def test_a_running_coordinator_goes_on_with_half_of_its_workers_after_its_store_has_restarted(start_cluster):
+    cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 1])
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    cluster.workers[0].kill()
+    cluster.stores[0].restart()
+    assert cluster.query("SELECT n FROM t") == [(1,)]
 
 
 def moved_with_a_worker_gone(start_cluster, tmp_path, has_copy):
@@ -235,6 +269,46 @@ def test_a_root_that_lists_no_worker_is_not_served_at_once_after_its_store_has_r
     assert WAITING in this_life_of(cluster.coordinator)
 
 
+def test_a_backup_of_every_node_is_not_served_at_once_though_all_its_workers_are_heard(start_cluster, tmp_path):
+    """Another has joined since. It comes when the first has been heard for some seconds."""
+    cluster = start_cluster(workers=1)
+    set_version(cluster, 1)
+    wait_until(lambda: (cluster.workers[0].dir / ".crossdock").read_text(), "the worker to note that its folder is the original")
+    backups = {node: node.copy_disk(tmp_path / node.name) for node in cluster.nodes}
+    witness = cluster.add_worker()
+    set_version(cluster.restore(), 2)
+    wait_until_it_knows(witness, cluster)
+    for node in cluster.nodes:
+        node.kill()
+    for node, backup in backups.items():
+        node.swap_disk(backup).start()
+    wait_until(lambda: re.search("registered|did not answer the registration", this_life_of(cluster.workers[0])), "the first to be heard")
+    witness.start()
+    refusal(cluster.coordinator)
+    assert "coordinating" not in this_life_of(cluster.coordinator)
+
+
+def test_a_disk_that_is_put_back_during_a_start_is_not_served_before_its_witnesses_are_heard(start_cluster, tmp_path):
+    """The start begins on a disk that lists no worker, only so that it says when it has read it."""
+    cluster = start_cluster(workers=0, coordinator_options=["--witness-seconds", 3])
+    coordinator, [store] = cluster.coordinator, cluster.stores
+    first, worker = store.copy_disk(tmp_path / "first"), cluster.add_worker()
+    set_version(cluster.restore(), 1)
+    backup = store.copy_disk(tmp_path / "backup")
+    set_version(cluster, 2)
+    wait_until_it_knows(worker, cluster)
+    worker.kill(), coordinator.kill(wipe_disk=True)
+    store.swap_disk(first).start(), coordinator.start()
+    wait_until(lambda: WAITING in this_life_of(coordinator), "the coordinator to say what it waits for")
+    coordinator.pause()
+    store.swap_disk(backup).start()
+    coordinator.resume()
+    wait_until(lambda: re.search("coordinating|without a limit", this_life_of(coordinator)), "the new disk to be read")
+    worker.start()
+    refusal(coordinator)
+    assert "coordinating" not in this_life_of(coordinator)
+
+
 def test_no_witness_is_waited_for_if_the_store_has_not_restarted(start_cluster):
     cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 600])
     set_version(cluster, 1)
@@ -278,11 +352,12 @@ def test_a_worker_that_serves_another_coordinator_is_a_witness(start_cluster, tm
     assert "coordinating" not in successor.log()
 
 
-@pytest.mark.parametrize("sql, stores", [(VERSION, 1), ("CREATE SCHEMA forked", 1), (VERSION, 2)])
-def test_a_replaced_coordinator_does_not_believe_a_disk_from_before_that(start_cluster, tmp_path, sql, stores):
-    """It was paused throughout. Only the worker knows that there has been a successor."""
-    cluster = start_cluster(workers=1, stores=stores, coordinator_options=["--witness-seconds", 1])
-    [worker], old = cluster.workers, cluster.coordinator
+@pytest.mark.parametrize("sql, stores, workers, witness_seconds", [
+    (VERSION, 1, 1, 1), ("CREATE SCHEMA forked", 1, 1, 1), (VERSION, 2, 1, 1), (VERSION, 1, 2, 600), (VERSION, 1, 3, 1)])
+def test_a_replaced_coordinator_does_not_believe_a_disk_from_before_that(start_cluster, tmp_path, sql, stores, workers, witness_seconds):
+    """It was paused throughout. Only one worker knows that there has been a successor. Of the others, one answers at once."""
+    cluster = start_cluster(workers=workers, stores=stores, coordinator_options=["--witness-seconds", witness_seconds])
+    worker, old = cluster.workers[0], cluster.coordinator
     set_version(cluster, 1)
     connection = cluster.connect()
     old.pause()
@@ -294,9 +369,10 @@ def test_a_replaced_coordinator_does_not_believe_a_disk_from_before_that(start_c
     cluster.wait_for_workers(1)
     set_version(cluster, 2)
     wait_until(lambda: remembered_by(worker) == remembered_by(successor), "the worker to hear of the commit")
-    worker.kill(), successor.kill()
+    for node in worker, successor, *cluster.workers[2:]:
+        node.kill()
     for store, backup in backups.items():
-        store.swap_disk(backup).start()
+        store.restore_snapshot(backup).start()
     old.resume()
     with ThreadPoolExecutor(1) as pool:
         answer = pool.submit(connection.execute, sql)

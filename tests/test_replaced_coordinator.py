@@ -1,6 +1,7 @@
 """A coordinator has been replaced, and has not yet found out. It gives nothing stale, and blames nothing else."""
 import threading
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing, suppress
 from http.client import HTTPConnection
@@ -177,9 +178,9 @@ def test_a_commit_that_is_found_in_the_successors_root_is_not_followed_by_a_stal
     assert has_taken_over.is_set()
 
 
-def behind_a_relay(start_cluster):
+def behind_a_relay(start_cluster, workers=1):
     """The coordinator reaches the first of two stores through a relay. Returns it, and a way to cut that and replace it."""
-    cluster = start_cluster(workers=1, stores=2, start=False)
+    cluster = start_cluster(workers=workers, stores=2, start=False)
     relay, direct = Relay(cluster.stores[0].host, cluster.store_port), list(cluster.coordinator.options)
     cluster.coordinator.options[1] = f"http://{relay.address},{cluster.store_urls[1]}"
 
@@ -257,13 +258,28 @@ def test_a_query_can_be_cancelled_while_the_store_and_every_worker_are_away(star
         job.rows()
 
 
-def test_one_that_is_cut_off_and_has_lost_its_workers_lets_nobody_in(start_cluster):
-    cluster, replace_and_run = behind_a_relay(start_cluster)
+@pytest.mark.parametrize("workers, left", [(1, 0), (3, 1)])
+def test_one_that_is_cut_off_and_has_lost_most_of_its_workers_lets_nobody_in(start_cluster, workers, left):
+    cluster, replace_and_run = behind_a_relay(start_cluster, workers)
     cluster.query(f"CREATE USER eve PASSWORD '{PASSWORD}'")
-    cluster.workers[0].kill()
-    cluster.wait_for_workers(0)
+    for worker in cluster.workers[left:]:
+        worker.kill()
+    cluster.wait_for_workers(left)
     replace_and_run("DROP USER eve")
     assert not answers_given({"a login": lambda: cluster.connect("eve", PASSWORD)})
+
+
+def test_logins_stop_once_queries_no_longer_wait_for_the_store(start_cluster, tmp_path):
+    """A successor may have dropped the user long ago. The clocks start late, so that they can jump by 2 minutes."""
+    cluster, marker = start_cluster(start=False, workers=0), tmp_path / "asleep"
+    marker.write_bytes(bytes(121_000))
+    cluster.coordinator.environment |= preloading(tmp_path, STOPPED_CLOCKS) | {"MILLISECONDS_ASLEEP": str(marker)}
+    cluster.restore().stores[0].pause()
+    cluster.query("SELECT * FROM system.workers")
+    marker.unlink()
+    assert not answers_given({"a login": cluster.connect})
+    cluster.stores[0].resume()
+    cluster.query("SELECT 1")
 
 
 @pytest.mark.parametrize("takeovers", [1, 2])
@@ -330,11 +346,11 @@ def test_a_delete_that_arrives_late_spares_a_new_file_of_the_same_name(start_clu
     daily.expire(lambda request: Tap.refusal(501, "NotImplemented") if "if-match" in map(str.lower, request.headers) else None)
 
 
-@pytest.mark.parametrize("cause", ["the network", "a successor"])
-def test_a_name_is_not_used_again_while_a_delete_of_it_may_be_on_its_way(start_cluster, seaweedfs, cause):
-    """S3 could not tell a new file from the old one, if it had the same bytes."""
+@pytest.mark.parametrize("cause, name", [("the network", "today"), ("a successor", "today"), ("the network", str(uuid.UUID(int=7)))])
+def test_a_name_is_not_used_again_while_a_delete_of_it_may_be_on_its_way(start_cluster, seaweedfs, cause, name):
+    """S3 could not tell a new file from the old one, if it had the same bytes, as one has that is restored."""
     cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
-    daily, held = DailyFile(cluster, tap, seaweedfs), []
+    daily, held = DailyFile(cluster, tap, seaweedfs, f"{name}.parquet"), []
     daily.add(1).expire()
 
     def hold_the_first(request):

@@ -1,4 +1,5 @@
 """Stores restart, pause, lose or damage data, fill up, and come back empty."""
+import json
 import os
 import shutil
 import socket
@@ -339,3 +340,20 @@ def test_a_load_goes_through_the_coordinator_if_it_cannot_reach_a_store(start_cl
     (tmp_path / "rows.csv").write_text("n\n1\n2\n")
     cluster.restore().load("t", tmp_path / "rows.csv")
     assert relay.dropped and cluster.value("SELECT sum(n) FROM t") == 3
+
+
+def test_late_files_are_deleted_after_many_other_writes(start_cluster):
+    """One comes to the folder of a committed write, and one to that of a dropped table. The root names neither any more."""
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE kept AS SELECT 1 AS n; CREATE TABLE replaced AS SELECT 1 AS n")
+    late = [path.with_name("late.parquet") for path in cluster.table_files() if path.suffix == ".parquet"]
+    with cluster.connect() as connection:
+        for _ in range(300):
+            connection.execute("CREATE OR REPLACE TABLE replaced AS SELECT 2 AS n")
+    chores = lambda: json.loads((cluster.stores[0].dir / "objects/catalog/root.json").read_bytes())["chores"]
+    wait_until(lambda: not any(folder in str(path) for folder in chores() for path in late), "the root to forget them")
+    for path in late:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(b"late")
+    wait_until(lambda: not any(path.exists() for path in late), "the late files to go")
+    assert cluster.query("SELECT * FROM kept, replaced") == [(1, 2)]

@@ -18,7 +18,8 @@ only break a tie: they excuse a worker that was once ours, and so may have joine
 
 **What cannot be fixed.** With the default, a witness that is later than the limit. Take two runs: a first start, and a start in which every node that can be
 reached has lost its disk. Each of those nodes has the same options, the same empty folder and the same messages in both, so it must act alike in both. The first must
-end in a cluster, since nodes are promised to start with no step before them, and so the second does too. Only something that outlasts the disks can tell them
+end in a cluster, since nodes are promised to start with no step before them, and so the second does too. Waiting for a first worker, or refusing writes until one comes, does not help: one that has lost its disk looks like a new one, and a new cluster must take writes
+without any. Unlike an old root, empty stores list nobody to wait for, and a node may write nothing outside its folder. Only something that outlasts the disks can tell them
 apart, and that is the operator's option. A default of `refuse` would break every script that starts a new cluster.
 
 **Cost.** A first start takes 12 s longer, unless it is given `--empty-stores found` or `--witness-seconds 0`, as by `up` and `demo`. The root has a

@@ -15,6 +15,8 @@ as from a paused coordinator, which a client with a list of hosts must be set to
 
 **Still open.** The port closes when the last session that was passed on ends. A login that is waiting just then is still passed on, and its session cannot be cancelled at the old address.
 Something has to give there: refusing it fails a client that did nothing wrong, and keeping the port open for it lets the next login in, without end.
+Closing the port, and opening it again only if such a login stays, was built and undone. It passed this bug's test. But four clients that wait and connect for each statement then got in at every reopening, so the old
+coordinator never exited, and `test_an_upgrade_to_another_build_fails_no_statement` failed.
 
 **Cost.** While a passed-on session lasts, a login at the old address takes 3.5 s longer, and no new process can have those ports. Clients that wait so long, as JDBC's do, keep the old process
 running for as long as their sessions overlap. A predecessor has two new messages for its successor.

@@ -7,12 +7,13 @@ woke, found its own root, answered from it, and committed on top of it.
 
 **Cause.** A new coordinator waits for witnesses if the store has restarted, but one that was running took its own root for proof that nothing had come after.
 
-**Fix.** If no store that holds the root has run throughout, a running coordinator waits for a worker to answer before it believes them. One that knew a successor has left, and stops it on returning.
-The wait has [the same limits](late-worker-is-not-believed.md) as at a start.
+**Fix.** If no store that holds the root has run throughout, a running coordinator hears its workers before it believes them. One that knew a successor has left, and stops it on returning.
+At first any one worker was enough, though that one might never have known the successor. Now it waits [as at a start](late-worker-is-not-believed.md): without a limit for half of them, and then `--witness-seconds` for the rest.
 
-**What is left.** The worker that answers may never have known the successor, while all that did are away. The coordinator then sees what it would if its store had merely restarted
-while those workers died, and queries must go on after that. Waiting for every worker, up to a limit, would narrow this and not close it, and a paused worker would then hold up every restart of a store.
+**What cannot be fixed.** Half of the workers never knew the successor, and all that did are later than the limit. Take two runs in which the coordinator is paused. In the first, its store restarts and half of its workers die.
+In the second, a successor serves with that half, its store is given a snapshot from the start of the pause, and they and the successor are cut off. The woken coordinator sees the same store and the same workers in both.
+It must serve the first, since queries finish with half of the workers. Nor could the successor have refused to serve: it too had half of the workers, and a store that was well.
 
-**Cost.** A round trip to a worker after such a restart, or that wait if every listed worker is away.
+**Cost.** After such a restart, statements wait for a round trip to every worker, and for up to 12 s if one is paused or has left in the last minute. If most have, they wait until others come.
 
 **Test.** `tests/test_old_disks.py::test_a_replaced_coordinator_does_not_believe_a_disk_from_before_that`. What is left is in `tests/known_issues/test_disks.py`.

@@ -19,14 +19,17 @@ the store's silence, and `current_schema()` waits like any look at the catalog. 
 
 A dropped administrator could still read others' statements for 10 s, and through `pg_stat_activity` for good. Both now hide them from the moment that any login goes ahead unconfirmed.
 
-**What cannot be fixed.** The login itself, at a coordinator that is cut off from the store and from its successor, together with a worker. It sees exactly what it would see if the
-store were down and nobody had replaced it. Then logins must succeed, since a query from a new connection is promised to wait for the store, and `CANCEL QUERY` to work.
-A lease on logins does not help: it would have to last for the 2 minutes that queries wait for a store, and the successor would have to hold back every `DROP USER` and new password
-for as long after each failover. Without a worker, the same goes for [a user who has a query to cancel](isolated-coordinator-takes-no-cancel-by-statement.md).
+One worker was then enough to keep such logins going, for as long as the cut lasted. Now they need half of the workers, and end after the 2 minutes for which queries wait for a store.
+From then on, or with fewer workers, only [a user who has a query to cancel](isolated-coordinator-takes-no-cancel-by-statement.md) is let in.
+
+**What cannot be fixed.** A login in those 2 minutes, at a coordinator that is cut off with half of the workers from the store and from its successor. Take two runs. In the first, the store is down for a minute, half of the workers have died,
+and a user logs in after 30 s. In the second, the coordinator is cut off, a standby takes over with the other half, and that user is dropped after 10 s and then tries the same login. The old coordinator sees the same in both.
+In the first the login must succeed: `CANCEL QUERY` is promised to work, and a query to wait for the store, whereas a client with the documented `connect_timeout=3` fails if its login waits.
+In the second the `DROP USER` must be acknowledged, since a standby is promised to take writes within seconds of a coordinator that has gone silent. Holding back that answer for 2 minutes would not shorten the user's access by a second.
 What a dropped user gains is a list of the workers, their own statements, and for an administrator a list of sessions and of queries that can never end well.
 
 **Cost.** A login, and each HTTP request with a password, reads the root. During an outage of the first store, administrators do not
-see others' SQL, and each login or token takes 0.3 s. The root and the workers' protocol have a new member each. A coordinator calls a predecessor that never answers every 2 s.
+see others' SQL, and each login or token takes 0.3 s. After 2 minutes of it, or with most workers gone, nobody can log in just to watch. The root and the workers' protocol have a new member each. A coordinator calls a predecessor that never answers every 2 s.
 
 **Test.** `tests/test_replaced_coordinator.py::test_one_that_is_cut_off_answers_nothing_from_its_catalog`, and the tests after it.
 What is left is in `tests/known_issues/test_disks.py`.

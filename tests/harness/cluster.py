@@ -120,6 +120,14 @@ class Node:
         shutil.copytree(copy, self.dir)
         return self
 
+    def restore_snapshot(self, copy):
+        """As `swap_disk`, but as if for a whole volume: the file by which the node would notice a copy keeps its inode."""
+        self.swap_disk(copy, keep_at=(latest := self.dir.with_suffix(".latest")))
+        name = "identity" if self.role == "store" else ".crossdock"
+        (latest / name).replace(self.dir / name)
+        shutil.rmtree(latest)
+        return self
+
     def pause(self):
         """Returns once every thread has stopped, which on a busy machine is some milliseconds after the signal."""
         self.process.send_signal(signal.SIGSTOP)

@@ -1,14 +1,8 @@
 """Known issues of old and empty disks, and of coordinators that have been replaced."""
-import uuid
-from contextlib import suppress
-
 import psycopg
 import pytest
-from pyiceberg.exceptions import BadRequestError
 
 from harness import Relay, wait_until
-from harness.tap import Tap, cluster_behind_a_tap
-from lake.daily_file import DailyFile
 
 
 @pytest.mark.xfail(strict=True, reason="unless founding is ruled out, emptied stores are taken for new once the time for witnesses is up")
@@ -25,25 +19,22 @@ def test_emptied_stores_are_not_served_however_late_the_only_witness_is(start_cl
         wait_until(lambda: "coordinating" in cluster.coordinator.log().rpartition("starting role")[2], "a new cluster", timeout_s=30)
 
 
-@pytest.mark.xfail(strict=True, reason="an old snapshot of a volume is served once the time for witnesses is up, though a worker that remembers more is still away")
-def test_an_old_snapshot_is_not_served_however_late_the_only_witness_is(start_cluster, tmp_path):
-    """Unlike a copy of a folder, a snapshot keeps the inode of the store's identity file."""
-    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 1])
+@pytest.mark.xfail(strict=True, reason="old snapshots of half of the workers and all other nodes are served once the time for witnesses is up")
+def test_old_snapshots_with_half_of_the_workers_are_not_served_however_late_the_others_are(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 1])
     *put_back, witness = cluster.nodes
     cluster.query("CREATE SCHEMA kept")
     backups = [node.copy_disk(tmp_path / node.name) for node in put_back]
     cluster.query("CREATE TABLE t AS SELECT 1 AS id")
-    witness.kill()
+    for node in cluster.nodes:
+        node.kill()
     for node, backup in zip(put_back, backups):
-        node.swap_disk(backup, keep_at=tmp_path / f"{node.name}-latest")
-    (tmp_path / f"{cluster.stores[0].name}-latest/identity").replace(cluster.stores[0].dir / "identity")
-    for node in put_back:
-        node.start()
+        node.restore_snapshot(backup).start()
     with pytest.raises(AssertionError):
         wait_until(lambda: "coordinating" in cluster.coordinator.log().rpartition("starting role")[2], "the old state", timeout_s=30)
 
 
-@pytest.mark.xfail(strict=True, reason="a worker that joined after the old disks were copied is not waited for once the earlier workers are heard")
+@pytest.mark.xfail(strict=True, reason="a worker that joined after the old snapshots were taken is not waited for once the earlier workers are heard")
 def test_old_disks_are_not_served_before_a_worker_that_they_do_not_list_is_heard(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 600])
     cluster.query("CREATE SCHEMA kept")
@@ -53,7 +44,7 @@ def test_old_disks_are_not_served_before_a_worker_that_they_do_not_list_is_heard
     cluster.restore().query("CREATE SCHEMA lost")
     witness.kill()
     for node, backup in zip(put_back, backups):
-        node.swap_disk(backup)
+        node.restore_snapshot(backup)
     for node in put_back:
         node.start()
     with pytest.raises(AssertionError):
@@ -61,9 +52,9 @@ def test_old_disks_are_not_served_before_a_worker_that_they_do_not_list_is_heard
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="a paused coordinator believes a disk from before its successor, on the word of a worker that never knew that one")
-def test_a_replaced_coordinator_does_not_believe_an_old_disk_on_the_word_of_one_worker(start_cluster, tmp_path):
-    cluster = start_cluster(workers=2)
+                   reason="a paused coordinator believes a disk from before its successor, on the word of half of its workers, which never knew that one")
+def test_a_replaced_coordinator_does_not_believe_an_old_disk_on_the_word_of_half_of_its_workers(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 1])
     [store], [_, witness], old = cluster.stores, cluster.workers, cluster.coordinator
     cluster.query("CREATE SCHEMA kept")
     connection = cluster.connect()
@@ -84,7 +75,7 @@ def test_a_replaced_coordinator_does_not_believe_an_old_disk_on_the_word_of_one_
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="a replaced coordinator that is cut off, with a worker, from both the store and its successor lets in a dropped user")
+                   reason="a replaced coordinator that is cut off, with half of the workers, from the store and its successor lets in a dropped user for 2 minutes")
 def test_a_replaced_coordinator_that_nobody_can_tell_lets_in_no_dropped_user(start_cluster):
     cluster = start_cluster(workers=1, start=False)
     relay, direct = Relay(cluster.stores[0].host, cluster.store_port), list(cluster.coordinator.options)
@@ -99,8 +90,8 @@ def test_a_replaced_coordinator_that_nobody_can_tell_lets_in_no_dropped_user(sta
         psycopg.connect(at_the_old, connect_timeout=10)
 
 
-@pytest.mark.xfail(strict=True, reason="a file that a stalled attempt finishes after 256 later commits is not looked for")
-def test_a_late_file_of_a_committed_write_is_deleted_after_many_other_commits(start_cluster):
+@pytest.mark.xfail(strict=True, reason="a file that a stalled attempt finishes after 256 later commits and a change of coordinator is not looked for")
+def test_a_late_file_of_a_committed_write_is_deleted_after_many_other_commits_and_a_restart(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")
     [first] = [path for path in cluster.table_files() if path.suffix == ".parquet"]
@@ -109,17 +100,8 @@ def test_a_late_file_of_a_committed_write_is_deleted_after_many_other_commits(st
             connection.execute("INSERT INTO t VALUES (2)")
     root = cluster.stores[0].dir / "objects/catalog/root.json"
     wait_until(lambda: root.read_bytes().count(b'"committed"') <= 256, "the root to shrink")
+    cluster.coordinator.restart()
+    cluster.restore()
     late = first.with_name("late.parquet")
     late.write_bytes(first.read_bytes())
     wait_until(lambda: not late.exists(), "the late file to go", timeout_s=10)
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="a name with a UUID is taken never to come back, so a late delete takes a file that was restored under it")
-def test_a_late_delete_on_s3_spares_an_expired_file_that_was_restored(start_cluster, seaweedfs):
-    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
-    file, held = DailyFile(cluster, tap, seaweedfs, f"{uuid.uuid4()}.parquet"), []
-    file.add(1).expire(lambda request: None if held else held.append(request) or Tap.CUT)
-    with suppress(BadRequestError):
-        file.add(1)
-    held[0].forward()
-    cluster.query("SELECT n FROM t")

@@ -165,6 +165,9 @@ impl Catalog {
     ) -> Result<ForeignTable> {
         // A dry run, so that the usual refusals leave no file behind.
         claim(&mut Root::clone(&self.shared.ledger.root()), name, folder, "")?;
+        if self.shared.crowded_out.contains(folder) {
+            return Err(location_in_use());
+        }
         let path = loose_metadata_path(folder);
         let json = self.shared.files.write_metadata(&path, metadata, source).await?;
         let owner = self.requester.as_ref().map(|requester| requester.principal.id);

@@ -30,6 +30,7 @@ mod foreign_files;
 mod foreign_snapshots;
 mod founding;
 mod history;
+mod late_files;
 mod layout;
 mod lineage;
 mod locks;
@@ -43,6 +44,7 @@ mod partitions;
 mod requester;
 mod reused_names;
 mod rights;
+mod roll_call;
 mod rollback;
 mod root;
 mod root_store;
@@ -84,6 +86,7 @@ pub use outline::SUFFIX as OUTLINE_SUFFIX;
 use requester::Reliances;
 pub use requester::Requester;
 pub use rights::{Acl, Actor, Object, PUBLIC, Principal, Privilege, READERS, WRITERS};
+pub use roll_call::RollCall;
 pub use rollback::Awaited;
 pub use root::{EPOCH_TRUSTED_FOR, explained_by, may_have_landed};
 use root::{Ledger, Pointer};
@@ -130,6 +133,7 @@ struct Shared {
     /// By a table's folder: whether it was a materialized view without an environment. No table becomes one later.
     was_bare_view: Cache<String, bool>,
     writers: sweep::Writers,
+    crowded_out: late_files::CrowdedOut,
     stagings: sources::staging::Stagings,
     rewrites: locks::TableLocks,
 }
@@ -162,6 +166,7 @@ impl Catalog {
             expired_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
             was_bare_view: Cache::new(REMEMBERED_TABLES, |_| 1),
             writers: sweep::Writers::default(),
+            crowded_out: late_files::CrowdedOut::default(),
             stagings: Default::default(),
             rewrites: locks::TableLocks::default(),
         });
@@ -169,6 +174,7 @@ impl Catalog {
         sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;
         let background = join(sweep::run(shared.clone()), rollback::keep_root_current(shared.clone()));
         let background = join(background, sources::staging::keep_cleaning(shared.clone()));
+        let background = join(background, late_files::keep_deleting(shared.clone()));
         let background = join(background, catch_up::keep_history_copied(shared.clone()));
         let background = join(background, founding::serve_probation(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));

@@ -12,11 +12,13 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result};
 use crossdock_resources::CheckpointFile;
 use crossdock_storage::Storage;
-use crossdock_storage::wire::was_put_back;
+use crossdock_storage::wire::Restart;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 
 use crate::lineage::Lineage;
+use crate::roll_call::RollCall;
 use crate::root::Root;
 use crate::root_store::{Latest, RootStore};
 use crate::sources::staging::Leftovers;
@@ -24,6 +26,7 @@ use crate::stores::Marks;
 use crate::{Catalog, Shared, founding};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
 /// A commit goes on without a witness after this long. Later ones do not wait until some worker has answered again.
 const WITNESS_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -37,6 +40,8 @@ pub(crate) struct Witnesses {
     witnessed: watch::Sender<Option<u64>>,
     /// The latest incarnation of the first store in which we know that we have not been replaced.
     vouched: tokio::sync::Mutex<Option<u64>>,
+    /// Present while a later incarnation waits to be vouched for.
+    roll_call: watch::Sender<Option<RollCall>>,
     patience: Duration,
     /// The names of the workers, which each commit takes into the root.
     pub workers: Mutex<BTreeSet<String>>,
@@ -52,25 +57,15 @@ pub enum Awaited {
     /// The stores are empty. A worker that remembers a cluster can say that they are not new. One that remembers
     /// nothing says nothing, since it may have lost its disk too.
     AnyWorker,
-    /// These workers may remember more than the stores do. The stores have restarted.
-    /// If they are known to have been given copies of their folders, `copied_at` is the commit that those hold.
-    Workers { names: BTreeSet<String>, copied_at: Option<Checkpoint> },
+    /// The stores have restarted, and the workers that their root lists may remember more.
+    Workers(RollCall),
 }
 
 impl Awaited {
-    /// Once any node remembers more than the copies hold, they will be refused whatever the others say.
-    pub fn note(&mut self, remembered: Checkpoint) {
-        if let Self::Workers { copied_at, .. } = self {
-            copied_at
-                .take_if(|held| held.cluster == remembered.cluster && held.revision < remembered.revision);
-        }
-    }
-
-    /// A worker whose own folder is no copy shows that not all disks have gone back together. The stores may well have
-    /// been moved or restored on purpose, and other workers be gone for good. Returns whether that is news.
-    pub fn note_worker_with_own_folder(&mut self) -> bool {
-        let Self::Workers { copied_at, .. } = self else { return false };
-        copied_at.take().is_some()
+    /// See [`crate::Candidate::heard_in`].
+    pub fn incarnation(&self) -> Option<u64> {
+        let Self::Workers(call) = self else { return None };
+        call.incarnation()
     }
 }
 
@@ -82,6 +77,7 @@ impl Witnesses {
             are_awaited: storage.store_count() == 1 && !storage.is_service(),
             witnessed: watch::Sender::new(None),
             vouched: root.incarnation.into(),
+            roll_call: watch::Sender::new(None),
             patience,
             workers: Mutex::new(root.workers.clone()),
             needs_commit: Notify::new(),
@@ -98,27 +94,36 @@ impl Witnesses {
             |witnessed: &Option<u64>| witnessed.is_none_or(|revision| revision >= checkpoint.revision);
         if self.are_awaited
             && is_visible
-            && tokio::time::timeout(WITNESS_PATIENCE, witnessed.wait_for(is_settled)).await.is_err()
+            && timeout(WITNESS_PATIENCE, witnessed.wait_for(is_settled)).await.is_err()
         {
             self.witnessed.send_replace(None);
         }
     }
 
     /// Stores that have restarted may have gone back to a time before we were replaced. So they are believed only
-    /// once a worker has answered since. One that knew a successor would have left us, and stops us when it returns.
+    /// once the workers have answered since. One that knew a successor would have left us, and stops us when it returns.
     pub async fn vouch_for(&self, known: &Root, incarnation: Option<u64>) {
         let mut vouched = self.vouched.lock().await;
-        if *vouched != incarnation && !known.workers.is_empty() {
-            let mut witnessed = self.witnessed.subscribe();
-            // Workers answer whenever they are told of the latest commit.
-            self.latest.send_modify(|_| {});
-            let answer = async { while witnessed.changed().await.is_ok() && witnessed.borrow().is_none() {} };
-            let is_copy =
-                known.incarnation.zip(incarnation).is_some_and(|(then, now)| was_put_back(then, now));
-            let patience = if is_copy && !self.patience.is_zero() { Duration::MAX } else { self.patience };
-            tokio::time::timeout(patience, answer).await.ok();
+        if *vouched == incarnation {
+            return;
         }
+        self.roll_call.send_replace(Some(RollCall::new(
+            known,
+            incarnation,
+            Restart::between(known.incarnation, incarnation),
+        )));
+        // Workers answer whenever they are told of the latest commit.
+        self.latest.send_modify(|_| {});
+        while timeout(REMINDER_INTERVAL, self.until(|call| call.has_a_limit(self.patience))).await.is_err() {
+            self.roll_call.borrow().iter().for_each(RollCall::warn_of_no_limit);
+        }
+        timeout(self.patience, self.until(|call| call.absent().is_empty())).await.ok();
+        self.roll_call.send_replace(None);
         *vouched = incarnation;
+    }
+
+    async fn until(&self, condition: impl Fn(&RollCall) -> bool) {
+        self.roll_call.subscribe().wait_for(|call| call.as_ref().is_some_and(&condition)).await.ok();
     }
 }
 
@@ -132,9 +137,18 @@ impl Catalog {
         self.shared.ledger.witnesses.are_awaited
     }
 
-    /// A worker has been told of the commit with this revision.
-    pub fn note_witnessed(&self, revision: u64) {
-        self.shared.ledger.witnesses.witnessed.send_modify(|known| *known = Some(revision).max(*known));
+    /// The `worker` of that name has been told of the commit with this revision.
+    pub fn note_witnessed(&self, worker: &str, revision: u64) {
+        let witnesses = &self.shared.ledger.witnesses;
+        witnesses.witnessed.send_modify(|known| *known = Some(revision).max(*known));
+        witnesses
+            .roll_call
+            .send_modify(|call| call.iter_mut().for_each(|call| call.mark_present(worker, false)));
+    }
+
+    /// How many workers the root lists.
+    pub fn witness_count(&self) -> usize {
+        self.shared.ledger.root().workers.len()
     }
 
     /// From now on, each commit is written to `file` before it is acknowledged.
@@ -180,16 +194,17 @@ impl Catalog {
             || founding::may_have_displaced(&self.shared.ledger.root(), other, Some(worker))
     }
 
-    pub async fn awaited_witnesses(storage: &Storage) -> Result<Awaited> {
-        let mut awaited = match RootStore::new(storage).latest().await? {
+    /// `own` is what this node remembers.
+    pub async fn awaited_witnesses(storage: &Storage, own: Option<Checkpoint>) -> Result<Awaited> {
+        let mut call = match RootStore::new(storage).latest().await? {
             None => return Ok(Awaited::AnyWorker),
             Some(Latest { is_certain: true, .. }) => return Ok(Awaited::Nobody),
-            Some(Latest { root, is_put_back, .. }) => {
-                Awaited::Workers { copied_at: is_put_back.then(|| root.checkpoint()), names: root.workers }
+            Some(Latest { root, version, restart, .. }) => {
+                RollCall::new(&root, version.and_then(|version| version.incarnation()), restart)
             }
         };
-        Marks::read(storage).await?.checkpoints().for_each(|remembered| awaited.note(remembered));
-        Ok(awaited)
+        Marks::read(storage).await?.checkpoints().chain(own).for_each(|remembered| call.note(remembered));
+        Ok(Awaited::Workers(call))
     }
 
     /// Whether a node that remembers `commit` proves that the first store has lost writes.
@@ -211,7 +226,7 @@ impl Catalog {
             return Ok(());
         }
         // It may as well have heard from our successor.
-        let Ok(confirmed) = tokio::time::timeout(RETRY_PAUSE, self.confirm_epoch()).await else {
+        let Ok(confirmed) = timeout(RETRY_PAUSE, self.confirm_epoch()).await else {
             let message = format!(
                 "this coordinator cannot reach the first store, and a worker has seen epoch {}",
                 remembered.epoch

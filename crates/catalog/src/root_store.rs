@@ -7,7 +7,7 @@
 //! damaged while the other is whole.
 
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_storage::wire::was_put_back;
+use crossdock_storage::wire::Restart;
 use crossdock_storage::{Storage, Version};
 
 use crate::root::Root;
@@ -28,8 +28,8 @@ pub(crate) struct Latest {
     pub version: Option<Version>,
     /// Whether no later root can have been lost: a store that holds this one has not restarted since it was written.
     pub is_certain: bool,
-    /// Whether every store that holds a root has been given a copy of its folder since that was written.
-    pub is_put_back: bool,
+    /// If it is not certain: the least suspect of the ways in which those stores have restarted.
+    pub restart: Restart,
 }
 
 /// What one store holds in the root's place.
@@ -60,9 +60,9 @@ impl RootStore {
         let (stored, copy) = (stored.whole(), copy.whole());
         let is_certain =
             stored.iter().chain(&copy).any(|(root, version)| root.incarnation == version.incarnation());
-        let is_put_back = stored.iter().chain(&copy).all(|(root, version)| {
-            root.incarnation.zip(version.incarnation()).is_some_and(|(then, now)| was_put_back(then, now))
-        });
+        let restart_of =
+            |(root, version): &(Root, Version)| Restart::between(root.incarnation, version.incarnation());
+        let restart = stored.iter().chain(&copy).map(restart_of).max().unwrap_or(Restart::InPlace);
         let root = match (stored.map(|(root, _)| root), copy) {
             (Some(root), Some((copy, _)))
                 if copy.cluster != root.cluster || root.includes(copy.checkpoint()) =>
@@ -72,7 +72,7 @@ impl RootStore {
             (_, Some((root, _))) | (Some(root), None) => root,
             (None, None) => return damage.map_or(Ok(None), Err),
         };
-        Ok(Some(Latest { root, version, is_certain, is_put_back }))
+        Ok(Some(Latest { root, version, is_certain, restart }))
     }
 
     /// Reads the first store's root, and checks it as [`Self::check_ours`] does.

@@ -27,12 +27,12 @@ use crate::history::milliseconds_of;
 use crate::root::{Pointer, Root};
 use crate::{Shared, TABLES_FOLDER};
 
-const TICK: Duration = Duration::from_secs(1);
+pub(crate) const TICK: Duration = Duration::from_secs(1);
 /// A stalled attempt may finish a file long after its write has ended, so a folder is looked at
 /// again and again for this long, at first often.
-const WATCH: Duration = Duration::from_secs(60 * 60);
-const LONGEST_PAUSE: Duration = Duration::from_secs(10 * 60);
-/// Keeps the root small when writes are frequent: the oldest are then watched for less long. Committed folders are
+pub(crate) const WATCH: Duration = Duration::from_secs(60 * 60);
+pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(10 * 60);
+/// Keeps the root small when writes are frequent: the oldest are then left to [`crate::late_files`]. Committed folders are
 /// counted apart from the others, which are far fewer and far more likely to get a late file.
 const MAX_WATCHED: usize = 256;
 const MAX_UNLISTED: usize = 10_000;
@@ -259,6 +259,21 @@ pub(crate) async fn abort_uploads_in(shared: &Shared, folders: &[&str]) {
     }
 }
 
+/// For a `folder` in which nothing will be committed any more, and whose waste nobody is reading.
+pub(crate) async fn delete_waste_in(shared: &Shared, folder: &str, chore: &Chore) -> Result<()> {
+    let Shared { files, ledger, .. } = shared;
+    let mut waste: Vec<_> = files.storage.list(folder).await?.into_iter().map(|object| object.path).collect();
+    if let Chore::Committed { manifests } = chore {
+        let Some(wanted) = committed_files(files, manifests).await? else { return Ok(()) };
+        waste.retain(|path| path.ends_with(".parquet") && !wanted.contains(path));
+    }
+    if !waste.is_empty() {
+        ledger.confirm_current().await?;
+        files.delete(waste).await?;
+    }
+    Ok(())
+}
+
 pub(crate) struct Sweeper {
     shared: Arc<Shared>,
     watched: HashMap<String, Watch>,
@@ -344,7 +359,7 @@ impl Sweeper {
     /// Whether to start watching the folder.
     async fn sweep(&self, path: &str, chore: &Chore) -> Result<bool> {
         let Shared { files, ledger, writers, .. } = &*self.shared;
-        let waste = match chore {
+        match chore {
             Chore::Open { .. } => return Ok(false),
             _ if writers.is_using(path) => return Ok(false),
             Chore::Dropped { revision } if ledger.is_pinned_before(path, *revision) => return Ok(false),
@@ -376,23 +391,9 @@ impl Sweeper {
                 }
                 return Ok(false);
             }
-            Chore::Abandoned | Chore::Dropped { .. } => self.list(path).await?,
-            Chore::Committed { manifests } => {
-                let mut waste = self.list(path).await?;
-                let Some(wanted) = committed_files(files, manifests).await? else { return Ok(true) };
-                waste.retain(|path| path.ends_with(".parquet") && !wanted.contains(path));
-                waste
-            }
-        };
-        if !waste.is_empty() {
-            ledger.confirm_current().await?;
-            files.delete(waste).await?;
+            Chore::Abandoned | Chore::Dropped { .. } | Chore::Committed { .. } => {}
         }
-        Ok(true)
-    }
-
-    async fn list(&self, folder: &str) -> Result<HashSet<String>> {
-        Ok(self.shared.files.storage.list(folder).await?.into_iter().map(|object| object.path).collect())
+        delete_waste_in(&self.shared, path, chore).await.map(|()| true)
     }
 
     /// Those of `paths` that have been watched for long enough, or are crowded out by the later ones.
@@ -405,7 +406,7 @@ impl Sweeper {
         watched.into_iter().take(too_many.max(too_old)).map(|(_, path)| path)
     }
 
-    /// Ends watches, and takes their folders out of the root. Each is swept once more, since nobody will look again.
+    /// Ends watches, and takes their folders out of the root. Each is swept once more, since no successor will look.
     async fn retire(&self, chores: &BTreeMap<String, Chore>) -> Result<()> {
         let (committed, others) =
             chores.keys().partition(|path| matches!(chores[*path], Chore::Committed { .. }));
@@ -413,6 +414,9 @@ impl Sweeper {
         for path in self.due_to_retire(committed).chain(self.due_to_retire(others)) {
             if self.sweep_or_warn(path, &chores[path]).await {
                 retired.push(path.as_str());
+                if self.watched[path].since.elapsed() < WATCH {
+                    self.shared.crowded_out.watch(path, &chores[path]);
+                }
             }
         }
         if retired.is_empty() {

@@ -29,12 +29,17 @@ pub struct Candidate {
     pub address: Option<String>,
     /// How long it waits for a worker, should the stores that hold the root restart.
     pub witness_patience: Duration,
+    /// The incarnation of the first store for which it has waited for the workers, if it had to.
+    pub heard_in: Option<u64>,
 }
 
 /// Returns our first root, its version on the first store, and the sequence that every store's mark has reached.
 pub(crate) async fn take_over(storage: &Storage, candidate: &Candidate) -> Result<(Root, Version, Sequence)> {
     storage.store(0).check_conditional_writes().await?;
-    let (root, version) = keep_trying(|tries| take_next_epoch(storage, candidate, tries)).await?;
+    let taken = keep_trying(|tries| take_next_epoch(storage, candidate, tries)).await?;
+    let (root, version) = taken.ok_or_else(|| {
+        ErrorKind::StoreUnavailable.with("the first store has restarted during the takeover")
+    })?;
     let reached = keep_trying(|_| catch_up::run(storage, &root)).await?;
     Ok((root, version, reached))
 }
@@ -54,7 +59,12 @@ async fn keep_trying<T, F: Future<Output = Result<T>>>(work: impl Fn(u32) -> F) 
     }
 }
 
-async fn take_next_epoch(storage: &Storage, candidate: &Candidate, tries: u32) -> Result<(Root, Version)> {
+/// `None` if the stores may have gone back since the workers were heard, who must then be heard again.
+async fn take_next_epoch(
+    storage: &Storage,
+    candidate: &Candidate,
+    tries: u32,
+) -> Result<Option<(Root, Version)>> {
     let roots = RootStore::new(storage);
     // Marks are read first: they are written after the root, so it must include what they remember.
     let marks = Marks::read(storage).await?;
@@ -64,6 +74,12 @@ async fn take_next_epoch(storage: &Storage, candidate: &Candidate, tries: u32) -
     }
     let location = storage.store(0).url_of("");
     let (root, version) = match (roots.latest().await?, witnesses.first()) {
+        (Some(Latest { is_certain: false, version, .. }), _)
+            if !candidate.witness_patience.is_zero()
+                && version.as_ref().and_then(Version::incarnation) != candidate.heard_in =>
+        {
+            return Ok(None);
+        }
         (Some(Latest { root, version, .. }), _) => (root, version),
         (None, Some(witness)) => return Err(stores::lost(0, witness.cluster)),
         (None, None) => (Root::first(founding::new_cluster(storage)), None),
@@ -95,7 +111,7 @@ async fn take_next_epoch(storage: &Storage, candidate: &Candidate, tries: u32) -
     }
     let version = roots.write_first(&root, version.as_ref()).await?;
     roots.write_copy(&root).await?;
-    Ok((root, version))
+    Ok(Some((root, version)))
 }
 
 /// Iceberg names files by their whole URLs, so a copy's tables would still read the original's files.

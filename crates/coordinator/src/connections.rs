@@ -17,12 +17,13 @@ use crossdock_protocol::messages::{
 use crossdock_protocol::{Checkpoint, ClusterId, Error, ErrorKind, Result, Secret, WorkerId};
 use crossdock_resources::essential;
 use crossdock_scheduler::TICK;
+use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::control::Control;
@@ -33,12 +34,10 @@ const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Workers that have lost their coordinator try again well within this.
 const FIRST_WORKER_WAIT: Duration = Duration::from_millis(500);
+const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 
 /// There may be no such worker, so this wait must end even if the operator would wait for ever for a listed one.
 const UNLISTED_WORKER_WAIT: Duration = Duration::from_secs(12);
-
-/// For listed workers, while the stores and all the workers that have come are known to have copies of their folders.
-const WITHOUT_END: Duration = Duration::from_hours(24 * 365 * 10);
 
 /// Encoding a task recurses through its plan. Only the pages that are used cost memory.
 const STACK_BYTES: usize = 64 << 20;
@@ -60,6 +59,8 @@ const OPERATOR_COLUMN_BYTES: usize = 512;
 const SMALL_PLAN_BYTES: u64 = 2 << 20;
 
 type Connection = crossdock_link::Connection<ToWorker, ToCoordinator>;
+/// Connections that have yet to say who they are.
+type Arriving = FuturesUnordered<BoxFuture<'static, Option<EarlyWorker>>>;
 
 /// Something to send. A task is spelled out only now, outside the scheduler's lock.
 pub(crate) enum Outgoing {
@@ -152,12 +153,23 @@ impl Reception {
     }
 
     /// A coordinator whose own disk is empty or old cannot tell that the stores' are too, but a worker can.
-    /// Waits for the `awaited` workers for up to `patience`. It gives any other that remembers something a moment.
+    /// Waits for the `awaited` workers for up to `patience`, once their roll call allows a limit. It gives any other that
+    /// remembers something a moment.
     pub(crate) async fn hear_witnesses(mut self, mut awaited: Awaited, patience: Duration) -> Self {
-        let mut began = Instant::now();
+        let mut arriving = FuturesUnordered::new();
+        let mut reminders = interval_at(Instant::now() + FIRST_WORKER_WAIT, REMINDER_INTERVAL);
+        while let Awaited::Workers(call) = &mut awaited
+            && !call.has_a_limit(patience)
+        {
+            tokio::select! {
+                worker = self.next_worker(&mut arriving) => call.hear(&worker),
+                _ = reminders.tick() => call.warn_of_no_limit(),
+            }
+        }
+        // The others may be starting only now too.
+        let began = Instant::now();
         let mut last_arrival = began;
         let mut has_said_why = false;
-        let mut arriving = FuturesUnordered::new();
         loop {
             let (absent, patience) = self.absent_among(&awaited, patience);
             let deadline = match (absent.is_empty(), has_said_why) {
@@ -167,18 +179,12 @@ impl Reception {
                 (false, true) => began + patience,
             };
             tokio::select! {
-                connection = self.listener.accept() => arriving.push(EarlyWorker::hear(connection)),
-                Some(arrived) = arriving.next() => if let Some(worker) = arrived {
-                    worker.registration.checkpoint.into_iter().for_each(|remembered| awaited.note(remembered));
-                    if !worker.registration.has_copied_folder && awaited.note_worker_with_own_folder() {
-                        // The others may be starting only now too.
-                        began = Instant::now();
-                        has_said_why = false;
+                worker = self.next_worker(&mut arriving) => {
+                    last_arrival = Instant::now();
+                    if let Awaited::Workers(call) = &mut awaited {
+                        call.hear(&worker);
                     }
-                    if self.early.insert(worker.registration.incarnation, worker).is_none() {
-                        last_arrival = Instant::now();
-                    }
-                },
+                }
                 () = sleep_until(deadline) => {
                     if absent.is_empty() || deadline >= began + patience {
                         if has_said_why && !absent.is_empty() {
@@ -186,28 +192,36 @@ impl Reception {
                         }
                         return self;
                     }
-                    say_what_is_awaited(&absent, patience);
+                    tracing::info!(?absent, ?patience, "waiting for workers, which may remember more than the stores");
                     has_said_why = true;
                 }
             }
         }
     }
 
+    /// Keeps each worker that comes. Returns for one that has not come before, or that remembers more than it did.
+    async fn next_worker(&mut self, arriving: &mut Arriving) -> Registration {
+        loop {
+            tokio::select! {
+                connection = self.listener.accept() => arriving.push(EarlyWorker::hear(connection).boxed()),
+                Some(arrived) = arriving.next() => if let Some(worker) = arrived {
+                    let registration = worker.registration.clone();
+                    let earlier = self.early.insert(registration.incarnation, worker);
+                    if earlier.is_none_or(|earlier| earlier.registration.checkpoint != registration.checkpoint) {
+                        return registration;
+                    }
+                },
+            }
+        }
+    }
+
     /// Whom to wait for, and for how long.
     fn absent_among<'a>(&self, awaited: &'a Awaited, patience: Duration) -> (Vec<&'a str>, Duration) {
-        // Earlier versions listed workers by their hosts.
-        let is_listed_as = |worker: &Registration, name: &str| worker.name == name || worker.host == name;
-        let is_absent =
-            |name: &&str| !self.early.values().any(|worker| is_listed_as(&worker.registration, name));
         match awaited {
-            Awaited::Workers { names, copied_at } if names.iter().any(|name| is_absent(&name.as_str())) => {
-                let patience =
-                    if copied_at.is_some() && !patience.is_zero() { WITHOUT_END } else { patience };
-                (names.iter().map(String::as_str).filter(is_absent).collect(), patience)
-            }
+            Awaited::Workers(call) if !call.absent().is_empty() => (call.absent(), patience),
             // An old root does not list the workers that joined after it.
-            Awaited::Workers { .. } if !self.has_heard_a_witness() => {
-                (vec!["any that remembers this cluster"], patience.min(UNLISTED_WORKER_WAIT))
+            Awaited::Workers(call) if !self.has_heard_a_witness() || call.may_miss_unlisted_workers() => {
+                (vec!["any that remembers more of this cluster"], patience.min(UNLISTED_WORKER_WAIT))
             }
             Awaited::AnyWorker if !self.has_heard_a_witness() => {
                 (vec!["any that remembers a cluster on these empty stores"], patience)
@@ -240,18 +254,6 @@ impl Reception {
                 _ = host.control.registry.closed() => return,
             }
         }
-    }
-}
-
-fn say_what_is_awaited(absent: &[&str], patience: Duration) {
-    if patience == WITHOUT_END {
-        tracing::warn!(
-            ?absent,
-            "waiting for workers without a limit, since the stores' disks are copies and may be old. \
-             If these are gone for good, start any worker whose folder is new or is no copy"
-        );
-    } else {
-        tracing::info!(?absent, ?patience, "waiting for workers, which may remember more than the stores");
     }
 }
 
@@ -312,7 +314,8 @@ impl Host {
             sender.send(&ToWorker::Refused(refusal.clone())).await.ok();
             return self.doubt_the_stores(remembered, &registration.name, refusal);
         }
-        self.catalog.add_witness(registration.name.clone());
+        let name = registration.name.clone();
+        self.catalog.add_witness(name.clone());
         // Room for a start and a stop in every slot, for receipts, and for the leases of a worker that is not reading.
         let (outbox, outgoing) =
             mpsc::channel(256 + MAX_PARTS_UNDER_WAY + 16 * registration.cores.min(4096) as usize);
@@ -320,13 +323,13 @@ impl Host {
         let expelled = CancellationToken::new();
         let mut checkpoints = self.catalog.checkpoints();
         let checkpoint = *checkpoints.borrow_and_update();
-        self.catalog.note_witnessed(checkpoint.revision);
+        self.catalog.note_witnessed(&name, checkpoint.revision);
         let encrypts_exchange = self.control.storage.is_encrypted();
         let welcome = |worker| Welcome { worker, checkpoint, stores: self.stores.clone(), encrypts_exchange };
         let worker = self.control.join(registration, outbox.clone(), expelled.clone(), welcome);
         tracing::info!(%worker, %peer, "a worker joined");
         let reason = tokio::select! {
-            error = self.listen(worker, receiver, outbox.clone(), receipts) => error,
+            error = self.listen(worker, &name, receiver, outbox.clone(), receipts) => error,
             error = self.speak(worker, sender, outgoing, incoming_receipts) => error,
             () = self.tell_of_commits(checkpoints, outbox) => expulsion(),
             () = expelled.cancelled() => expulsion(),
@@ -372,6 +375,7 @@ impl Host {
     async fn listen(
         &self,
         worker: WorkerId,
+        name: &str,
         mut receiver: Receiver<ToCoordinator>,
         outbox: mpsc::Sender<Outgoing>,
         receipts: mpsc::Sender<()>,
@@ -383,7 +387,7 @@ impl Host {
                 Ok(ToCoordinator::Finished { attempt, outcome, usage, profile, unreadable_input }) => {
                     self.control.finish(worker, attempt, outcome, usage, profile, unreadable_input);
                 }
-                Ok(ToCoordinator::Remembered { revision }) => self.catalog.note_witnessed(revision),
+                Ok(ToCoordinator::Remembered { revision }) => self.catalog.note_witnessed(name, revision),
                 Ok(ToCoordinator::Uploaded { attempt, scope, outcome }) => {
                     self.control.finish_upload(worker, attempt, scope, outcome);
                 }

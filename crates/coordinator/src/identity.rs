@@ -33,8 +33,7 @@ pub(crate) async fn awaited_workers(
     file: &CheckpointFile,
     empty_stores: EmptyStores,
 ) -> Result<Awaited> {
-    let mut awaited = Catalog::awaited_witnesses(storage).await?;
-    file.read()?.into_iter().for_each(|remembered| awaited.note(remembered));
+    let awaited = Catalog::awaited_witnesses(storage, file.read()?).await?;
     if awaited != Awaited::AnyWorker {
         return Ok(awaited);
     }
@@ -59,8 +58,7 @@ pub(crate) async fn open_catalog(
     file: CheckpointFile,
     workers: &[Registration],
     restore_revision: Option<u64>,
-    address: String,
-    witness_patience: Duration,
+    candidate: Candidate,
 ) -> Result<Catalog> {
     let of_workers = workers.iter().filter_map(|worker| worker.checkpoint);
     let mut remembered: Vec<Checkpoint> = file.read()?.into_iter().chain(of_workers).collect();
@@ -70,7 +68,7 @@ pub(crate) async fn open_catalog(
     if let Some(revision) = restore_revision {
         Catalog::restore(storage, revision, &remembered).await?;
     }
-    let candidate = Candidate { remembered, address: Some(address), witness_patience };
+    let candidate = Candidate { remembered, ..candidate };
     let catalog = Catalog::open_as(storage.clone(), candidate).await?;
     catalog.record_checkpoints_in(file);
     Ok(catalog)

@@ -55,7 +55,7 @@ use std::time::Duration;
 pub use allowance::{Allowance, Charge};
 use connections::{ControlThreads, Host, Reception};
 use control::Control;
-use crossdock_catalog::{Catalog, Table};
+use crossdock_catalog::{Candidate, Catalog, Table};
 use crossdock_exchange::{Exchange, Peers};
 use crossdock_link::bulk::BulkLinks;
 use crossdock_plan::TableRef;
@@ -172,16 +172,15 @@ impl Coordinator {
             identity::wait_for_stores(&storage).await?;
             let file = CheckpointFile::in_folder(&folder);
             let awaited = identity::awaited_workers(&storage, &file, empty_stores).await?;
+            let candidate = Candidate {
+                address: Some(known_as.clone()),
+                witness_patience,
+                heard_in: awaited.incarnation(),
+                ..Candidate::default()
+            };
             let reception = threads.run(reception.hear_witnesses(awaited, witness_patience)).await?;
             let workers = reception.early_workers();
-            let catalog = identity::open_catalog(
-                &storage,
-                file,
-                &workers,
-                restore_revision,
-                known_as.clone(),
-                witness_patience,
-            );
+            let catalog = identity::open_catalog(&storage, file, &workers, restore_revision, candidate);
             Ok((catalog.await?, reception))
         };
         let (catalog, reception) = match open.await {
@@ -265,8 +264,8 @@ impl Coordinator {
         })
     }
 
-    /// Call it before saying whether a password is right. While the first store is away it returns all the same, unless
-    /// the workers have left too and the user has no query to cancel.
+    /// Call it before saying whether a password is right. While the first store is away it returns all the same. If that
+    /// lasts, or most workers have left too, it does so only for a user who has a query to cancel.
     pub fn confirm_epoch_for_login<'a>(
         &'a self,
         has_a_query_to_cancel: impl Fn() -> bool + Send + Sync + 'a,

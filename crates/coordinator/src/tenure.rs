@@ -137,13 +137,16 @@ impl Tenure {
 
     /// As [`Self::confirm_now`], but does not wait for a store that seems to be away for everyone.
     ///
-    /// If the workers have left too, we have very likely been replaced, and only one who has a query to cancel is let
-    /// in. That is harmless even if they have been dropped, since no query of a replaced coordinator can end well.
+    /// If most workers have left too, we have very likely been replaced. And once queries no longer wait for the store,
+    /// a session is of little use. Then only one who has a query to cancel is let in. That is harmless even if they have
+    /// been dropped, since no query of a replaced coordinator can end well.
     pub(crate) async fn confirm_for_login(&self, has_a_query_to_cancel: impl Fn() -> bool) -> Result<()> {
         let must_wait = || {
-            self.silence() < LOGIN_PATIENCE
+            let silence = self.silence();
+            let is_only_for_cancels = silence > STORE_PATIENCE || self.has_lost_its_workers();
+            silence < LOGIN_PATIENCE
                 || self.is_challenged()
-                || self.has_lost_its_workers() && !has_a_query_to_cancel()
+                || is_only_for_cancels && !has_a_query_to_cancel()
         };
         let outage = async {
             tokio::time::sleep(LEAST_LOGIN_PATIENCE).await;
@@ -167,10 +170,11 @@ impl Tenure {
         self.unanswered_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
-    /// Workers stay through an outage of the store, and leave for a successor.
+    /// Workers stay through an outage of the store, and leave for a successor. Queries need only half of them.
     fn has_lost_its_workers(&self) -> bool {
-        !self.catalog.has_had_no_worker()
-            && self.control.workers().iter().all(|worker| worker.state == WorkerState::Silent)
+        let present =
+            self.control.workers().iter().filter(|worker| worker.state != WorkerState::Silent).count();
+        !self.catalog.has_had_no_worker() && 2 * present < self.catalog.witness_count().max(1)
     }
 
     /// If we have been replaced, or the stores have lost their data, every query fails.

@@ -15,28 +15,27 @@ use tokio_util::sync::CancellationToken;
 const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(3);
 const LAST_RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
 
-/// A store has lost data since we started, and there are others that it may catch up from. That takes a new start.
+/// A store has lost data that it may get back from the others, or has changed under a takeover. Only a start checks all that.
 #[derive(Debug)]
-pub struct MustCatchUp;
+pub struct MustStartAgain;
 
-impl std::fmt::Display for MustCatchUp {
+impl std::fmt::Display for MustStartAgain {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("a store must catch up")
+        formatter.write_str("the stores must be checked again")
     }
 }
 
 async fn deposed(coordinator: &Coordinator) -> anyhow::Error {
     let error: Error = coordinator.deposed().await;
     match error.kind == ErrorKind::StoreLostData && coordinator.storage().store_count() > 1 {
-        true => anyhow::Error::new(error).context(MustCatchUp),
+        true => anyhow::Error::new(error).context(MustStartAgain),
         false => error.into(),
     }
 }
 
 async fn start(config: CoordinatorConfig) -> Result<Coordinator> {
-    let has_several_stores = config.stores.len() > 1;
     Coordinator::start(config).await.map_err(|error| match error.kind {
-        ErrorKind::StoreUnavailable if has_several_stores => anyhow::Error::new(error).context(MustCatchUp),
+        ErrorKind::StoreUnavailable => anyhow::Error::new(error).context(MustStartAgain),
         _ => error.into(),
     })
 }

@@ -116,8 +116,8 @@ pub struct CoordinatorOptions {
     /// Accept stores that were put back to a backup, and give up later writes. The refusal without it names the revision
     #[arg(long, env = "CROSSDOCK_RESTORE_REVISION", value_name = "NUMBER")]
     restore_revision: Option<u64>,
-    /// How long a start waits for workers that may remember more than stores which are empty or have restarted.
-    /// If their folders have been replaced by copies, it counts from the first worker whose folder has not, unless it is 0
+    /// How long to wait for workers that may remember more than stores which are empty or have restarted.
+    /// After a restart it counts from when half of the workers are back, unless it is 0
     #[arg(long, env = "CROSSDOCK_WITNESS_SECONDS", value_name = "SECONDS", default_value_t = 12)]
     witness_seconds: u32,
     // `refuse` keeps lost disks from being taken for a new cluster. It is off because no cluster could then
@@ -256,8 +256,8 @@ fn check_ports(host: IpAddr, ports: &[u16]) -> Result<()> {
 /// Returns the error if a new start would not help.
 fn start_again_after(error: anyhow::Error, has_standby: bool) -> Result<()> {
     match error.downcast_ref::<Error>() {
-        Some(cause) if error.is::<coordinate::MustCatchUp>() => {
-            tracing::warn!(error = %cause, "restarting, so that the store can catch up from the others");
+        Some(cause) if error.is::<coordinate::MustStartAgain>() => {
+            tracing::warn!(error = %cause, "restarting, so that the stores are checked again and can catch up");
         }
         Some(cause) if cause.kind == ErrorKind::Superseded && has_standby => {
             tracing::warn!(error = %cause, "restarting as a standby");

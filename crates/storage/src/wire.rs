@@ -47,10 +47,25 @@ pub fn new_incarnation(path: u16, files: u16, random: u32) -> u64 {
     u64::from(path) << 48 | u64::from(files) << 32 | u64::from(random)
 }
 
-/// Whether a store's folder has been replaced by a copy between these two incarnations. A snapshot of a whole
-/// volume does not show.
-pub fn was_put_back(earlier: u64, later: u64) -> bool {
-    earlier >> 48 == later >> 48 && earlier >> 32 != later >> 32
+/// What two incarnations of a store tell of what happened between them, from the most suspect to the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Restart {
+    /// Its folder has been replaced by a copy.
+    OnACopy,
+    /// Nothing shows, as after a loss of power, or after a whole volume was put back to a snapshot.
+    InPlace,
+    /// It has been given a folder at another path.
+    Elsewhere,
+}
+
+impl Restart {
+    pub fn between(earlier: Option<u64>, later: Option<u64>) -> Self {
+        match earlier.zip(later) {
+            Some((earlier, later)) if earlier >> 48 != later >> 48 => Self::Elsewhere,
+            Some((earlier, later)) if earlier >> 32 != later >> 32 => Self::OnACopy,
+            _ => Self::InPlace,
+        }
+    }
 }
 
 /// The ETag of an object under `catalog/` begins with the store's incarnation.

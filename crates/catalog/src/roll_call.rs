@@ -1,0 +1,90 @@
+//! Decides for how long to wait for workers after the stores that hold the root have restarted.
+//!
+//! Such stores may have been given older disks, and a snapshot of a volume leaves no trace. Any worker that the root
+//! lists may be the only node that remembers a later commit. But it may also be gone for good, and queries must finish
+//! while half of the workers can be reached. So the wait has no limit until half as many have come, and then the rest get
+//! a stated time. A worker counts whatever its name, since it may have come in the place of one that is gone.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crossdock_protocol::Checkpoint;
+use crossdock_protocol::messages::Registration;
+use crossdock_storage::wire::Restart;
+
+use crate::root::Root;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RollCall {
+    listed: BTreeSet<String>,
+    heard: BTreeSet<String>,
+    /// The commit that the stores hold.
+    held: Checkpoint,
+    /// That of the first store, whose disk is in question.
+    incarnation: Option<u64>,
+    /// Whether the stores have copies of their folders, and so have all the workers that were heard.
+    has_only_copies: bool,
+    /// An operator has moved the stores, or they are known to be old and will be refused whatever the others say.
+    is_decided: bool,
+}
+
+impl RollCall {
+    pub(crate) fn new(root: &Root, incarnation: Option<u64>, restart: Restart) -> Self {
+        Self {
+            listed: root.workers.clone(),
+            heard: BTreeSet::new(),
+            held: root.checkpoint(),
+            incarnation,
+            has_only_copies: restart == Restart::OnACopy,
+            is_decided: restart == Restart::Elsewhere,
+        }
+    }
+
+    pub fn incarnation(&self) -> Option<u64> {
+        self.incarnation
+    }
+
+    /// Some node remembers this commit.
+    pub fn note(&mut self, remembered: Checkpoint) {
+        self.is_decided |=
+            remembered.cluster == self.held.cluster && remembered.revision > self.held.revision;
+    }
+
+    pub fn hear(&mut self, worker: &Registration) {
+        worker.checkpoint.into_iter().for_each(|remembered| self.note(remembered));
+        // Earlier versions listed workers by their hosts.
+        if self.listed.remove(&worker.host) {
+            self.listed.insert(worker.name.clone());
+        }
+        self.mark_present(&worker.name, worker.has_copied_folder);
+    }
+
+    pub(crate) fn mark_present(&mut self, name: &str, has_copied_folder: bool) {
+        self.heard.insert(name.to_owned());
+        self.has_only_copies &= has_copied_folder;
+    }
+
+    pub fn absent(&self) -> Vec<&str> {
+        self.listed.difference(&self.heard).map(String::as_str).collect()
+    }
+
+    /// Whether the absent workers may be given up once `patience` has passed. Zero is an operator's word that they may.
+    pub fn has_a_limit(&self, patience: Duration) -> bool {
+        let has_enough = 2 * self.heard.len() >= self.listed.len() && !self.has_only_copies;
+        has_enough || self.is_decided || patience.is_zero() || self.absent().is_empty()
+    }
+
+    /// Whether every disk so far is from a backup, which says nothing of the workers that joined after it.
+    pub fn may_miss_unlisted_workers(&self) -> bool {
+        self.has_only_copies && !self.is_decided
+    }
+
+    pub fn warn_of_no_limit(&self) {
+        tracing::warn!(
+            absent = ?self.absent(),
+            "waiting for workers without a limit, since the stores have restarted and their disks may be old. \
+             If these are gone for good, start others until there are half as many as before, one of them \
+             in a folder that is no copy, or start the coordinator once with --witness-seconds 0"
+        );
+    }
+}
