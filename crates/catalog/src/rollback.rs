@@ -146,6 +146,11 @@ impl Catalog {
             .send_modify(|call| call.iter_mut().for_each(|call| call.mark_present(worker, false)));
     }
 
+    /// Whether the stores have restarted, and are not believed until more workers have answered.
+    pub fn is_waiting_for_witnesses(&self) -> bool {
+        self.shared.ledger.witnesses.roll_call.borrow().is_some()
+    }
+
     /// How many workers the root lists.
     pub fn witness_count(&self) -> usize {
         self.shared.ledger.root().workers.len()

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant, SystemTime};
 
 use crossdock_catalog::{Catalog, EPOCH_TRUSTED_FOR};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_scheduler::{STORE_PATIENCE, WorkerState};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -112,8 +112,18 @@ impl Tenure {
             self.has_unconfirmed_login.store(false, SeqCst);
             Ok(())
         };
-        let silent = |_| ErrorKind::StoreUnavailable.with("the store that holds the catalog does not answer");
-        tokio::time::timeout(STORE_PATIENCE, confirm).await.map_err(silent)?
+        tokio::time::timeout(STORE_PATIENCE, confirm).await.map_err(|_| self.why_unconfirmed())?
+    }
+
+    fn why_unconfirmed(&self) -> Error {
+        if !self.catalog.is_waiting_for_witnesses() {
+            return ErrorKind::StoreUnavailable.with("the store that holds the catalog does not answer");
+        }
+        ErrorKind::StoreUnavailable
+            .with(
+                "the store that holds the catalog has restarted, and too few workers have confirmed its disk",
+            )
+            .with_hint("Start the workers that the coordinator's log names, or others in their place.")
     }
 
     pub(crate) async fn confirm_with_every_store(&self) -> Result<()> {
