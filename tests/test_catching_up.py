@@ -7,6 +7,7 @@ import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import psycopg
 import pyarrow.parquet
@@ -60,6 +61,22 @@ def test_every_store_in_turn_may_lose_its_disk(start_cluster, tmp_path, stores):
     without_caches(cluster).connect("ana", "her-own-password").close()
     assert cluster.value("SELECT sum(n * n) FROM t") == 650 and cluster.value(noted) == 1
     assert cluster.value("SELECT sum(length(bytes)) FROM large") == 12 << 20
+
+
+def test_the_next_disk_may_be_replaced_as_soon_as_the_cluster_is_ready(start_cluster):
+    cluster = start_cluster(workers=1, stores=3)
+    cluster.query("CREATE TABLE t PARTITION BY (n) AS SELECT n FROM generate_series(1, 12) AS s(n)")
+
+    def is_ready():
+        with suppress(OSError):
+            return http(f"{cluster.http_url}/ready")[0] == 200
+
+    for store in cluster.stores:
+        files = files_of(store)
+        store.restart(wipe_disk=True)
+        wait_until(is_ready, "the cluster to be ready")
+        assert files_of(store) == files
+    assert without_caches(cluster).value("SELECT sum(n * n) FROM t") == 650
 
 
 @pytest.mark.parametrize("position", [0, 1])

@@ -6,7 +6,8 @@ import ssl
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
+from http.client import HTTPConnection
 
 import psycopg
 import pyarrow.parquet
@@ -168,6 +169,52 @@ def test_a_login_after_a_handover_is_passed_on_unless_its_client_tries_another_h
             assert patient.execute("SELECT n FROM sales.total").fetchall() == [(7,)]
             patient.cancel_safe()
         assert cluster.coordinator.wait() == 0
+
+
+def test_a_session_whose_login_waited_as_the_last_one_ended_can_cancel(start_cluster):
+    handover = Handover(start_cluster)
+    latecomer = handover.cluster.connect()
+    handover.job.cancel()
+    wait_until_it_lingers(handover)
+    threading.Timer(2, latecomer.close).start()
+    with handover.cluster.connect() as last:
+        last.cancel_safe()
+    assert handover.cluster.coordinator.wait() == 0
+
+
+@pytest.mark.parametrize("is_kept_open", [False, True], ids=["new connection", "open connection"])
+def test_a_drain_takes_no_new_load_while_it_waits_for_an_earlier_one(start_cluster, tmp_path, is_kept_open):
+    """Loads that overlap would keep it from ever ending."""
+    pyarrow.parquet.write_table(pyarrow.table({"n": [1]}), file := tmp_path / "rows.parquet")
+    cluster = start_cluster(workers=1, coordinator_options=["--standby", "--drain-seconds", 600])
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
+    cluster.query("CREATE TABLE t (n bigint)")
+    login, idle = ("admin", cluster.password), cluster.connect()
+    bearer = {"Authorization": f"Bearer {http(f'{cluster.http_url}/api/login', login, '')[1]['token']}"}
+    wait_until(lambda: "standing by" in standby.log(), "the standby")
+
+    def finish(pulses):
+        load = json.loads(pulses.readline())["id"]
+        open_http(f"{cluster.http_url}/api/loads/{load}/files/0", login, file.read_bytes(), method="PUT").close()
+        assert http(f"{cluster.http_url}/api/loads/{load}/commit?files=1", login, "")[1]["rows"] == 1
+
+    def list_workers():
+        later.request("GET", "/api/workers", headers=bearer)
+        later.getresponse().read()
+
+    with closing(HTTPConnection(cluster.http_url.removeprefix("http://"), timeout=30)) as later:
+        with open_http(f"{cluster.http_url}/api/loads?table=t", login, b"") as earlier:
+            is_kept_open and list_workers()
+            cluster.coordinator.terminate()
+            with pytest.raises(psycopg.errors.AdminShutdown):
+                wait_until(lambda: not idle.execute("SELECT 1"), "idle connections to be closed")
+            is_kept_open and list_workers()
+            later.request("POST", "/api/loads?table=t", headers=bearer)
+            finish(earlier)
+        with later.getresponse() as pulses:
+            assert "coordinating" in standby.log()
+            finish(pulses)
+    assert cluster.coordinator.wait() == 0
 
 
 def test_a_load_that_was_passed_on_can_go_on(start_cluster, tmp_path):

@@ -10,3 +10,5 @@ Lost data. Fixed.
 It now does the same, and no longer exits, if its only store is away for too long during a start.
 
 **Test.** `tests/test_old_disks.py::test_a_disk_that_is_put_back_during_a_start_is_not_served_before_its_witnesses_are_heard`
+
+**Found by** a developer, reading the code.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** The refusal is noted as the body is read, and becomes the answer.
 
 **Test.** `tests/test_iceberg_commits.py::test_a_request_that_outgrows_its_users_memory_is_told_to_slow_down`
+
+**Found by** a developer, testing an earlier fix.

@@ -10,3 +10,5 @@ With `s3a://`, a commit could also take in another table's file.
 **Fix.** Such a commit is refused, with a hint. Our own queries could read none of these spellings but the final slash.
 
 **Test.** `tests/test_iceberg_commits.py::test_a_commit_cannot_name_a_file_by_another_spelling`
+
+**Found by** a developer, reading the code.

@@ -13,12 +13,15 @@ Cancelling at the successor's address works, as does closing the connection.
 then never exit. Answering 57P03 was tried twice and undone: only some clients then try their next host, and one that knows no other cannot cancel by statement. So every login gets no answer for 3.5 s,
 as from a paused coordinator, which a client with a list of hosts must be set to pass by anyway. One that stays is passed on, with the certificate that it was shown, and the successor checks its password.
 
-**Still open.** The port closes when the last session that was passed on ends. A login that is waiting just then is still passed on, and its session cannot be cancelled at the old address.
-Something has to give there: refusing it fails a client that did nothing wrong, and keeping the port open for it lets the next login in, without end.
+The port closed when the last session that was passed on ended, though a login that was waiting just then was still passed on. Now it waits once, for up to 4.5 s, for such logins and for the sessions that they become.
+
+**What cannot be fixed.** A login that is waiting when the port closes after that. Three things are wanted: no login fails, every session can cancel at the address that it knows, and the old process exits. A cancel
+comes on a new connection, which the kernel accepts like any other. So while a session lasts, logins can arrive. If none may fail, each becomes a session, and clients that keep coming keep the port open without end.
+One of the three has to go, and the cancel costs least: it still works at the successor's address, and closing the connection cancels too.
 Closing the port, and opening it again only if such a login stays, was built and undone. It passed this bug's test. But four clients that wait and connect for each statement then got in at every reopening, so the old
 coordinator never exited, and `test_an_upgrade_to_another_build_fails_no_statement` failed.
 
-**Cost.** While a passed-on session lasts, a login at the old address takes 3.5 s longer, and no new process can have those ports. Clients that wait so long, as JDBC's do, keep the old process
+**Cost.** While a passed-on session lasts, a login at the old address takes 3.5 s longer, and no new process can have those ports, now for up to 4.5 s more. Clients that wait so long, as JDBC's do, keep the old process
 running for as long as their sessions overlap. A predecessor has two new messages for its successor.
 
-**Test.** `tests/test_handover.py::test_a_client_that_was_passed_on_can_cancel_at_the_old_address`, and the two after it. For what is open, `tests/known_issues/test_outages.py::test_a_session_whose_login_waited_while_the_old_port_closed_can_cancel`
+**Test.** `tests/test_handover.py::test_a_client_that_was_passed_on_can_cancel_at_the_old_address`, and the three after it. For what is open, `tests/known_issues/test_outages.py::test_a_session_whose_login_waited_while_the_old_port_closed_can_cancel`

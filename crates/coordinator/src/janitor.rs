@@ -63,7 +63,11 @@ impl Janitor {
             if let Err(error) = self.tenure.confirm_with_every_store().await {
                 tracing::warn!(%error, "cannot check the stores");
             }
-            self.tenure.sleep_longer_if_idle(SWEEP_INTERVAL).await;
+            // Our own stores charge nothing, and their disks are replaced just when the cluster is idle.
+            match self.storage.is_service() {
+                true => self.tenure.sleep_longer_if_idle(SWEEP_INTERVAL).await,
+                false => sleep(SWEEP_INTERVAL).await,
+            }
         }
     }
 

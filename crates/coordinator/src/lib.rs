@@ -84,6 +84,8 @@ pub use totals::Totals;
 
 /// The time that a clean shutdown gives the stores. A successor deletes whatever is left.
 const LAST_SWEEP: Duration = Duration::from_secs(2);
+/// A store that takes longer to answer a check of readiness counts as away.
+const READINESS_PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct CoordinatorConfig {
     /// Where workers connect.
@@ -273,6 +275,17 @@ impl Coordinator {
         self.0.tenure.note_use();
         let confirm = self.0.tenure.confirm_for_login(has_a_query_to_cancel);
         Box::pin(async move { confirm.await.map_err(|error| self.for_clients(error)) })
+    }
+
+    /// Whether one of several stores of our own fails to show, now, that it has all its files. Until it does, the loss
+    /// of another's disk may lose tables.
+    pub async fn may_lack_copies(&self) -> bool {
+        let storage = &self.0.storage;
+        if storage.store_count() == 1 || storage.is_service() {
+            return false;
+        }
+        let check = tokio::time::timeout(READINESS_PATIENCE, self.0.tenure.share_a_check_of_every_store());
+        !matches!(check.await, Ok(Ok(())))
     }
 
     /// Whether a check is so recent that a token needs none of its own.

@@ -32,9 +32,8 @@ const DOUBT_LIMIT: Duration = Duration::from_secs(10);
 pub(crate) struct Tenure {
     catalog: Catalog,
     control: Arc<Control>,
-    checks_begun: AtomicU64,
-    /// The number of the latest check that succeeded. Held during a check, so that those who come meanwhile share the next.
-    last_success: tokio::sync::Mutex<u64>,
+    root_checks: SharedChecks,
+    store_checks: SharedChecks,
     /// The number of a check that must succeed before anyone is let in or answered again, or 0. See [`Self::challenge`].
     challenge: AtomicU64,
     /// When the latest check that succeeded began, by two clocks, since a machine that sleeps stops only the first.
@@ -47,13 +46,35 @@ pub(crate) struct Tenure {
     last_used: watch::Sender<Instant>,
 }
 
+/// Runs one check at a time. Those who come meanwhile share the next.
+#[derive(Default)]
+struct SharedChecks {
+    begun: AtomicU64,
+    /// The number of the latest check that succeeded. Held during a check.
+    last_success: tokio::sync::Mutex<u64>,
+}
+
+impl SharedChecks {
+    /// Returns once a check that began after this call has succeeded, or our own has failed. `check` is told its number.
+    async fn run<F: Future<Output = Result<()>>>(&self, check: impl FnOnce(u64) -> F) -> Result<()> {
+        let begun_before = self.begun.load(SeqCst);
+        let mut last_success = self.last_success.lock().await;
+        if *last_success <= begun_before {
+            let number = self.begun.fetch_add(1, SeqCst) + 1;
+            check(number).await?;
+            *last_success = number;
+        }
+        Ok(())
+    }
+}
+
 impl Tenure {
     pub(crate) fn new(catalog: Catalog, control: Arc<Control>) -> Self {
         Self {
             catalog,
             control,
-            checks_begun: 0.into(),
-            last_success: 0.into(),
+            root_checks: SharedChecks::default(),
+            store_checks: SharedChecks::default(),
             challenge: 0.into(),
             unanswered_since: Mutex::default(),
             confirmed: Mutex::default(),
@@ -95,23 +116,16 @@ impl Tenure {
 
     /// Returns once a check that began after this call has succeeded.
     pub(crate) async fn confirm_now(&self) -> Result<()> {
-        let begun_before = self.checks_begun.load(SeqCst);
-        let confirm = async {
-            let mut last_success = self.last_success.lock().await;
-            if *last_success > begun_before {
-                return Ok(());
-            }
-            let number = self.checks_begun.fetch_add(1, SeqCst) + 1;
+        let confirm = self.root_checks.run(|number| async move {
             let began = (Instant::now(), SystemTime::now());
             self.unanswered_since.lock().get_or_insert(began.0);
             self.stop_if_deposed(self.catalog.confirm_epoch().await)?;
-            *last_success = number;
             self.challenge.fetch_update(SeqCst, SeqCst, |needed| (needed <= number).then_some(0)).ok();
             *self.confirmed.lock() = Some(began);
             *self.unanswered_since.lock() = None;
             self.has_unconfirmed_login.store(false, SeqCst);
             Ok(())
-        };
+        });
         tokio::time::timeout(STORE_PATIENCE, confirm).await.map_err(|_| self.why_unconfirmed())?
     }
 
@@ -130,10 +144,15 @@ impl Tenure {
         self.stop_if_deposed(self.catalog.confirm_current().await)
     }
 
+    /// For callers that need no login, and so must not be able to multiply requests to the stores.
+    pub(crate) async fn share_a_check_of_every_store(&self) -> Result<()> {
+        self.store_checks.run(|_| self.confirm_with_every_store()).await
+    }
+
     /// Another coordinator says that it has replaced us. Only the store can settle that, since the other may be
     /// running on a copy of it. Until it does, its silence is not taken for an outage.
     pub(crate) async fn challenge(&self) {
-        self.challenge.fetch_max(self.checks_begun.load(SeqCst) + 1, SeqCst);
+        self.challenge.fetch_max(self.root_checks.begun.load(SeqCst) + 1, SeqCst);
         if tokio::time::timeout(CHALLENGE_PATIENCE, self.confirm_now()).await.is_err() {
             let message =
                 "this coordinator cannot reach the first store, and another says that it has replaced it";

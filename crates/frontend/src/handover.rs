@@ -35,6 +35,8 @@ use crate::sockets::{Socket, accept};
 const GRACE: Duration = Duration::from_secs(2);
 /// A client may have been refused by the successor a moment before it served, and be on its way here.
 const LAST_CALL: Duration = Duration::from_secs(1);
+/// Just longer than the 3 s after which the documents have a client try its next host. Whoever comes to cancel waits it out.
+pub(crate) const LOGIN_DELAY: Duration = Duration::from_millis(3500);
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(30);
 const AUDIT_PATIENCE: Duration = Duration::from_secs(2);
 const CONNECT_PAUSE: Duration = Duration::from_millis(20);
@@ -64,8 +66,10 @@ pub(crate) struct Gate {
     lingering: CancellationToken,
     closed: CancellationToken,
     /// Loads, and results that are sent in parts. They open new connections as they go, and a successor would
-    /// not know them. So new clients are served for as long as there is one.
+    /// not know them. So the drain waits for them.
     pub under_way: TaskTracker,
+    /// Whether a new connection does not show what it is for. All are then served while anything is `under_way`.
+    is_opaque: bool,
     served: TaskTracker,
     /// Latecomers' logins and requests.
     served_late: TaskTracker,
@@ -87,7 +91,7 @@ impl Handover {
     pub fn new(secret: &Secret) -> Self {
         Self {
             postgres: Gate::new(secret, "postgres"),
-            flight: Gate::new(secret, "flight"),
+            flight: Gate { is_opaque: true, ..Gate::new(secret, "flight") },
             http: Gate::new(secret, "http"),
             audit: Arc::default(),
         }
@@ -127,7 +131,11 @@ impl Handover {
             self.flight.closed.cancelled().await;
             self.http.close_when_unneeded().await;
         };
-        tokio::join!(self.postgres.close_when_unneeded(), self.flight.close_when_unneeded(), close_http);
+        let close_postgres = async {
+            self.postgres.wait_for_last_logins().await;
+            self.postgres.close_when_unneeded().await;
+        };
+        tokio::join!(close_postgres, self.flight.close_when_unneeded(), close_http);
     }
 
     /// Returns once the clients that were passed on have all left.
@@ -151,6 +159,7 @@ impl Gate {
             lingering: CancellationToken::new(),
             closed: CancellationToken::new(),
             under_way: TaskTracker::new(),
+            is_opaque: false,
             served: TaskTracker::new(),
             served_late: TaskTracker::new(),
             forwarded: TaskTracker::new(),
@@ -169,9 +178,8 @@ impl Gate {
             }
             let (client, peer) = self.closed.run_until_cancelled(accept(listener)).await?;
             let usual = Admission { is_late: false, _token: self.served.token() };
-            // A load may have begun since the drain did, on a connection that was open.
-            let is_awaited = !self.under_way.is_empty() && !self.successor.initialized();
-            if !self.draining.is_cancelled() || is_awaited {
+            let is_awaited = self.is_opaque && !self.under_way.is_empty() && !self.successor.initialized();
+            if !self.is_draining() || is_awaited {
                 return Some((client, peer, usual));
             }
             match self.admit_late() {
@@ -188,6 +196,10 @@ impl Gate {
     pub fn admit_late(&self) -> Option<Admission> {
         let admission = Admission { is_late: true, _token: self.served_late.token() };
         (!self.leaving.is_cancelled()).then_some(admission)
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.draining.is_cancelled()
     }
 
     pub fn is_lingering(&self) -> bool {
@@ -256,8 +268,8 @@ impl Gate {
 
     async fn drain(&self) {
         self.under_way.close();
-        self.under_way.wait().await;
         self.draining.cancel();
+        self.under_way.wait().await;
         self.served.close();
         timeout(GRACE, self.served.wait()).await.ok();
         self.closing.cancel();
@@ -272,6 +284,15 @@ impl Gate {
         self.connect().await.ok();
         sleep(LAST_CALL).await;
         self.lingering.cancel();
+    }
+
+    /// A login that is waiting when the last session ends may become one, and need the port for its cancels. This is
+    /// granted only once, since on a busy cluster some login is always waiting.
+    async fn wait_for_last_logins(&self) {
+        self.lingered_for.close();
+        self.lingered_for.wait().await;
+        self.forwarded.close();
+        timeout(LOGIN_DELAY + LAST_CALL, self.forwarded.wait()).await.ok();
     }
 
     async fn close_when_unneeded(&self) {

@@ -40,8 +40,9 @@ use crate::sockets::{Socket, Tls, serve_each, too_late_to_log_in};
 
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// How the requests begin by which the console watches and cancels queries. They are served during a handover.
-const URGENT_REQUESTS: [&str; 7] = [
+/// How the requests begin that are served during a drain: those by which the console watches and cancels queries, and
+/// those of loads that are open.
+const URGENT_REQUESTS: [&str; 9] = [
     "GET / ",
     "GET /console/",
     "GET /api/queries",
@@ -49,6 +50,8 @@ const URGENT_REQUESTS: [&str; 7] = [
     "GET /api/load ",
     "POST /api/login",
     "POST /api/queries/",
+    "POST /api/loads/",
+    "PUT /api/loads/",
 ];
 
 /// Only our own files may run, nothing may frame them, and no string can ever become markup.
@@ -84,7 +87,9 @@ fn router(database: Database, has_tls: bool) -> Router {
 /// Serves until dropped, which closes every connection.
 pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, handover: &Handover) {
     let (gate, has_tls) = (handover.http.clone(), tls.is_some());
-    let router = router(database, has_tls).layer(Extension(gate.under_way.clone()));
+    let router = router(database, has_tls)
+        .layer(Extension(gate.under_way.clone()))
+        .layer(map_response_with_state(gate.clone(), close_if_draining));
     let attend = move |socket, peer, is_late| {
         let (router, gate) = (router.clone(), gate.clone());
         async move {
@@ -171,11 +176,23 @@ async fn confirm_epoch(
     Ok(next.run(request).await)
 }
 
-async fn ready(State(database): State<Database>) -> (StatusCode, &'static str) {
-    match database.coordinator().workers().iter().any(|worker| worker.state == WorkerState::Active) {
-        true => (StatusCode::OK, "ready\n"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "no worker can take tasks\n"),
+/// Otherwise a connection that was open could go on beginning new loads, and the drain would never end.
+async fn close_if_draining(State(gate): State<Gate>, mut response: Response) -> Response {
+    if gate.is_draining() {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
+    response
+}
+
+async fn ready(State(database): State<Database>) -> (StatusCode, &'static str) {
+    let coordinator = database.coordinator();
+    if !coordinator.workers().iter().any(|worker| worker.state == WorkerState::Active) {
+        return (StatusCode::SERVICE_UNAVAILABLE, "no worker can take tasks\n");
+    }
+    if coordinator.may_lack_copies().await {
+        return (StatusCode::SERVICE_UNAVAILABLE, "a store is away, or must catch up\n");
+    }
+    (StatusCode::OK, "ready\n")
 }
 
 async fn harden(mut response: Response) -> Response {

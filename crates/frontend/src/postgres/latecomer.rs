@@ -11,7 +11,6 @@
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -23,14 +22,11 @@ use super::cancel::{CancelKey, Cancels};
 use super::connection::{cancelled_by_user, handed_over};
 use super::login::Login;
 use super::wire::{Input, Wire, split_message};
-use crate::handover::{Admission, Gate};
+use crate::handover::{Admission, Gate, LOGIN_DELAY};
 use crate::sockets::Socket;
 
 /// For the requests that are looked at together, and for all that are to be repeated.
 const MAX_BYTES: usize = 32 << 10;
-
-/// Just longer than the 3 s after which the documents have a client try its next host. Whoever comes to cancel waits it out.
-const LOGIN_DELAY: Duration = Duration::from_millis(3500);
 
 /// What a predecessor says first.
 #[derive(Serialize, Deserialize)]
