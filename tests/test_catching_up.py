@@ -3,6 +3,7 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import threading
 import time
@@ -114,6 +115,42 @@ def test_a_write_outlasts_a_store_that_went_back_to_before_its_files_were_writte
     assert without_caches(cluster).value("SELECT sum(n) FROM t") == 3
 
 
+@pytest.mark.parametrize("mishap", ["missed", "missed among snapshots", "cut short"])
+def test_a_store_whose_restore_went_wrong_is_given_its_files(start_cluster, tmp_path, mishap):
+    """Its mark says that it has them all."""
+    cluster = start_cluster(workers=1, stores=3)
+    coordinator, (*others, store) = cluster.coordinator, cluster.stores
+    cluster.query("CREATE TABLE t PARTITION BY (n) AS SELECT n FROM generate_series(1, 30) AS s(n)")
+    coordinator.kill()
+    backups, files = {node: node.copy_disk(tmp_path / node.name) for node in cluster.stores}, files_of(store)
+    cluster.restore().query("DROP TABLE t")
+    wait_until(lambda: not files_of(store), "the table's files to go")
+    coordinator.kill()
+    for node in others:
+        (node.restore_snapshot if "snapshots" in mishap else node.swap_disk)(backups[node]).start()
+    if mishap == "cut short":
+        store.swap_disk(backups[store])
+        partial, *missing = [store.dir / "objects" / file for file in files]
+        os.truncate(partial, 10)
+        for file in missing:
+            file.unlink()
+        store.start()
+    coordinator.start().wait()
+    coordinator.options += re.findall(r"(--restore-revision) (\d+)", coordinator.log())[-1]
+    cluster.restore()
+    assert files_of(store) == files
+    for node in others:
+        lose_disk(cluster, node)
+    assert without_caches(cluster).value("SELECT sum(n * n) FROM t") == 9455
+
+
+def catalog_as_an_earlier_version_wrote_it(cluster):
+    (cluster.stores[1].dir / "objects/catalog/root-copy.json").unlink()
+    for path in [path for store in cluster.stores for path in (store.dir / "objects/catalog").iterdir()]:
+        later = {"crossdock-crc32", "sequence", "lineage", "location", "incarnation", "workers", "has_had_no_worker"}
+        path.write_text(json.dumps({name: value for name, value in json.loads(path.read_text()).items() if name not in later}))
+
+
 def test_a_cluster_that_kept_one_copy_of_each_file_is_given_the_second(start_cluster):
     cluster = start_cluster(workers=1, stores=2)
     cluster.query("CREATE TABLE t PARTITION BY (n) AS SELECT n FROM generate_series(1, 12) AS s(n)")
@@ -121,14 +158,29 @@ def test_a_cluster_that_kept_one_copy_of_each_file_is_given_the_second(start_clu
     files = sorted(files_of(cluster.stores[0]))
     for number, file in enumerate(files):
         (cluster.stores[number % 2].dir / "objects" / file).unlink()
-    (cluster.stores[1].dir / "objects/catalog/root-copy.json").unlink()
-    for path in [path for store in cluster.stores for path in (store.dir / "objects/catalog").iterdir()]:
-        later = {"crossdock-crc32", "sequence", "lineage", "location", "incarnation", "workers", "has_had_no_worker"}
-        path.write_text(json.dumps({name: value for name, value in json.loads(path.read_text()).items() if name not in later}))
+    catalog_as_an_earlier_version_wrote_it(cluster)
     cluster.restore().query("CREATE SCHEMA upgraded")
     assert files_of(cluster.stores[0]) == files_of(cluster.stores[1]) == set(files)
     lose_disk(cluster, cluster.stores[0])
     assert without_caches(cluster).value("SELECT sum(n * n) FROM t") == 650
+
+
+def test_an_upgrade_without_room_for_the_second_copies_changes_nothing(start_cluster, small_disk):
+    """So the earlier version can still be started."""
+    cluster = start_cluster(start=False, workers=1, stores=2)
+    first, second = cluster.stores
+    second.dir = small_disk / "store"
+    cluster.restore().query("CREATE TABLE t PARTITION BY (k) AS SELECT n % 40 AS k, md5(n::text) AS v FROM generate_series(1, 500000) AS s(n)")
+    cluster.coordinator.kill()
+    room = shutil.disk_usage(small_disk).free
+    shutil.rmtree(second.dir / "objects/tables")
+    (small_disk / "other data").write_bytes(bytes(room))
+    catalog_as_an_earlier_version_wrote_it(cluster)
+    root = (first.dir / "objects/catalog/root.json").read_bytes()
+    assert cluster.coordinator.start().wait() != 0 and "too full" in cluster.coordinator.log()
+    assert (first.dir / "objects/catalog/root.json").read_bytes() == root and not files_of(second)
+    (small_disk / "other data").unlink()
+    assert cluster.restore().value("SELECT count(v) FROM t") == 500000 and files_of(first) == files_of(second)
 
 
 class Clients:

@@ -3,7 +3,6 @@ import json
 import os
 import shutil
 import socket
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -11,7 +10,7 @@ from contextlib import suppress
 import psycopg
 import pytest
 
-from harness import Reading, Relay, Running, require, wait_until
+from harness import Reading, Relay, Running, wait_until
 from harness.cluster import Node
 
 ROWS = 4_000_000
@@ -129,14 +128,6 @@ def test_damaged_spool_data_is_recomputed_and_never_gives_fewer_rows(start_clust
     assert recomputed == [(int(file.name.split(".")[0]),)]
     wait_until(lambda: not cluster.spool_files(), "an empty spool")
     assert Running(cluster, SHUFFLE, SMALL_TASKS).rows() == ANSWER
-
-
-@pytest.fixture
-def small_disk(tmp_path):
-    mounted = subprocess.run(["mount", "-t", "tmpfs", "-o", "size=40m", "none", tmp_path], capture_output=True)
-    require(mounted.returncode == 0, "root, to mount a small disk")
-    yield tmp_path
-    subprocess.run(["umount", "--lazy", tmp_path], check=True)
 
 
 def test_a_full_disk_fails_the_query_that_needs_it_and_frees_its_space(start_cluster, small_disk, harrowgate):

@@ -3,6 +3,9 @@
 //! It happens between a takeover and the first answer, so no write that could still commit is under way. A store's
 //! mark is raised last, and only if the store has not restarted meanwhile, so an interrupted run is simply repeated.
 //! It also loses the files that were deleted while its disk was away.
+//!
+//! If a store that is not behind has a mark that is in doubt, as after a restore, any store may lack files. Each is then
+//! given those that only its neighbours have.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -28,8 +31,10 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
     let marks = Marks::read(storage).await?;
     let is_behind = stores_behind(&marks, root)?;
     let count = is_behind.len();
+    let doubts_all =
+        marks.in_doubt().iter().zip(&is_behind).any(|(&is_in_doubt, &is_behind)| is_in_doubt && !is_behind);
     let mut pending = Vec::new();
-    for position in (0..count).filter(|&position| is_behind[position]) {
+    for position in (0..count).filter(|&position| is_behind[position] || doubts_all) {
         let version = match &marks.0[position] {
             Some((_, version)) => version.clone(),
             None => {
@@ -53,13 +58,20 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
         };
         let listings = list_each(storage, TABLES_FOLDER).await?;
         check_unchanged().await?;
-        delete_waste(storage, root, &listings, &is_behind).await?;
-        copy_missing(storage, &listings, &is_behind).await?;
+        if !doubts_all {
+            delete_waste(storage, root, &listings, &is_behind).await?;
+        }
+        let (needed, others): (Vec<_>, _) =
+            missing_copies(storage, &listings, &is_behind).into_iter().partition(|copy| is_behind[copy.to]);
+        copy_all(storage, &needed).await?;
+        if doubts_all && !copy_if_there_is_room(storage, &others).await? {
+            pending.retain(|&(position, _)| is_behind[position]);
+        }
         check_unchanged().await?;
     }
     let caught_up = Sequence::first_of(root.epoch);
     for (position, version) in pending {
-        let mark = Mark::new(position, count, Some(caught_up), root.checkpoint());
+        let mark = Mark::new(position, count, Some(caught_up), root.checkpoint()).compared(&version);
         mark.write(&storage.store(position), Some(&version)).await?;
     }
     Ok(root.sequence.unwrap_or(caught_up))
@@ -102,11 +114,26 @@ async fn copy_history(storage: &Storage) -> Result<()> {
         return Ok(());
     }
     let listings = list_each(storage, HISTORY_FOLDER).await?;
-    match copy_missing(storage, &listings, &vec![true; listings.len()]).await {
-        // Only a coordinator that serves can make room.
+    let copies = missing_copies(storage, &listings, &vec![false; listings.len()]);
+    copy_if_there_is_room(storage, &copies).await.map(drop)
+}
+
+/// An earlier version kept one copy of each file, and cannot open the root once we have taken it over. So the second
+/// copies are made before that. If they do not fit, they are taken back.
+pub(crate) async fn make_second_copies(storage: &Storage) -> Result<()> {
+    let listings = list_each(storage, TABLES_FOLDER).await?;
+    let mut copies = missing_copies(storage, &listings, &vec![false; listings.len()]);
+    copies.retain(|copy| !listings[copy.to].contains_key(copy.path));
+    match copy_all(storage, &copies).await {
         Err(error) if error.kind == ErrorKind::DiskFull => {
-            tracing::warn!(%error, "some files of the audit trail have only one copy");
-            Ok(())
+            let is_still_earlier =
+                RootStore::new(storage).read_first().await?.is_some_and(|(root, _)| root.sequence.is_none());
+            for copy in copies.iter().filter(|_| is_still_earlier) {
+                storage.store(copy.to).delete(copy.path).await?;
+            }
+            Err(error.context("cannot give each file a second copy").with_hint(
+                "The catalog is unchanged. Start the earlier version, and make room by dropping tables or with larger disks.",
+            ))
         }
         outcome => outcome,
     }
@@ -140,26 +167,56 @@ async fn delete_waste(
     reused_names::delete(waste, confirm).await.map(drop)
 }
 
-/// Gives each store that `is_target` names the files that it should hold, and that only others have.
-async fn copy_missing(storage: &Storage, listings: &[Listing], is_target: &[bool]) -> Result<()> {
+/// A file that the store at `to` should hold, as the one at `from` has it.
+struct MissingCopy<'a> {
+    from: usize,
+    to: usize,
+    path: &'a str,
+    bytes: u64,
+}
+
+fn missing_copies<'a>(
+    storage: &Storage,
+    listings: &'a [Listing],
+    is_behind: &[bool],
+) -> Vec<MissingCopy<'a>> {
     let mut copies = Vec::new();
     for (from, listing) in listings.iter().enumerate() {
         for (path, &bytes) in listing {
-            let is_needed_by = |&to: &usize| {
-                let may_differ = !is_target[from] && reused_names::may_be_reused(path);
-                to != from && is_target[to] && (may_differ || !listings[to].contains_key(path))
+            let is_needed_by = |&to: &usize| match listings[to].get(path) {
+                None => true,
+                Some(_) if reused_names::may_be_reused(path) => is_behind[to] && !is_behind[from],
+                // Our own files never change, so the shorter was cut short when its folder was copied.
+                Some(&held_bytes) => held_bytes < bytes && (is_behind[to] || !is_behind[from]),
             };
             let targets = storage.holders_of(path).filter(is_needed_by);
-            copies.extend(targets.map(|to| copy(storage, from, to, path, bytes)));
+            copies.extend(targets.map(|to| MissingCopy { from, to, path, bytes }));
         }
     }
+    copies
+}
+
+async fn copy_all(storage: &Storage, copies: &[MissingCopy<'_>]) -> Result<()> {
     if !copies.is_empty() {
         tracing::warn!(files = copies.len(), "copying files to the stores that lack them");
     }
+    let copies: Vec<_> = copies.iter().map(|missing| copy(storage, missing)).collect();
     stream::iter(copies).buffer_unordered(CONCURRENT_COPIES).try_collect().await
 }
 
-async fn copy(storage: &Storage, from: usize, to: usize, path: &str, bytes: u64) -> Result<()> {
+/// Returns whether there was. Only a coordinator that serves can make room.
+async fn copy_if_there_is_room(storage: &Storage, copies: &[MissingCopy<'_>]) -> Result<bool> {
+    match copy_all(storage, copies).await {
+        Err(error) if error.kind == ErrorKind::DiskFull => {
+            tracing::warn!(%error, "some files have only one copy");
+            Ok(false)
+        }
+        outcome => outcome.map(|()| true),
+    }
+}
+
+async fn copy(storage: &Storage, missing: &MissingCopy<'_>) -> Result<()> {
+    let &MissingCopy { from, to, path, bytes } = missing;
     match storage.copy_between(from, to, path, bytes).await {
         // Something is missing: either the file, which was waste that is being swept, or our unfinished upload.
         Err(error) if error.kind == ErrorKind::Corrupt => match storage.store(from).find(path).await? {

@@ -52,12 +52,12 @@ impl Catalog {
         if urls.is_empty() {
             return Ok(Vec::new());
         }
-        urls.iter().try_for_each(|url| self.check_spelling(url))?;
         // In this order, since the sweeper forgets what it has deleted.
         self.check_not_waste(table_folder, &urls).await?;
         self.check_not_restored(table_folder, &urls).await?;
         let checks: Vec<_> = urls.iter().map(|url| self.check_exists(url)).collect();
         stream::iter(checks).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await?;
+        urls.iter().try_for_each(|url| self.check_spelling(url))?;
         Ok(urls.iter().filter_map(|url| self.shared.files.own_path(url)).map(str::to_owned).collect())
     }
 

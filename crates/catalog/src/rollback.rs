@@ -257,6 +257,8 @@ impl Catalog {
             revision = root.revision,
             "restoring the catalog: writes after this revision are given up"
         );
+        // A store that was not put back has deleted files that this root names.
+        marks.cast_doubt(storage).await?;
         // Nodes that are away may remember more. No catalog commits once a microsecond, so this passes them all.
         let microseconds =
             SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_micros() as u64);

@@ -7,10 +7,14 @@
 //! the files are there, and then names that sequence in the root. So a disk whose mark has reached the root's
 //! sequence has every committed file, and any other is behind. It is put right by [`crate::catch_up`].
 //! The marks are also raised after files have been deleted for good, so a disk that still has those is behind too.
+//!
+//! A mark speaks only for the folder in which it was written, and for the history of that time. A copy of the folder may
+//! have been cut short, and a restored root may name files that the store has since deleted. Then the mark is in doubt.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result};
+use crossdock_storage::wire::Restart;
 use crossdock_storage::{Storage, Version};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -53,12 +57,20 @@ pub(crate) struct Mark {
     /// On the first store, a coordinator that is to stop, because its commits keep a successor from taking over.
     #[serde(default)]
     replaced: Option<Uuid>,
+    /// The incarnation in which the store's files were last compared with its neighbours', or 0 on S3.
+    #[serde(default)]
+    compared_in: Option<u64>,
 }
 
 impl Mark {
     pub fn new(position: usize, stores: usize, sequence: Option<Sequence>, commit: Checkpoint) -> Self {
         let Checkpoint { cluster, revision, coordinator, .. } = commit;
-        Self { cluster, position, stores, sequence, revision, coordinator, replaced: None }
+        Self { cluster, position, stores, sequence, revision, coordinator, replaced: None, compared_in: None }
+    }
+
+    /// For a store that has just been given its files, and whose mark has that `version`.
+    pub fn compared(self, version: &Version) -> Self {
+        Self { compared_in: Some(version.incarnation().unwrap_or(0)), ..self }
     }
 
     pub async fn write(&self, store: &Storage, expected: Option<&Version>) -> Result<Version> {
@@ -115,6 +127,24 @@ impl Marks {
     /// Which life of each store answered.
     pub fn incarnations(&self) -> Vec<Option<u64>> {
         self.0.iter().map(|found| found.as_ref()?.1.incarnation()).collect()
+    }
+
+    /// Says of each store whether it may lack files, whatever its mark's sequence.
+    pub fn in_doubt(&self) -> Vec<bool> {
+        let is_in_doubt = |(mark, version): &(Mark, Version)| {
+            mark.compared_in.is_none()
+                || Restart::between(mark.compared_in, version.incarnation()) != Restart::InPlace
+        };
+        self.0.iter().map(|found| self.0.len() > 1 && found.as_ref().is_some_and(is_in_doubt)).collect()
+    }
+
+    /// Has the next takeover compare the files of all the stores.
+    pub async fn cast_doubt(&self, storage: &Storage) -> Result<()> {
+        for (store, found) in storage.each_store().zip(&self.0) {
+            let Some((mark, version)) = found else { continue };
+            Mark { compared_in: None, ..mark.clone() }.write(&store, Some(version)).await?;
+        }
+        Ok(())
     }
 
     /// Fails if any mark is that of another cluster, or of another place in the list.
@@ -242,7 +272,8 @@ impl Stores {
             if mark.sequence >= Some(next) {
                 return Ok(());
             }
-            let raised = Mark::new(position, mark.stores, Some(next), ours);
+            let raised =
+                Mark { compared_in: mark.compared_in, ..Mark::new(position, mark.stores, Some(next), ours) };
             match raised.write(&self.storage.store(position), Some(&version)).await {
                 Err(error) if is_worth_repeating(&error, tries) => {}
                 outcome => return outcome.map(drop),

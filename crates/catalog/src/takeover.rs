@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crossdock_protocol::{Checkpoint, Epoch, Error, ErrorKind, Result};
 use crossdock_storage::{Storage, Version};
+use tokio::sync::OnceCell;
 
 use crate::expiry::unless_gone;
 use crate::root::Root;
@@ -36,7 +37,8 @@ pub struct Candidate {
 /// Returns our first root, its version on the first store, and the sequence that every store's mark has reached.
 pub(crate) async fn take_over(storage: &Storage, candidate: &Candidate) -> Result<(Root, Version, Sequence)> {
     storage.store(0).check_conditional_writes().await?;
-    let taken = keep_trying(|tries| take_next_epoch(storage, candidate, tries)).await?;
+    let second_copies = OnceCell::new();
+    let taken = keep_trying(|tries| take_next_epoch(storage, candidate, &second_copies, tries)).await?;
     let (root, version) = taken.ok_or_else(|| {
         ErrorKind::StoreUnavailable.with("the first store has restarted during the takeover")
     })?;
@@ -63,6 +65,7 @@ async fn keep_trying<T, F: Future<Output = Result<T>>>(work: impl Fn(u32) -> F) 
 async fn take_next_epoch(
     storage: &Storage,
     candidate: &Candidate,
+    second_copies: &OnceCell<()>,
     tries: u32,
 ) -> Result<Option<(Root, Version)>> {
     let roots = RootStore::new(storage);
@@ -94,6 +97,9 @@ async fn take_next_epoch(
     }
     if let Some(lost) = rollback::latest_lost(&root, &witnesses) {
         return Err(rollback::refusal(root.revision, lost));
+    }
+    if root.sequence.is_none() && root.epoch > Epoch(0) && storage.store_count() > 1 {
+        second_copies.get_or_try_init(|| catch_up::make_second_copies(storage)).await?;
     }
     if tries >= TRIES_BEFORE_ASKING {
         // If this loses a race too, the next try asks again.

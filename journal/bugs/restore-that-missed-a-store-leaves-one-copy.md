@@ -1,0 +1,17 @@
+# A restore that missed a store, or was cut short on one, leaves files with one copy for good
+
+Lost data. Fixed.
+
+**How it showed.** Two of three stores were put back to a backup, and the third was forgotten, or its copy stopped part-way. The restore was accepted, and all rows could be read. When a neighbour's disk was later replaced, the table's files were gone.
+
+**Cause.** A store whose mark had reached the root's sequence was taken to have every file. That holds only for the folder in which the mark was written, and for the history in which it was.
+
+**Fix.** A mark now says in which life of its store the files were last compared with the neighbours'. It is in doubt if the folder has been copied or moved since, and `--restore-revision` puts every mark in doubt.
+A takeover that finds such a mark on a store that is not behind compares all stores. It copies what is missing or too short in both directions, and deletes nothing. If a disk is too full for that, it serves, and the next start tries again.
+
+**Cost.** Such a start lists every table's files, as does the first after an upgrade. Files of the history that was given up, if a forgotten store has some, get second copies. The marks have a new member.
+A store that is moved while the coordinator runs is not compared until the next takeover.
+
+**Test.** `tests/test_catching_up.py::test_a_store_whose_restore_went_wrong_is_given_its_files`
+
+**Found by** a tester of the operator's tools.
