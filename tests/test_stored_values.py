@@ -9,8 +9,8 @@ import pyarrow as pa
 import pytest
 from adbc_driver_manager import Error as FlightError
 from harness.clients import Wire, flight, http, message
-from lake.files import is_loaded, table, write  # noqa: F401
-from psycopg.errors import NumericValueOutOfRange
+from lake.files import catalog_of, is_loaded, lake, table, write  # noqa: F401
+from psycopg.errors import DatetimeFieldOverflow, FeatureNotSupported, NumericValueOutOfRange, StringDataRightTruncation
 
 
 def ingest(cluster, table, **columns):
@@ -90,6 +90,14 @@ def test_a_column_that_an_ingestion_made_does_not_round_later_values(cluster, ta
 def test_a_declared_scale_rounds_even_if_it_is_that_of_plain_numeric(cluster, table):
     cluster.query(f"CREATE TABLE {table} (v numeric(38, 16)); INSERT INTO {table} VALUES (1.000000000000000001)")
     assert cluster.value(f"SELECT v FROM {table}") == 1
+
+
+def test_a_declared_scale_of_16_rounds_a_computed_number_as_postgresql_does(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (x numeric(20, 1), v numeric(38, 16))")
+    for x, formula, stored in [("-50.0", "1 - exp(x)", "1"), ("3e13", "1 / x", "0.0000000000000333"), ("1000000.0", "x / 3", "333333.333333333333")]:
+        cluster.query(f"TRUNCATE {table}; INSERT INTO {table} SELECT x, {formula} FROM (VALUES ({x})) AS t(x)")
+        assert cluster.value(f"SELECT v FROM {table}") == Decimal(stored)
+    assert cluster.value(f"SELECT v = x / 3 FROM {table}")
 
 
 def test_an_ingestion_ignores_what_lies_under_a_null(cluster, table):
@@ -185,6 +193,66 @@ def test_an_infinity_from_another_system_is_sent_as_one(cluster, table, sign, te
 
         assert sent(False) == [text] * 4
         assert sent(True)[:2] == [(b"\x7f" if sign > 0 else b"\x80").ljust(size, b"\xff" if sign > 0 else b"\0") for size in (4, 8)]
+
+
+@pytest.mark.parametrize("sign, text", [(1, "infinity"), (-1, "-infinity")])
+def test_an_infinity_from_another_system_never_becomes_a_far_year(cluster, table, sign, text):
+    cluster.query(f"CREATE TABLE {table} (day date, at timestamp, rounded timestamp(0))")
+    infinite = pa.array([sign * (2**63 - 1)], pa.timestamp("us"))
+    ingest(cluster, table, day=pa.array([sign * (2**31 - 1)], pa.date32()), at=infinite, rounded=infinite)
+    for value in ["rounded", "at::date", "day::timestamp", "at + interval '1 day'", "at - interval '1 month'", "day - interval '1 hour'",
+                  "at AT TIME ZONE '+03'", "at AT TIME ZONE '-03'", "date_bin('1 hour', at, '2000-01-01')"]:
+        assert cluster.value(f"SELECT ({value})::text FROM {table}") == text, value
+    assert cluster.query(f"SELECT isfinite(day), isfinite(at), at::time, day > now() FROM {table}") == [(False, False, None, sign > 0)]
+    for value in ["day - day", "day - 1", "day + 1", "at - at", "extract(epoch FROM day)"]:
+        with pytest.raises(DatetimeFieldOverflow):
+            cluster.query(f"SELECT {value} FROM {table}")
+
+
+def test_a_long_time_of_an_interval_reaches_each_client(cluster):
+    hours = struct.pack("!qii", 3_000_000 * 3600 * 10**6, 0, 0)
+    with cluster.connect() as connection:
+        result = connection.pgconn.exec_params(b"SELECT $1, $1::text", [hours], [1186], [1], result_format=1)
+        assert [result.get_value(0, column) for column in range(2)] == [hours, b"3000000:00:00"]
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT length AS alone, ARRAY[length] AS listed FROM (SELECT interval '1 hour' * 3000000) AS t(length)")
+        [row] = cursor.fetch_arrow_table().to_pylist()
+    assert [sent.days * 86_400 * 10**9 + sent.nanoseconds for sent in [row["alone"], *row["listed"]]] == [3_000_000 * 3600 * 10**9] * 2
+
+
+@pytest.mark.parametrize("declared, value, error", [
+    ("smallint", 32768, NumericValueOutOfRange), ("varchar(3)", "abcd", StringDataRightTruncation), ("char(3)", "abcd", StringDataRightTruncation)])
+def test_a_column_refuses_what_its_declared_type_cannot_hold(lake, table, tmp_path, declared, value, error):
+    lake.query(f"CREATE TABLE {table} (v {declared}, list {declared}[]); INSERT INTO {table} VALUES ('1')")
+    for statement in [f"INSERT INTO {table} VALUES ({value!r})", f"UPDATE {table} SET v = {value!r}", f"UPDATE {table} SET list = '{{{value}}}'"]:
+        with pytest.raises(error):
+            lake.query(statement)
+    with pytest.raises(error):
+        copy(lake, f"COPY {table} (v) FROM STDIN", f"{value}\n")
+    with pytest.raises(FlightError):
+        ingest(lake, table, v=[value])
+    column = pa.array([value], pa.int32() if declared == "smallint" else pa.string())
+    assert not is_loaded(lake, table, write(tmp_path / "a.parquet", {"v": column}))
+    assert not is_loaded(lake, table, write(tmp_path / "a.csv", f"v\n{value}\n"))
+    assert lake.query(f"SELECT v::text, list FROM {table}") == [("1", None)]
+
+
+def test_a_length_counts_characters_cuts_spaces_and_can_be_widened(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (v varchar(3), n smallint); INSERT INTO {table} VALUES ('äö   ', -32768)")
+    assert "character varying(3)" in cluster.value(f"SHOW CREATE TABLE {table}")
+    with pytest.raises(FeatureNotSupported):
+        cluster.query(f"ALTER TABLE {table} ALTER v TYPE varchar(2)")
+    cluster.query(f"ALTER TABLE {table} ALTER v TYPE varchar(4), ALTER n TYPE integer; UPDATE {table} SET v = v || 'x', n = n - 1")
+    with pytest.raises(StringDataRightTruncation):
+        cluster.query(f"UPDATE {table} SET v = v || 'x'")
+    assert cluster.query(f"SELECT * FROM {table}") == [("äö x", -32769)]
+
+
+def test_a_longer_value_from_another_program_outlasts_compaction(lake, table):
+    lake.query(f"CREATE TABLE {table} (v varchar(3)); INSERT INTO {table} VALUES ('a')")
+    catalog_of(lake).load_table(f"public.{table}").append(pa.table({"v": ["abc  ", "abcde"]}))
+    lake.query(f"OPTIMIZE {table}")
+    assert lake.query(f"SELECT v FROM {table} ORDER BY v") == [("a",), ("abc  ",), ("abcde",)]
 
 
 def test_no_map_is_stored_with_a_key_twice(cluster, table, tmp_path):

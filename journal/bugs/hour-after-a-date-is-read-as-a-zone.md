@@ -9,6 +9,7 @@ Wrong answer. Fixed.
 
 **Fix.** They are errors.
 
+`2024-01-01-05:30:10` had slipped through, and lost its time of day. It is an error too, except as a `date`, which is the same either way.
 After a date with slashes it is still a zone, as in PostgreSQL.
 
 **Test.** `crates/sql/tests/logic/time_zones.slt`, `crates/sql/tests/logic/text.slt`

@@ -1,13 +1,20 @@
 # A product or a sum that is stored differs in its 16th place
 
-Wrong answer. Open.
+Wrong answer. Partly fixed.
 
 **How it showed.** With 1.000000001 in a plain `numeric`, `SET v = v * v` stores 1.000000002, where PostgreSQL stores 1.000000002000000001.
-`1 - exp(-50.0)` is stored as 0.9999999999999999, also in a `numeric(38, 16)`, where PostgreSQL stores 1.
+Text with more places loses them too, if it is cast and then goes through a recursion or is added to a quotient.
+`1 - exp(-50.0)` was stored as 0.9999999999999999 even in a `numeric(38, 16)`, where PostgreSQL stores 1.
 
 **Cause.** The column has 16 places. The sum is moved on purpose, so that [it still differs from its larger term](stored-quotient-differs-from-the-same-quotient.md).
 
-**Fix.** None. Where such products were refused, [the ninth `balance = balance * 1.05` failed](plain-numeric-refuses-computed-values.md), and a stored
-value cannot be told from a stored quotient. A declared scale would have to round the exact form, and a large stored quotient would then differ from a new one.
+**Fix.** A column that is declared with 16 places now rounds the exact form, as a cast does, and is compared with a formula as that would be stored in it.
 
-**Test.** `tests/known_issues/test_values.py::test_a_product_is_stored_whole_or_refused` and the one after it
+A plain `numeric` cannot hold PostgreSQL's value, so only another neighbour or an error is left:
+
+- If the sum were stored as 1, `v = 1 - exp(x)` would be false for it, or else true for a 1 that somebody wrote. Both lose or add rows, which is worse than the last digit.
+- Where such products were refused, [the ninth `balance = balance * 1.05` failed](plain-numeric-refuses-computed-values.md). No rule can spare that and refuse `v * v`:
+  the second day of `balance * 1.000136986` is a product of two given numbers too, and has 18 places.
+
+**Test.** `tests/test_stored_values.py::test_a_declared_scale_of_16_rounds_a_computed_number_as_postgresql_does`, and for what is left,
+`tests/known_issues/test_values.py::test_a_product_is_stored_whole_or_refused` and the one after it

@@ -10,9 +10,12 @@ through unions and positional window functions, and the statistics read the fixe
 
 **Fix.** It looks through both, and a formula that is only compared keeps just its sign if it is tiny. The statistics read the exact form as a double, so they now have the right digits for small shares too.
 
-The error remains for `ALL (array)`, `div`, a rounded `percentile_disc`, `DISTINCT` beside a plain `numeric`, and a column declared with 16 places. Each needs a rule of its own.
+It also looks through `IN` lists, `ALL (array)`, grouping sets, `unnest` and subscripts. `div`, a rounded `percentile_disc` and a column declared with 16 places read the exact form.
+That also corrects `div(1 / 3.0 * 3, 1)`. Beside a plain `numeric`, a quotient is grouped by its exact form if it is tiny, since no stored one is.
+
+The error remains for a `RANGE` frame, which needs the digits to tell peers apart but can measure only a fixed form, and for the other functions of arrays, each of which needs a rule of its own.
 To round by default would bring back the wrong digits.
 
-**Cost.** A statistic of quotients computes each one exactly, which is 7 to 20 times slower.
+**Cost.** A statistic of quotients computes each one exactly, which is 7 to 20 times slower. So does grouping them beside a plain `numeric`, and storing them in a column declared with 16 places.
 
 **Test.** `crates/sql/tests/logic/scales.slt`, and for what is left, `tests/known_issues/test_values.py::test_a_tiny_quotient_can_be_used_anywhere`

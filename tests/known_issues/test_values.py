@@ -4,6 +4,7 @@ from decimal import Decimal
 
 import pyarrow as pa
 import pytest
+from harness.clients import flight
 from psycopg.errors import NumericValueOutOfRange
 from lake.files import REFUSED, answer, catalog_of, lake, table  # noqa: F401
 
@@ -35,9 +36,11 @@ def test_a_quotient_that_was_shown_can_be_stored(lake, table):
     lake.query(f"INSERT INTO {table} VALUES (%s)", [lake.value("SELECT 1 / 3.0")])
 
 
-@pytest.mark.xfail(strict=True, reason="an interval holds only 292 years of hours, and counts more as days")
-def test_a_long_sum_of_hours_stays_in_hours(lake):
-    assert lake.value("SELECT sum(interval '1000000 hours')::text FROM generate_series(1, 3)") == "3000000:00:00"
+@pytest.mark.xfail(strict=True, reason="Arrow's interval holds only 292 years of hours, so Flight sends more as days")
+def test_flight_sends_a_long_sum_of_hours_in_hours(lake):
+    with flight(lake) as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT sum(interval '1000000 hours') AS total FROM generate_series(1, 3)")
+        assert cursor.fetch_arrow_table()["total"][0].as_py().days == 0
 
 
 @pytest.mark.xfail(strict=True, reason="a product of plain numerics is rounded to 16 places when it is stored")
@@ -48,16 +51,39 @@ def test_a_product_is_stored_whole_or_refused(lake, table):
         assert lake.value(f"SELECT v FROM {table}") == Decimal("1.000000002000000001")
 
 
-@pytest.mark.xfail(strict=True, reason="a sum whose term is below 16 places is moved by one in its last place")
-def test_a_declared_scale_of_16_rounds_a_tiny_term_away(lake, table):
-    lake.query(f"CREATE TABLE {table} (v numeric(38, 16)); INSERT INTO {table} SELECT 1 - exp(x) FROM (VALUES (-50.0)) AS t(x)")
-    assert lake.value(f"SELECT v FROM {table}") == 1
+@pytest.mark.xfail(strict=True, reason="a sum or a recursion is cut to 16 places when it is stored in a plain numeric")
+@pytest.mark.parametrize("query, value", [
+    ("SELECT 1 - exp(x) FROM (VALUES (-50.0)) AS t(x)", "0.9999999999999999999998071250152036082"),
+    ("WITH RECURSIVE r(x) AS (SELECT s::numeric FROM (VALUES ('1.000000000000000001'), (NULL)) AS t(s) UNION SELECT x FROM r) SELECT max(x) FROM r",
+     "1.000000000000000001")], ids=["sum", "recursion"])
+def test_a_computed_number_is_stored_whole_or_refused(lake, table, query, value):
+    lake.query(f"CREATE TABLE {table} (v numeric)")
+    with suppress(NumericValueOutOfRange):
+        lake.query(f"INSERT INTO {table} {query}")
+        assert lake.value(f"SELECT v FROM {table}") == Decimal(value)
 
 
-@pytest.mark.xfail(strict=True, reason="a quotient below 1e-12 fails in some expressions that do not need its digits")
-@pytest.mark.parametrize("condition", ["q <> ALL (ARRAY[0.5, 0.25])", "div(q, 1) = 0"])
+@pytest.mark.xfail(strict=True, reason="a quotient below 1e-12 fails in a RANGE frame, and in most functions of arrays")
+@pytest.mark.parametrize("condition", ["count(*) OVER (ORDER BY q RANGE 0.1 PRECEDING) = 1", "cardinality(array_fill(q, ARRAY[2])) = 2"],
+                         ids=["frame", "array"])
 def test_a_tiny_quotient_can_be_used_anywhere(lake, condition):
     assert lake.value(f"SELECT {condition} FROM (SELECT 1 / x AS q FROM (VALUES (3e13)) AS t(x)) AS s")
+
+
+@pytest.mark.xfail(strict=True, reason="only a column that is declared with a length has a limit")
+@pytest.mark.parametrize("making", ["CREATE TABLE {0} AS SELECT 'a'::varchar(3) AS v", "CREATE TABLE {0} (v text); ALTER TABLE {0} ALTER v TYPE varchar(3)"],
+                         ids=["query", "alter"])
+def test_a_length_holds_however_the_column_got_it(lake, table, making):
+    lake.query(making.format(table))
+    assert answer(lake, f"INSERT INTO {table} VALUES ('abcd')") == REFUSED
+
+
+@pytest.mark.xfail(strict=True, reason="a few results have a neighbouring type of number, and so other last digits")
+@pytest.mark.parametrize("value, text", [("sum(0.1::real)", "0.1"), ("var_samp(x)", "2.3333333333333333"), ("max(round(x)) / 7", "0.5714285714285714")],
+                         ids=["sum", "variance", "round"])
+def test_a_number_has_the_digits_of_postgresqls_type(lake, value, text):
+    rows = "(1)" if "real" in value else "(1), (2), (4)"
+    assert lake.value(f"SELECT ({value})::text FROM (VALUES {rows}) AS t(x)") == text
 
 
 @pytest.mark.xfail(strict=True, reason="current_time is a time without a zone")

@@ -64,7 +64,7 @@ impl TableChange {
             Self::AddColumn(column) => {
                 crate::layout::check_column_count(fields.len() + 1)?;
                 let mut last_id = metadata.last_column_id() + 1;
-                properties.extend(column.type_property(last_id));
+                properties.extend(column.type_properties(last_id));
                 fields.push(column.to_field(last_id, &mut last_id)?);
             }
             Self::Column { name, change: ColumnChange::Widen(wider) }

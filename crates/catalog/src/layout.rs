@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{
-    Assignment, Extension, Literal, PartitionKey, TableColumn, Transform, has_part, has_plain_numeric,
+    Assignment, Extension, Limit, Literal, PartitionKey, TableColumn, Transform, has_part, has_plain_numeric,
     is_numbered_struct,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -44,6 +44,7 @@ pub struct NewColumn {
     pub second_digits: Option<u8>,
     /// See [`TableColumn::char_length`].
     pub char_length: Option<u64>,
+    pub limit: Option<Limit>,
     /// See [`Extension::Varchar`].
     pub is_varchar: bool,
     /// See [`TableColumn::has_derived_scale`].
@@ -59,6 +60,7 @@ impl NewColumn {
             not_null: false,
             second_digits: None,
             char_length: None,
+            limit: None,
             is_varchar: false,
         }
     }
@@ -78,9 +80,13 @@ impl NewColumn {
         Ok(Arc::new(NestedField::new(id, &self.name, stored, self.not_null)))
     }
 
+    pub(crate) fn type_properties(&self, id: i32) -> impl Iterator<Item = (String, String)> {
+        self.type_property(id).into_iter().chain(self.limit.map(|limit| limit_property(id, limit)))
+    }
+
     /// Iceberg has no type for JSON, for a rounded time or for a number without a declared scale. So a property
     /// says what such a column is to us.
-    pub(crate) fn type_property(&self, id: i32) -> Option<(String, String)> {
+    fn type_property(&self, id: i32) -> Option<(String, String)> {
         if self.has_derived_scale != has_plain_numeric(&self.data_type) {
             return Some((scale_property_name(id), self.has_derived_scale.to_string()));
         }
@@ -100,6 +106,31 @@ impl NewColumn {
 
 pub(crate) fn varchar_property(field_id: i32) -> (String, String) {
     (type_property_name(field_id), Extension::Varchar.label())
+}
+
+const SMALLINT: &str = "smallint";
+
+/// The table property that records a column's limit.
+pub fn limit_property(field_id: i32, limit: Limit) -> (String, String) {
+    let value = match limit {
+        Limit::Characters(most) => most.to_string(),
+        Limit::Smallint => SMALLINT.to_owned(),
+    };
+    (limit_property_name(field_id), value)
+}
+
+/// Another program may have widened the column since, and left the property.
+fn limit_of(column: &TableColumn, metadata: &TableMetadata) -> Option<Limit> {
+    match metadata.properties().get(&limit_property_name(column.field_id))?.as_str() {
+        SMALLINT => is_of(&column.data_type, &DataType::Int32).then_some(Limit::Smallint),
+        most => {
+            most.parse().ok().filter(|_| is_of(&column.data_type, &DataType::Utf8View)).map(Limit::Characters)
+        }
+    }
+}
+
+fn limit_property_name(field_id: i32) -> String {
+    format!("crossdock.limit.{field_id}")
 }
 
 fn type_property_name(field_id: i32) -> String {
@@ -144,9 +175,9 @@ pub(crate) fn with_structs_marked(
     if marks.is_empty() { Ok(after) } else { built(changing(after, None)?.set_properties(marks)) }
 }
 
-/// All that [`NewColumn::type_property`] may have set.
-pub(crate) fn type_property_names(field_id: i32) -> [String; 4] {
-    [type_property_name, digits_property_name, length_property_name, scale_property_name]
+/// All that [`NewColumn::type_properties`] may have set.
+pub(crate) fn type_property_names(field_id: i32) -> [String; 5] {
+    [type_property_name, digits_property_name, length_property_name, scale_property_name, limit_property_name]
         .map(|name_of| name_of(field_id))
 }
 
@@ -198,7 +229,7 @@ impl TableDefinition {
         }
         let order = SortOrder::unsorted_order();
         let mut properties = self.properties.clone();
-        properties.extend((1..).zip(&self.columns).filter_map(|(id, column)| column.type_property(id)));
+        properties.extend((1..).zip(&self.columns).flat_map(|(id, column)| column.type_properties(id)));
         properties.entry(KEEP_VERSIONS.to_owned()).or_insert_with(|| USUAL_VERSIONS_KEPT.to_string());
         let builder =
             TableMetadataBuilder::new(schema, spec.build(), order, location, FormatVersion::V2, properties);
@@ -313,11 +344,11 @@ pub(crate) fn schema_of(fields: Vec<NestedFieldRef>, identifier_ids: Vec<i32>) -
     Schema::builder().with_fields(fields).with_identifier_field_ids(identifier_ids).build().map_err(refused)
 }
 
-/// Whether it is text, or an array of that.
-fn is_of_text(data_type: &DataType) -> bool {
+/// Whether it is the `plain` type, or an array of that.
+fn is_of(data_type: &DataType, plain: &DataType) -> bool {
     match data_type {
-        DataType::List(element) => is_of_text(element.data_type()),
-        other => *other == DataType::Utf8View,
+        DataType::List(element) => is_of(element.data_type(), plain),
+        other => other == plain,
     }
 }
 
@@ -330,11 +361,12 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
                 extension: extension_of(field, metadata),
                 second_digits: second_digits_of(field, metadata),
                 char_length: (metadata.properties().get(&length_property_name(field.id)))
-                    .filter(|_| is_of_text(&column.data_type))
+                    .filter(|_| is_of(&column.data_type, &DataType::Utf8View))
                     .and_then(|length| length.parse().ok()),
+                limit: limit_of(&column, metadata),
                 has_numbered_rows: has_part(&column.data_type, &is_numbered_struct)
                     && !metadata.properties().contains_key(&struct_property_name(field.id)),
-                is_varchar: is_of_text(&column.data_type)
+                is_varchar: is_of(&column.data_type, &DataType::Utf8View)
                     && metadata.properties().get(&type_property_name(field.id))
                         == Some(&Extension::Varchar.label()),
                 has_derived_scale: (metadata.properties().get(&scale_property_name(field.id)))

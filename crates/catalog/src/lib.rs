@@ -80,7 +80,7 @@ pub use foreign_files::PARTS_FOLDER;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join};
 pub use history::{KEEP_SECONDS, KEEP_VERSIONS, PastVersion};
-pub use layout::{NewColumn, TableDefinition};
+pub use layout::{NewColumn, TableDefinition, limit_property};
 pub use locks::TableLock;
 pub use outline::SUFFIX as OUTLINE_SUFFIX;
 use requester::Reliances;

@@ -40,6 +40,6 @@ pub use kernels::decimal::MIN_SIGNIFICANT_DIGITS;
 pub use kernels::membership::pack_long_list;
 pub use kernels::places::places;
 pub use kernels::take::{take, trimmed};
-pub use kernels::temporal::{add_interval, interval_nanoseconds};
+pub use kernels::temporal::{add_interval, interval_length};
 pub use kernels::text::unshared_bytes;
 pub use stop::{StopCheck, check as check_for_stop, stoppable};

@@ -7,7 +7,7 @@ use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, StructArray, make_
 use arrow::datatypes::{
     DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
 };
-use crossdock_plan::Extension;
+use crossdock_plan::{Extension, Interval};
 
 use crate::{dimensions, jsonb};
 
@@ -55,8 +55,7 @@ fn single(value: f32) -> f32 {
 
 fn interval(value: IntervalMonthDayNano) -> IntervalMonthDayNano {
     const DAY: i128 = 86_400_000_000_000;
-    let length =
-        (i128::from(value.months) * 30 + i128::from(value.days)) * DAY + i128::from(value.nanoseconds);
+    let length = Interval::from(value).length() * 1000;
     // Months are needed only for millions of years.
     let months = ((length / ((DAY * 30) << 24)) << 24).clamp(i32::MIN.into(), i32::MAX.into());
     IntervalMonthDayNano::new(months as i32, (length / DAY - months * 30) as i32, (length % DAY) as i64)

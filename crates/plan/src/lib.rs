@@ -13,6 +13,7 @@ mod display;
 mod expression;
 mod format;
 mod inequality;
+mod interval;
 mod join;
 mod relation;
 mod table;
@@ -28,14 +29,15 @@ pub use expression::{
 };
 pub use format::{Codec, CsvDialect, FileFormat, TextFormat};
 pub use inequality::{Inequality, Margin};
+pub use interval::Interval;
 pub use join::{Join, JoinKey, JoinKind, Side};
 pub use relation::{
     Aggregate, AggregatePhase, Query, Recursion, Relation, SeriesColumns, SharedId, Shortlist, SourceId,
     Window,
 };
 pub use table::{
-    AsOf, DeleteFile, FileSet, FileSplit, KeyFilter, Origin, PartitionKey, Scan, TableColumn, TableFiles,
-    TableRef, Transform, WriteTarget,
+    AsOf, DeleteFile, FileSet, FileSplit, KeyFilter, Limit, Origin, PartitionKey, Scan, TableColumn,
+    TableFiles, TableRef, Transform, WriteTarget,
 };
 pub use task::{KeyRange, Partitioning, Source, Task};
 pub use types::{

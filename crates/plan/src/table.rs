@@ -93,6 +93,9 @@ pub struct TableColumn {
     /// The `n` of `char(n)`, or of an array of that. Trailing spaces count for nothing there, so they need not be stored.
     #[serde(default)]
     pub char_length: Option<u64>,
+    /// What its declared type allows of new values, or of the elements of arrays.
+    #[serde(default)]
+    pub limit: Option<Limit>,
     /// Whether the [numbered structs](crate::is_numbered_struct) in it are row values that an earlier version stored.
     #[serde(default)]
     pub has_numbered_rows: bool,
@@ -126,6 +129,14 @@ pub struct TableColumn {
     pub children: Vec<TableColumn>,
     /// The value in files that are older than the column. `None` stands for null.
     pub initial_default: Option<Literal>,
+}
+
+/// What a column may not hold, though the type that Iceberg stores it as could.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Serialize, Deserialize)]
+pub enum Limit {
+    /// The `n` of `varchar(n)` or `char(n)`.
+    Characters(u64),
+    Smallint,
 }
 
 impl TableColumn {
@@ -202,6 +213,7 @@ impl TableColumn {
             extension: None,
             second_digits: None,
             char_length: None,
+            limit: None,
             has_numbered_rows: false,
             is_varchar: false,
             fixed_bytes: None,

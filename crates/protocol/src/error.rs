@@ -87,6 +87,8 @@ pub enum ErrorKind {
     Internal,
     /// The statement comes too late in its transaction.
     ActiveTransaction,
+    /// Text is longer than its column allows.
+    TextTooLong,
 }
 
 impl ErrorKind {
@@ -108,6 +110,7 @@ impl ErrorKind {
             Self::TooComplex => "54001",
             Self::Unsupported => "0A000",
             Self::DivisionByZero => "22012",
+            Self::TextTooLong => "22001",
             Self::OutOfRange => "22003",
             Self::InvalidText => "22P02",
             Self::InvalidDatetime => "22007",
@@ -183,7 +186,7 @@ impl ErrorKind {
             | NotEnoughWorkers | CrashesWorkers | UndefinedDatabase | UndefinedStatement
             | UndefinedCursor | ActiveTransaction | FailedTransaction | ReadOnlyTransaction
             | DuplicateColumn | WrongObjectType | HasDependents | NotNull | Superseded | StoreLostData
-            | Configuration | Internal => false,
+            | Configuration | TextTooLong | Internal => false,
         }
     }
 }

@@ -74,6 +74,7 @@ impl ParquetFile {
             column.extension == Some(Extension::Jsonb)
                 || column.second_digits.is_some()
                 || column.char_length.is_some()
+                || column.limit.is_some()
         };
         let must_be_encoded = !local.footer.is_data_file_of(columns)
             || own.iter().any(changes_values)

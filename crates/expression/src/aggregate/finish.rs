@@ -12,7 +12,7 @@ use arrow::compute::nullif;
 use arrow::datatypes::{
     DataType, Field, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
 };
-use crossdock_plan::AggregateCall;
+use crossdock_plan::{AggregateCall, Interval};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 
@@ -20,8 +20,8 @@ use super::streaming;
 use super::words::WordTable;
 use crate::cast::cast;
 use crate::functions;
-use crate::kernels::temporal::{INTERVAL, scale_interval};
-use crate::kernels::{Room, out_of_range};
+use crate::kernels::Room;
+use crate::kernels::temporal::{packed, scale_interval};
 use crate::{take, unshared_bytes};
 
 /// Many fractions may all pick one long value. Its copies are not reserved, so they may take only this much.
@@ -271,9 +271,9 @@ fn discrete(values: &ArrayRef, wanted: &[Option<Position>]) -> Result<ArrayRef> 
 fn interpolated(values: &ArrayRef, wanted: &[Option<Position>]) -> Result<ArrayRef> {
     if let Some(intervals) = values.as_primitive_opt::<IntervalMonthDayNanoType>() {
         let between = |Position { low, high, share }| -> Result<IntervalMonthDayNano> {
-            let (low, high) = (intervals.value(low), intervals.value(high));
-            let gap = high.checked_sub(low).ok_or_else(|| out_of_range(&INTERVAL))?;
-            Ok(low.wrapping_add(scale_interval(gap, |part| part * share)?))
+            let (low, high) = (Interval::from(intervals.value(low)), Interval::from(intervals.value(high)));
+            let step = high.checked_sub(low).and_then(|gap| scale_interval(gap, |part| part * share));
+            packed(step.and_then(|step| low.checked_add(step)))
         };
         let results = wanted.iter().map(|found| found.map(between).transpose());
         return Ok(Arc::new(results.collect::<Result<IntervalMonthDayNanoArray>>()?));

@@ -11,7 +11,7 @@ use crossdock_protocol::Result;
 use super::words::Words;
 use super::{Function, for_each_row, wanted_rows};
 use crate::cast::cast;
-use crate::kernels::temporal::interval_nanoseconds;
+use crate::kernels::temporal::interval_length;
 
 /// `None` if the type has no fixed width.
 pub(super) fn extreme(argument: &DataType, greatest: bool) -> Option<Box<dyn Function>> {
@@ -45,7 +45,7 @@ pub(super) fn extreme(argument: &DataType, greatest: bool) -> Option<Box<dyn Fun
         DataType::Interval(_) => {
             let empty = if greatest { IntervalMonthDayNano::MIN } else { IntervalMonthDayNano::MAX };
             Fold::<IntervalMonthDayNanoType, _>::boxed(argument, empty, move |best, value| {
-                let less = (interval_nanoseconds(best), best) < (interval_nanoseconds(value), value);
+                let less = (interval_length(best), best) < (interval_length(value), value);
                 if less == greatest { value } else { best }
             })
         }

@@ -13,7 +13,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{
     DataType, Decimal128Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, i256,
 };
-use crossdock_plan::Expression;
+use crossdock_plan::{Expression, Interval};
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::count::Count;
@@ -21,7 +21,7 @@ use super::words::Words;
 use super::{Function, capacity_bytes, few_groups, for_each_row, moments, wanted_rows};
 use crate::kernels::decimal::{Shape, is_exact_quotient, is_tiny, scaled_quotient, vanished};
 use crate::kernels::out_of_range;
-use crate::kernels::temporal::{INTERVAL, interval_of_parts, scale_interval};
+use crate::kernels::temporal::{packed, scale_interval};
 
 /// With no more digits than this, it takes over ten trillion rows to overflow 128 bits.
 pub const NEVER_CARRIES_DIGITS: u8 = 25;
@@ -314,24 +314,22 @@ impl Function for Average {
 /// Its words, and its state's columns, are the count's and then each part's.
 struct IntervalSum {
     count: Count,
-    /// Months, days and nanoseconds.
+    /// Months, days and microseconds.
     parts: [Sum; 3],
     average: bool,
 }
 
 impl IntervalSum {
-    fn result(&self, mut words: Words, group: usize) -> Option<IntervalMonthDayNano> {
-        let [months, days, nanoseconds] =
+    fn result(&self, mut words: Words, group: usize) -> Option<Interval> {
+        let [months, days, microseconds] =
             [0, 1, 2].map(|part| self.parts[part].total(words.starting_at(1 + part), group).as_i128());
         if !self.average {
-            return interval_of_parts(months, days, nanoseconds);
+            return Interval::new(months, days, microseconds);
         }
-        let (months, days) = (months.try_into().ok()?, days.try_into().ok()?);
         let count = *words.first(group);
-        let calendar =
-            scale_interval(IntervalMonthDayNano::new(months, days, 0), |part| part / count as f64).ok()?;
-        let microseconds = scaled_quotient(i256::from_i128(nanoseconds), -3, count.into())?;
-        calendar.checked_add(IntervalMonthDayNano::new(0, 0, (microseconds * 1000).try_into().ok()?))
+        let calendar = scale_interval(Interval::new(months, days, 0)?, |part| part / count as f64)?;
+        let microseconds = scaled_quotient(i256::from_i128(microseconds), 0, count.into())?;
+        calendar.checked_add(Interval::new(0, 0, microseconds)?)
     }
 }
 
@@ -350,8 +348,9 @@ impl Function for IntervalSum {
         let intervals = inputs[0].as_primitive::<IntervalMonthDayNanoType>().values();
         let wanted = wanted_rows(&inputs[..1], filter);
         for (index, part) in self.parts.iter_mut().enumerate() {
-            let pick = |value: &IntervalMonthDayNano| {
-                [value.months.into(), value.days.into(), value.nanoseconds][index]
+            let pick = |&value: &IntervalMonthDayNano| {
+                let Interval { months, days, microseconds } = value.into();
+                [months.into(), days.into(), microseconds][index]
             };
             part.add(
                 words.starting_at(1 + index),
@@ -381,7 +380,7 @@ impl Function for IntervalSum {
     fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
         let result = |group: usize| match *words.first(group) {
             0 => Ok(None),
-            _ => self.result(words.starting_at(0), group).map(Some).ok_or_else(|| out_of_range(&INTERVAL)),
+            _ => packed(self.result(words.starting_at(0), group)).map(Some),
         };
         Ok(Arc::new(groups.map(result).collect::<Result<IntervalMonthDayNanoArray>>()?))
     }

@@ -5,6 +5,7 @@ mod exact;
 mod extension;
 mod foreign;
 mod growth;
+mod infinity;
 mod moment;
 mod moment_text;
 mod number;
@@ -17,8 +18,8 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
-    DataType, Date32Type, DurationMicrosecondType, Field, Float64Type, IntervalMonthDayNano,
-    IntervalMonthDayNanoType, IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
+    DataType, DurationMicrosecondType, Field, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use crossdock_plan::{Extension, map_parts, matching_members, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -29,7 +30,8 @@ pub use extension::unwrapped;
 pub(crate) use extension::{with_padding, wrapped};
 pub use foreign::{check_map_keys, finer_than_microseconds, refuse_finer_times, refuse_invalid_values};
 pub use growth::{cast_bytes, parsing_bytes};
-pub use moment_text::{is_infinite_date, is_infinite_timestamp, write_date, write_timestamp};
+pub use infinity::{is_infinite_date, is_infinite_timestamp};
+pub use moment_text::{write_date, write_timestamp};
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
 pub use text::shown;
 pub(crate) use zone::{Zone, offset_text};
@@ -186,12 +188,12 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
         (Timestamp(_, Some(_)), Date32 | Time64(_)) | (Date32, Timestamp(_, Some(_))) => {
             convert(&convert(array, &Timestamp(MICROSECOND, None), on_failure)?, target, on_failure)?
         }
-        (Timestamp(_, None), Date32) => {
-            let timestamps = array.as_primitive::<TimestampMicrosecondType>();
-            Arc::new(
-                timestamps.unary::<_, Date32Type>(|timestamp| timestamp.div_euclid(DAY_MICROSECONDS) as i32),
-            )
+        (Timestamp(_, None), Date32) => infinity::dates_of(array),
+        (Date32, Timestamp(_, None)) => {
+            on_failure.check(array, infinity::midnights_of(array), |_| out_of_range(target))?
         }
+        (Timestamp(_, None), Time64(_)) => infinity::times_of(array),
+        (Date32, Int32) => infinity::days_of(array)?,
         (Time64(_), Interval(_)) => {
             let interval = |time: i64| IntervalMonthDayNano::new(0, 0, time.wrapping_mul(1000));
             Arc::new(

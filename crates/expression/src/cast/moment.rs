@@ -2,6 +2,7 @@
 
 use arrow::datatypes::IntervalMonthDayNano;
 use chrono::{NaiveDate, NaiveDateTime, TimeDelta};
+use crossdock_plan::Interval;
 use itertools::Itertools;
 
 use super::Zone;
@@ -271,8 +272,9 @@ fn usual_timestamp(text: &str, reading: Reading, is_bc: bool) -> Result<i64, Fai
     let mut scanner = Scanner(text);
     let mut time = None;
     let midnight = NaiveDateTime::from(scanner.date(&mut time, is_bc)?);
-    // The end of `2024-01-01-05` is more likely an hour than a zone.
-    if scanner.0.starts_with('-') && time.is_none() && !text.contains([':', '/']) {
+    // The end of `2024-01-01-05` or `2024-01-01-05:30` is more likely a time than a zone. The day is the same for both.
+    let is_xml_date = matches!(reading, Reading::Date) && text.contains(':');
+    if scanner.0.starts_with('-') && time.is_none() && !text.contains('/') && !is_xml_date {
         return Err(Malformed);
     }
     scanner.take(|byte| b" ,".contains(&byte));
@@ -359,12 +361,7 @@ impl Span {
         // Exactly half a microsecond is dropped.
         let [months, days, microseconds] =
             self.parts.map(|part| sign * (part + part.signum() * (ONE / 2 - 1)) / ONE);
-        match (months.try_into(), days.try_into(), (microseconds * 1000).try_into()) {
-            (Ok(months), Ok(days), Ok(nanoseconds)) => {
-                Ok(IntervalMonthDayNano::new(months, days, nanoseconds))
-            }
-            _ => Err(OutOfRange),
-        }
+        Interval::new(months, days, microseconds).and_then(Interval::packed).ok_or(OutOfRange)
     }
 }
 

@@ -1,17 +1,8 @@
 //! Writes dates and timestamps as PostgreSQL does, in ASCII. A cast to text and the wire protocol both
 //! use these, so a client sees one spelling however a value reaches it.
 
+use super::{is_infinite_date, is_infinite_timestamp};
 use crate::kernels::temporal::DAY_MICROSECONDS;
-
-/// Other systems store their infinite dates as the largest number of days, or its negative.
-pub fn is_infinite_date(days: i32) -> bool {
-    days.saturating_abs() == i32::MAX
-}
-
-/// The same for microseconds.
-pub fn is_infinite_timestamp(microseconds: i64) -> bool {
-    microseconds.saturating_abs() == i64::MAX
-}
 
 fn write_infinity(is_negative: bool, out: &mut Vec<u8>) {
     out.extend_from_slice(if is_negative { b"-infinity" } else { b"infinity" });

@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, StringViewBuilder};
 use arrow::datatypes::{
-    DataType, Date32Type, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    Time64MicrosecondType, TimestampMicrosecondType,
+    DataType, Date32Type, Float32Type, Float64Type, IntervalMonthDayNanoType, Time64MicrosecondType,
+    TimestampMicrosecondType,
 };
+use crossdock_plan::Interval;
 use crossdock_protocol::Result;
 use itertools::Itertools;
 
@@ -64,7 +65,7 @@ pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
             })
         }
         DataType::Interval(_) => each(array, |row, text| {
-            write_interval(array.as_primitive::<IntervalMonthDayNanoType>().value(row), text)
+            write_interval(array.as_primitive::<IntervalMonthDayNanoType>().value(row).into(), text)
         }),
         DataType::BinaryView => {
             each(array, |row, text| write!(text, "\\x{}", hex::encode(array.as_binary_view().value(row))))
@@ -192,7 +193,7 @@ fn write_time(microseconds: u64, text: &mut String) -> std::fmt::Result {
     Ok(())
 }
 
-fn write_interval(interval: IntervalMonthDayNano, text: &mut String) -> std::fmt::Result {
+fn write_interval(interval: Interval, text: &mut String) -> std::fmt::Result {
     let mut after_negative = false;
     for (count, unit) in
         [(interval.months / 12, "year"), (interval.months % 12, "mon"), (interval.days, "day")]
@@ -203,13 +204,13 @@ fn write_interval(interval: IntervalMonthDayNano, text: &mut String) -> std::fmt
             after_negative = count < 0;
         }
     }
-    if interval.nanoseconds == 0 && text.pop().is_some() {
+    if interval.microseconds == 0 && text.pop().is_some() {
         return Ok(());
     }
-    if interval.nanoseconds < 0 || after_negative {
-        text.push(if interval.nanoseconds < 0 { '-' } else { '+' });
+    if interval.microseconds < 0 || after_negative {
+        text.push(if interval.microseconds < 0 { '-' } else { '+' });
     }
-    write_time(interval.nanoseconds.unsigned_abs() / 1000, text)
+    write_time(interval.microseconds.unsigned_abs(), text)
 }
 
 fn write_element(element: &str, text: &mut String) {

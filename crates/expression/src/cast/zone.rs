@@ -120,6 +120,7 @@ impl Zone {
     #[inline]
     fn offset(self, microseconds: i64, look_up: fn(Self, NaiveDateTime) -> i64) -> i64 {
         match self {
+            _ if super::is_infinite_timestamp(microseconds) => 0,
             Self::Fixed(seconds) => seconds,
             Self::Place(_) => DateTime::from_timestamp_micros(microseconds)
                 .map_or(0, |moment| look_up(self, moment.naive_utc())),

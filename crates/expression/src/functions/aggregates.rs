@@ -33,7 +33,7 @@ pub(super) fn aggregates() -> impl Iterator<Item = Function> {
     });
     let groups = [
         declare("count approx_distinct approx_count_distinct", &[(&[], BIGINT), (&[Any], BIGINT)]),
-        // The binder restates these three as calls of `count` and `first_value`.
+        // The binder restates these three as calls of `sum` and `first_value`.
         declare("count_if countif", &[(&[Boolean], BIGINT)]),
         declare("arg_max max_by, arg_min min_by", &[(&[Any, Any], SAME)]),
         // And these as calls of `string_agg`.

@@ -3,21 +3,24 @@
 //! A timestamp with a zone is an instant, and its type names the zone in which it is taken apart. The
 //! binder gives the session's zone to the arguments and the result of each call.
 
-use arrow::array::{ArrayRef, AsArray};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano,
     IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use chrono::{Datelike, NaiveDate};
+use crossdock_plan::Interval;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use super::arguments::{Arguments, Compiled};
-use super::signature::Parameter::{Float, Integer, Interval, Text, Time, Timestamp};
+use super::signature::Parameter::{self, Date, Float, Integer, Text, Time, Timestamp};
 use super::signature::{Function, Returns, builtin, overload};
-use crate::cast::Zone;
+use crate::cast::{Zone, is_infinite_date, is_infinite_timestamp};
 use crate::kernels::temporal::{
-    DAY_MICROSECONDS, DAY_NANOSECONDS, INTERVAL, TIMESTAMP, interval_nanoseconds, interval_of_microseconds,
+    DAY_MICROSECONDS, INTERVAL, TIMESTAMP, interval_length, interval_of_microseconds,
 };
 
 const AN_INTERVAL: Returns = Returns::Always(INTERVAL);
@@ -30,17 +33,17 @@ pub(super) const YEAR_2000: i64 = 10_957 * DAY_MICROSECONDS;
 
 pub(super) fn all() -> Vec<Function> {
     let time = Returns::Always(DataType::Time64(TimeUnit::Microsecond));
-    const INTERVAL_PARTS: &[super::signature::Parameter] =
-        &[Integer, Integer, Integer, Integer, Integer, Integer, Float];
+    const INTERVAL_PARTS: &[Parameter] = &[Integer, Integer, Integer, Integer, Integer, Integer, Float];
     vec![
         builtin("age", [overload(&[Timestamp, Timestamp], AN_INTERVAL, age)]),
         builtin(
             "date_bin",
-            [overload(&[Interval, Timestamp, Timestamp], Returns::SameAs(1), date_bin).optional(1)],
+            [overload(&[Parameter::Interval, Timestamp, Timestamp], Returns::SameAs(1), date_bin)
+                .optional(1)],
         ),
         builtin(
             "timezone",
-            [&[Text, Timestamp], &[Interval, Timestamp]]
+            [&[Text, Timestamp], &[Parameter::Interval, Timestamp]]
                 .map(|parameters| overload(parameters, Returns::Computed(other_kind), timezone)),
         ),
         builtin(
@@ -52,7 +55,7 @@ pub(super) fn all() -> Vec<Function> {
                     round_seconds::<TimestampMicrosecondType>,
                 ),
                 overload(&[Time, Integer], Returns::SameAs(0), round_seconds::<Time64MicrosecondType>),
-                overload(&[Interval, Integer], Returns::SameAs(0), round_interval),
+                overload(&[Parameter::Interval, Integer], Returns::SameAs(0), round_interval),
             ],
         ),
         builtin(
@@ -76,18 +79,23 @@ pub(super) fn all() -> Vec<Function> {
             "make_timestamptz",
             [overload(&INTERVAL_PARTS[1..], Returns::Always(zoned_timestamp()), make_timestamp)],
         ),
+        builtin(
+            "isfinite",
+            [&[Date], &[Timestamp], &[Parameter::Interval]]
+                .map(|parameters| overload(parameters, Returns::Always(DataType::Boolean), is_finite)),
+        ),
         builtin("make_interval", [overload(INTERVAL_PARTS, AN_INTERVAL, make_interval).optional(7)]),
         builtin(
             "justify_hours",
-            [overload(&[Interval], AN_INTERVAL, |arguments| justify(arguments, true, false))],
+            [overload(&[Parameter::Interval], AN_INTERVAL, |arguments| justify(arguments, true, false))],
         ),
         builtin(
             "justify_days",
-            [overload(&[Interval], AN_INTERVAL, |arguments| justify(arguments, false, true))],
+            [overload(&[Parameter::Interval], AN_INTERVAL, |arguments| justify(arguments, false, true))],
         ),
         builtin(
             "justify_interval",
-            [overload(&[Interval], AN_INTERVAL, |arguments| justify(arguments, true, true))],
+            [overload(&[Parameter::Interval], AN_INTERVAL, |arguments| justify(arguments, true, true))],
         ),
     ]
 }
@@ -112,6 +120,21 @@ pub(super) fn days_of(date: NaiveDate) -> i32 {
 
 pub(super) fn midnight(date: NaiveDate) -> i64 {
     i64::from(days_of(date)) * DAY_MICROSECONDS
+}
+
+fn is_finite(arguments: &Arguments) -> Result<ArrayRef> {
+    let moments = super::numeric::whole(arguments)?;
+    Ok(Arc::new(match moments.data_type() {
+        DataType::Date32 => {
+            BooleanArray::from_unary(moments.as_primitive::<Date32Type>(), |days| !is_infinite_date(days))
+        }
+        DataType::Timestamp(..) => {
+            BooleanArray::from_unary(moments.as_primitive::<TimestampMicrosecondType>(), |timestamp| {
+                !is_infinite_timestamp(timestamp)
+            })
+        }
+        _ => BooleanArray::from_unary(moments.as_primitive::<IntervalMonthDayNanoType>(), |_| true),
+    }))
 }
 
 fn date_from_parts(arguments: &Arguments) -> impl Fn(usize) -> Result<NaiveDate> {
@@ -146,11 +169,8 @@ fn make_timestamp(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.map::<TimestampMicrosecondType>(|row| Ok(zone.instant(midnight(date(row)?) + time(row)?)))
 }
 
-fn interval(months: i128, days: i128, nanoseconds: i128) -> Result<IntervalMonthDayNano> {
-    match (months.try_into(), days.try_into(), nanoseconds.try_into()) {
-        (Ok(months), Ok(days), Ok(nanoseconds)) => Ok(IntervalMonthDayNano::new(months, days, nanoseconds)),
-        _ => Err(overflow()),
-    }
+fn interval(months: i128, days: i128, microseconds: i128) -> Result<IntervalMonthDayNano> {
+    Interval::new(months, days, microseconds).and_then(Interval::packed).ok_or_else(overflow)
 }
 
 fn make_interval(arguments: &Arguments) -> Result<ArrayRef> {
@@ -165,27 +185,27 @@ fn make_interval(arguments: &Arguments) -> Result<ArrayRef> {
         }
         let microseconds =
             (hours * 60 + minutes) * 60_000_000 + i128::from((seconds(row) * 1e6).round_ties_even() as i64);
-        interval(years * 12 + months, weeks * 7 + days, microseconds * 1000)
+        interval(years * 12 + months, weeks * 7 + days, microseconds)
     })
 }
 
 /// Turns 24 hours into a day, or 30 days into a month, or both, leaving those parts with one sign.
 fn justify(arguments: &Arguments, hours: bool, days: bool) -> Result<ArrayRef> {
-    let (value, day) = (arguments.read::<IntervalMonthDayNanoType>(0), i128::from(DAY_NANOSECONDS));
+    let (value, day) = (arguments.read::<IntervalMonthDayNanoType>(0), i128::from(DAY_MICROSECONDS));
     arguments.map::<IntervalMonthDayNanoType>(|row| {
-        let (mut carried, mut kept) = (value(row), IntervalMonthDayNano::ZERO);
+        let (mut carried, mut kept) = (Interval::from(value(row)), Interval::default());
         if !hours {
-            kept.nanoseconds = std::mem::take(&mut carried.nanoseconds);
+            kept.microseconds = std::mem::take(&mut carried.microseconds);
         }
         if !days {
             kept.months = std::mem::take(&mut carried.months);
         }
-        let total = interval_nanoseconds(carried);
+        let total = carried.length();
         let months = if days { total / day / 30 } else { 0 };
         interval(
             months + i128::from(kept.months),
             total / day - months * 30,
-            total % day + i128::from(kept.nanoseconds),
+            total % day + i128::from(kept.microseconds),
         )
     })
 }
@@ -235,7 +255,10 @@ fn date_bin(arguments: &Arguments) -> Result<ArrayRef> {
             return Err(ErrorKind::Unsupported
                 .with("timestamps cannot be binned into intervals containing months or years"));
         }
-        let step = i64::try_from(interval_nanoseconds(stride(row)) / 1000).ok().filter(|&step| step > 0);
+        if is_infinite_timestamp(value(row)) {
+            return Ok(value(row));
+        }
+        let step = i64::try_from(interval_length(stride(row))).ok().filter(|&step| step > 0);
         let binned = || value(row).checked_sub(value(row).checked_sub(origin(row))?.rem_euclid(step?));
         binned().ok_or_else(overflow)
     })
@@ -277,6 +300,9 @@ fn round_seconds<T: ArrowPrimitiveType<Native = i64>>(arguments: &Arguments) -> 
 }
 
 pub(super) fn rounded_moment(microseconds: i64, digits: i64, data_type: &DataType) -> i64 {
+    if is_infinite_timestamp(microseconds) {
+        return microseconds;
+    }
     // PostgreSQL counts timestamps from the year 2000, and rounds a half away from there.
     let origin = if matches!(data_type, DataType::Timestamp(..)) { YEAR_2000 } else { 0 };
     rounded(microseconds.saturating_sub(origin), digits).saturating_add(origin)
@@ -298,8 +324,7 @@ pub fn with_second_digits(moments: &ArrayRef, digits: u8) -> Result<ArrayRef> {
 fn round_interval(arguments: &Arguments) -> Result<ArrayRef> {
     let (value, digits) = (arguments.read::<IntervalMonthDayNanoType>(0), arguments.read::<Int64Type>(1));
     arguments.map::<IntervalMonthDayNanoType>(|row| {
-        let nanoseconds =
-            rounded(value(row).nanoseconds / 1000, digits(row)).checked_mul(1000).ok_or_else(overflow)?;
-        Ok(IntervalMonthDayNano { nanoseconds, ..value(row) })
+        let Interval { months, days, microseconds } = value(row).into();
+        interval(months.into(), days.into(), rounded(microseconds, digits(row)).into())
     })
 }

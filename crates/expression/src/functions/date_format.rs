@@ -347,16 +347,15 @@ fn format_intervals(arguments: &Arguments) -> Result<ArrayRef> {
     let intervals = arguments.values[0].map(|array| cast(array, &INTERVAL))?;
     let values = intervals.values::<IntervalMonthDayNanoType>()?;
     format(arguments, |row| {
-        let (interval, months) =
-            (values[intervals.index(row)], i64::from(values[intervals.index(row)].months));
-        let microseconds = interval.nanoseconds / 1000;
+        let crossdock_plan::Interval { months, days, microseconds } = values[intervals.index(row)].into();
+        let months = i64::from(months);
         Ok(Parts {
             date: None,
             zone: None,
             abbreviation: None,
             year: months / 12,
             month: months % 12,
-            day: interval.days.into(),
+            day: days.into(),
             microseconds,
         })
     })

@@ -4,21 +4,20 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{
-    DataType, Date32Type, Decimal128Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    Time64MicrosecondType, TimestampMicrosecondType,
+    DataType, Date32Type, Decimal128Type, Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType,
+    TimestampMicrosecondType,
 };
 use chrono::{Datelike, NaiveDate};
-use crossdock_plan::type_name;
+use crossdock_plan::{Interval, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use super::arguments::{Arguments, Compiled};
 use super::calendar::{date_of, midnight, named_zone, overflow};
-use super::signature::Parameter::{Date, Interval, Text, Time, Timestamp};
+use super::signature::Parameter::{self, Date, Text, Time, Timestamp};
 use super::signature::{Function, Returns, builtin, overload};
-use crate::cast::Zone;
-use crate::cast::cast;
-use crate::kernels::temporal::DAY_MICROSECONDS;
+use crate::cast::{Zone, cast, is_infinite_date};
+use crate::kernels::temporal::{DAY_MICROSECONDS, infinite_moment, packed};
 use crate::repeats::Repeats;
 use crate::value::Value;
 
@@ -44,8 +43,8 @@ enum Field {
 }
 
 pub(super) fn all() -> Vec<Function> {
-    const SOURCES: [&[super::signature::Parameter]; 4] =
-        [&[Text, Timestamp], &[Text, Time], &[Text, Interval], &[Text, Date]];
+    const SOURCES: [&[Parameter]; 4] =
+        [&[Text, Timestamp], &[Text, Time], &[Text, Parameter::Interval], &[Text, Date]];
     let [timestamp, time, interval, date] = SOURCES;
     vec![
         builtin(
@@ -147,8 +146,8 @@ impl Field {
         }))
     }
 
-    fn of_interval(self, interval: IntervalMonthDayNano) -> Option<i128> {
-        let (months, microseconds) = (i128::from(interval.months), interval.nanoseconds / 1000);
+    fn of_interval(self, interval: Interval) -> Option<i128> {
+        let (months, microseconds) = (i128::from(interval.months), interval.microseconds);
         match self {
             Self::Years(years) => Some(months / 12 / i128::from(years)),
             Self::Quarter => Some(months % 12 / 3 + 1),
@@ -211,6 +210,7 @@ fn extract_from_each(arguments: &Arguments) -> Result<ArrayRef> {
         DataType::Date32 => {
             let date = arguments.read::<Date32Type>(1);
             extract_with(arguments, |field, row| match field {
+                _ if is_infinite_date(date(row)) => Err(infinite_moment()),
                 Field::Epoch => Ok(Some(i128::from(date(row)) * 86_400)),
                 Field::Clock(_) | Field::Zone(_) => Ok(None),
                 _ => Ok(field
@@ -224,7 +224,7 @@ fn extract_from_each(arguments: &Arguments) -> Result<ArrayRef> {
         }
         DataType::Interval(_) => {
             let interval = arguments.read::<IntervalMonthDayNanoType>(1);
-            extract_with(arguments, |field, row| Ok(field.of_interval(interval(row))))
+            extract_with(arguments, |field, row| Ok(field.of_interval(interval(row).into())))
         }
         _ => {
             let timestamp = arguments.read::<TimestampMicrosecondType>(1);
@@ -329,18 +329,16 @@ fn truncate_intervals(arguments: &Arguments) -> Result<ArrayRef> {
     let (name, value, mut fields) =
         (arguments.text(0), arguments.read::<IntervalMonthDayNanoType>(1), Compiled::new());
     arguments.map::<IntervalMonthDayNanoType>(|row| {
-        let interval = value(row);
-        let whole_months = |unit: i32| IntervalMonthDayNano::new(interval.months / unit * unit, 0, 0);
-        Ok(match *fields.get(name(row), Field::parse)? {
-            Field::Clock(unit) => IntervalMonthDayNano {
-                nanoseconds: interval.nanoseconds - interval.nanoseconds % (unit * 1000),
-                ..interval
-            },
-            Field::Day => IntervalMonthDayNano { nanoseconds: 0, ..interval },
+        let interval = Interval::from(value(row));
+        let whole_months =
+            |unit: i32| Interval { months: interval.months / unit * unit, ..Interval::default() };
+        packed(Some(match *fields.get(name(row), Field::parse)? {
+            Field::Clock(unit) => Interval { microseconds: interval.microseconds / unit * unit, ..interval },
+            Field::Day => Interval { microseconds: 0, ..interval },
             Field::Month => whole_months(1),
             Field::Quarter => whole_months(3),
             Field::Years(years) => whole_months(12 * years),
             _ => return Err(unsupported(name(row), &arguments.result)),
-        })
+        }))
     })
 }

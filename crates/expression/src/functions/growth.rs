@@ -9,7 +9,7 @@ use crossdock_protocol::Result;
 use super::{SERIES_PART, SERIES_PART_VALUES};
 use crate::cast::{cast_bytes, try_cast};
 use crate::json;
-use crate::kernels::temporal::{TIMESTAMP, interval_nanoseconds};
+use crate::kernels::temporal::{TIMESTAMP, interval_length};
 use crate::kernels::text::variable_bytes;
 use crate::value::Value;
 
@@ -199,7 +199,7 @@ fn numbers(value: &Value) -> Result<impl Fn(usize) -> i128> {
     let numbers: Vec<i128> = match value.data_type() {
         DataType::Interval(_) => {
             let intervals = value.array.as_primitive::<IntervalMonthDayNanoType>().iter();
-            intervals.map(|interval| interval.map_or(0, interval_nanoseconds) / 1000).collect()
+            intervals.map(|interval| interval.map_or(0, interval_length)).collect()
         }
         DataType::Decimal128(..) => {
             value.array.as_primitive::<Decimal128Type>().iter().map(Option::unwrap_or_default).collect()

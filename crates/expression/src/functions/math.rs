@@ -129,7 +129,11 @@ fn angles() -> Vec<Function> {
             arguments.map::<Float64Type>(|row| Ok(1.0 / bounded(angle(row))?.tan()))
         }),
         of_one("degrees", |arguments| doubles(arguments, |angle, _| Ok(angle / DEGREE))),
-        of_one("radians", |arguments| doubles(arguments, |angle, _| Ok(angle * DEGREE))),
+        of_one("radians", |arguments| {
+            doubles(arguments, |angle, _| {
+                if angle == 0.0 { Ok(angle) } else { not_underflowed(angle * DEGREE, &[angle]) }
+            })
+        }),
         of_one("asin", |arguments| doubles(arguments, |value, _| Ok(within_one(value)?.asin()))),
         of_one("acos", |arguments| doubles(arguments, |value, _| Ok(within_one(value)?.acos()))),
         // The standard library's formulas overflow for the largest doubles.

@@ -37,6 +37,7 @@ pub(super) fn all() -> Vec<Function> {
         unary("numeric.beside", beside),
         builtin("numeric.zero_if", [overload(&[Any, Any, Any], GIVEN, zero_if)]),
         builtin("numeric.keep_terms", [overload(&[Any, Any, Any], GIVEN, keep_terms)]),
+        binary("numeric.tiny_or_fixed", |values| apply(values, tiny_or_fixed)),
         binary("numeric.add", |values| apply(values, |left, right| Ok(left.plus(right)))),
         binary("numeric.subtract", |values| apply(values, |left, right| Ok(left.minus(right)))),
         binary("numeric.multiply", |values| apply(values, |left, right| Ok(left.times(right)))),
@@ -109,6 +110,11 @@ fn zero_if(arguments: &Arguments) -> Result<ArrayRef> {
             left.zip(right).is_some_and(|(left, right)| !left.is_zero() && left.minus(right).is_zero());
         Ok(value.map(|value| if are_equal { value.minus(value) } else { value.clone() }))
     })
+}
+
+/// A number's `fixed` form, unless that has too few digits to stand for it.
+fn tiny_or_fixed(exact: &Number, fixed: &Number) -> Result<Number> {
+    Ok(if i128::try_from(&fixed.units).is_ok_and(is_tiny) { exact } else { fixed }.clone())
 }
 
 /// Rounds to the scale of the result's type, but never to few digits.

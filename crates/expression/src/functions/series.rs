@@ -14,7 +14,7 @@ use super::arguments::Arguments;
 use super::signature::Parameter::{Integer, Interval, Numeric, Timestamp};
 use super::signature::{Function, Overload, Returns, builtin, overload};
 use crate::cast::Zone;
-use crate::kernels::temporal::{interval_nanoseconds, later_by};
+use crate::kernels::temporal::{interval_length, later_by};
 
 const LIST: Returns = Returns::Computed(|types, _| DataType::new_list(types[0].clone(), true));
 
@@ -44,10 +44,10 @@ fn overloads<const COUNT: usize>() -> [Overload; 3] {
         }),
         overload(&[Timestamp, Timestamp, Interval], LIST, |arguments| {
             let step = arguments.read::<IntervalMonthDayNanoType>(2);
-            let length = |row| interval_nanoseconds(step(row));
+            let length = |row| interval_length(step(row));
             let zone = Zone::of(arguments.values[0].data_type());
             series::<TimestampMicrosecondType, COUNT>(arguments, length, |value, row| {
-                later_by(value, step(row), zone)
+                later_by(value, step(row).into(), zone)
             })
         }),
     ]

@@ -9,7 +9,7 @@ use crossdock_keys::prefetch;
 use crossdock_plan::BinaryOperator::{self, *};
 use crossdock_protocol::Result;
 
-use super::temporal::interval_nanoseconds;
+use super::temporal::interval_length;
 use crate::cast::cast;
 use crate::trimmed;
 use crate::value::Pair;
@@ -160,7 +160,7 @@ fn same_bytes(left: &[u8], right: &[u8]) -> bool {
 fn intervals(pair: Pair, holds: impl Fn(i128, i128) -> bool) -> Result<BooleanBuffer> {
     let left = pair.left.values::<IntervalMonthDayNanoType>()?;
     let right = pair.right.values::<IntervalMonthDayNanoType>()?;
-    Ok(test(pair, left, right, |left, right| holds(interval_nanoseconds(left), interval_nanoseconds(right))))
+    Ok(test(pair, left, right, |left, right| holds(interval_length(left), interval_length(right))))
 }
 
 fn by_comparator(pair: Pair, wanted: std::cmp::Ordering) -> Result<BooleanBuffer> {

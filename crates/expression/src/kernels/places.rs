@@ -4,7 +4,7 @@
 use arrow::array::{ArrayRef, ArrowPrimitiveType, AsArray};
 use arrow::datatypes::*;
 
-use super::temporal::interval_nanoseconds;
+use super::temporal::interval_length;
 
 /// Numbers stand for themselves, dates for days, and timestamps and intervals for microseconds.
 pub fn places(values: &ArrayRef) -> Option<Vec<f64>> {
@@ -22,7 +22,7 @@ pub fn places(values: &ArrayRef) -> Option<Vec<f64>> {
             })
         }
         DataType::Interval(IntervalUnit::MonthDayNano) => {
-            each::<IntervalMonthDayNanoType>(values, |value| interval_nanoseconds(value) as f64 / 1e3)
+            each::<IntervalMonthDayNanoType>(values, |value| interval_length(value) as f64)
         }
         DataType::Utf8View => values.as_string_view().bytes_iter().map(first_bytes).collect(),
         DataType::Int8 => each::<Int8Type>(values, f64::from),

@@ -9,22 +9,26 @@ use arrow::datatypes::{
 };
 use chrono::{DateTime, Months};
 use crossdock_plan::BinaryOperator::{self, *};
-use crossdock_protocol::Result;
+use crossdock_plan::Interval;
+use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::{arithmetic, division_by_zero, out_of_range};
-use crate::cast::Zone;
-use crate::cast::cast;
+use crate::cast::{Zone, cast, is_infinite_timestamp};
 use crate::value::{Pair, Value};
 
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 pub const DAY_MICROSECONDS: i64 = 86_400_000_000;
-pub const DAY_NANOSECONDS: i64 = DAY_MICROSECONDS * 1000;
 
-/// An interval's length as comparisons see it, with months of 30 days and days of 24 hours.
-pub fn interval_nanoseconds(interval: IntervalMonthDayNano) -> i128 {
-    let days = i128::from(interval.months) * 30 + i128::from(interval.days);
-    days * i128::from(DAY_NANOSECONDS) + i128::from(interval.nanoseconds)
+/// See [`Interval::length`].
+#[inline]
+pub fn interval_length(interval: IntervalMonthDayNano) -> i128 {
+    Interval::from(interval).length()
+}
+
+/// An interval as an array holds it, or an error if it is out of range or missing.
+pub fn packed(interval: Option<Interval>) -> Result<IntervalMonthDayNano> {
+    interval.and_then(Interval::packed).ok_or_else(|| out_of_range(&INTERVAL))
 }
 
 /// Whole days, and the rest.
@@ -51,9 +55,9 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
         (Interval(_), Multiply | Divide, Float64) => {
             Arc::new(pair.try_map::<IntervalMonthDayNanoType, Float64Type, IntervalMonthDayNanoType>(
                 |interval, number| match operator {
-                    Multiply => scale_interval(interval, |part| part * number),
+                    Multiply => packed(scale_interval(interval.into(), |part| part * number)),
                     _ if number == 0.0 => Err(division_by_zero()),
-                    _ => scale_interval(interval, |part| part / number),
+                    _ => packed(scale_interval(interval.into(), |part| part / number)),
                 },
             )?)
         }
@@ -81,29 +85,34 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
         (other @ Timestamp(..), Subtract, Date32) => with(left, &to(right, other)?)?,
         (Timestamp(..), Subtract, Timestamp(..)) => Arc::new(
             pair.try_map::<TimestampMicrosecondType, TimestampMicrosecondType, IntervalMonthDayNanoType>(
-                |left, right| left.checked_sub(right).map(interval_of_microseconds).ok_or_else(overflow),
+                |left, right| {
+                    finite(left)?
+                        .checked_sub(finite(right)?)
+                        .map(interval_of_microseconds)
+                        .ok_or_else(overflow)
+                },
             )?,
         ),
         (Timestamp(_, None), Add | Subtract, Interval(_)) if has_no_months(right) => Arc::new(
             pair.try_map::<TimestampMicrosecondType, IntervalMonthDayNanoType, TimestampMicrosecondType>(
                 |timestamp, interval| {
-                    let step = i128::from(interval.days) * i128::from(DAY_MICROSECONDS)
-                        + i128::from(interval.nanoseconds / 1000);
+                    let step = if is_infinite_timestamp(timestamp) { 0 } else { interval_length(interval) };
                     i64::try_from(i128::from(timestamp) + i128::from(sign) * step).map_err(|_| overflow())
                 },
             )?,
         ),
-        (zoned @ Timestamp(_, Some(_)), Add | Subtract, Interval(_)) => {
+        (zoned @ Timestamp(..), Add | Subtract, Interval(_)) => {
             let zone = Zone::of(zoned);
             let moved = pair
                 .try_map::<TimestampMicrosecondType, IntervalMonthDayNanoType, TimestampMicrosecondType>(
                     |instant, step| {
                         let step = if operator == Subtract { step.checked_neg() } else { Some(step) };
-                        step.and_then(|step| later_by(instant, step, zone)).ok_or_else(overflow)
+                        step.and_then(|step| later_by(instant, step.into(), zone)).ok_or_else(overflow)
                     },
                 )?;
             Arc::new(moved.with_data_type(zoned.clone()))
         }
+        (Interval(_), Add | Subtract, Interval(_)) => add_intervals(operator, pair)?,
         (Time64(_), Subtract, Time64(_)) => with(&to(left, &INTERVAL)?, &to(right, &INTERVAL)?)?,
         (Time64(_), Add | Subtract, Interval(_)) => {
             Arc::new(pair.try_map::<Time64MicrosecondType, IntervalMonthDayNanoType, Time64MicrosecondType>(
@@ -116,6 +125,24 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
     })
 }
 
+/// For a calculation with a date or a timestamp that another system stored as infinite.
+pub fn infinite_moment() -> Error {
+    ErrorKind::DatetimeOverflow.with("cannot calculate with an infinite date or timestamp")
+}
+
+fn finite(timestamp: i64) -> Result<i64> {
+    if is_infinite_timestamp(timestamp) { Err(infinite_moment()) } else { Ok(timestamp) }
+}
+
+fn add_intervals(operator: BinaryOperator, pair: Pair) -> Result<ArrayRef> {
+    let combine = if operator == Subtract { Interval::checked_sub } else { Interval::checked_add };
+    Ok(Arc::new(
+        pair.try_map::<IntervalMonthDayNanoType, IntervalMonthDayNanoType, IntervalMonthDayNanoType>(
+            |left, right| packed(combine(left.into(), right.into())),
+        )?,
+    ))
+}
+
 /// `timestamps + interval` or `timestamps - interval`, for one interval.
 pub fn add_interval(timestamps: &ArrayRef, operator: BinaryOperator, interval: ArrayRef) -> Result<ArrayRef> {
     let (left, right) = (&Value::column(timestamps.clone()), &Value { array: interval, constant: true });
@@ -123,7 +150,10 @@ pub fn add_interval(timestamps: &ArrayRef, operator: BinaryOperator, interval: A
 }
 
 /// Months and days move the calendar in `zone`, so a day may be 23 or 25 hours. The rest is elapsed time.
-pub(crate) fn later_by(mut instant: i64, step: IntervalMonthDayNano, zone: Zone) -> Option<i64> {
+pub(crate) fn later_by(mut instant: i64, step: Interval, zone: Zone) -> Option<i64> {
+    if is_infinite_timestamp(instant) {
+        return Some(instant);
+    }
     if step.months != 0 {
         let local = DateTime::from_timestamp_micros(zone.local(instant))?;
         let months = Months::new(step.months.unsigned_abs());
@@ -135,7 +165,7 @@ pub(crate) fn later_by(mut instant: i64, step: IntervalMonthDayNano, zone: Zone)
         instant = zone
             .instant(zone.local(instant).checked_add(i64::from(step.days).checked_mul(DAY_MICROSECONDS)?)?);
     }
-    instant.checked_add(step.nanoseconds / 1000)
+    instant.checked_add(step.microseconds)
 }
 
 fn has_no_months(intervals: &Value) -> bool {
@@ -144,26 +174,13 @@ fn has_no_months(intervals: &Value) -> bool {
 }
 
 /// Scales each part. A fraction of a month becomes days, and a fraction of a day becomes time.
-pub fn scale_interval(
-    interval: IntervalMonthDayNano,
-    scale: impl Fn(f64) -> f64,
-) -> Result<IntervalMonthDayNano> {
+pub fn scale_interval(interval: Interval, scale: impl Fn(f64) -> f64) -> Option<Interval> {
     let (months, days) = (scale(interval.months.into()), scale(interval.days.into()));
     let spilled_days = (months.fract() * 30.0 * 1e6).round() / 1e6;
     let spilled_time = ((days.fract() + spilled_days.fract()) * DAY_MICROSECONDS as f64).round();
     let days = days.trunc() + spilled_days.trunc() + (spilled_time / DAY_MICROSECONDS as f64).trunc();
-    let microseconds = (scale((interval.nanoseconds / 1000) as f64) + spilled_time % DAY_MICROSECONDS as f64)
-        .round_ties_even();
-    let is_finite = months.is_finite() && days.is_finite() && microseconds.abs() < i64::MAX as f64;
-    let interval = || interval_of_parts(months as i128, days as i128, microseconds as i128 * 1000);
-    is_finite.then(interval).flatten().ok_or_else(|| out_of_range(&INTERVAL))
-}
-
-/// The time part holds 292 years, which the hours of a million rows can pass. Its whole days then move
-/// to the days, which leaves the interval equal.
-pub fn interval_of_parts(months: i128, days: i128, nanoseconds: i128) -> Option<IntervalMonthDayNano> {
-    let day = i128::from(DAY_NANOSECONDS);
-    let (moved, time) = i64::try_from(nanoseconds)
-        .map_or_else(|_| (nanoseconds / day, (nanoseconds % day) as i64), |time| (0, time));
-    Some(IntervalMonthDayNano::new(months.try_into().ok()?, days.checked_add(moved)?.try_into().ok()?, time))
+    let microseconds =
+        (scale(interval.microseconds as f64) + spilled_time % DAY_MICROSECONDS as f64).round_ties_even();
+    let is_finite = months.is_finite() && days.is_finite() && microseconds.is_finite();
+    Interval::new(months as i128, days as i128, microseconds as i128).filter(|_| is_finite)
 }

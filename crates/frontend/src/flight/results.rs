@@ -3,14 +3,14 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayData, MutableArrayData, RecordBatch, make_array};
+use arrow::array::{ArrayData, IntervalMonthDayNanoArray, MutableArrayData, RecordBatch, make_array};
 use arrow::compute::concat_batches;
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, IntervalMonthDayNanoType, Schema, SchemaRef};
 use arrow_flight::{FlightData, SchemaAsIpc};
 use arrow_ipc::CompressionType;
 use arrow_ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, IpcWriteOptions};
 use crossdock_coordinator::Allowance;
-use crossdock_plan::{Extension, batch_of, is_row, unnamed_member_name};
+use crossdock_plan::{Extension, Interval, batch_of, has_part, is_row, unnamed_member_name};
 use crossdock_protocol::Result;
 use crossdock_session::{Column, Rows, blocking};
 use futures::stream::{self, BoxStream};
@@ -124,13 +124,25 @@ fn convert(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let columns = columns.map(|(column, field)| {
         let column = crossdock_expression::cast(column, field.data_type())?;
         // The exchange has already dropped what lay under the nulls of a plain column.
-        Ok(if field.data_type().is_nested() {
-            make_array(cleared_under_nulls(column.to_data())?)
-        } else {
-            column
-        })
+        let data = with_arrow_intervals(column.to_data())?;
+        Ok(make_array(if field.data_type().is_nested() { cleared_under_nulls(data)? } else { data }))
     });
     batch_of(schema, columns.collect::<Result<_>>()?, batch.num_rows())
+}
+
+fn with_arrow_intervals(data: ArrayData) -> Result<ArrayData> {
+    match data.data_type() {
+        DataType::Interval(_) => {
+            let intervals = IntervalMonthDayNanoArray::from(data);
+            Ok(intervals.unary::<_, IntervalMonthDayNanoType>(Interval::for_arrow_clients).into())
+        }
+        nested if has_part(nested, &|part| matches!(part, DataType::Interval(_))) => {
+            let children =
+                data.child_data().iter().cloned().map(with_arrow_intervals).collect::<Result<_>>()?;
+            Ok(data.into_builder().child_data(children).build()?)
+        }
+        _ => Ok(data),
+    }
 }
 
 /// Arrow leaves any value under a null, such as an operand that a view meant to hide. The client is sent whole buffers.

@@ -1,7 +1,7 @@
 //! The parts of PostgreSQL's binary format that are more than a big-endian number.
 
-use arrow::datatypes::IntervalMonthDayNano;
 use crossdock_expression::{is_infinite_date, is_infinite_timestamp};
+use crossdock_plan::Interval;
 
 /// PostgreSQL counts from 2000-01-01, and Arrow from 1970-01-01.
 pub const EPOCH_DAYS: i32 = 10_957;
@@ -79,8 +79,8 @@ fn take_low(value: &mut u128, base: u16) -> u16 {
     remainder
 }
 
-pub fn interval(value: IntervalMonthDayNano, out: &mut Vec<u8>) {
-    out.extend((value.nanoseconds / 1000).to_be_bytes());
+pub fn interval(value: Interval, out: &mut Vec<u8>) {
+    out.extend(value.microseconds.to_be_bytes());
     out.extend(value.days.to_be_bytes());
     out.extend(value.months.to_be_bytes());
 }

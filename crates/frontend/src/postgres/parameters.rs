@@ -7,11 +7,11 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray, new_empty_array};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::kernels::cast_utils::parse_decimal;
-use arrow::datatypes::{DataType, Decimal128Type, Field, IntervalMonthDayNano};
+use arrow::datatypes::{DataType, Decimal128Type, Field};
 use bytes::{Buf, Bytes};
 use crossdock_coordinator::Allowance;
 use crossdock_expression::{cast, parsing_bytes};
-use crossdock_plan::Extension;
+use crossdock_plan::{Extension, Interval};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::blocking;
 use crossdock_session::{PostgresType, ScalarType};
@@ -184,9 +184,9 @@ fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
         }
         ScalarType::Interval => {
             let mut fields = &exactly::<16>(bytes)?[..];
-            let nanoseconds = fields.get_i64().checked_mul(1000).ok_or_else(out_of_range)?;
-            let (days, months) = (fields.get_i32(), fields.get_i32());
-            ScalarValue::IntervalMonthDayNano(Some(IntervalMonthDayNano { months, days, nanoseconds }))
+            let interval =
+                Interval { microseconds: fields.get_i64(), days: fields.get_i32(), months: fields.get_i32() };
+            ScalarValue::IntervalMonthDayNano(Some(interval.packed().ok_or_else(out_of_range)?))
         }
     })
 }

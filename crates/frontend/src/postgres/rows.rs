@@ -220,7 +220,7 @@ impl Values {
             Self::Bytes(values) => out.extend_from_slice(values.value(row)),
             Self::Date(values) => out.extend(binary::date(values[row]).to_be_bytes()),
             Self::Timestamp(values) => out.extend(binary::timestamp(values[row]).to_be_bytes()),
-            Self::Interval(values) => binary::interval(values[row], out),
+            Self::Interval(values) => binary::interval(values[row].into(), out),
             Self::Array { offsets, elements, element_oid } => {
                 let indexes = offsets[row] as usize..offsets[row + 1] as usize;
                 let has_nulls = indexes.clone().any(|index| elements.is_null(index));

@@ -12,7 +12,7 @@ use arrow::datatypes::{
 };
 use crossdock_expression::add_interval;
 use crossdock_keys::normalize;
-use crossdock_plan::{BinaryOperator, SortKey};
+use crossdock_plan::{BinaryOperator, Interval, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -63,7 +63,7 @@ pub(super) fn shifted(
                 DataType::Time64(_)
                     if let Some(offset) = offset.as_primitive_opt::<IntervalMonthDayNanoType>() =>
                 {
-                    i128::from(offset.value(0).nanoseconds / 1000)
+                    Interval::from(offset.value(0)).microseconds.into()
                 }
                 DataType::Date32 => ascending(&offset)?[0] * MICROSECONDS_PER_DAY,
                 _ => ascending(&offset)?[0],
@@ -111,12 +111,8 @@ fn ascending(values: &ArrayRef) -> Result<Vec<i128>> {
         }
         DataType::Interval(_) => {
             let intervals = cast(values, &DataType::Interval(IntervalUnit::MonthDayNano))?;
-            let places =
-                intervals.as_primitive::<IntervalMonthDayNanoType>().values().iter().map(|interval| {
-                    let days = i128::from(interval.months) * 30 + i128::from(interval.days);
-                    days * MICROSECONDS_PER_DAY + i128::from(interval.nanoseconds / 1000)
-                });
-            Ok(places.collect())
+            let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>().values().iter();
+            Ok(intervals.map(|&interval| Interval::from(interval).length()).collect())
         }
         other => {
             Err(ErrorKind::Unsupported.with(format!("RANGE with an offset is not supported for {other}")))

@@ -133,9 +133,11 @@ impl Session {
                     return Err(unsupported(format_args!("changing a column's type to {wider}")));
                 }
                 let stored = data_type(wider)?;
-                change(ColumnChange::Widen(
+                let mut changes = change(ColumnChange::Widen(
                     string.filter(|_| stored.is_string()).map_or(stored, Extension::data_type),
-                ))
+                ));
+                changes.extend(widened_limit(column, wider)?);
+                changes
             }
             DropNotNull => change(ColumnChange::AllowNulls),
             DropDefault => {
@@ -305,6 +307,16 @@ impl Session {
             None => Err(missing(name)),
         }
     }
+}
+
+/// A column that has no limit gets none, since its rows may break it.
+fn widened_limit(column: &TableColumn, wider: &ast::DataType) -> Result<Option<TableChange>> {
+    let Some((old, new)) = column.limit.zip(crossdock_sql::limit(wider)) else { return Ok(None) };
+    if new < old {
+        return Err(unsupported(format_args!("narrowing a column's type to {wider}")));
+    }
+    let (key, value) = crossdock_catalog::limit_property(column.field_id, new);
+    Ok(Some(TableChange::Property { key, value: Some(value) }))
 }
 
 fn added_column(column: &ast::ColumnDef) -> Result<TableChange> {

@@ -8,7 +8,7 @@ use crossdock_plan::Extension;
 use crossdock_plan::{PartitionKey, TableColumn, Transform};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
-use crossdock_sql::{Bound, ast, data_type, declares_scale, identifier, second_digits, string_type};
+use crossdock_sql::{Bound, ast, data_type, declares_scale, identifier, limit, second_digits, string_type};
 
 use super::declarations::{Key, KeyKind, properties_of};
 use super::unsupported;
@@ -89,6 +89,7 @@ pub(super) fn column(column: &ast::ColumnDef) -> Result<NewColumn> {
         not_null,
         has_derived_scale: typed.has_derived_scale && !declares_scale(&column.data_type),
         second_digits: second_digits(&column.data_type),
+        limit: limit(&column.data_type),
         ..typed
     })
 }

@@ -154,7 +154,9 @@ impl Session {
         handle.tune(Tuning { task_bytes: tuning.task_bytes.or(task_bytes), ..tuning });
         let plan = handle.attend(async {
             let append = self.catalog.begin_append(name).await?;
-            let target = append.target()?;
+            let mut target = append.target()?;
+            // New values have been checked. Old ones may be another program's, and must stay as they are.
+            target.columns.iter_mut().for_each(|column| column.limit = None);
             let types = target.columns.iter().map(TableColumn::assignment).collect();
             let (bound, pinned) = self.bind(&handle, statement, Vec::new(), Some(types)).await?;
             Ok((Query { root: writing(bound.query.root, target, order), ..bound.query }, pinned, append))

@@ -2,7 +2,7 @@
 
 use arrow::array::RecordBatch;
 use crossdock_catalog::{QUERY, TEMPORARY_SCHEMA, Table, View};
-use crossdock_plan::{NUMERIC, PartitionKey, TableColumn, TableRef, Transform, type_name};
+use crossdock_plan::{Limit, NUMERIC, PartitionKey, TableColumn, TableRef, Transform, type_name};
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
 
@@ -39,6 +39,11 @@ fn declared_type(column: &TableColumn) -> String {
     let mut name = type_name(&column.sql_type()).to_string();
     if let Some(length) = column.char_length {
         return name.replace("text", &format!("character({length})"));
+    }
+    match column.limit {
+        Some(Limit::Characters(most)) => return name.replace("text", &format!("character varying({most})")),
+        Some(Limit::Smallint) => return name.replace("integer", "smallint"),
+        None => {}
     }
     if column.is_varchar {
         return name.replace("text", "character varying");

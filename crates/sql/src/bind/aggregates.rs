@@ -210,11 +210,10 @@ impl Binder<'_> {
     }
 }
 
-fn count_if(mut call: AggregateCall) -> AggregateCall {
-    let condition = call.arguments[0].clone();
-    let filter = Some(scalar::all(call.filter.take().into_iter().chain([condition])));
-    call.arguments.truncate(usize::from(call.distinct));
-    AggregateCall { function: "count".to_owned(), filter, ..call }
+/// As in DuckDB, it is null if no row's condition is true or false.
+fn count_if(call: AggregateCall) -> AggregateCall {
+    let ones = scalar::cast(call.arguments[0].clone(), &DataType::Int32);
+    AggregateCall { function: "sum".to_owned(), arguments: vec![ones], ..call }
 }
 
 /// A value that is computed ahead of an aggregate's `FILTER`, made null for the rows in which it must not fail.

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use crossdock_expression::{AS_CHAR, AS_NAME, AS_NUMERIC, AS_OID, AS_VARCHAR, WITH_SECOND_DIGITS};
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension, PLAIN_SCALE, has_plain_numeric};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension, has_plain_numeric};
 use crossdock_protocol::Result;
 use sqlparser::ast::{self, ArrayElemTypeDef, DateTimeField, ExactNumberInfo};
 
@@ -44,15 +44,8 @@ impl Binder<'_> {
                 let is_whole = exact.is_some() || value.is_null_literal();
                 Ok(if is_whole { number } else { scalar::call(AS_NUMERIC, vec![value], data_type) })
             }
-            Numeric(_) | Decimal(_) | Dec(_)
-                if let DataType::Decimal128(_, scale @ PLAIN_SCALE..) = data_type =>
-            {
-                let number = typing::convert(value, &data_type)?;
-                if number.as_literal().is_some() {
-                    return Ok(number);
-                }
-                // This changes no value. It shows that the scale is meant, unlike that of an implicit cast.
-                Ok(scalar::call("round", vec![number, scalar::bigint(scale.into())], data_type))
+            Numeric(_) | Decimal(_) | Dec(_) => {
+                typing::convert(value, &data_type).map(typing::with_declared_scale)
             }
             Interval { fields: Some(_), .. } => Err(unsupported(format!("a cast to {name}"))),
             Timestamp(None, _) if typing::zone::local_type(&value.data_type) == data_type => Ok(value),

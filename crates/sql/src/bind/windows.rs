@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
-use crossdock_expression::interval_nanoseconds;
+use crossdock_expression::interval_length;
 use crossdock_plan::{
     Exclusion, Expression, Frame, FrameBound, FrameUnits, JoinKind, Literal, SortKey, WindowCall,
     WindowFunction,
@@ -339,7 +339,7 @@ fn is_negative_or_nan(offset: &ScalarValue, key: &DataType) -> bool {
     match (offset, key) {
         // Months and days do not count beside a time of day.
         (ScalarValue::IntervalMonthDayNano(Some(interval)), DataType::Time64(_)) => interval.nanoseconds < 0,
-        (ScalarValue::IntervalMonthDayNano(Some(interval)), _) => interval_nanoseconds(*interval) < 0,
+        (ScalarValue::IntervalMonthDayNano(Some(interval)), _) => interval_length(*interval) < 0,
         (ScalarValue::Float64(Some(offset)), _) => offset.is_nan() || *offset < 0.0,
         _ => !offset.is_null() && ScalarValue::new_zero(&offset.data_type()).is_ok_and(|zero| *offset < zero),
     }

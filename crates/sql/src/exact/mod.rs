@@ -20,8 +20,10 @@ use crossdock_plan::{
     WindowFunction, has_plain_numeric,
 };
 use itertools::{Itertools, izip};
-use values::{Difference, Exact, Known, exact_type, exact_value, mend, numeric, rounded_once, sort_key};
-pub(super) use values::{FIXED, KEEP_TERMS, ROUGH_FIXED, ZERO_IF, alone, fold, is_strict};
+use values::{
+    Difference, Exact, Known, exact_type, exact_value, mend, numeric, rounded_once, sort_key, tiny_or_fixed,
+};
+pub(super) use values::{FIXED, KEEP_TERMS, ROUGH_FIXED, TINY_OR_FIXED, ZERO_IF, alone, fold, is_strict};
 
 use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
 use crate::typing::{calls, digits};
@@ -31,7 +33,12 @@ const STATISTICS: [&str; 6] = ["median", "percentile_cont", "stddev", "stddev_po
 
 /// With `in_result`, the columns of the result become their exact forms.
 pub(super) fn add_exact_forms(tree: &mut Tree, in_result: bool) {
-    let mut forms = Forms { columns: &mut tree.columns, shared: Vec::new(), sort_keys: HashMap::new() };
+    let mut forms = Forms {
+        columns: &mut tree.columns,
+        shared: Vec::new(),
+        sort_keys: HashMap::new(),
+        group_keys: HashMap::new(),
+    };
     for shared in &mut tree.shared {
         forms.share(&mut shared.output);
     }
@@ -53,6 +60,8 @@ struct Forms<'a> {
     shared: Vec<Vec<(Difference, Option<usize>)>>,
     /// The column of each rounded number's exact form, and the column to sort by for it.
     sort_keys: HashMap<Column, Column>,
+    /// The same for the column to group by, if the fixed form will not do.
+    group_keys: HashMap<Column, Column>,
 }
 
 impl Forms<'_> {
@@ -114,8 +123,15 @@ impl Forms<'_> {
                 let exact = value.identity().unwrap_or_else(|| self.define(value.clone(), &mut added));
                 form.value = self.columns.value(exact);
                 if self.columns.type_of(column).is_decimal() {
-                    let key = self.define(sort_key(value), &mut added);
+                    let key = self.define(sort_key(value.clone()), &mut added);
                     self.sort_keys.insert(exact, key);
+                    if form.difference.is_compared_exactly() {
+                        self.group_keys.insert(exact, key);
+                    } else if form.difference.may_be_tiny {
+                        let key = sort_key(tiny_or_fixed(value, self.columns.value(column)));
+                        let key = self.define(key, &mut added);
+                        self.group_keys.insert(exact, key);
+                    }
                 }
             }
             known.insert(column, form);
@@ -283,10 +299,15 @@ impl Forms<'_> {
             self.sort_exactly(&mut call.order, known);
         }
         let difference = Difference::of(&forms);
-        if call.function == "count" && call.distinct && difference.is_compared_exactly() {
-            call.arguments = exact_values(&call.arguments, &forms);
-        }
         let is_volatile = call.arguments.iter().chain(&call.filter).any(Expression::is_volatile);
+        if call.function == "count" && call.distinct && difference.is_rounded() {
+            let exact = exact_values(&call.arguments, &forms);
+            if difference.is_compared_exactly() {
+                call.arguments = exact;
+            } else if difference.may_be_tiny && !is_volatile && call.arguments[0].data_type.is_decimal() {
+                call.arguments[0] = tiny_or_fixed(exact[0].clone(), call.arguments[0].clone());
+            }
+        }
         let like = |function: &str, arguments, data_type| AggregateCall {
             function: function.to_owned(),
             arguments,
@@ -338,7 +359,8 @@ impl Forms<'_> {
                 let mut exact = like(&call.function, call.arguments.clone(), exact_type(&call.data_type));
                 exact.arguments[0] = exact_value(&call.arguments[0], forms[0].as_ref());
                 self.sort_exactly(&mut exact.order, known);
-                Some(Exact { value: add(self, exact), difference })
+                // Its readers then prefer the exact form, since the fixed one fails if any row is tiny.
+                Some(Exact { value: add(self, exact), difference: difference.summed() })
             }
             "avg" => None,
             // The result is a double, which keeps the digits of a tiny value as the fixed form does not.
@@ -496,7 +518,7 @@ impl Forms<'_> {
 
     /// The column to group by in place of `key`.
     fn exact_key(&self, key: Column, known: &Known) -> Option<Column> {
-        self.sort_key_of(key, known).filter(|_| known[&key].difference.is_compared_exactly())
+        self.group_keys.get(&known.get(&key)?.value.identity()?).copied()
     }
 }
 

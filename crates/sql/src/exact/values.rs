@@ -30,6 +30,8 @@ pub const FIXED: &str = "numeric.fixed";
 pub const ROUGH_FIXED: &str = "numeric.rough_fixed";
 /// See [`rounded_once`].
 pub const KEEP_TERMS: &str = "numeric.keep_terms";
+/// See [`tiny_or_fixed`].
+pub const TINY_OR_FIXED: &str = "numeric.tiny_or_fixed";
 /// See [`zero_if_equal`].
 pub const ZERO_IF: &str = "numeric.zero_if";
 
@@ -205,6 +207,12 @@ fn function_of(value: &Expression) -> &str {
 /// Bytes that are equal and sort as an exact number does.
 pub fn sort_key(exact: Expression) -> Expression {
     scalar::call("json.sort_key", vec![extensions::unwrap(exact)], DataType::BinaryView)
+}
+
+/// What groups a new quotient with a stored one. No stored one is tiny, and a tiny one's fixed form has too few digits.
+pub fn tiny_or_fixed(exact: Expression, fixed: Expression) -> Expression {
+    let data_type = exact.data_type.clone();
+    scalar::call(TINY_OR_FIXED, vec![exact, fixed], data_type)
 }
 
 /// Makes each part of `value` use the exact forms that it needs, and returns that of the whole.
@@ -413,9 +421,8 @@ fn arithmetic(value: &Expression, operator: BinaryOperator, forms: &[Option<Exac
         value.operands.iter().zip(forms).map(|(fixed, form)| form.as_ref().map_or(fixed, |form| &form.value));
     let mut exact = numeric(function, operands.cloned().collect());
     if operator == Subtract && difference.has_quotient && is_beside_stored(&value.operands, forms) {
-        let [left, right] = [(0, 1), (1, 0)].map(|(side, other)| {
-            let operand = &value.operands[side];
-            as_stored_in(&value.operands[other], operand, &forms[side]).unwrap_or_else(|| operand.clone())
+        let [left, right] = [0, 1].map(|side| {
+            as_stored_in(&value.operands, forms, side).unwrap_or_else(|| value.operands[side].clone())
         });
         exact = zero_if_equal(exact, &left, &right);
     }
@@ -499,6 +506,11 @@ fn use_forms(value: &mut Expression, forms: &[Option<Exact>]) {
                 let places = value.operands.get(1).cloned().unwrap_or(scalar::bigint(0));
                 *value = scalar::cast(numeric(function, vec![exact(0), places]), &value.data_type);
             }
+            "div" => {
+                let rest = numeric("remainder", vec![exact(0), exact(1)]);
+                let multiple = numeric("subtract", vec![exact(0), rest]);
+                *value = scalar::cast(numeric("divide", vec![multiple, exact(1)]), &value.data_type);
+            }
             "sign" if difference.may_be_tiny => {
                 *value = scalar::cast(numeric("sign", vec![exact(0)]), &value.data_type)
             }
@@ -549,18 +561,23 @@ fn compare(operands: &mut [Expression], forms: &[Option<Exact>]) {
     {
         // The other side stays as it is, so that its bounds can still skip files.
         operands[side] = beside(exact(side), &operands[side]);
-    } else if let Some(rounded) = as_stored_in(&operands[other], &operands[side], &forms[side]) {
+    } else if let Some(rounded) = as_stored_in(operands, forms, side) {
         operands[side] = scalar::cast(rounded, &operands[side].data_type);
     }
 }
 
-/// `value` as it would have been stored in `column`, if that has fewer places than its fixed form.
-fn as_stored_in(column: &Expression, value: &Expression, form: &Option<Exact>) -> Option<Expression> {
-    let (column, difference) = (unwidened(column), form.as_ref()?.difference);
-    let rounds =
-        is_wide(&column.data_type) && !is_constant(column) && scale_of(column) < scale_of(unwidened(value));
-    (rounds && difference.has_quotient)
-        .then(|| rounded_once(&exact_value(value, form.as_ref()), difference, &column.data_type))
+/// The operand on one `side` as it would have been stored in the other, if that differs from its fixed form.
+fn as_stored_in(operands: &[Expression], forms: &[Option<Exact>], side: usize) -> Option<Expression> {
+    let (value, form, column) = (&operands[side], forms[side].as_ref()?, unwidened(&operands[1 - side]));
+    // A declared scale rounds the exact form, which for a large quotient has fewer places than the fixed one.
+    let is_declared = forms[1 - side].is_none() && column.identity().is_some();
+    let rounds = match scale_of(column).cmp(&scale_of(unwidened(value))) {
+        std::cmp::Ordering::Less => !is_constant(column),
+        std::cmp::Ordering::Equal => is_declared,
+        std::cmp::Ordering::Greater => false,
+    };
+    (rounds && is_wide(&column.data_type) && form.difference.has_quotient)
+        .then(|| rounded_once(&exact_value(value, Some(form)), form.difference, &column.data_type))
 }
 
 /// A stand-in for `fixed` that lies on the same side as `exact` of any number with fewer places.

@@ -4,7 +4,7 @@
 //! leaves an overflow to be reported if and when a row reaches it.
 
 use arrow::datatypes::DataType;
-use crossdock_expression::{fold, interval_nanoseconds};
+use crossdock_expression::{fold, interval_length};
 use crossdock_plan::BinaryOperator::{
     self, Add, And, Divide, Equal, Greater, GreaterOrEqual, Less, LessOrEqual, Multiply, NotEqual, Or,
     Remainder, Subtract,
@@ -251,18 +251,18 @@ fn compare_age(left: &Expression, operator: BinaryOperator, right: &Expression) 
     else {
         return None;
     };
-    let (nanoseconds, [later, earlier]) = (interval_nanoseconds(*age), left.operands.as_slice()) else {
+    let (microseconds, [later, earlier]) = (interval_length(*age), left.operands.as_slice()) else {
         return None;
     };
     let (moment, operator, fixed, step) = match (later.as_literal(), earlier.as_literal()) {
-        (Some(fixed), None) => (earlier, scalar::mirrored(operator)?, fixed, -nanoseconds / 1000),
-        (None, Some(fixed)) => (later, operator, fixed, nanoseconds / 1000),
+        (Some(fixed), None) => (earlier, scalar::mirrored(operator)?, fixed, -microseconds),
+        (None, Some(fixed)) => (later, operator, fixed, microseconds),
         _ => return None,
     };
     let ScalarValue::TimestampMicrosecond(Some(fixed), zone) = fixed else { return None };
     let bound =
         ScalarValue::TimestampMicrosecond(Some(i64::try_from(i128::from(*fixed) + step).ok()?), zone.clone());
-    (later.data_type == earlier.data_type && nanoseconds % 1000 == 0)
+    (later.data_type == earlier.data_type)
         .then(|| compare(moment.clone(), operator, Expression::literal(bound)))
 }
 

@@ -14,7 +14,7 @@ use crossdock_plan::{
     AggregateCall, BinaryOperator, Expression, ExpressionKind, UnaryOperator, WindowFunction,
 };
 
-use crate::exact::{FIXED, KEEP_TERMS, ROUGH_FIXED, ZERO_IF};
+use crate::exact::{FIXED, KEEP_TERMS, ROUGH_FIXED, TINY_OR_FIXED, ZERO_IF};
 use crate::tree::{Column, Node, Operator, Scalar, Source, Tree, safety, scalar};
 use crate::typing::literals::magnitude;
 use crate::typing::{digits, untyped_text, whole_digits};
@@ -27,6 +27,17 @@ struct Places {
     is_compared: bool,
     /// Whether a tiny value must still differ from zero, as a rough quotient does.
     needs_sign: bool,
+}
+
+impl Places {
+    /// What two readers want together.
+    fn and(self, other: Self) -> Self {
+        Self {
+            count: self.count.max(other.count),
+            is_compared: self.is_compared || other.is_compared,
+            needs_sign: self.needs_sign || other.needs_sign,
+        }
+    }
 }
 
 const ALL: Places = rounded(f64::INFINITY);
@@ -65,10 +76,7 @@ struct Wanted {
 
 impl Wanted {
     fn note(&mut self, column: Column, places: Places) {
-        let known = self.places.entry(column).or_insert(places);
-        known.count = known.count.max(places.count);
-        known.is_compared |= places.is_compared;
-        known.needs_sign |= places.needs_sign;
+        self.places.entry(column).and_modify(|known| *known = known.and(places)).or_insert(places);
     }
 
     fn of(&self, column: Column) -> Places {
@@ -90,8 +98,19 @@ impl Wanted {
                     self.note(self.shared[id.0][*position], self.of(*column));
                 }
             }
+            // A list that nothing reads still decides how many rows there are.
+            Operator::Unnest(lists) => {
+                for (column, list) in lists {
+                    self.value(list, self.places.get(column).copied().unwrap_or(rounded(0.0)));
+                }
+            }
             Operator::Map(columns) => {
                 columns.iter_mut().for_each(|(column, value)| self.value(value, self.of(*column)))
+            }
+            Operator::Expand(columns) => {
+                for (column, values) in columns {
+                    values.iter_mut().for_each(|value| self.value(value, self.of(*column)));
+                }
             }
             Operator::Aggregate { calls, .. } => {
                 calls.iter_mut().for_each(|(column, call)| self.aggregate(call, self.of(*column)))
@@ -117,7 +136,9 @@ impl Wanted {
     }
 
     fn aggregate(&mut self, call: &mut AggregateCall, places: Places) {
-        let passes_on = !call.distinct && ["sum", "avg", "min", "max"].contains(&call.function.as_str());
+        let passes_on = !call.distinct
+            && call.data_type.is_numeric()
+            && ["sum", "avg", "min", "max"].contains(&call.function.as_str());
         let of_argument = match call.function.as_str() {
             "count" if !call.distinct => rounded(0.0),
             _ if passes_on => places,
@@ -141,8 +162,13 @@ impl Wanted {
             return self.note(column, places);
         }
         for index in 0..value.operands.len() {
-            let is_number = value.operands[index].data_type.is_numeric();
-            let of_operand = if is_number { wanted_of_operand(value, index, places) } else { None };
+            let of_operand = match &value.kind {
+                ExpressionKind::Call { function, .. } if function == "array_element" && index == 0 => {
+                    Some(places)
+                }
+                _ if value.operands[index].data_type.is_numeric() => wanted_of_operand(value, index, places),
+                _ => None,
+            };
             self.value(&mut value.operands[index], of_operand.unwrap_or(ALL));
         }
         if has_spare_places(&value.data_type, places)
@@ -181,7 +207,6 @@ fn wanted_of_operand(value: &Expression, index: usize, places: Places) -> Option
     use BinaryOperator::{Add, Divide, Multiply, Subtract};
     let other = || &value.operands[1 - index];
     let shifted = |by: f64| Some(Places { count: places.count + by, ..places });
-    let beside = |constant| Some(f64::from(MIN_SIGNIFICANT_DIGITS) - power_of_ten(constant)?);
     match &value.kind {
         ExpressionKind::Case | ExpressionKind::Unary(UnaryOperator::Negate) => Some(places),
         ExpressionKind::Unary(UnaryOperator::IsNull | UnaryOperator::IsNotNull) => Some(rounded(0.0)),
@@ -190,12 +215,11 @@ fn wanted_of_operand(value: &Expression, index: usize, places: Places) -> Option
             shifted(power_of_ten(other()).or_else(|| Some(whole_digits(digits(&other().data_type)?).into()))?)
         }
         ExpressionKind::Binary(Divide) if index == 0 => shifted(-power_of_ten(other())?),
-        ExpressionKind::Binary(operator) if scalar::negated(*operator).is_some() => {
-            match other().as_literal() {
-                Some(_) => Some(Places { is_compared: true, ..rounded(beside(other())?) }),
-                None => (value.operands[index].data_type.is_decimal()).then_some(SIGN),
-            }
+        ExpressionKind::Binary(operator) if scalar::negated(*operator).is_some() => compared_with(other()),
+        ExpressionKind::InList if index == 0 => {
+            value.operands[1..].iter().try_fold(rounded(0.0), |all, item| Some(all.and(compared_with(item)?)))
         }
+        ExpressionKind::InList => compared_with(&value.operands[0]),
         ExpressionKind::Cast { .. } if value.data_type.is_floating() => Some(places),
         ExpressionKind::Cast { .. } => {
             let kept = digits(&value.data_type)?.1;
@@ -214,13 +238,25 @@ fn wanted_of_operand(value: &Expression, index: usize, places: Places) -> Option
             ("width_bucket", [low, high, _]) if index == 0 && value.operands[0].data_type.is_decimal() => {
                 (magnitude(low)?.max(magnitude(high)?) >= MIN_EVERYDAY_BOUND).then_some(SIGN)
             }
-            // It ignores operands that are zero, so a tiny one may become that.
-            (ZERO_IF, _) => Some(rounded(0.0)),
-            ("abs" | "coalesce" | "greatest" | "least" | KEEP_TERMS, _) => Some(places),
+            ("array_position", [sought]) if sought.data_type.is_decimal() => Some(SIGN),
+            // These ignore a fixed form that is zero, so a tiny one may become that.
+            (ZERO_IF | TINY_OR_FIXED, _) => Some(rounded(0.0)),
+            ("abs" | "coalesce" | "greatest" | "least" | "make_array" | KEEP_TERMS, _) => Some(places),
             _ => None,
         },
         _ => None,
     }
+}
+
+/// The places of a number that decide how it compares with `other`.
+fn compared_with(other: &Expression) -> Option<Places> {
+    if other.as_literal().is_none() {
+        return other.data_type.is_decimal().then_some(SIGN);
+    }
+    if other.is_null_literal() {
+        return Some(rounded(0.0));
+    }
+    Some(Places { is_compared: true, ..rounded(f64::from(MIN_SIGNIFICANT_DIGITS) - power_of_ten(other)?) })
 }
 
 /// The size of a literal other than zero.

@@ -75,11 +75,6 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
             let local = join(scalar_call("make_timestamp", parts.to_vec())?, scalar::text(" "))?;
             return convert(join(local, zone.clone())?, &timestamp_with_zone());
         }
-        // No value here is infinite.
-        ("isfinite", [value]) if value.data_type.is_temporal() => {
-            let is_null = scalar::is_null(value.clone());
-            return Ok(scalar::when(is_null, scalar::null(&DataType::Boolean), scalar::boolean(true)));
-        }
         _ => arguments,
     };
     let function = functions().scalar.get(name).ok_or_else(|| undefined(name, &arguments))?;

@@ -15,8 +15,8 @@ pub mod zone;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, IntervalUnit, TimeUnit};
 use crossdock_expression::{EXACT_CAST, Evaluator, canonical_type};
 use crossdock_plan::{
-    Assignment, Expression, ExpressionKind, Extension, batch_of, map_of, map_parts, matching_members,
-    member_names, schema_of, type_name,
+    Assignment, Expression, ExpressionKind, Extension, PLAIN_SCALE, batch_of, map_of, map_parts,
+    matching_members, member_names, schema_of, type_name,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -297,10 +297,23 @@ pub fn is_constant(value: &Expression) -> bool {
     value.reads_nothing() && !value.is_volatile()
 }
 
+/// Changes no value. It shows that as many places as a quotient has were asked for, and are not those of an implicit cast.
+pub fn with_declared_scale(number: Expression) -> Expression {
+    match number.data_type.clone() {
+        data_type @ DataType::Decimal128(_, scale @ PLAIN_SCALE..) if number.as_literal().is_none() => {
+            scalar::call("round", vec![number, scalar::bigint(scale.into())], data_type)
+        }
+        _ => number,
+    }
+}
+
 /// As [`assign`], but rounds only if the column allows it.
 pub fn assign_to_column(value: Expression, column: &Assignment) -> Result<Expression> {
     let assigned = assign(value.clone(), &column.data_type)?;
-    if column.may_round || value.data_type.is_null() || value.data_type == column.data_type {
+    if column.may_round {
+        return Ok(with_declared_scale(assigned));
+    }
+    if value.data_type.is_null() || value.data_type == column.data_type {
         return Ok(assigned);
     }
     let exact = scalar::call(EXACT_CAST, vec![zone::local(value)], zone::local_type(&column.data_type));

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 pub use crossdock_plan::NUMERIC;
-use crossdock_plan::{Extension, map_of, type_name};
+use crossdock_plan::{Extension, Limit, map_of, type_name};
 use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo, TimezoneInfo};
 
@@ -36,6 +36,14 @@ pub fn varchar_length(name: &ast::DataType) -> Option<u64> {
 pub fn char_length(name: &ast::DataType) -> Option<u64> {
     let (ast::DataType::Char(written) | ast::DataType::Character(written)) = name else { return None };
     written.as_ref().map_or(Some(1), length)
+}
+
+/// What a column of this type may not hold, though a table could store it.
+pub fn limit(name: &ast::DataType) -> Option<Limit> {
+    let element = element_name(name);
+    let is_smallint = data_type(element).is_ok_and(|element| element == DataType::Int16);
+    let length = varchar_length(element).or(char_length(element));
+    length.map(Limit::Characters).or(is_smallint.then_some(Limit::Smallint))
 }
 
 /// The name of an array's elements. Any other name is handed back as it is.

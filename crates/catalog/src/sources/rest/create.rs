@@ -84,7 +84,7 @@ impl AttachedCatalog {
         let ids: Vec<_> = ids.collect::<Result<_>>()?;
         let mut properties = renumber(&definition.properties, &ids);
         properties
-            .extend(definition.columns.iter().zip(ids).filter_map(|(column, id)| column.type_property(id)));
+            .extend(definition.columns.iter().zip(ids).flat_map(|(column, id)| column.type_properties(id)));
         let append = AttachedAppend::begin(self, target, loaded, creation, properties, staging).await?;
         Ok((created.uuid(), Some(append)))
     }
