@@ -205,7 +205,8 @@ impl Forms<'_> {
         for key in keys {
             let exact_key = self.exact_key(*key, known);
             let Some(Exact { value, difference }) = known.remove(key) else { continue };
-            let form = if difference.is_rounded() {
+            // A form that is a plain number has the places that the key had before it was widened.
+            let form = if difference.is_rounded() || value.data_type.is_numeric() {
                 Some(Exact { value: self.reuse(least(value), calls), difference })
             } else {
                 difference.without_digits(&self.columns.value(*key))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use arrow::datatypes::{DataType, Field};
 use crossdock_expression::{AS_NUMERIC, EXACT_CAST, ROUGH_QUOTIENT};
-use crossdock_plan::BinaryOperator::{Add, Divide, Multiply, Remainder, Subtract};
+use crossdock_plan::BinaryOperator::{Add, Divide, Equal, Multiply, Remainder, Subtract};
 use crossdock_plan::{
     BinaryOperator, Expression, ExpressionKind, Extension, NUMERIC, PLAIN_SCALE, UnaryOperator, has_part,
     has_plain_numeric,
@@ -209,7 +209,7 @@ pub fn sort_key(exact: Expression) -> Expression {
     scalar::call("json.sort_key", vec![extensions::unwrap(exact)], DataType::BinaryView)
 }
 
-/// What groups a new quotient with a stored one. No stored one is tiny, and a tiny one's fixed form has too few digits.
+/// What compares and groups a new quotient with a stored one. No stored one is tiny, and a tiny one's fixed form has too few digits.
 pub fn tiny_or_fixed(exact: Expression, fixed: Expression) -> Expression {
     let data_type = exact.data_type.clone();
     scalar::call(TINY_OR_FIXED, vec![exact, fixed], data_type)
@@ -516,6 +516,15 @@ fn use_forms(value: &mut Expression, forms: &[Option<Exact>]) {
             }
             _ => {}
         },
+        ExpressionKind::InList if !value.operands[1..].iter().all(is_constant) && !value.is_volatile() => {
+            let equals = |index: usize| {
+                let mut test =
+                    Expression::predicate(value.operands[0].clone(), Equal, value.operands[index].clone());
+                use_forms(&mut test, &[forms[0].clone(), forms[index].clone()]);
+                test
+            };
+            *value = scalar::any((1..forms.len()).map(equals));
+        }
         ExpressionKind::InList
             if Difference::of(&forms[..1]).is_rounded() && value.operands[1..].iter().all(is_constant) =>
         {
@@ -563,6 +572,9 @@ fn compare(operands: &mut [Expression], forms: &[Option<Exact>]) {
         operands[side] = beside(exact(side), &operands[side]);
     } else if let Some(rounded) = as_stored_in(operands, forms, side) {
         operands[side] = scalar::cast(rounded, &operands[side].data_type);
+    } else if differences[other].is_rounded() && differences.iter().any(|difference| difference.may_be_tiny) {
+        let keys = [0, 1].map(|side| sort_key(tiny_or_fixed(exact(side), operands[side].clone())));
+        operands.clone_from_slice(&keys);
     }
 }
 
@@ -573,7 +585,7 @@ fn as_stored_in(operands: &[Expression], forms: &[Option<Exact>], side: usize) -
     let is_declared = forms[1 - side].is_none() && column.identity().is_some();
     let rounds = match scale_of(column).cmp(&scale_of(unwidened(value))) {
         std::cmp::Ordering::Less => !is_constant(column),
-        std::cmp::Ordering::Equal => is_declared,
+        std::cmp::Ordering::Equal => is_declared && form.difference.loss < Loss::Any,
         std::cmp::Ordering::Greater => false,
     };
     (rounds && is_wide(&column.data_type) && form.difference.has_quotient)

@@ -219,7 +219,6 @@ fn wanted_of_operand(value: &Expression, index: usize, places: Places) -> Option
         ExpressionKind::InList if index == 0 => {
             value.operands[1..].iter().try_fold(rounded(0.0), |all, item| Some(all.and(compared_with(item)?)))
         }
-        ExpressionKind::InList => compared_with(&value.operands[0]),
         ExpressionKind::Cast { .. } if value.data_type.is_floating() => Some(places),
         ExpressionKind::Cast { .. } => {
             let kept = digits(&value.data_type)?.1;
