@@ -1,5 +1,6 @@
 """What `INSERT`, `COPY`, a parameter or an ingestion writes is stored as it was given, or refused."""
 import datetime
+import itertools
 import struct
 import uuid
 from decimal import Decimal
@@ -10,7 +11,7 @@ import pytest
 from adbc_driver_manager import Error as FlightError
 from harness.clients import Wire, flight, http, message
 from lake.files import catalog_of, is_loaded, lake, table, write  # noqa: F401
-from psycopg.errors import DatetimeFieldOverflow, FeatureNotSupported, NumericValueOutOfRange, StringDataRightTruncation
+from psycopg.errors import DatetimeFieldOverflow, NumericValueOutOfRange, StringDataRightTruncation
 
 
 def ingest(cluster, table, **columns):
@@ -240,12 +241,46 @@ def test_a_column_refuses_what_its_declared_type_cannot_hold(lake, table, tmp_pa
 def test_a_length_counts_characters_cuts_spaces_and_can_be_widened(cluster, table):
     cluster.query(f"CREATE TABLE {table} (v varchar(3), n smallint); INSERT INTO {table} VALUES ('äö   ', -32768)")
     assert "character varying(3)" in cluster.value(f"SHOW CREATE TABLE {table}")
-    with pytest.raises(FeatureNotSupported):
+    with pytest.raises(StringDataRightTruncation):
         cluster.query(f"ALTER TABLE {table} ALTER v TYPE varchar(2)")
     cluster.query(f"ALTER TABLE {table} ALTER v TYPE varchar(4), ALTER n TYPE integer; UPDATE {table} SET v = v || 'x', n = n - 1")
     with pytest.raises(StringDataRightTruncation):
         cluster.query(f"UPDATE {table} SET v = v || 'x'")
     assert cluster.query(f"SELECT * FROM {table}") == [("äö x", -32769)]
+
+
+@pytest.mark.parametrize("wide, narrow, fitting, beyond, error", [
+    ("text", "varchar(3)", "abc", "abcd", StringDataRightTruncation), ("varchar(9)", "varchar(3)", "abc", "abcd", StringDataRightTruncation),
+    ("integer", "smallint", 32767, 32768, NumericValueOutOfRange)])
+def test_a_column_can_be_narrowed_only_if_its_rows_fit(cluster, table, wide, narrow, fitting, beyond, error):
+    cluster.query(f"CREATE TABLE {table} (v {wide}); INSERT INTO {table} VALUES ({fitting!r}), ({beyond!r}), (NULL)")
+    with pytest.raises(error):
+        cluster.query(f"ALTER TABLE {table} ALTER v TYPE {narrow}")
+    cluster.query(f"DELETE FROM {table} WHERE v = {beyond!r}; ALTER TABLE {table} ALTER v TYPE {narrow}")
+    with pytest.raises(error):
+        cluster.query(f"INSERT INTO {table} VALUES ({beyond!r})")
+
+
+def test_an_earlier_version_keeps_the_types_that_its_columns_had(cluster, table):
+    def add_row():
+        cluster.query(f"""INSERT INTO {table} VALUES ('{{"a": 1.0}}', 'ab'), ('{{"a": 1}}', 'ab')""")
+        query = f"SELECT count(DISTINCT j), max(c) FROM {table}"
+        return f"{query} FOR VERSION AS OF {next(versions)}", cluster.query(query)
+
+    versions = itertools.count(2)
+    cluster.query(f"CREATE TABLE {table} (j jsonb, c char(4))")
+    answers = [add_row()]
+    cluster.query(f"ALTER TABLE {table} ALTER j TYPE varchar, ALTER c TYPE varchar; ALTER TABLE {table} ALTER c TYPE varchar(9)")
+    answers.append(add_row())
+    cluster.query(f"ALTER TABLE {table} ALTER j TYPE text, ALTER c TYPE text")
+    answers.append(add_row())
+    assert [rows for _, rows in answers] == [[(1, "ab  ")], [(2, "ab")], [(2, "ab")]]
+    assert [(query, cluster.query(query)) for query, _ in answers] == answers
+
+
+def test_a_stored_quotient_is_found_in_a_list_whatever_else_that_has(cluster, table):
+    cluster.query(f"CREATE TABLE {table} AS SELECT a, b, a / b AS ratio, 2::numeric(38, 18) AS other FROM (VALUES (1.0, 3)) AS t(a, b)")
+    assert cluster.query(f"SELECT ratio IN (a / b, other), a / b IN (ratio, other) FROM {table}") == [(True, True)]
 
 
 def test_a_longer_value_from_another_program_outlasts_compaction(lake, table):

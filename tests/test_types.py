@@ -272,3 +272,13 @@ def test_a_cast_to_name_cuts_unless_the_catalog_is_searched(cluster):
     cluster.query(f"CREATE TABLE {name} AS SELECT 1 AS id")
     assert cluster.query(f"SELECT '{name}'::name, (-1)::oid") == [(name[:63], 2**32 - 1)]
     assert cluster.value(f"SELECT count(*) FROM pg_class WHERE relname = '{name}'::name AND relname = ANY('{{{name}}}'::name[])") == 1
+
+
+@pytest.mark.parametrize("zone", ["Europe/Berlin", "America/New_York"])
+def test_an_age_is_the_same_between_moments_of_any_two_types(cluster, zone):
+    kinds = ["timestamp", "timestamptz"]
+    with cluster.connect() as connection:
+        connection.execute(f"SET TimeZone = '{zone}'")
+        for later, earlier in [(later, earlier) for later in kinds for earlier in [*kinds, "date"]]:
+            ages = f"SELECT age(a, b)::text, age(b, a)::text FROM (SELECT {later} '2024-05-10 00:10', {earlier} '2024-05-10') AS t(a, b)"
+            assert connection.execute(ages).fetchone() == ("00:10:00", "-00:10:00"), (later, earlier)

@@ -10,3 +10,5 @@ A `timestamp(0)` column stored one. `day - day` and `at - at` were zero, and `is
 **Fix.** Casts, zones, rounding, `date_bin` and adding an interval keep an infinity, and `isfinite` looks at its argument. To subtract one, or to add a number of days to one, is an error.
 
 **Test.** `tests/test_stored_values.py::test_an_infinity_from_another_system_never_becomes_a_far_year`
+
+**Found by** a developer, reading the code.

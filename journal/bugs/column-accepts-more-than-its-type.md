@@ -7,12 +7,15 @@ Wrong answer. Partly fixed.
 **Cause.** Iceberg stores them as `string` and `int`, and the limit was recorded nowhere.
 
 **Fix.** A declared column's limit is a table property. It is checked where values take their stored form, which `INSERT`, `UPDATE`, `MERGE`, `COPY`, ingestion and loading all pass.
-Rows that are only rewritten are not checked, since another program may have written them. `ALTER .. TYPE` can widen a limit, and refuses to narrow one.
+Rows that are only rewritten are not checked, since another program may have written them. `ALTER .. TYPE` reads the column before it adds or narrows a limit.
+A write that began before that `ALTER` is checked against the limit that it saw.
 
-A column gets no limit from `CREATE TABLE AS`, or from an `ALTER` if it had none, and those of earlier versions have none. Earlier versions did not record a `varchar`'s length at all.
-The other two are open: the binder does not carry a `varchar`'s length, and `ALTER` does not read the rows. To refuse that `ALTER` would also refuse to widen every older `varchar(n)`.
+Two kinds of column have no limit, and give back just what was written. Earlier versions did not record a `varchar`'s length, or that a column was a `smallint`, so nothing can restore those.
+And `CREATE TABLE AS` gives none. Clients are told that such a column is `text`, so a tool that makes a table from a query, and widens its columns as its sources grow, would never widen it, and its next `INSERT` would fail.
 
 **Cost.** A new property, `crossdock.limit.<field id>`, and a new kind of error (22001) between nodes. A loaded Parquet file is encoded again if it has such a column.
 
-**Test.** `tests/test_stored_values.py::test_a_column_refuses_what_its_declared_type_cannot_hold` and the two after it, and for what is left,
-`tests/known_issues/test_values.py::test_a_length_holds_however_the_column_got_it`
+**Test.** `tests/test_stored_values.py::test_a_column_refuses_what_its_declared_type_cannot_hold` and the tests after it, and for what is left,
+`tests/known_issues/test_values.py::test_a_column_from_a_query_keeps_its_length`
+
+**Found by** a developer, reading the documented differences.

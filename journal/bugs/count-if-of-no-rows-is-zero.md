@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** It is the `sum` of its condition as an integer.
 
 **Test.** `crates/sql/tests/logic/extensions.slt`
+
+**Found by** a developer, reading the documented differences.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** It has that check.
 
 **Test.** `crates/sql/tests/logic/numbers.slt`
+
+**Found by** a developer, comparing with PostgreSQL.

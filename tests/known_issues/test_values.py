@@ -70,11 +70,9 @@ def test_a_tiny_quotient_can_be_used_anywhere(lake, condition):
     assert lake.value(f"SELECT {condition} FROM (SELECT 1 / x AS q FROM (VALUES (3e13)) AS t(x)) AS s")
 
 
-@pytest.mark.xfail(strict=True, reason="only a column that is declared with a length has a limit")
-@pytest.mark.parametrize("making", ["CREATE TABLE {0} AS SELECT 'a'::varchar(3) AS v", "CREATE TABLE {0} (v text); ALTER TABLE {0} ALTER v TYPE varchar(3)"],
-                         ids=["query", "alter"])
-def test_a_length_holds_however_the_column_got_it(lake, table, making):
-    lake.query(making.format(table))
+@pytest.mark.xfail(strict=True, reason="a column that is made from a query has no limit")
+def test_a_column_from_a_query_keeps_its_length(lake, table):
+    lake.query(f"CREATE TABLE {table} AS SELECT 'a'::varchar(3) AS v")
     assert answer(lake, f"INSERT INTO {table} VALUES ('abcd')") == REFUSED
 
 

@@ -15,6 +15,7 @@ use crate::layout::{
     NewColumn, built, changing, children_of, extension_of, name_mapping, schema_of, type_property_names,
     varchar_property, with_name_mapping, with_structs_marked,
 };
+use crate::past_types;
 use crate::types::{from_iceberg, to_iceberg};
 
 /// Properties are in the metadata, which is rewritten by each of the table's commits.
@@ -67,24 +68,18 @@ impl TableChange {
                 properties.extend(column.type_properties(last_id));
                 fields.push(column.to_field(last_id, &mut last_id)?);
             }
-            Self::Column { name, change: ColumnChange::Widen(wider) }
-                if Extension::of(wider) == Some(Extension::Varchar) =>
-            {
-                ColumnChange::Widen(DataType::Utf8View).apply(name, &mut fields, &metadata)?;
-                for field in fields.iter().filter(|field| field.name == *name) {
+            Self::Column { name, change: ColumnChange::Widen(wider) } => {
+                let is_varchar = Extension::of(wider) == Some(Extension::Varchar);
+                let stored = if is_varchar { DataType::Utf8View } else { wider.clone() };
+                let keeps_extension = Extension::of(&stored).is_some();
+                ColumnChange::Widen(stored).apply(name, &mut fields, &metadata)?;
+                if !keeps_extension && let Some(field) = fields.iter().find(|field| field.name == *name) {
                     removed.extend(type_property_names(field.id));
-                    properties.extend([varchar_property(field.id)]);
+                    properties.extend(past_types::record(&metadata, field.id));
+                    properties.extend(is_varchar.then(|| varchar_property(field.id)));
                 }
             }
-            Self::Column { name, change } => {
-                change.apply(name, &mut fields, &metadata)?;
-                if let ColumnChange::Widen(wider) = change
-                    && Extension::of(wider).is_none()
-                {
-                    let ids = fields.iter().filter(|field| field.name == *name).map(|field| field.id);
-                    removed.extend(ids.flat_map(type_property_names));
-                }
-            }
+            Self::Column { name, change } => change.apply(name, &mut fields, &metadata)?,
             Self::Property { key, value: Some(value) } => {
                 check_length(value)?;
                 let property = HashMap::from([(key.clone(), value.clone())]);

@@ -41,6 +41,7 @@ mod metadata;
 mod names;
 mod outline;
 mod partitions;
+mod past_types;
 mod requester;
 mod reused_names;
 mod rights;

@@ -18,6 +18,7 @@ use crate::manifest::Manifest;
 use crate::metadata::references;
 use crate::outline::{self, Outline};
 use crate::partitions::{self, PartitionBounds};
+use crate::past_types;
 use crate::types::sql_literal;
 use crate::{ColumnStatistics, TableStatistics};
 
@@ -74,8 +75,18 @@ pub(crate) struct ListedManifest {
 
 impl Version {
     pub async fn load(files: &Files, metadata: &TableMetadata, as_of: Option<&AsOf>) -> Result<Self> {
-        let (snapshot, schema) = snapshot_and_schema(metadata, as_of)?;
-        Self::of_snapshot(files, metadata, snapshot, &schema).await
+        let snapshot = match as_of {
+            Some(as_of) => Some(find_snapshot(metadata, as_of)?),
+            None => metadata.current_snapshot(),
+        };
+        match snapshot {
+            Some(past) if !has_current_columns(metadata, as_of)? => {
+                let schema = past.schema(metadata).map_err(refused)?;
+                let restored = past_types::restored(metadata, past.sequence_number())?;
+                Self::of_snapshot(files, restored.as_ref().unwrap_or(metadata), snapshot, &schema).await
+            }
+            _ => Self::of_snapshot(files, metadata, snapshot, metadata.current_schema()).await,
+        }
     }
 
     pub async fn of_snapshot(
@@ -247,24 +258,12 @@ fn statistics_of(outlines: &[Outline], columns: &[TableColumn]) -> TableStatisti
 }
 
 /// An earlier version has the columns that the table had then. A branch has the current ones.
-fn snapshot_and_schema<'a>(
-    metadata: &'a TableMetadata,
-    as_of: Option<&AsOf>,
-) -> Result<(Option<&'a SnapshotRef>, SchemaRef)> {
-    let Some(as_of) = as_of else {
-        return Ok((metadata.current_snapshot(), metadata.current_schema().clone()));
-    };
-    let snapshot = find_snapshot(metadata, as_of)?;
-    let is_branch = match as_of {
-        AsOf::Reference(name) => references(metadata)?.get(name).is_some_and(|found| found.is_branch()),
-        _ => false,
-    };
-    let schema = if is_branch {
-        metadata.current_schema().clone()
-    } else {
-        snapshot.schema(metadata).map_err(refused)?
-    };
-    Ok((Some(snapshot), schema))
+fn has_current_columns(metadata: &TableMetadata, as_of: Option<&AsOf>) -> Result<bool> {
+    Ok(match as_of {
+        None => true,
+        Some(AsOf::Reference(name)) => references(metadata)?.get(name).is_some_and(|found| found.is_branch()),
+        Some(_) => false,
+    })
 }
 
 fn find_snapshot<'a>(metadata: &'a TableMetadata, as_of: &AsOf) -> Result<&'a SnapshotRef> {

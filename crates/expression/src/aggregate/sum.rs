@@ -21,7 +21,7 @@ use super::words::Words;
 use super::{Function, capacity_bytes, few_groups, for_each_row, moments, wanted_rows};
 use crate::kernels::decimal::{Shape, is_exact_quotient, is_tiny, scaled_quotient, vanished};
 use crate::kernels::out_of_range;
-use crate::kernels::temporal::{packed, scale_interval};
+use crate::kernels::temporal::{interval_of_fractions, packed};
 
 /// With no more digits than this, it takes over ten trillion rows to overflow 128 bits.
 pub const NEVER_CARRIES_DIGITS: u8 = 25;
@@ -327,9 +327,7 @@ impl IntervalSum {
             return Interval::new(months, days, microseconds);
         }
         let count = *words.first(group);
-        let calendar = scale_interval(Interval::new(months, days, 0)?, |part| part / count as f64)?;
-        let microseconds = scaled_quotient(i256::from_i128(microseconds), 0, count.into())?;
-        calendar.checked_add(Interval::new(0, 0, microseconds)?)
+        interval_of_fractions([months, days, microseconds].map(|part| part as f64 / count as f64))
     }
 }
 

@@ -180,7 +180,7 @@ fn make_interval(arguments: &Arguments) -> Result<ArrayRef> {
     );
     arguments.map::<IntervalMonthDayNanoType>(|row| {
         let [years, months, weeks, days, hours, minutes] = parts.each_ref().map(|part| i128::from(part(row)));
-        if seconds(row).is_nan() {
+        if seconds(row).is_nan() || seconds(row).abs() * 1e6 >= i64::MAX as f64 {
             return Err(overflow());
         }
         let microseconds =

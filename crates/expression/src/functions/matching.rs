@@ -52,6 +52,8 @@ pub(super) fn all() -> Vec<Function> {
 struct Search<'a> {
     arguments: &'a Arguments,
     flags: usize,
+    /// Whether the flag `g` has a meaning.
+    may_be_global: bool,
     /// The text, the pattern and the flags.
     texts: [Box<dyn Fn(usize) -> &'a str + 'a>; 3],
     compiled: Compiled<(&'a str, &'a str), Pattern>,
@@ -61,11 +63,20 @@ impl<'a> Search<'a> {
     /// `flags` is the index of that argument.
     fn new(arguments: &'a Arguments, flags: usize) -> Self {
         let texts = [0, 1, flags].map(|index| Box::new(arguments.text(index)) as _);
-        Self { arguments, flags, texts, compiled: Compiled::new() }
+        Self { arguments, flags, may_be_global: false, texts, compiled: Compiled::new() }
+    }
+
+    fn global(arguments: &'a Arguments, flags: usize) -> Self {
+        Self { may_be_global: true, ..Self::new(arguments, flags) }
     }
 
     fn row(&mut self, row: usize) -> Result<(&'a str, &mut Pattern)> {
         let [text, source, flags] = self.texts.each_ref().map(|text| text(row));
+        if !self.may_be_global && flags.contains('g') {
+            let error =
+                ErrorKind::InvalidArgument.with("this function does not support the \"global\" option");
+            return Err(error.with_hint("Only regexp_matches and regexp_replace do."));
+        }
         Ok((text, self.compiled.get((source, flags), Pattern::new)?.prepared_for(text)))
     }
 }
@@ -151,7 +162,7 @@ fn replace(arguments: &Arguments) -> Result<ArrayRef> {
     let has_start = arguments.values.get(3).is_some_and(|value| value.data_type().is_integer());
     let flags = if has_start { 5 } else { 3 };
     let (mut search, [replacement, flags]) =
-        (Search::new(arguments, flags), [2, flags].map(|index| arguments.text(index)));
+        (Search::global(arguments, flags), [2, flags].map(|index| arguments.text(index)));
     arguments.map_text(|row, result| {
         let (text, pattern) = search.row(row)?;
         let mut start = if has_start { start_byte(arguments, 3, row, text)? } else { 0 };
@@ -216,7 +227,7 @@ fn first_groups(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 fn all_groups(arguments: &Arguments) -> Result<ArrayRef> {
-    let (mut search, flags) = (Search::new(arguments, 2), arguments.text(2));
+    let (mut search, flags) = (Search::global(arguments, 2), arguments.text(2));
     let mut rows = ListBuilder::new(ListBuilder::new(StringViewBuilder::new()));
     for row in 0..arguments.rows {
         if !arguments.is_null(row) {

@@ -1,6 +1,6 @@
 //! Numeric functions. An argument outside a function's domain is an error, not a NaN.
 
-use std::f64::consts::{LN_2, PI};
+use std::f64::consts::{FRAC_PI_4, PI};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, PrimitiveArray, downcast_integer_array};
@@ -136,51 +136,78 @@ fn angles() -> Vec<Function> {
         }),
         of_one("asin", |arguments| doubles(arguments, |value, _| Ok(within_one(value)?.asin()))),
         of_one("acos", |arguments| doubles(arguments, |value, _| Ok(within_one(value)?.acos()))),
-        // The standard library's formulas overflow for the largest doubles.
-        of_one("asinh", |arguments| {
-            doubles(arguments, |value, _| {
-                Ok(if value.abs() > 1e150 {
-                    (value.abs().ln() + LN_2).copysign(value)
-                } else {
-                    value.asinh()
-                })
-            })
-        }),
+        of_one("asinh", |arguments| doubles(arguments, |value, _| Ok(asinh(value)))),
         of_one("acosh", |arguments| {
-            doubles(arguments, |value, _| match value {
-                ..1.0 => Err(outside_domain()),
-                1e150.. => Ok(value.ln() + LN_2),
-                _ => Ok(value.acosh()),
-            })
+            doubles(arguments, |value, _| if value < 1.0 { Err(outside_domain()) } else { Ok(acosh(value)) })
         }),
         of_one("atanh", |arguments| {
             let value = arguments.read::<Float64Type>(0);
-            arguments.map::<Float64Type>(|row| Ok(within_one(value(row))?.atanh()))
+            arguments.map::<Float64Type>(|row| Ok(atanh(within_one(value(row))?)))
         }),
         of_one("sind", |arguments| doubles(arguments, |angle, _| Ok(sine(bounded(angle)?)))),
-        of_one("cosd", |arguments| doubles(arguments, |angle, _| Ok(sine(90.0 - bounded(angle)? % 360.0)))),
+        of_one("cosd", |arguments| doubles(arguments, |angle, _| Ok(cosine(bounded(angle)?)))),
         of_one("asind", |arguments| doubles(arguments, |value, _| Ok(arcsine(within_one(value)?)))),
-        of_one("acosd", |arguments| doubles(arguments, |value, _| Ok(90.0 - arcsine(within_one(value)?)))),
-        of_one("atand", |arguments| doubles(arguments, |value, _| Ok(value.atan().to_degrees()))),
+        of_one("acosd", |arguments| doubles(arguments, |value, _| Ok(arccosine(within_one(value)?)))),
+        of_one("atand", |arguments| doubles(arguments, |value, _| Ok(value.atan() / FRAC_PI_4 * 45.0))),
         builtin(
             "atan2d",
             [overload(&[Float, Float], DOUBLE, |arguments| {
-                doubles(arguments, |rise, run| Ok(rise.atan2(run).to_degrees()))
+                doubles(arguments, |rise, run| Ok(rise.atan2(run) / FRAC_PI_4 * 45.0))
             })],
         ),
     ]
 }
 
-/// Exact where the answer is 0, a half or 1.
+// The standard library's formulas for these overflow for the largest doubles, and lose digits near 1 or -1.
+// SAFETY: These are the C library's signatures, and each takes any double.
+unsafe extern "C" {
+    safe fn asinh(value: f64) -> f64;
+    safe fn acosh(value: f64) -> f64;
+    safe fn atanh(value: f64) -> f64;
+}
+
+// The functions of degrees are scaled, as PostgreSQL's are, so that they are exact at 30, 60 and 90.
+
 fn sine(degrees: f64) -> f64 {
     let turn = degrees.abs() % 360.0;
-    let acute = (turn % 180.0).min(180.0 - turn % 180.0);
-    let magnitude = if acute == 30.0 { 0.5 } else { acute.to_radians().sin() };
-    if (turn > 180.0) == (degrees < 0.0) { magnitude } else { 0.0 - magnitude }
+    let acute = acute_angle(turn);
+    let size = if acute <= 30.0 { small_sine(acute) } else { small_cosine(90.0 - acute) };
+    if (turn > 180.0) == (degrees < 0.0) { size } else { -size }
+}
+
+fn cosine(degrees: f64) -> f64 {
+    let turn = degrees.abs() % 360.0;
+    let acute = acute_angle(turn);
+    let size = if acute <= 60.0 { small_cosine(acute) } else { small_sine(90.0 - acute) };
+    if turn > 90.0 && turn < 270.0 { -size } else { size }
+}
+
+/// The angle with the horizontal of one between 0 and 360 degrees.
+fn acute_angle(turn: f64) -> f64 {
+    let half_turn = turn.min(360.0 - turn);
+    half_turn.min(180.0 - half_turn)
+}
+
+/// Of up to 30 degrees.
+fn small_sine(degrees: f64) -> f64 {
+    (degrees * DEGREE).sin() / (30.0 * DEGREE).sin() / 2.0
+}
+
+/// Of up to 60 degrees.
+fn small_cosine(degrees: f64) -> f64 {
+    1.0 - (1.0 - (degrees * DEGREE).cos()) / (1.0 - (60.0 * DEGREE).cos()) / 2.0
 }
 
 fn arcsine(value: f64) -> f64 {
-    if value.abs() == 0.5 { value * 60.0 } else { value.asin().to_degrees() }
+    if value.abs() <= 0.5 {
+        value.asin() / 0.5_f64.asin() * 30.0
+    } else {
+        (90.0 - value.abs().acos() / 0.5_f64.acos() * 60.0).copysign(value)
+    }
+}
+
+fn arccosine(value: f64) -> f64 {
+    if value > 0.5 { value.acos() / 0.5_f64.acos() * 60.0 } else { 90.0 - arcsine(value) }
 }
 
 fn factorial(arguments: &Arguments) -> Result<ArrayRef> {

@@ -173,14 +173,19 @@ fn has_no_months(intervals: &Value) -> bool {
     intervals.is_some_and(|intervals| intervals.values().iter().all(|interval| interval.months == 0))
 }
 
-/// Scales each part. A fraction of a month becomes days, and a fraction of a day becomes time.
+/// Scales each part.
 pub fn scale_interval(interval: Interval, scale: impl Fn(f64) -> f64) -> Option<Interval> {
-    let (months, days) = (scale(interval.months.into()), scale(interval.days.into()));
+    interval_of_fractions(
+        [interval.months.into(), interval.days.into(), interval.microseconds as f64].map(scale),
+    )
+}
+
+/// A fraction of a month becomes days, and a fraction of a day becomes time.
+pub fn interval_of_fractions([months, days, microseconds]: [f64; 3]) -> Option<Interval> {
     let spilled_days = (months.fract() * 30.0 * 1e6).round() / 1e6;
     let spilled_time = ((days.fract() + spilled_days.fract()) * DAY_MICROSECONDS as f64).round();
     let days = days.trunc() + spilled_days.trunc() + (spilled_time / DAY_MICROSECONDS as f64).trunc();
-    let microseconds =
-        (scale(interval.microseconds as f64) + spilled_time % DAY_MICROSECONDS as f64).round_ties_even();
+    let microseconds = (microseconds + spilled_time % DAY_MICROSECONDS as f64).round_ties_even();
     let is_finite = months.is_finite() && days.is_finite() && microseconds.is_finite();
     Interval::new(months as i128, days as i128, microseconds as i128).filter(|_| is_finite)
 }

@@ -1,20 +1,25 @@
-//! `ALTER TABLE`, `COMMENT ON` and indexes. None of them reads or writes a data file.
+//! `ALTER TABLE`, `COMMENT ON` and indexes. None of them writes a data file.
 
 use std::sync::Arc;
 
-use crossdock_catalog::{ColumnChange, Object, Privilege, TEMPORARY_SCHEMA, Table, TableChange, View};
-use crossdock_plan::Extension;
-use crossdock_plan::{TableColumn, TableRef};
+use arrow::datatypes::DataType;
+use crossdock_catalog::{
+    ColumnChange, Object, Privilege, TEMPORARY_SCHEMA, Table, TableChange, View, limit_property,
+};
+use crossdock_plan::{Extension, Limit, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, ObjectType};
 use crossdock_sql::{RenameView, data_type, identifier};
 
-use super::declarations::{COMMENT, Key, KeyKind, default_property, default_zone_property, properties_of};
+use super::declarations::{
+    COMMENT, Key, KeyKind, default_property, default_zone_property, properties_of, quoted,
+};
 use super::definition::{self, DeclaredKey, key_columns, no_column};
 use super::drop::reads_a_column;
 use super::kinds::wrong_kind;
 use super::{missing, simple_name, unsupported};
-use crate::Session;
+use crate::statement::PrivateTable;
+use crate::{Session, Statement};
 
 /// The key of the catalog's value that holds a schema's comment. An empty one is none.
 pub(crate) fn schema_comment_key(schema: &str) -> String {
@@ -23,7 +28,7 @@ pub(crate) fn schema_comment_key(schema: &str) -> String {
 
 impl Session {
     /// Each operation sees the table as the one before left it.
-    pub(super) async fn alter_table(&mut self, alter: &ast::AlterTable) -> Result<()> {
+    pub(super) async fn alter_table(&mut self, statement: &Statement, alter: &ast::AlterTable) -> Result<()> {
         let name = self.resolve(&alter.name)?;
         if alter.if_exists && !self.catalog.contains(&name) {
             return Ok(());
@@ -50,7 +55,7 @@ impl Session {
         }
         for operation in &alter.operations {
             let table = self.table(&name).await?;
-            let changes = self.changes_for(operation, &name, &table).await?;
+            let changes = self.changes_for(statement, operation, &name, &table).await?;
             self.catalog.alter_table(&name, changes).await?;
         }
         Ok(())
@@ -72,9 +77,10 @@ impl Session {
 
     async fn changes_for(
         &mut self,
+        statement: &Statement,
         operation: &ast::AlterTableOperation,
         name: &TableRef,
-        table: &Table,
+        table: &Arc<Table>,
     ) -> Result<Vec<TableChange>> {
         use ast::AlterTableOperation::{
             AddColumn, AddConstraint, AlterColumn, DropColumn, DropConstraint, RenameColumn, SetOptionsParens,
@@ -96,7 +102,7 @@ impl Session {
                 names.map(|name| of_column(name, ColumnChange::Drop)).collect()
             }
             AlterColumn { column_name, op } => {
-                self.altered_column(column_of(table, column_name)?, op).await?
+                self.altered_column(statement, table, column_of(table, column_name)?, op).await?
             }
             AddConstraint { constraint, .. } => {
                 vec![self.added_key(self.table_key(constraint)?, name, table)?]
@@ -120,6 +126,8 @@ impl Session {
 
     async fn altered_column(
         &self,
+        statement: &Statement,
+        table: &Arc<Table>,
         column: &TableColumn,
         operation: &ast::AlterColumnOperation,
     ) -> Result<Vec<TableChange>> {
@@ -136,7 +144,11 @@ impl Session {
                 let mut changes = change(ColumnChange::Widen(
                     string.filter(|_| stored.is_string()).map_or(stored, Extension::data_type),
                 ));
-                changes.extend(widened_limit(column, wider)?);
+                if let Some(limit) = crossdock_sql::limit(wider) {
+                    self.check_rows_fit(statement, table, column, limit).await?;
+                    let (key, value) = limit_property(column.field_id, limit);
+                    changes.push(TableChange::Property { key, value: Some(value) });
+                }
                 changes
             }
             DropNotNull => change(ColumnChange::AllowNulls),
@@ -152,6 +164,35 @@ impl Session {
             }
             other => return Err(unsupported(format_args!("ALTER COLUMN ... {other}"))),
         })
+    }
+
+    /// Reads the column, unless its present limit is as strict.
+    async fn check_rows_fit(
+        &self,
+        statement: &Statement,
+        table: &Arc<Table>,
+        column: &TableColumn,
+        limit: Limit,
+    ) -> Result<()> {
+        if column.limit.is_some_and(|present| present <= limit) {
+            return Ok(());
+        }
+        let (kind, misfit) = match limit {
+            Limit::Characters(most) => (ErrorKind::TextTooLong, format!("length(v::text) > {most}")),
+            Limit::Smallint => (ErrorKind::OutOfRange, "v NOT BETWEEN -32768 AND 32767".to_owned()),
+        };
+        let name = quoted(&column.name);
+        let values =
+            if matches!(column.data_type, DataType::List(_)) { format!("unnest({name})") } else { name };
+        let target = PrivateTable::sql_name(PrivateTable::TARGET);
+        let query =
+            format!("SELECT 1 FROM (SELECT {values} AS v FROM {target}) AS old WHERE {misfit} LIMIT 1");
+        if self.finds_rows(statement, &query, PrivateTable::target(table.clone())).await? {
+            return Err(
+                kind.with(format!("column \"{}\" has a value that its new type cannot hold", column.name))
+            );
+        }
+        Ok(())
     }
 
     fn added_key(&mut self, key: DeclaredKey, name: &TableRef, table: &Table) -> Result<TableChange> {
@@ -307,16 +348,6 @@ impl Session {
             None => Err(missing(name)),
         }
     }
-}
-
-/// A column that has no limit gets none, since its rows may break it.
-fn widened_limit(column: &TableColumn, wider: &ast::DataType) -> Result<Option<TableChange>> {
-    let Some((old, new)) = column.limit.zip(crossdock_sql::limit(wider)) else { return Ok(None) };
-    if new < old {
-        return Err(unsupported(format_args!("narrowing a column's type to {wider}")));
-    }
-    let (key, value) = crossdock_catalog::limit_property(column.field_id, new);
-    Ok(Some(TableChange::Property { key, value: Some(value) }))
 }
 
 fn added_column(column: &ast::ColumnDef) -> Result<TableChange> {

@@ -147,7 +147,9 @@ impl Session {
                 self.drop(*object_type, names, *if_exists, *cascade, *restrict).await?;
                 format!("DROP {object_type}")
             }
-            Sql::AlterTable(alter) => self.alter_table(alter).await.map(|()| "ALTER TABLE".into())?,
+            Sql::AlterTable(alter) => {
+                self.alter_table(statement, alter).await.map(|()| "ALTER TABLE".into())?
+            }
             Sql::Comment { object_type, object_name, comment, if_exists: false } => {
                 self.comment(*object_type, object_name, comment.clone()).await.map(|()| "COMMENT".into())?
             }

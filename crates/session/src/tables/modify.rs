@@ -9,8 +9,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::array::AsArray;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::DataType;
 use crossdock_catalog::{Append, Rewrite, RowsToSkip, Table};
 use crossdock_coordinator::{Pinned, QueryHandle, Tuning};
 use crossdock_datafile::WrittenFile;
@@ -101,22 +100,29 @@ impl Session {
 
     async fn check_no_row_changes_twice(&self, statement: &Statement, changes: &Changes) -> Result<()> {
         let text = format!(
-            "SELECT count(*) FROM (SELECT 1 FROM {} WHERE pos IS NOT NULL GROUP BY file_path, pos HAVING count(*) > 1) AS repeated",
+            "SELECT 1 FROM {} WHERE pos IS NOT NULL GROUP BY file_path, pos HAVING count(*) > 1 LIMIT 1",
             PrivateTable::sql_name(PrivateTable::CHANGES)
         );
-        let mut check = statement.with_query(parse_query(&text)?)?;
-        check.private_tables.push(changes.table.clone());
-        let counts: Vec<_> = self.select(&check, Vec::new()).await?.try_collect().await?;
-        if counts
-            .iter()
-            .any(|batch| batch.column(0).as_primitive::<Int64Type>().values().iter().any(|&count| count > 0))
-        {
+        if self.finds_rows(statement, &text, changes.table.clone()).await? {
             let error = ErrorKind::Cardinality.with("the command cannot affect a row a second time");
             return Err(
                 error.with_hint("Ensure that not more than one source row matches any one target row.")
             );
         }
         Ok(())
+    }
+
+    /// Runs a `query` of a private `table` on behalf of `statement`.
+    pub(super) async fn finds_rows(
+        &self,
+        statement: &Statement,
+        query: &str,
+        table: PrivateTable,
+    ) -> Result<bool> {
+        let mut check = statement.with_query(parse_query(query)?)?;
+        check.private_tables.push(table);
+        let batches: Vec<_> = self.select(&check, Vec::new()).await?.try_collect().await?;
+        Ok(batches.iter().any(|batch| batch.num_rows() > 0))
     }
 
     /// Writes what is left of the touched files, and the new rows.

@@ -39,7 +39,7 @@ pub fn lists_of(name: &str, arguments: &[Expression]) -> Result<Option<Vec<Expre
 }
 
 fn series_list(arguments: &[Expression]) -> Result<Expression> {
-    let mut bounds = typing::unify(arguments[..2].to_vec(), "generate_series")?;
+    let mut bounds = typing::unify_moments(arguments[..2].to_vec(), "generate_series")?;
     let step = arguments.get(2).cloned().unwrap_or(typing::literals::number("1")?);
     let arguments = if bounds[0].data_type.is_temporal() || step.data_type == typing::INTERVAL {
         if typing::is_untyped(&bounds[0]) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use arrow::datatypes::{DataType, Field};
 use crossdock_expression::{AS_NUMERIC, EXACT_CAST, ROUGH_QUOTIENT};
-use crossdock_plan::BinaryOperator::{Add, Divide, Equal, Multiply, Remainder, Subtract};
+use crossdock_plan::BinaryOperator::{Add, Divide, Multiply, Remainder, Subtract};
 use crossdock_plan::{
     BinaryOperator, Expression, ExpressionKind, Extension, NUMERIC, PLAIN_SCALE, UnaryOperator, has_part,
     has_plain_numeric,
@@ -306,15 +306,15 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
             let difference = Difference { has_quotient: true, may_be_tiny: true, ..difference };
             Some(Exact { value: numeric(function, (0..forms.len()).map(operand).collect()), difference })
         }
-        _ if forms.iter().all(Option::is_none) => None,
-        ExpressionKind::Unary(UnaryOperator::Negate) => derived(negated(operand(0))),
-        _ if function == "abs" => derived(numeric("abs", vec![operand(0)])),
         // The result's type has the right scale only if that is a constant.
         _ if matches!(function, "round" | "trunc")
             && value.operands[1..].iter().any(|places| places.as_literal().is_none()) =>
         {
             derived(numeric(function, vec![operand(0), value.operands[1].clone()]))
         }
+        _ if forms.iter().all(Option::is_none) => None,
+        ExpressionKind::Unary(UnaryOperator::Negate) => derived(negated(operand(0))),
+        _ if function == "abs" => derived(numeric("abs", vec![operand(0)])),
         kind if *kind == ExpressionKind::Case || MOVING.contains(&function) => {
             let operands =
                 value.operands.iter().zip(forms).map(|(operand, form)| exact_value(operand, form.as_ref()));
@@ -516,15 +516,6 @@ fn use_forms(value: &mut Expression, forms: &[Option<Exact>]) {
             }
             _ => {}
         },
-        ExpressionKind::InList if !value.operands[1..].iter().all(is_constant) && !value.is_volatile() => {
-            let equals = |index: usize| {
-                let mut test =
-                    Expression::predicate(value.operands[0].clone(), Equal, value.operands[index].clone());
-                use_forms(&mut test, &[forms[0].clone(), forms[index].clone()]);
-                test
-            };
-            *value = scalar::any((1..forms.len()).map(equals));
-        }
         ExpressionKind::InList
             if Difference::of(&forms[..1]).is_rounded() && value.operands[1..].iter().all(is_constant) =>
         {

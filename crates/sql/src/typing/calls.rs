@@ -11,7 +11,7 @@ use itertools::Itertools;
 use super::missing::{is_missing, is_missing_form};
 use super::{
     INTERVAL, TIME, TIMESTAMP, arrays, convert, digits, extensions, is_row, is_untyped, literals, operators,
-    strings, suggest, timestamp_with_zone, unify, untyped_text, zone,
+    strings, suggest, timestamp_with_zone, unify, unify_moments, untyped_text, zone,
 };
 use crate::exact::fold;
 use crate::tree::scalar;
@@ -37,12 +37,13 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
             let data_type = values[0].data_type.clone();
             return Ok(scalar::call(name, values, data_type));
         }
-        ("date_bin" | "date_diff" | "datediff", [first, one, other])
-            if !is_untyped(one) || !is_untyped(other) =>
+        ("age" | "date_bin" | "date_diff" | "datediff", [others @ .., one, other])
+            if others.len() == usize::from(name != "age") && (!is_untyped(one) || !is_untyped(other)) =>
         {
-            let moments =
-                unify(vec![one.clone(), other.clone()], name).map_err(|_| undefined(name, &arguments))?;
-            [vec![first.clone()], moments].concat()
+            let moments = unify_moments(vec![one.clone(), other.clone()], name).map_err(|error| {
+                if error.kind == ErrorKind::TypeMismatch { undefined(name, &arguments) } else { error }
+            })?;
+            [others.to_vec(), moments].concat()
         }
         ("date_part" | "datepart", [field, day]) if day.data_type == DataType::Date32 => {
             vec![field.clone(), scalar::cast(day.clone(), &TIMESTAMP)]

@@ -211,6 +211,18 @@ pub fn unify(mut values: Vec<Expression>, construct: &str) -> Result<Vec<Express
     values.into_iter().map(|value| convert(value, &common)).collect()
 }
 
+/// The same for the arguments of a function of timestamps. Beside a `date`, an untyped one keeps its time of day.
+pub fn unify_moments(mut values: Vec<Expression>, construct: &str) -> Result<Vec<Expression>> {
+    let mut typed = values.iter().filter(|value| !is_untyped(value));
+    if typed.all(|value| value.data_type == DataType::Date32)
+        && values.iter().any(is_untyped)
+        && let Some(day) = values.iter_mut().find(|value| !is_untyped(value))
+    {
+        *day = convert(day.clone(), &timestamp_with_zone())?;
+    }
+    unify(values, construct)
+}
+
 /// A cast. A quoted literal is read at once, so that a bad one is reported even if no row reaches it.
 pub fn convert(value: Expression, data_type: &DataType) -> Result<Expression> {
     let target = zone::local_type(data_type);

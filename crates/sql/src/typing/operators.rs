@@ -115,7 +115,11 @@ pub fn in_list(mut operands: Vec<Expression>) -> Result<Expression> {
         return tests.try_collect().map(|tests: Vec<_>| scalar::any(tests));
     }
     let mut types = operands.iter().filter(|operand| !is_untyped(operand)).map(|operand| &operand.data_type);
-    if types.try_fold(DataType::Null, |common, next| common_type(&common, next)).is_none() {
+    let common = types.try_fold(DataType::Null, |common, next| common_type(&common, next));
+    // How a quotient is compared with a column depends on that column's own scale.
+    if common
+        .is_none_or(|common| crate::exact::is_wide(&common) && !operands[1..].iter().all(super::is_constant))
+    {
         let tests = operands[1..].iter().map(|other| binary(operands[0].clone(), Equal, other.clone()));
         return tests.collect::<Result<Vec<_>>>().map(scalar::any);
     }
@@ -154,7 +158,7 @@ pub fn overlaps(periods: [[Expression; 2]; 2]) -> Result<Expression> {
         let end = if end.data_type == INTERVAL { binary(start.clone(), Add, end)? } else { end };
         moments.extend([start, end]);
     }
-    let moments = unify(moments, "OVERLAPS")?;
+    let moments = super::unify_moments(moments, "OVERLAPS")?;
     let [(first, first_end), (second, second_end)] = [0, 2].map(|index| {
         let (start, end) = (moments[index].clone(), moments[index + 1].clone());
         let is_reversed = scalar::any([
