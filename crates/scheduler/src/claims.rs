@@ -37,9 +37,14 @@ impl Scheduler {
         } else {
             let since = worker.claim.map_or(now, |claim| claim.since);
             let claim = Claim { task: id, need, waiting_since, since, has_preempted: false };
-            let displaced = self.pool.change(worker_id, |worker| worker.claim.replace(claim)).flatten();
-            self.delayed.extend(displaced.map(|claim| (now, claim.task)));
+            self.make_claim(worker_id, claim);
         }
+    }
+
+    /// A task whose claim this replaces goes back in line.
+    pub(crate) fn make_claim(&mut self, worker: WorkerId, claim: Claim) {
+        let displaced = self.pool.change(worker, |worker| worker.claim.replace(claim)).flatten();
+        self.delayed.extend(displaced.map(|claim| (self.now, claim.task)));
     }
 
     pub(crate) fn note_setback(&mut self, id: TaskId, worker: WorkerId) {

@@ -54,7 +54,7 @@ impl Scheduler {
     }
 
     /// A retry that this returns may have been settled since it was asked for.
-    fn take_work(&mut self, id: QueryId, lane: Lane) -> Option<TaskId> {
+    pub(crate) fn take_work(&mut self, id: QueryId, lane: Lane) -> Option<TaskId> {
         let query = self.queries.get_mut(&id).expect("a query in line is live");
         if let Some(retry) = query.retries.pop_front() {
             return Some(retry);

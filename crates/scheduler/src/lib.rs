@@ -18,8 +18,8 @@
 //! `dispatch` places the tasks of the queries that `admission` lets run, in the order that
 //! `fairness` chooses, where `pool` has room and `homes` or `affinity` has their input. `claims` places
 //! those that have had trouble. `outcomes` decides what follows an attempt, and `timers`, `stragglers`,
-//! `preemption` and `starvation` what follows from time passing. `hangs` keeps tasks from machines that keep
-//! hanging. `durability` gets outputs into the store, and `recovery` has those that were lost computed again.
+//! `preemption`, `starvation` and `overdue` what follows from time passing. `hangs` keeps tasks from machines that
+//! keep hanging. `durability` gets outputs into the store, and `recovery` has those that were lost computed again.
 
 mod admission;
 mod affinity;
@@ -31,6 +31,7 @@ mod hangs;
 mod homes;
 mod interface;
 mod outcomes;
+mod overdue;
 mod pool;
 mod preemption;
 mod query;
@@ -82,6 +83,8 @@ pub struct Scheduler {
     last_unexplained_death: Option<Instant>,
     /// The memory of the largest worker that has been active lately, and when it last was.
     largest_worker: (u64, Instant),
+    /// The memory of the largest sound worker at the last tick, or 0.
+    most_sound_bytes: u64,
     /// By lane.
     last_start: [Instant; 2],
     last_preemption: [Instant; 2],
@@ -105,6 +108,7 @@ impl Scheduler {
             last_answered: now,
             last_unexplained_death: None,
             largest_worker: (0, now),
+            most_sound_bytes: 0,
             last_start: [now; 2],
             last_preemption: [now; 2],
             last_relief: now,

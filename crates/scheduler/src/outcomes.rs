@@ -69,6 +69,9 @@ impl Scheduler {
             _ => self.retry(id.task, AttemptCause::Preempted),
         }
         self.review(id.query());
+        if state == AttemptState::Committed {
+            self.continue_turn(id.query(), worker);
+        }
         self.review_claim(worker);
     }
 
@@ -145,6 +148,7 @@ impl Scheduler {
         if let Some(warmth) = attempt.warmth.filter(|_| attempt.grant.lane == Lane::Express) {
             self.affinities.record_time(warmth, elapsed, cpu);
         }
+        self.pool.change(worker, |host| host.note_win(elapsed, cpu));
         let stored_at = output.copies.is_none().then_some(self.now);
         let winner = Winner { attempt: attempt.id, rows: output.rows, stored_at };
         let stage = self.stage(id.stage).expect("the task is unsettled");
@@ -206,6 +210,7 @@ impl Scheduler {
                 || matches!(kind, ErrorKind::Configuration | ErrorKind::StoreLostData) =>
             {
                 task.failures.push((worker, now));
+                self.pool.change(worker, Worker::note_trouble);
                 if !self.fails_everywhere(id) {
                     return self.retry(id, AttemptCause::Failure);
                 }
@@ -244,7 +249,7 @@ impl Scheduler {
         // A worker that misses a store, and does not count as cut off for that, misses one that is down for everyone.
         let is_down = self.pool.get(worker).is_some_and(|worker| worker.health.reaches_stores);
         if let Some(input) = input.filter(|_| is_down)
-            && self.do_without_store(input, outage)
+            && self.do_without_store(input, outage, down_since)
         {
             self.task(id).expect("the task is unsettled").outage = None;
             return self.retry_freely(id, AttemptCause::InputLost);

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use crossdock_protocol::{AttemptId, QueryId, UserId, WorkerId};
 
 use crate::fairness::Lane;
+use crate::task::Task;
 use crate::worker::{Attempt, Claim, Grant, Need, Worker};
 use crate::{Scheduler, WorkerState};
 
@@ -132,8 +133,7 @@ impl Scheduler {
         let mut protected = self.protected_attempts();
         // Or attempts that take turns, each protected, could keep the claim waiting for ever.
         protected.retain(|victim| victim.started <= claim.waiting_since);
-        protected
-            .extend(candidates_on(host).into_iter().filter(|victim| self.is_large_and_protected(victim)));
+        protected.extend(candidates_on(host).into_iter().filter(|victim| self.is_always_spared(victim)));
         let Some(victims) = self.obstacles(host, host.grant_for(claim.need), &protected) else {
             return false;
         };
@@ -151,7 +151,7 @@ impl Scheduler {
             siblings.entry(victim.attempt.query()).or_default().attempts.push(*victim);
         }
         let is_old =
-            |victim: &Victim| self.now - victim.started > least_age && !self.is_large_and_protected(victim);
+            |victim: &Victim| self.now - victim.started > least_age && !self.is_always_spared(victim);
         let wanted = query.waiting_tasks() as usize;
         let mut victims = even_out(&own, users.into_values().collect(), wanted, is_old);
         if victims.is_empty() {
@@ -174,15 +174,19 @@ impl Scheduler {
 
     /// One slot for a short query, on the worker where that loses the least work.
     fn last_resort(&self) -> Vec<Victim> {
-        let protected = self.protected_attempts();
+        let mut protected = self.protected_attempts();
+        protected.extend(self.active_workers().flat_map(candidates_on).filter(|it| self.is_in_its_turn(it)));
         let unclaimed = self.active_workers().filter(|host| host.claim.is_none());
         let need = Need::Usual(Lane::Express);
         self.cheapest(unclaimed.filter_map(|host| self.obstacles(host, host.grant_for(need), &protected)))
     }
 
     pub(crate) fn cheapest(&self, choices: impl Iterator<Item = Vec<Victim>>) -> Vec<Victim> {
-        let lost_work = |victims: &Vec<Victim>| victims.iter().map(|victim| self.now - victim.started).sum();
-        choices.min_by_key::<Duration, _>(lost_work).unwrap_or_default()
+        choices.min_by_key(|victims| self.lost_work(victims)).unwrap_or_default()
+    }
+
+    pub(crate) fn lost_work(&self, victims: &[Victim]) -> Duration {
+        victims.iter().map(|victim| self.now - victim.started).sum()
     }
 
     /// The youngest attempts without which `host` has room for `grant`. `None` if too few may be stopped.
@@ -247,16 +251,21 @@ impl Scheduler {
         self.now - victim.started <= 2 * self.longest_preempted(victim)
     }
 
-    /// A task that needs more than a slot is in the way of many, and might never end if only its user's oldest were safe.
-    fn is_large_and_protected(&self, victim: &Victim) -> bool {
-        let task = self.queries[&victim.attempt.query()].unsettled(victim.attempt.task);
-        task.is_some_and(|task| task.need(Lane::Bulk) != Need::Usual(Lane::Bulk)) && self.is_protected(victim)
+    /// Even if it is not its user's oldest. A task that needs more than a slot is in the way of many, and might never end otherwise.
+    pub(crate) fn is_always_spared(&self, victim: &Victim) -> bool {
+        let is_large =
+            self.task_of(victim).is_some_and(|task| task.need(Lane::Bulk) != Need::Usual(Lane::Bulk));
+        (is_large && self.is_protected(victim)) || self.is_in_its_turn(victim)
     }
 
     /// Of the victim's task.
     pub(crate) fn longest_preempted(&self, victim: &Victim) -> Duration {
-        let task = self.queries[&victim.attempt.query()].unsettled(victim.attempt.task);
-        task.map_or(Duration::ZERO, |task| task.longest_preempted)
+        self.task_of(victim).map_or(Duration::ZERO, |task| task.longest_preempted)
+    }
+
+    /// `None` if the attempt can no longer win.
+    pub(crate) fn task_of(&self, victim: &Victim) -> Option<&Task> {
+        self.queries[&victim.attempt.query()].unsettled(victim.attempt.task)
     }
 
     pub(crate) fn stop_victim(&mut self, Victim { started, attempt, worker }: Victim) {
@@ -266,9 +275,11 @@ impl Scheduler {
                 .filter(|running| running.id == attempt)
                 .for_each(|running| running.preempted = true);
         });
+        let both = self.pool.get(worker).zip(self.queries[&attempt.query()].unsettled(attempt.task));
+        let is_sound = both.is_some_and(|(host, task)| self.is_sound_for(host, task));
         let task = self.queries.get_mut(&attempt.query()).and_then(|query| query.task(attempt.task));
         if let (Some(task), Some(host)) = (task, self.pool.get(worker)) {
-            task.note_preemption(attempt, &host.spec, self.now - started, self.now);
+            task.note_preemption(attempt, &host.spec, is_sound, self.now - started, self.now);
         }
         self.stop(attempt, worker);
     }

@@ -9,6 +9,7 @@ use crossdock_protocol::{TaskId, UserId};
 use crate::admission::Standing;
 use crate::fairness::Lane;
 use crate::homes::Homes;
+use crate::overdue::Wait;
 use crate::stage::Stage;
 use crate::task::Task;
 
@@ -26,6 +27,7 @@ pub(crate) struct Query {
     pub(crate) lane: Lane,
     pub(crate) standing: Standing,
     pub(crate) started: Instant,
+    pub(crate) wait: Wait,
     /// Of attempts that have reported.
     pub(crate) cpu: Duration,
     /// Attempts that hold a slot, stopped ones too.
@@ -42,6 +44,8 @@ pub(crate) struct Query {
     pub(crate) awaits_uploads: bool,
     /// Its tasks keep failing for want of a store. It begins no new ones until this time.
     pub(crate) parked_until: Option<Instant>,
+    /// When it last stopped waiting for a lost store, and had what that held computed again.
+    pub(crate) gave_up_store: Option<Instant>,
     /// Its client may read the result's winners.
     pub(crate) is_delivering: bool,
     /// Its client has rows, so its result can no longer start over.
@@ -59,6 +63,7 @@ impl Query {
             lane: Lane::Express,
             standing: Standing::Small,
             started: now,
+            wait: Wait::default(),
             cpu: Duration::ZERO,
             running: 0,
             ended: false,
@@ -67,6 +72,7 @@ impl Query {
             homes: BTreeMap::new(),
             awaits_uploads: false,
             parked_until: None,
+            gave_up_store: None,
             is_delivering: false,
             has_sent_rows: false,
         }

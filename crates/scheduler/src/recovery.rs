@@ -14,7 +14,7 @@
 //! the query then fails, unless no row has been sent yet.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Fingerprint, QueryId, StageId, TaskId};
 
@@ -115,9 +115,14 @@ impl Scheduler {
 
     /// A reader has looked for the output of `input` on a store that is lost, while others are left. Returns
     /// whether something is now done about that, so that the reader need not wait for the store.
-    pub(crate) fn do_without_store(&mut self, input: AttemptId, outage: Outage) -> bool {
+    pub(crate) fn do_without_store(
+        &mut self,
+        input: AttemptId,
+        outage: Outage,
+        down_since: Option<Instant>,
+    ) -> bool {
         let task = input.task;
-        let has_sent_rows = self.queries[&input.query()].has_sent_rows;
+        let Query { has_sent_rows, gave_up_store, .. } = self.queries[&input.query()];
         let Some(stage) = self.stage(task.stage) else { return false };
         let Some(winner) = stage.winner(task.number).filter(|winner| winner.attempt == input) else {
             return true;
@@ -128,6 +133,8 @@ impl Scheduler {
         }
         // New output may contradict rows that were sent, so then it is the last resort.
         let is_due = match has_sent_rows {
+            // The query has waited out this very outage for another of its stages.
+            _ if down_since.is_some() && down_since <= gave_up_store => true,
             true => outage.exhausts_patience(),
             // A reader that waits long for each slot finds every outage new.
             false => outage.length() >= LOST_STORE_PATIENCE || outage.earlier_outages > 0,
@@ -138,6 +145,7 @@ impl Scheduler {
         stage.history(task.number).lost_stores += 1;
         // A stage's outputs are dealt to all stores, and finding the lost ones singly would take a round each.
         stage.stored_tasks().into_iter().for_each(|number| self.withdraw(task.stage.task(number)));
+        self.live_query(input.query()).expect("it has a stage").gave_up_store = Some(self.now);
         true
     }
 

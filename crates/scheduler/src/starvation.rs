@@ -80,6 +80,7 @@ impl Scheduler {
 
     fn has_had_its_turn(&self, victim: &Victim, starved: QueryId) -> bool {
         self.now - victim.started > BILLING_PERIOD.max(2 * self.queries[&starved].longest_preempted())
+            && !self.is_in_its_turn(victim)
     }
 
     /// The workers on which the query's next task would take a slot.

@@ -61,18 +61,17 @@ impl Scheduler {
             return false;
         }
         let Some(stage) = self.queries[&id.stage.query].stages.get(&id.stage.number) else { return false };
-        // A duplicate would miss the same store, or might kill another worker.
-        let may_duplicate = stage.unsettled.get(&id.number).is_some_and(|task| {
-            matches!(task.running[..], [(only, _)] if only == attempt.id)
-                && task.wanted.is_none()
-                && task.outage.is_none()
-                && !task.is_suspect()
-        });
+        let task = stage.unsettled.get(&id.number);
+        let may_duplicate =
+            task.is_some_and(|task| task.may_be_duplicated() && task.running[0].0 == attempt.id);
         may_duplicate && stage.is_runnable() && elapsed > time_limit(stage, stage.usual_elapsed())
     }
 
     pub(crate) fn note_stall(&mut self, worker: WorkerId, id: AttemptId) {
-        self.pool.change(worker, |host| host.has_stalled = true);
+        self.pool.change(worker, |host| {
+            host.has_stalled = true;
+            host.note_trouble();
+        });
         let Some(host) = self.pool.get(worker) else { return };
         let Some(attempt) = host.attempts.iter().find(|attempt| attempt.id == id) else { return };
         let query = self.queries.get_mut(&id.query()).expect("a query outlasts its attempts");

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use crossdock_protocol::{AttemptId, WorkerId};
 
 use crate::fairness::Lane;
+use crate::preemption::LONG_WAIT;
 use crate::timers::STORE_PATIENCE;
 use crate::worker::Need;
 use crate::{AttemptCause, WorkerSpec};
@@ -66,6 +67,12 @@ pub(crate) struct Task {
     pub(crate) free_retries: u32,
     /// The longest that one of its attempts had run when it was preempted.
     pub(crate) longest_preempted: Duration,
+    pub(crate) preempted_in_all: Duration,
+    /// The first sound workers on which it had run long when it was preempted.
+    pub(crate) long_on: Vec<WorkerId>,
+    /// How often it had had its [`Self::long_turn`] by then, and when it last had.
+    long_turns: u32,
+    pub(crate) long_turn_ended: Option<Instant>,
     /// It has waited for a warm worker once, and does not do so again.
     pub(crate) has_waited: bool,
 }
@@ -84,12 +91,27 @@ impl Task {
 
     /// Whether any worker with room will do for it.
     pub(crate) fn is_plain(&self) -> bool {
-        matches!(self.need(Lane::Bulk), Need::Usual(_)) && self.setbacks.is_empty()
+        matches!(self.need(Lane::Bulk), Need::Usual(_)) && !self.has_had_setback()
     }
 
     /// Whether it may be what kills its workers.
     pub(crate) fn is_suspect(&self) -> bool {
         self.crashes > 0 || self.deaths >= DEATHS_BEFORE_SUSPICION
+    }
+
+    /// It gets only one. And that one might miss the same store, or kill another worker.
+    pub(crate) fn may_be_duplicated(&self) -> bool {
+        self.running.len() == 1 && self.wanted.is_none() && self.outage.is_none() && !self.is_suspect()
+    }
+
+    /// One worker is no proof, since it may be slow and have finished nothing yet.
+    pub(crate) fn has_proved_long(&self) -> bool {
+        self.long_on.len() >= 2
+    }
+
+    /// How long it may keep an overdue query waiting.
+    pub(crate) fn long_turn(&self) -> Duration {
+        LONG_WAIT * (1 << self.long_turns)
     }
 
     pub(crate) fn is_quarantined(&self) -> bool {
@@ -121,15 +143,27 @@ impl Task {
         &mut self,
         attempt: AttemptId,
         worker: &WorkerSpec,
+        is_sound: bool,
         elapsed: Duration,
         now: Instant,
     ) {
         let is_its_stall = |stall: &Stall| stall.attempt == attempt && now - stall.reported <= STALL_GAP;
         if self.stalls.values().any(is_its_stall) {
-            self.note_setback(worker);
-        } else {
-            self.longest_preempted = self.longest_preempted.max(elapsed);
+            return self.note_setback(worker);
         }
+        if elapsed >= LONG_WAIT && is_sound {
+            if !self.has_proved_long() && !self.long_on.contains(&worker.id) {
+                self.long_on.push(worker.id);
+            }
+            if elapsed >= self.long_turn() {
+                self.long_turns += 1;
+                self.long_turn_ended = Some(now);
+            }
+            // Its other attempt may have seemed stuck only because the task is long. A real stall is reported again.
+            self.stalled.clear();
+        }
+        self.longest_preempted = self.longest_preempted.max(elapsed);
+        self.preempted_in_all += elapsed;
     }
 
     /// `attempt` has come to an end there by itself. If it had stalled first, it was a store that held it up, and
@@ -159,6 +193,10 @@ impl Task {
     pub(crate) fn note_setback(&mut self, worker: &WorkerSpec) {
         self.setbacks.retain(|&(id, _)| id != worker.id);
         self.setbacks.push((worker.id, worker.home));
+    }
+
+    pub(crate) fn has_had_setback(&self) -> bool {
+        !self.setbacks.is_empty()
     }
 
     pub(crate) fn has_had_setback_on(&self, worker: &WorkerSpec) -> bool {

@@ -108,6 +108,7 @@ impl Scheduler {
         }
         self.fill_places();
         self.bill_long_attempts();
+        self.serve_overdue();
         // Cores are idle only if they stay so after every waiting task has had its chance.
         self.dispatch();
         self.preempt();

@@ -23,6 +23,16 @@ const FLOOD_AFTER: Duration = Duration::from_secs(2);
 /// A flood is over once the cores have been free of it for this long.
 const FLOOD_EBB: Duration = Duration::from_secs(1);
 
+/// A task that takes this many times its CPU time was held up, and perhaps by its worker.
+const SLOW_FACTOR: u32 = 5;
+
+/// A failure or a stall counts as this much lost time.
+const TROUBLE_LAG: Duration = Duration::from_secs(1);
+
+/// A sound worker has lately lost no more time than this, and has been connected for that long.
+const MAX_LAG: Duration = Duration::from_secs(3);
+const PROBATION: Duration = Duration::from_secs(30);
+
 pub(crate) struct Worker {
     pub(crate) spec: WorkerSpec,
     pub(crate) state: WorkerState,
@@ -49,8 +59,11 @@ pub(crate) struct Worker {
     /// A task that starts here as soon as there is room. Other bulk tasks stay away until then.
     pub(crate) claim: Option<Claim>,
     layout: Layout,
+    joined: Instant,
     /// Rises while express attempts have every core, and falls while they do not.
     express_pressure: Duration,
+    /// The time that its latest attempts have lost. Each that wins makes the earlier ones count less.
+    lag: Duration,
 }
 
 /// How far the copies of outputs on a worker can be relied on, from best to worst.
@@ -156,7 +169,9 @@ impl Worker {
             last_bulk_start: now,
             claim: None,
             layout,
+            joined: now,
             express_pressure: Duration::ZERO,
+            lag: Duration::ZERO,
         }
     }
 
@@ -177,6 +192,23 @@ impl Worker {
     /// Whether its attempts can be expected to finish.
     pub(crate) fn is_responsive(&self) -> bool {
         matches!(self.state, WorkerState::Active | WorkerState::Draining)
+    }
+
+    /// False if its latest attempts have been slow, have stalled or have failed, or if it may be one that keeps restarting.
+    pub(crate) fn is_sound(&self, now: Instant) -> bool {
+        self.lag <= MAX_LAG && self.has_lasted(now)
+    }
+
+    pub(crate) fn has_lasted(&self, now: Instant) -> bool {
+        now - self.joined >= PROBATION
+    }
+
+    pub(crate) fn note_win(&mut self, elapsed: Duration, cpu: Duration) {
+        self.lag = (self.lag * 7 / 8 + elapsed).saturating_sub(cpu * SLOW_FACTOR);
+    }
+
+    pub(crate) fn note_trouble(&mut self) {
+        self.lag += TROUBLE_LAG;
     }
 
     /// A short silence does not count, since homes last for a whole query.

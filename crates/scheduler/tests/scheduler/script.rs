@@ -75,6 +75,7 @@ scripts! {
     recomputation_keeps_its_larger_grant
     waiting_for_a_store_gives_up_the_place
     spool_on_a_lost_store
+    lost_store_is_waited_for_once
     silence_during_an_outage
     useless_workers_do_not_outvote
     more_users_than_slots
@@ -91,6 +92,7 @@ scripts! {
     own_runaways_make_room
     runaways_give_up_their_places
     large_tasks_take_ever_longer_turns
+    overdue_query_cuts_a_protected_turn_short
     only_large_worker_hangs
     only_large_worker_waits_for_a_slow_store
     machine_that_keeps_hanging_sits_out
@@ -253,7 +255,11 @@ impl Player {
                 id: stage(name),
                 tasks: number("tasks").unwrap_or(1) as u32,
                 task_cpu: Duration::from_millis(number("cpu").unwrap_or(20)),
-                inputs: number("reads").into_iter().map(|input| input as u32).collect(),
+                inputs: option("reads")
+                    .iter()
+                    .flat_map(|list| list.split(','))
+                    .map(|input| input.parse().unwrap())
+                    .collect(),
                 enough_rows: number("enough"),
                 horizon: number("horizon").map(|task| task as u32),
                 affinity: Vec::new(),

@@ -371,3 +371,14 @@ fn long_tasks_end_while_their_user_keeps_sending_heavy_queries() {
         assert!(others[..others.len() / 2].iter().all(|query| cluster.finished.contains(query)));
     }
 }
+
+#[test]
+fn one_users_crowd_of_overdue_queries_leaves_anothers_long_tasks_alone() {
+    let mut cluster = Cluster::new(2, 2, 1000);
+    cluster.obeys_stops = true;
+    cluster.guessed_task_ms = 2000;
+    let long = cluster.submit(1, 3, 300_000, Vec::new());
+    (0..200).for_each(|_| _ = cluster.submit(2, 1, 20_000, Vec::new()));
+    cluster.tick_for(310_000);
+    assert!(cluster.finished.contains(&long));
+}

@@ -127,6 +127,45 @@ fn queries_end_in_time_beside_endless_ones_and_a_worker_that_hangs() {
     }
 }
 
+/// In these runs endless queries fill the well worker, and the finite one's share is on the slow one. Its tasks are
+/// many and short, or few and so long there that they seem endless.
+#[test]
+fn a_query_ends_in_time_beside_endless_ones_and_a_worker_that_is_slow() {
+    for seed in [60_154_411, 80_061_993, 80_179_627, 80_415_233, 80_712_579, 81_168_821] {
+        World::new(Scenario::sparing_nobody(seed), false).run();
+    }
+}
+
+/// In these runs the finite query loses its slot, or needs a whole worker, while endless tasks are in their protected turns.
+#[test]
+fn a_query_ends_in_time_though_endless_ones_have_had_long_turns() {
+    for seed in [80_170_682, 80_648_493, 80_911_925] {
+        World::new(Scenario::sparing_nobody(seed), false).run();
+    }
+}
+
+/// In this run a task needs the only large worker, which is slow, and endless tasks are in their protected turns there.
+#[test]
+fn an_overdue_query_gets_a_worker_that_lags_if_no_other_is_large_enough() {
+    World::new(Scenario::sparing_nobody(82_911_491), false).run();
+}
+
+/// In these runs the only room that comes free is on the broken worker.
+#[test]
+fn a_query_ends_in_time_beside_endless_ones_and_a_worker_that_fails_every_task() {
+    for seed in [80_147_428, 80_031_504] {
+        World::new(Scenario::sparing_nobody(seed), false).run();
+    }
+}
+
+/// In the first run a worker that keeps restarting always has room. In the others, many endless queries are overdue.
+#[test]
+fn overdue_queries_take_no_turn_on_a_worker_that_keeps_dying_nor_each_others() {
+    for seed in [81_031_216, 81_280_937, 83_304_030] {
+        World::new(Scenario::sparing_nobody(seed), false).run();
+    }
+}
+
 /// In this run each reader of a lost store waits over a minute for its next slot.
 #[test]
 fn what_a_lost_store_held_is_computed_again_though_its_readers_seldom_get_a_slot() {
