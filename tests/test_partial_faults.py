@@ -6,9 +6,10 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
-from harness import BINARY, Running, wait_until
+from harness import BINARY, Reading, Running, wait_until
 from harness.cluster import preloading
-from harness.exchange import ANSWER, EXPORT, JOIN, ROWS, SMALL_TASKS, kill_and_resume, paused_in_the_first_stage, tasks
+from harness.exchange import (ANSWER, EXPORT, JOIN, ROWS, SMALL_TASKS, committed_spool_files, kill_and_resume,
+                              paused_in_the_first_stage, tasks)
 from harness.network import LossyNetwork
 
 
@@ -60,6 +61,70 @@ def test_a_task_whose_duplicate_hangs_on_a_bad_disk_too_is_run_by_a_healthy_work
     job = Running(cluster, "SELECT md5(n::text) FROM generate_series(1, 400000) s(n)", {"crossdock.task_bytes": 1 << 40})
     assert len(rows_of(job)) == 400_000
     assert len(list(tickets.iterdir())) == 2 and tasks(cluster, "state <> 'committed'") >= 2
+
+
+# Opening a file whose path holds HANG_UNDER never returns, once the file HANG_FROM exists. Each such call leaves HANG_FROM.hit.
+HANGING_PATHS = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+int open64(const char *path, int flags, int mode) {
+    if (strstr(path, getenv("HANG_UNDER")) && access(getenv("HANG_FROM"), F_OK) == 0) {
+        char hit[4096];
+        snprintf(hit, sizeof hit, "%s.hit", getenv("HANG_FROM"));
+        mkdir(hit, 0700);
+        for (;;) sleep(1);
+    }
+    return ((int (*)(const char *, int, int))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
+}"""
+
+
+def start_with_a_disk_that_can_hang(cluster, node, folder):
+    """Returns a path whose creation makes it hang, and one that exists once the node has hung on it."""
+    node.environment |= preloading(folder, HANGING_PATHS) | {"HANG_UNDER": f"{node.dir}/", "HANG_FROM": str(folder / "hang")}
+    cluster.restore()
+    return folder / "hang", folder / "hang.hit"
+
+
+def test_the_spool_moves_on_from_a_store_whose_disk_hangs(start_cluster, tmp_path):
+    """The store still answers probes. With no other machine to hold a second copy, every output goes to the spool."""
+    cluster = start_cluster(workers=2, cores=2, stores=3, worker_options=["--machine", "one"], start=False)
+    hang, hit = start_with_a_disk_that_can_hang(cluster, cluster.stores[2], tmp_path)
+    hang.touch()
+    job = Running(cluster, JOIN, SMALL_TASKS)
+    # A request times out by itself after a minute.
+    wait_until(job.is_done, "the query to end", timeout_s=58)
+    assert job.rows() == ANSWER and hit.exists()
+
+
+def test_spooled_data_on_a_store_whose_disk_hangs_is_computed_again(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2, cores=1, stores=3, worker_options=["--machine", "one"], start=False)
+    store = cluster.stores[2]
+    hang, hit = start_with_a_disk_that_can_hang(cluster, store, tmp_path)
+    job = Running(cluster, JOIN, SMALL_TASKS)
+    job.wait_until(lambda: any(file.is_relative_to(store.dir) for file in committed_spool_files(cluster, stage=1)),
+                   "the store had some committed output")
+    for worker in cluster.workers:
+        worker.kill()
+    hang.touch()
+    cluster.workers[1].start()
+    wait_until(job.is_done, "the query to end", timeout_s=180)
+    assert job.rows() == ANSWER
+    assert hit.exists() and tasks(cluster, "cause = 'recomputation'")
+
+
+def test_a_coordinator_whose_own_disk_hangs_goes_on_committing(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, start=False)
+    hang, hit = start_with_a_disk_that_can_hang(cluster, cluster.coordinator, tmp_path)
+    hang.touch()
+    client = Reading(cluster, "CREATE TABLE t AS SELECT 7 AS n")
+    wait_until(lambda: not client.read_some(timeout_s=1), "the write to end")
+    assert client.complete
+    assert cluster.query("SELECT n FROM t") == [(7,)] and hit.exists()
 
 
 def test_an_output_is_uploaded_by_another_worker_if_its_producer_cannot(network, start_cluster):

@@ -10,3 +10,5 @@ Its task waited two minutes, had the first input computed again, and began to wa
 **Fix.** A query remembers when it gave up a store. If that store has been down ever since, its other outputs there are given up at once.
 
 **Test.** The script `lost_store_is_waited_for_once`.
+
+**Found by** a developer, with the simulation.

@@ -29,11 +29,15 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
 /// A commit goes on without a witness after this long. Later ones do not wait until some worker has answered again.
 const WITNESS_PATIENCE: Duration = Duration::from_secs(1);
+/// Likewise without the coordinator's own file.
+const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Tells other disks how far the root has got, and the root who they are.
 pub(crate) struct Witnesses {
     latest: watch::Sender<Checkpoint>,
-    file: Mutex<Option<CheckpointFile>>,
+    file: Arc<Mutex<Option<CheckpointFile>>>,
+    /// Held by the thread that writes a commit to `file`.
+    file_turn: Arc<tokio::sync::Mutex<()>>,
     /// Whether a single disk holds the root. If that goes back while this process dies, only a worker can tell.
     are_awaited: bool,
     /// The latest revision that a worker is known to remember. `None` while no worker answers.
@@ -73,7 +77,8 @@ impl Witnesses {
     pub fn new(root: &Root, storage: &Storage, patience: Duration) -> Self {
         Self {
             latest: watch::Sender::new(root.checkpoint()),
-            file: Mutex::default(),
+            file: Arc::default(),
+            file_turn: Arc::default(),
             are_awaited: storage.store_count() == 1 && !storage.is_service(),
             witnessed: watch::Sender::new(None),
             vouched: root.incarnation.into(),
@@ -87,7 +92,9 @@ impl Witnesses {
     /// Call it once a commit is durable, and before it is acknowledged or shown to anyone. One that changes
     /// nothing that a client can see, such as the start of a write, waits for no worker.
     pub async fn record(&self, checkpoint: Checkpoint, is_visible: bool) {
-        self.file.lock().as_ref().inspect(|file| file.write(checkpoint));
+        if tokio::time::timeout(DISK_PATIENCE, self.write_file(checkpoint)).await.is_err() {
+            tracing::warn!("this coordinator's disk is too slow to record the catalog's revision");
+        }
         self.latest.send_replace(checkpoint);
         let mut witnessed = self.witnessed.subscribe();
         let is_settled =
@@ -98,6 +105,20 @@ impl Witnesses {
         {
             self.witnessed.send_replace(None);
         }
+    }
+
+    /// Writes on another thread, since the disk may hang. Writes take turns, so that a hang holds up only one thread.
+    async fn write_file(&self, checkpoint: Checkpoint) {
+        let turn = self.file_turn.clone().lock_owned().await;
+        if self.file.lock().is_none() {
+            return;
+        }
+        let file = self.file.clone();
+        let write = move || {
+            file.lock().as_ref().inspect(|file| file.write(checkpoint));
+            drop(turn);
+        };
+        tokio::task::spawn_blocking(write).await.ok();
     }
 
     /// Stores that have restarted may have gone back to a time before we were replaced. So they are believed only
@@ -156,7 +177,7 @@ impl Catalog {
         self.shared.ledger.root().workers.len()
     }
 
-    /// From now on, each commit is written to `file` before it is acknowledged.
+    /// From now on, each commit is written to `file` before it is acknowledged, unless the disk hangs.
     pub fn record_checkpoints_in(&self, file: CheckpointFile) {
         let witnesses = &self.shared.ledger.witnesses;
         let mut slot = witnesses.file.lock();

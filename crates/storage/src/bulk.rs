@@ -22,6 +22,7 @@ use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::either::Either;
 
+use crate::progress::{Direction, Progress};
 use crate::transport::{
     CONNECT_TIMEOUT, IDLE_LIMIT, Identity, KEEP_ALIVE_INTERVAL, MAX_IDLE_CONNECTIONS, SILENCE_LIMIT,
 };
@@ -48,6 +49,8 @@ pub(crate) struct Bulk {
     identity: Identity,
     contact: Arc<Contact>,
     tls: Option<TlsConnector>,
+    reads: Progress,
+    writes: Progress,
     last_break: Mutex<Option<Instant>>,
     /// The most recently used is last.
     idle: Mutex<Vec<(Connection, Instant)>>,
@@ -78,6 +81,8 @@ impl Bulk {
             identity,
             contact,
             tls,
+            reads: Progress::new(),
+            writes: Progress::new(),
             last_break: Mutex::default(),
             idle: Mutex::default(),
         }
@@ -87,6 +92,13 @@ impl Bulk {
         &self.identity
     }
 
+    pub fn progress(&self, direction: Direction) -> &Progress {
+        match direction {
+            Direction::Read => &self.reads,
+            Direction::Write => &self.writes,
+        }
+    }
+
     pub async fn read(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
         let exchange = async {
             let mut connection = self.connection().await?;
@@ -94,7 +106,8 @@ impl Bulk {
             let (mut reader, mut found) =
                 (BufReader::with_capacity(READ_BUFFER_BYTES, &mut connection.socket), Vec::new());
             for (_, range) in ranges {
-                found.push(receive_bytes(&mut reader, (range.end - range.start) as usize).await?);
+                found
+                    .push(receive_bytes(&mut reader, (range.end - range.start) as usize, &self.reads).await?);
                 self.contact.hear();
             }
             let verdict = receive(&mut reader).await?;
@@ -109,6 +122,7 @@ impl Bulk {
             let bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
             send(&mut connection, &BulkRequest::Write { path: path.to_owned(), bytes }, chunks).await?;
             let verdict = receive(&mut connection.socket).await?;
+            self.writes.note();
             self.conclude(connection, verdict)
         };
         exchange.await.map_err(|failure| self.explain(failure))
@@ -245,10 +259,15 @@ async fn receive<T: DeserializeOwned>(socket: &mut (impl AsyncRead + Unpin)) -> 
     wire::decode(&buffer)
 }
 
-async fn receive_bytes(socket: &mut (impl AsyncRead + Unpin), length: usize) -> io::Result<Bytes> {
+async fn receive_bytes(
+    socket: &mut (impl AsyncRead + Unpin),
+    length: usize,
+    reads: &Progress,
+) -> io::Result<Bytes> {
     let mut buffer = Vec::with_capacity(length).limit(length);
     while buffer.has_remaining_mut() {
         progress(socket.read_buf(&mut buffer)).await?;
+        reads.note();
     }
     Ok(buffer.into_inner().into())
 }

@@ -18,6 +18,7 @@ mod hedge;
 mod limiter;
 mod local;
 mod presigned;
+mod progress;
 mod ranges;
 mod retry;
 mod sealing;
@@ -42,6 +43,7 @@ use futures::{StreamExt, TryStreamExt};
 pub use limiter::Priority;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
+use progress::Direction;
 use shard::Shard;
 use tokio::sync::Semaphore;
 pub use unfinished::UnfinishedUpload;
@@ -232,8 +234,8 @@ impl Storage {
                 let writes = self.shards_holding(path).map(|shard| self.put_in(shard, path, &chunks));
                 return try_join_all(writes).await.map(drop);
             }
-            let places = self.places_of(path);
-            failover::in_any(&places, &|shard| self.put_in(shard, path, &chunks)).await
+            let places = self.places_to_write(path);
+            failover::in_any(&places, Direction::Write, &|shard| self.put_in(shard, path, &chunks)).await
         })
     }
 
@@ -242,7 +244,8 @@ impl Storage {
         let demand = self.write(chunks.iter().map(|chunk| chunk.len() as u64).sum());
         if let Some(bulk) = &shard.bulk {
             let explain = |error: Error| error.context(format_args!("store {} failed on {path}", shard.url));
-            return shard.persist(demand, || bulk.write(path, chunks)).await.map_err(explain);
+            let write = shard.persist(demand, || bulk.write(path, chunks));
+            return bulk.progress(Direction::Write).watch(write).await.map_err(explain);
         }
         let payload = PutPayload::from_iter(chunks.iter().cloned());
         shard.retry(demand, path, || shard.objects.put(&location, payload.clone())).await.map(drop)

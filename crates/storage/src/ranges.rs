@@ -14,6 +14,7 @@ use tokio::time::{Instant, interval_at};
 
 use crate::bulk::Bulk;
 use crate::hedge::PROGRESS_INTERVAL;
+use crate::progress::Direction;
 use crate::shard::Shard;
 use crate::wire::{MAX_READ_BYTES, MAX_READ_RANGES};
 use crate::{Storage, failover, parse};
@@ -88,7 +89,10 @@ impl Storage {
         let at_home = self.read_from(shard, &own, turns);
         let may_have_moved = own.iter().any(|(path, _)| self.places_of(path).len() > 1);
         let found = match may_have_moved {
-            true => failover::with_fallback(shard, at_home, || self.read_one_by_one(&own)).await?,
+            true => {
+                failover::with_fallback(shard, Direction::Read, at_home, || self.read_one_by_one(&own))
+                    .await?
+            }
             false => match at_home.await {
                 Err(error) if error.kind == ErrorKind::Corrupt => {
                     self.read_second_copies(&own).await.ok_or(error)?
@@ -109,7 +113,7 @@ impl Storage {
     async fn read_one_by_one(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
         let reads = ranges.chunks(1).map(|range| async move {
             let places = self.places_of(&range[0].0);
-            failover::in_any(&places, &|shard| self.read_from(shard, range, None)).await
+            failover::in_any(&places, Direction::Read, &|shard| self.read_from(shard, range, None)).await
         });
         stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_REQUESTS).try_concat().await
     }
@@ -124,7 +128,14 @@ impl Storage {
         let demand = self.read(ranges.iter().map(|(_, range)| range.end - range.start).sum());
         if let Some(bulk) = shard.bulk.as_ref().filter(|_| demand.bytes <= MAX_READ_BYTES) {
             let explain = |error: Error| error.context(format_args!("store {} failed", shard.url));
-            return shard.persist(demand, || read_in_turn(shard, bulk, ranges, turns)).await.map_err(explain);
+            let progress = bulk.progress(Direction::Read);
+            let stuck = demand.lost_store_patience.map(|patience| progress.until_stuck_for(patience));
+            let outcome = tokio::select! {
+                biased;
+                outcome = shard.persist(demand, || read_in_turn(shard, bulk, ranges, turns)) => outcome,
+                Some(()) = OptionFuture::from(stuck) => Err(ErrorKind::StoreUnavailable.with("it sends no data")),
+            };
+            return outcome.map_err(explain);
         }
         let (path, range) = &ranges[0];
         Ok(vec![self.download(shard, path, range.clone(), None).await?])
@@ -150,7 +161,7 @@ impl Storage {
     }
 }
 
-/// A request to a lost store gives up its turn, or a few such would hold up the reads from all other stores.
+/// A request to a lost or stuck store gives up its turn, or a few such would hold up the reads from all other stores.
 async fn read_in_turn(
     shard: &Shard,
     bulk: &Bulk,
@@ -158,10 +169,10 @@ async fn read_in_turn(
     turns: Option<&Semaphore>,
 ) -> Result<Vec<Bytes>> {
     let turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
-    let mut read = std::pin::pin!(bulk.read(ranges));
+    let mut read = std::pin::pin!(bulk.progress(Direction::Read).watch(bulk.read(ranges)));
     tokio::select! {
         outcome = &mut read => return outcome,
-        () = shard.contact.until_lost() => drop(turn),
+        () = shard.until_lost_or_stuck(Direction::Read) => drop(turn),
     }
     read.await
 }

@@ -8,6 +8,7 @@ use futures::TryFutureExt;
 use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep};
 
+use crate::progress::Direction;
 use crate::shard::Shard;
 use crate::window::{Place, Window};
 use crate::{Priority, Storage};
@@ -39,14 +40,20 @@ pub(crate) struct Demand {
 
 impl Storage {
     /// A handle whose requests fail at once if [`Self::watch`] has missed their store for `patience`, and there
-    /// are others. Its user can then get on with work that needs only those.
+    /// are others. Its user can then get on with work that needs only those. Reads also fail if their store
+    /// stays [stuck](crate::progress) for that long.
     pub fn giving_up_on_lost_stores(self, patience: Duration) -> Self {
         Self { lost_store_patience: (self.shards.len() > 1).then_some(patience), ..self }
     }
 
     /// Whether some of this handle's requests now fail at once, or will when its patience ends.
     pub fn gives_up_on_some_store(&self) -> bool {
-        self.lost_store_patience.is_some() && !self.unreachable_stores().is_empty()
+        self.lost_store_patience.is_some() && self.unreadable_store_count() > 0
+    }
+
+    /// How many stores are lost, or stuck on this node's reads.
+    pub fn unreadable_store_count(&self) -> usize {
+        self.shards.iter().filter(|shard| shard.contact.is_lost() || shard.is_stuck(Direction::Read)).count()
     }
 
     pub(crate) fn read(&self, bytes: u64) -> Demand {

@@ -84,7 +84,7 @@ impl Contact {
         }
     }
 
-    fn is_lost(&self) -> bool {
+    pub fn is_lost(&self) -> bool {
         *self.is_lost.borrow()
     }
 

@@ -135,7 +135,7 @@ impl Reader {
                     // With other stores left, the output can be made again and kept there.
                     let storage = &self.exchange.storage;
                     let is_on_lost_store = error.kind == ErrorKind::StoreUnavailable
-                        && (1..storage.store_count()).contains(&storage.unreachable_stores().len());
+                        && (1..storage.store_count()).contains(&storage.unreadable_store_count());
                     if let Some(segment) = self.fetcher.missing().filter(|_| is_on_lost_store) {
                         self.resources.record_unreadable_input(segment.attempt);
                     }
