@@ -18,7 +18,9 @@ Fresh seeds showed four faults in the first versions:
 - Tasks that had each run long once then took each other's room every 2 s. They now respect each other's turns.
 - A task that needs the only large worker got no turn if that lagged. It does now.
 
-**Cost.** On a cluster that long tasks fill, more of their work is lost: each waiting task may have two turns of 30 s at their expense. A long task on a
+**Cost.** On a cluster that long tasks fill, more of their work is lost: each waiting task may have two turns of 30 s at their expense.
+In 48 simulated crowds of finite queries, those with tasks of 10 s took as long as before. With tasks of 40 s to 5 minutes, the whole crowd took from 7% less to 41% more
+time, and in one case, 60 users on four cores, 77% more. A long task on a
 worker that only seems to lag may get a needless duplicate. Each tick looks at every attempt once more.
 
 **Test.** The simulation's `a_query_ends_in_time_beside_endless_ones_and_a_worker_that_is_slow`, `an_overdue_query_gets_a_worker_that_lags_if_no_other_is_large_enough`

@@ -13,7 +13,7 @@ ever ending, one task in the cluster is spared, for a minute at first and twice 
 such turn of a task. The wait thus grows with how often the task was interrupted, and no longer with how long it happened to run before.
 
 **Still open.** A finite task that itself takes minutes gets one or two turns of this kind, and from then on takes ever longer turns with the endless ones.
-In the simulation that shows if it needs the only large worker, and that is slow. An attempt cannot be suspended, and until one of them ends the tasks look alike,
+Beside twelve endless queries on four cores, a task of 40 s took 161 s, and one of 5 minutes took 26, where an equal share would give 16. An attempt cannot be suspended, and until one of them ends the tasks look alike,
 so a scheduler that lets one of them run on for good has in some other run chosen an endless one. `statement_timeout` ends the endless queries.
 
 **Test.** The script `overdue_query_cuts_a_protected_turn_short`, and the simulation's `a_query_ends_in_time_though_endless_ones_have_had_long_turns`.

@@ -382,3 +382,17 @@ fn one_users_crowd_of_overdue_queries_leaves_anothers_long_tasks_alone() {
     cluster.tick_for(310_000);
     assert!(cluster.finished.contains(&long));
 }
+
+/// The limit is the simulation's: ten minutes besides the task's own time.
+#[test]
+#[ignore = "a known issue, run by tests/known_issues/test_scheduling.py"]
+fn a_long_task_ends_in_time_beside_endless_ones() {
+    let mut cluster = Cluster::new(2, 2, 1000);
+    cluster.obeys_stops = true;
+    cluster.guessed_task_ms = 2000;
+    (0..12).for_each(|_| _ = cluster.submit(1, 2, u32::MAX.into(), Vec::new()));
+    cluster.tick_for(60_000);
+    let long = cluster.submit(1, 1, 300_000, Vec::new());
+    cluster.tick_for(900_000);
+    assert!(cluster.finished.contains(&long), "the long task has not ended");
+}
