@@ -6,7 +6,7 @@ import time
 import psycopg
 import pytest
 
-from harness import Reading, wait_until
+from harness import Reading, Running, wait_until
 from harness.clients import message
 
 # Far more than the sockets between the coordinator and its client can hold.
@@ -64,6 +64,20 @@ def test_a_pause_that_outlasts_every_lease_costs_only_time(start_cluster):
     wait_until(lambda: all("lease lapsed" in worker.log() for worker in cluster.workers), "every lease to lapse")
     cluster.coordinator.resume()
     assert client.read_all().complete and [n for n, _ in client.rows] == list(range(1, ROWS + 1))
+
+
+def test_a_pause_is_not_held_against_the_store(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    cluster.stores[0].pause()
+    query = Running(cluster, "SELECT n FROM t")
+    time.sleep(1)
+    cluster.coordinator.pause()
+    time.sleep(122)  # A store may be silent for two minutes.
+    cluster.coordinator.resume()
+    time.sleep(0.5)
+    cluster.stores[0].resume()
+    assert query.rows() == [(1,)]
 
 
 def test_a_pause_is_not_held_against_a_client_that_is_logging_in(start_cluster):

@@ -21,15 +21,15 @@ FAILOVERS = int(os.environ.get("FAILOVERS", 3))
 
 
 class Pair:
-    """Two coordinators with --standby. If `relayed`, each reaches the store through a relay of its own, which can be cut."""
+    """Two coordinators with --standby. If `relayed`, each reaches the last store through a relay of its own, which can be cut."""
 
-    def __init__(self, start_cluster, binary=BINARY, relayed=False):
-        self.cluster = cluster = start_cluster(start=False, workers=0)
+    def __init__(self, start_cluster, binary=BINARY, relayed=False, stores=1):
+        self.cluster = cluster = start_cluster(start=False, workers=0, stores=stores)
         cluster.coordinator.options.append("--standby")
         self.coordinators = [cluster.coordinator, cluster.add_node("coordinator", list(cluster.coordinator.options))]
-        self.relays = {node: Relay(cluster.stores[0].host, cluster.store_port) for node in self.coordinators if relayed}
+        self.relays = {node: Relay(cluster.stores[-1].host, cluster.store_port) for node in self.coordinators if relayed}
         for node, relay in self.relays.items():
-            node.options[1] = f"http://{relay.address}"
+            node.options[1] = ",".join([*node.options[1].split(",")[:-1], f"http://{relay.address}"])
         self.connect_timeout = 60
         for _ in range(2):
             cluster.add_worker(",".join(f"{node.host}:{cluster.worker_port}" for node in self.coordinators))
@@ -150,6 +150,19 @@ def test_an_outage_of_the_store_is_not_a_failover(start_cluster, harm, heal):
     assert client.read_all().complete and len(client.rows) == 2000000
     time.sleep(3)
     assert pair.serving() is pair.coordinators[0] and "coordinating" not in pair.coordinators[1].log()
+
+
+def test_a_standby_takes_over_from_one_that_has_lost_the_second_store_only_if_it_reaches_that(start_cluster):
+    pair = Pair(start_cluster, relayed=True, stores=2)
+    old, new = pair.coordinators
+    pair.cluster.query("CREATE TABLE probes (n bigint)")
+    pair.relays[old].cut(), pair.relays[new].cut()
+    time.sleep(16)  # Longer than a takeover would take.
+    pair.relays[old].heal(), pair.relays[new].heal()
+    pair.cluster.query("INSERT INTO probes VALUES (1)")
+    assert "coordinating" not in new.log()
+    pair.relays[old].cut()
+    seconds_until_a_write(pair, new)
 
 
 def test_an_upgrade_to_another_build_fails_no_statement(start_cluster, tmp_path):

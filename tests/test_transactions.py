@@ -303,6 +303,20 @@ def test_a_new_column_is_not_reported_missing_when_its_table_has_lost_its_name(c
     assert sqlstate(a, "UPDATE t SET m = n") == "40001"
 
 
+@pytest.mark.parametrize("has_rival", [False, True], ids=["appends", "a merge among them"])
+def test_a_merge_conflicts_only_with_its_like_though_the_versions_between_have_expired(cluster, s, a, has_rival):
+    merge = f"MERGE INTO {s}.t USING (SELECT 0 AS n) AS new ON t.n = new.n WHEN NOT MATCHED THEN INSERT VALUES (new.n)"
+    a.execute("CREATE TABLE t AS SELECT 1 AS n")
+    a.execute(f"BEGIN; {merge}")
+    for sql in [merge] * has_rival + [f"INSERT INTO {s}.t VALUES (1)"] * 3 + [f"CALL expire_versions({s}.t, 1)"]:
+        cluster.query(sql)
+    if has_rival:
+        assert sqlstate(a, "COMMIT") == "40001"
+    else:
+        a.execute("COMMIT")
+    assert rows(a, "SELECT n, count(*) FROM t GROUP BY n ORDER BY n") == [(0, 1), (1, 4)]
+
+
 def test_a_rebuild_that_stands_alone_is_run_again_after_an_insert(start_cluster):
     """The worker is paused only to keep the statement running while another commits."""
     cluster, rebuild = start_cluster(workers=1), "CREATE OR REPLACE TABLE t AS SELECT n::bigint FROM t"

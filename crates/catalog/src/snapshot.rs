@@ -34,6 +34,8 @@ const MERGED_AT_ONCE: usize = 8;
 const LARGE_MANIFEST_FILES: u64 = 512;
 /// In the summary of a snapshot that was made from an exclusive draft.
 const EXCLUSIVE: &str = "crossdock.exclusive";
+/// In the summary of any other: what [`last_exclusive`] gave before it, so that this outlasts the expiry of earlier snapshots.
+const LAST_EXCLUSIVE: &str = "crossdock.last-exclusive";
 
 pub(crate) struct NewSnapshot<'a> {
     files: &'a Files,
@@ -98,7 +100,7 @@ impl<'a> NewSnapshot<'a> {
         manifests.extend(added);
 
         let list_path = format!("{folder}/snapshot-{snapshot_id}.avro");
-        let summary = summary_of(draft, &manifests, snapshot_id);
+        let summary = summary_of(draft, base, &manifests, snapshot_id);
         let snapshot =
             snapshot_after(base, snapshot_id, files.storage.url_of(&list_path), summary, &manifests);
         Ok(Self { files, snapshot, list_path, manifests, added_manifests })
@@ -186,15 +188,21 @@ impl Reading {
         if has_later_deletes && !draft.removed.is_empty() {
             return false;
         }
-        if !draft.is_exclusive {
-            return true;
-        }
-        let later: Vec<_> =
-            base.snapshots().filter(|snapshot| snapshot.sequence_number() > self.last_sequence).collect();
-        let some_have_expired = (later.len() as i64) < base.last_sequence_number() - self.last_sequence;
-        !some_have_expired
-            && !later.iter().any(|snapshot| snapshot.summary().additional_properties.contains_key(EXCLUSIVE))
+        !draft.is_exclusive || last_exclusive(base) <= self.last_sequence
     }
+}
+
+/// The latest sequence number that an exclusive commit had, or may have had if its snapshot has expired unrecorded.
+fn last_exclusive(metadata: &TableMetadata) -> i64 {
+    let summaries: HashMap<_, _> = metadata
+        .snapshots()
+        .map(|snapshot| (snapshot.sequence_number(), &snapshot.summary().additional_properties))
+        .collect();
+    let known_at = |sequence| match summaries.get(&sequence) {
+        Some(summary) if !summary.contains_key(EXCLUSIVE) => summary.get(LAST_EXCLUSIVE)?.parse().ok(),
+        _ => Some(sequence),
+    };
+    (1..=metadata.last_sequence_number()).rev().find_map(known_at).unwrap_or(0)
 }
 
 impl ManifestWriter<'_> {
@@ -309,7 +317,7 @@ fn live_files(manifest: &ManifestFile) -> u64 {
     [manifest.added_files_count, manifest.existing_files_count].into_iter().flatten().map(u64::from).sum()
 }
 
-fn summary_of(draft: &Draft, manifests: &[ManifestFile], snapshot_id: i64) -> Summary {
+fn summary_of(draft: &Draft, base: &TableMetadata, manifests: &[ManifestFile], snapshot_id: i64) -> Summary {
     let data = || manifests.iter().filter(|manifest| manifest.content == ManifestContentType::Data);
     let deletes = manifests.iter().filter(|manifest| manifest.content == ManifestContentType::Deletes);
     let ours = || data().filter(|manifest| manifest.added_snapshot_id == snapshot_id);
@@ -333,6 +341,8 @@ fn summary_of(draft: &Draft, manifests: &[ManifestFile], snapshot_id: i64) -> Su
         counts.into_iter().map(|(name, count)| (name.to_owned(), count.to_string())).collect();
     if draft.is_exclusive {
         additional_properties.insert(EXCLUSIVE.to_owned(), "true".to_owned());
+    } else {
+        additional_properties.insert(LAST_EXCLUSIVE.to_owned(), last_exclusive(base).to_string());
     }
     if clock::latest() > clock::now() + clock::TOLERANCE {
         additional_properties.insert(STORE_TIME.to_owned(), milliseconds_of(clock::latest()).to_string());

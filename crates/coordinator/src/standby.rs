@@ -4,14 +4,19 @@
 //! by compare-and-swap once it has stood still for long enough. No clocks are compared. The lease only
 //! decides *when* to take over: what keeps two coordinators from both committing is the catalog's epoch.
 //!
+//! Commits need the other stores too. A holder that cannot reach one says so in the lease, and a standby that can takes over.
+//!
 //! The lease also carries the holder's latest checkpoint, which makes each standby a witness to what was saved.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use crossdock_catalog::Catalog;
 use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result, Secret};
-use crossdock_resources::CheckpointFile;
+use crossdock_resources::{CheckpointFile, spawn};
 use crossdock_storage::{Storage, Version};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
@@ -50,9 +55,17 @@ struct Document {
     is_released: bool,
     #[serde(default)]
     checkpoint: Option<Checkpoint>,
+    /// Whether one of the other stores has not answered the holder.
+    #[serde(default)]
+    is_cut_off: bool,
 }
 
 impl Document {
+    fn new(addresses: ClientAddresses) -> Self {
+        let holder = Uuid::new_v4();
+        Self { holder, addresses, renewals: 0, is_released: false, checkpoint: None, is_cut_off: false }
+    }
+
     fn to_json(&self) -> String {
         serde_json::json!(self).to_string()
     }
@@ -61,6 +74,7 @@ impl Document {
 /// A lease that this process holds, or held when it last looked.
 pub struct Lease {
     store: Storage,
+    other_stores: Vec<Storage>,
     /// What this node remembers.
     file: CheckpointFile,
     document: Document,
@@ -104,12 +118,14 @@ impl Lease {
         addresses: ClientAddresses,
         file: CheckpointFile,
     ) -> Result<Self> {
-        let connect =
-            || Storage::connect_with_patience(&stores[..stores.len().min(1)], secret, Duration::ZERO);
-        let document =
-            Document { holder: Uuid::new_v4(), addresses, renewals: 0, is_released: false, checkpoint: None };
-        let mut lease = Self { store: connect()?, file, document, version: None };
+        let connect_to = |store: &[String]| Storage::connect_with_patience(store, secret, Duration::ZERO);
+        let connect = || connect_to(&stores[..stores.len().min(1)]);
+        let other_stores = stores.chunks(1).skip(1).map(connect_to).collect::<Result<_>>()?;
+        let document = Document::new(addresses);
+        let mut lease = Self { store: connect()?, other_stores, file, document, version: None };
         let mut sighting = None;
+        // For how long we have reached every store while the holder has not.
+        let mut better_placed_for = Duration::ZERO;
         let mut last_answer = Instant::now();
         let mut had_failures = false;
         let mut refusals = 0;
@@ -122,16 +138,24 @@ impl Lease {
                 {
                     sighting.count(gap, had_failures);
                 }
-                let is_taken = lease.may_take(found, gap, &mut sighting).await?;
+                let is_cut_off = matches!(&found, Some((Some(seen), _)) if seen.is_cut_off);
+                let is_taken = lease.may_take(found, gap, &mut sighting).await?
+                    || is_cut_off && better_placed_for >= EXPIRY_AFTER_AN_OUTAGE;
                 if is_taken {
                     lease.write().await?;
-                } else if let Some(sighting) = sighting.as_mut().filter(|sighting| sighting.is_overdue()) {
+                    return Ok(true);
+                }
+                better_placed_for = match is_cut_off && all_answer(&lease.other_stores).await {
+                    true => better_placed_for + gap.min(LONGEST_GAP),
+                    false => Duration::ZERO,
+                };
+                if let Some(sighting) = sighting.as_mut().filter(|sighting| sighting.is_overdue()) {
                     within_time(lease.store.put(PROBE_PATH, lease.document.to_json().into())).await?;
                     // A slow write is no outage. But the holder's may be as slow, so only a part of its time counts.
                     let taken = std::mem::replace(&mut last_answer, Instant::now()).elapsed();
                     sighting.count(taken.min(RENEWAL_INTERVAL), had_failures);
                 }
-                Result::<bool>::Ok(is_taken)
+                Result::<bool>::Ok(false)
             };
             let outcome = look.await;
             had_failures = outcome.is_err();
@@ -205,9 +229,12 @@ impl Lease {
 
     /// Renews the lease until another coordinator is seen to have taken it. A store that is away ends nothing.
     pub async fn keep(&mut self) -> Error {
+        let is_cut_off = Arc::new(AtomicBool::new(false));
+        let _watching = spawn(watch(self.other_stores.clone(), is_cut_off.clone()));
         let mut pause = RENEWAL_INTERVAL;
         loop {
             sleep(pause).await;
+            self.document.is_cut_off = is_cut_off.load(Relaxed);
             pause = match self.renew().await {
                 Ok(()) => RENEWAL_INTERVAL,
                 Err(error) if error.kind == ErrorKind::Superseded => return error,
@@ -269,6 +296,21 @@ impl Lease {
         });
         Ok(())
     }
+}
+
+async fn watch(stores: Vec<Storage>, is_cut_off: Arc<AtomicBool>) {
+    loop {
+        is_cut_off.store(!all_answer(&stores).await, Relaxed);
+        sleep(RENEWAL_INTERVAL).await;
+    }
+}
+
+/// A refusal is an answer too.
+async fn all_answer(stores: &[Storage]) -> bool {
+    let answers = timeout(EXPIRY, join_all(stores.iter().map(|store| store.find(PROBE_PATH)))).await;
+    let is_silence =
+        |answer: &Result<_>| matches!(answer, Err(error) if error.kind == ErrorKind::StoreUnavailable);
+    answers.is_ok_and(|answers| !answers.iter().any(is_silence))
 }
 
 async fn within_time<T>(request: impl Future<Output = Result<T>>) -> Result<T> {

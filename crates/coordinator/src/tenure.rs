@@ -126,7 +126,9 @@ impl Tenure {
             self.has_unconfirmed_login.store(false, SeqCst);
             Ok(())
         });
-        tokio::time::timeout(STORE_PATIENCE, confirm).await.map_err(|_| self.why_unconfirmed())?
+        crossdock_resources::timeout_unpaused(STORE_PATIENCE, confirm)
+            .await
+            .ok_or_else(|| self.why_unconfirmed())?
     }
 
     fn why_unconfirmed(&self) -> Error {

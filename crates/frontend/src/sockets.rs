@@ -27,7 +27,7 @@ use crate::presence::{keep_asking, while_present};
 /// kernel's usual megabytes, a slow client would wait many seconds for it.
 pub(crate) const UNSENT_BYTES: usize = 128 << 10;
 
-const LOGIN_SECONDS: u32 = 15;
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
 const BYTES_BEFORE_LOGIN: usize = 64 << 10;
 const MAX_CONNECTIONS: usize = 2048;
 
@@ -75,11 +75,8 @@ pub(crate) async fn serve_each<Attending: Future<Output = Result<()>> + Send>(
     }
 }
 
-/// Counts a second at a time, so that a pause of our own is not held against the client.
 pub(crate) async fn too_late_to_log_in() -> Error {
-    for _ in 0..LOGIN_SECONDS {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
+    crossdock_resources::sleep_unpaused(LOGIN_TIMEOUT).await;
     ErrorKind::Protocol.with("the client did not log in")
 }
 

@@ -34,6 +34,22 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 pub use tokio_util::task::AbortOnDropHandle;
 
+/// Sleeps a second at a time, so that a pause of this process is not held against whoever it is waiting for.
+pub async fn sleep_unpaused(length: Duration) {
+    for _ in 0..length.as_secs() {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// A timeout that counts as [`sleep_unpaused`] does.
+pub async fn timeout_unpaused<T>(limit: Duration, future: impl Future<Output = T>) -> Option<T> {
+    tokio::select! {
+        biased;
+        output = future => Some(output),
+        () = sleep_unpaused(limit) => None,
+    }
+}
+
 /// Starts a task that ends when its handle is dropped.
 pub fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> AbortOnDropHandle<T> {
     AbortOnDropHandle::new(Handle::current().spawn(future))

@@ -201,7 +201,7 @@ async fn follow(receipts: Vec<Receipts>, others_are_taken: &Notify) -> Result<()
         if number + 1 == count {
             others_are_taken.notify_one();
         }
-        if tokio::time::timeout(CLAIM_TIMEOUT, claimed).await.is_err() {
+        if crossdock_resources::timeout_unpaused(CLAIM_TIMEOUT, claimed).await.is_none() {
             let message = format!("the client did not ask for part {} of the result", number + 1);
             return Err(ErrorKind::Cancelled.with(message));
         }

@@ -228,13 +228,13 @@ impl AttachedCatalog {
 
     /// The other catalog knows nothing of epochs, so this comes before each request that changes something.
     async fn confirm_epoch(&self) -> Result<()> {
-        let silent = |_| {
+        let silent = || {
             ErrorKind::StoreUnavailable
                 .with("the store does not say whether this coordinator is still current")
         };
-        tokio::time::timeout(CONFIRMATION_TIMEOUT, self.shared.ledger.confirm_current())
+        crossdock_resources::timeout_unpaused(CONFIRMATION_TIMEOUT, self.shared.ledger.confirm_current())
             .await
-            .map_err(silent)?
+            .ok_or_else(silent)?
     }
 
     async fn load(&self, name: &TableRef) -> Result<Option<Loaded>> {
