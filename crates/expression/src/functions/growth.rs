@@ -77,7 +77,9 @@ pub(super) fn result_bytes(
         ("format", [template, ..]) => total(&|row| {
             let specifiers = string(template, row).matches('%').count() as i128;
             let longest = arguments.iter().map(|argument| length(argument, row)).max().unwrap_or(0);
-            length(template, row) + specifiers * (2 * longest).max(128)
+            length(template, row)
+                + specifiers * (2 * longest).max(128)
+                + super::strings::format_padding(string(template, row))
         }),
         ("encode" | "json.of" | "json.build_array" | "json.build_object", _) => all_arguments() * 4,
         // Each character is first kept with whether it was escaped.

@@ -319,6 +319,18 @@ fn unknown_relation(arguments: &Arguments) -> Result<ArrayRef> {
     })
 }
 
+/// The position and the width that follow a `%`, and the rest.
+fn split_options(specifier: &str) -> (&str, &str) {
+    let rest = specifier.trim_start_matches(|letter: char| letter.is_ascii_digit() || "$-*".contains(letter));
+    specifier.split_at(specifier.len() - rest.len())
+}
+
+/// No less than the spaces that `format` may add to its values.
+pub(super) fn format_padding(template: &str) -> i128 {
+    let numbers = template.split('%').skip(1).flat_map(|specifier| split_options(specifier).0.split('$'));
+    numbers.filter_map(|number| number.parse::<i32>().ok()).map(|width| i128::from(width).abs()).sum()
+}
+
 /// A specifier is `%`, perhaps a position such as `2$`, perhaps a width, and `s`, `I` or `L`.
 fn format(arguments: &Arguments) -> Result<ArrayRef> {
     let (template, values) = (arguments.text(0), as_text(arguments, 1)?);
@@ -327,11 +339,9 @@ fn format(arguments: &Arguments) -> Result<ArrayRef> {
         let (mut rest, mut next) = (template(row), 0);
         while let Some((plain, specifier)) = rest.split_once('%') {
             result.push_str(plain);
-            let after_options = specifier
-                .trim_start_matches(|letter: char| letter.is_ascii_digit() || "$-*".contains(letter));
+            let (options, after_options) = split_options(specifier);
             let style =
                 after_options.chars().next().ok_or_else(|| invalid("unterminated type specifier in"))?;
-            let options = &specifier[..specifier.len() - after_options.len()];
             rest = &after_options[style.len_utf8()..];
             if style == '%' {
                 result.push('%');
@@ -344,17 +354,14 @@ fn format(arguments: &Arguments) -> Result<ArrayRef> {
             if options.contains('*') {
                 return Err(ErrorKind::Unsupported.with("a width of * in format() is not supported"));
             }
-            let width: i8 = if matches!(width, "" | "-") {
+            let width: i32 = if matches!(width, "" | "-") {
                 0
             } else {
                 width.parse().map_err(|_| invalid("width is out of range in"))?
             };
-            let (text, columns) = (quoted(at(value, row), style)?, usize::from(width.unsigned_abs()));
-            result.push_str(&if width < 0 {
-                format!("{text:<columns$}")
-            } else {
-                format!("{text:>columns$}")
-            });
+            let text = quoted(at(value, row), style)?;
+            let padding = " ".repeat((width.unsigned_abs() as usize).saturating_sub(text.chars().count()));
+            result.extend(if width < 0 { [text, padding] } else { [padding, text] });
         }
         result.push_str(rest);
         Ok(true)
