@@ -23,12 +23,16 @@ A constant bound on `row_number() OVER ()` is taken for a limit too.
 A correlated limit is repeated in the branches of a `UNION ALL`, with the conditions between them, and lowers the count of a computed limit below it.
 `IN` over a correlated recursion stops at its first match, if it reads no more of the outer row than the recursion does and null counts as false.
 
-Some shapes still run until their time limit if the data has a cycle. The count does not pass a condition above a computed offset, a subquery that filters
-a `UNION ALL`, or an offset of `lead` that reads the outer row. `EXISTS` and `IN` read all of an uncorrelated recursion that might end: a copy for each outer row
-would turn every lookup in a calendar or a hierarchy into a product. An `IN` whose null matters reads all rows to look for one. In another shape, a window decides how many rows reach the limit, which a single round cannot tell.
-A condition may read its result, or rows may be multiplied above it or above an offset.
-The last searches an uncorrelated recursion over a table by `=`. A copy for each outer row would end it, but would turn every such lookup in a finite
-hierarchy from a hash join into a product. Nothing tells the two apart beforehand, and a bound on the rounds would refuse long finite ones.
+The count also allows for a computed offset, a lower bound on `row_number()`, and a distance of `lead` or `lag` that reads the outer row.
+It cannot tell which rows an offset skips, so it wants as many more that pass the conditions above, and waits in vain if the recursion makes too few of those.
+
+**What is left.** Some shapes still run until their time limit if the data has a cycle. The count does not pass a subquery that filters a `UNION ALL`, any other condition on a window's result,
+or rows that are multiplied above a window or an offset. An `IN` whose null matters reads all rows to look for one.
+
+`EXISTS`, `IN` and a search by `=` read all of an uncorrelated recursion over a table. A copy for each outer value was built for those too, and ended all three. But it turns a hash join into a product:
+200,000 lookups in a hierarchy of 20,000 rows took 0.02 s without it, and had not ended after 30 s with it. Nothing tells a cycle from a hierarchy beforehand, so it was taken out.
+
+PostgreSQL ends these only by the luck of its plan. It does not end `3 IN (SELECT n FROM walk WHERE n >= m)`, and its manual warns against relying on a limit where a recursion is joined or sorted.
 
 **Cost.** A recursion with several readers that all have limits runs once for each, and one that is searched as above once for each outer value.
 Below a correlated limit or `EXISTS`, the joins and subqueries that filter a recursion also run in each round. Plans have a new operator.

@@ -8,11 +8,9 @@ ROUND_AND_ROUND = "WITH RECURSIVE walk(n) AS (SELECT 1 UNION ALL SELECT id % 3 +
 @pytest.mark.xfail(strict=True, reason="some limits that read an enclosing query do not end a recursion that goes round a cycle")
 @pytest.mark.parametrize("search", [
     "SELECT n FROM walk WHERE n = m LIMIT 1",
-    "SELECT n FROM (SELECT n FROM walk OFFSET m - 1) later WHERE n < 3 LIMIT 1",
     "SELECT m WHERE EXISTS (SELECT FROM walk WHERE n >= m)",
-    "SELECT lead(n, m - 1) OVER () FROM walk LIMIT 1",
-    "SELECT m WHERE 3 IN (SELECT n FROM walk WHERE n >= m)",
-    "SELECT n FROM (SELECT n, row_number() OVER () AS place FROM walk) numbered WHERE place >= m LIMIT 1"])
+    "SELECT n FROM (SELECT n FROM walk OFFSET m - 1) later, unnest(ARRAY[n, n]) LIMIT 1",
+    "SELECT n FROM (SELECT n, row_number() OVER () AS place FROM walk) numbered WHERE place % 3 = m LIMIT 1"])
 def test_any_limit_ends_an_endless_recursion(cluster, search):
     with cluster.connect() as connection:
         connection.execute("CREATE TEMP TABLE ring AS SELECT generate_series(1, 3) AS id")
@@ -21,7 +19,8 @@ def test_any_limit_ends_an_endless_recursion(cluster, search):
         assert connection.execute(sql).fetchall() == [(1,), (2,)]
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.DivisionByZero, reason="rows are computed in batches, so one past a limit can fail")
-@pytest.mark.parametrize("rest", ["WHERE x < 0", "UNION ALL SELECT 1"])
-def test_a_row_past_a_limit_does_not_fail(cluster, rest):
-    assert cluster.value(f"SELECT x FROM (SELECT 10 / (n - 4) AS x FROM generate_series(1, 5) n) quotients {rest} LIMIT 1") == -3
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.DivisionByZero, reason="a correlated subquery computes the rows past its limit")
+@pytest.mark.parametrize("rest", ["WHERE x < m", "UNION ALL SELECT m"])
+def test_a_row_past_a_correlated_limit_does_not_fail(cluster, rest):
+    first = f"SELECT x FROM (SELECT 10 / (n - 4) AS x FROM generate_series(1, 5) n) quotients {rest} LIMIT 1"
+    assert cluster.value(f"SELECT sum(({first})) FROM generate_series(1, 2) m") == -6

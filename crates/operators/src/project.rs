@@ -24,11 +24,15 @@ pub(crate) fn open(
 }
 
 /// Evaluates expressions over a stream, in slices whose results are no larger than a batch.
+///
+/// The rows before one that fails are given first, since a limit above may want no more than those.
 pub(crate) struct Computation {
     projection: Projection,
     resources: Resources,
     unread: Option<RecordBatch>,
-    /// Halved when a slice proves too wide, and slowly raised again.
+    /// A volatile expression is not tried again after it has failed, or it would be drawn until it passes.
+    is_volatile: bool,
+    /// Halved when a slice proves too wide or fails, and slowly raised again.
     slice_rows: usize,
     /// Fewer than a batch has if there are very many expressions.
     most_rows: usize,
@@ -42,12 +46,21 @@ impl Computation {
         let computed = expressions.iter().filter(|expression| expression.as_column().is_none()).count();
         let most_rows =
             (2 * BATCH_BYTES).checked_div(size_of::<u128>() * computed).unwrap_or(usize::MAX).max(1);
-        Ok(Self { projection, resources, unread: None, slice_rows: usize::MAX, most_rows, large_row: None })
+        Ok(Self {
+            projection,
+            resources,
+            unread: None,
+            is_volatile: expressions.iter().any(Expression::is_volatile),
+            slice_rows: usize::MAX,
+            most_rows,
+            large_row: None,
+        })
     }
 
     /// Goes on with other expressions, from the rows that the last ones failed on.
     pub fn retry_with(&mut self, expressions: &[Expression]) -> Result<()> {
         self.projection = Projection::new(expressions)?;
+        self.slice_rows = usize::MAX;
         Ok(())
     }
 
@@ -71,7 +84,7 @@ impl Computation {
                 (batch.num_rows().min(self.slice_rows).min(self.most_rows), batch.num_rows());
             let slice = if rows == all_rows { batch.clone() } else { batch.slice(0, rows) };
             let columns = match self.projection.evaluate(&slice, BATCH_BYTES) {
-                Err(error) if error.kind == ErrorKind::OutOfMemory && rows > 1 => {
+                Err(error) if rows > 1 && (error.kind == ErrorKind::OutOfMemory || !self.is_volatile) => {
                     self.slice_rows = rows / 2;
                     continue;
                 }

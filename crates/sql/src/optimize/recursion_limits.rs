@@ -9,7 +9,8 @@ use std::iter::successors;
 
 use arrow::datatypes::DataType::Int64;
 use crossdock_plan::{
-    AggregateCall, BinaryOperator, Expression, ExpressionKind, JoinKind, SharedId, SortKey,
+    AggregateCall, BinaryOperator, Expression, ExpressionKind, JoinKind, SharedId, SortKey, WindowCall,
+    WindowFunction,
 };
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -102,6 +103,7 @@ fn first_inputs(node: &Node) -> impl Iterator<Item = &Node> {
 fn recursion_below(node: &Node) -> Option<&Node> {
     let passes_rows = |node: &Node| {
         takes_rows_singly(node)
+            || only_skips(node)
             || matches!(node.operator, Operator::Window { .. } | Operator::Limit { fetch: None, .. })
     };
     first_inputs(node)
@@ -140,18 +142,23 @@ fn rows_kept_by_number(filter: &Node, columns: &Columns) -> Option<(Column, u64)
     })
 }
 
+/// How `test` compares `number`, and with what.
+fn comparison(test: &Expression, number: Column) -> Option<(BinaryOperator, &Expression)> {
+    match (&test.kind, &test.operands[..]) {
+        (&ExpressionKind::Binary(operator), [left, right]) if left.identity() == Some(number) => {
+            Some((operator, right))
+        }
+        (&ExpressionKind::Binary(operator), [left, right]) if right.identity() == Some(number) => {
+            Some((scalar::mirrored(operator)?, left))
+        }
+        _ => None,
+    }
+}
+
 /// A constant that `number` does not exceed in the rows that pass `test`.
 fn upper_bound(test: &Expression, number: Column) -> Option<u64> {
     use BinaryOperator::{Equal, Less, LessOrEqual};
-    let (operator, bound) = match (&test.kind, &test.operands[..]) {
-        (&ExpressionKind::Binary(operator), [left, right]) if left.identity() == Some(number) => {
-            (operator, right)
-        }
-        (&ExpressionKind::Binary(operator), [left, right]) if right.identity() == Some(number) => {
-            (scalar::mirrored(operator)?, left)
-        }
-        _ => return None,
-    };
+    let (operator, bound) = comparison(test, number)?;
     match (operator, fold(bound).as_literal()?) {
         (Equal | Less | LessOrEqual, &ScalarValue::Int64(Some(bound))) => bound.try_into().ok(),
         _ => None,
@@ -217,7 +224,7 @@ impl Quota {
             Operator::Join { kind: JoinKind::Mark, conditions, .. } if conditions.is_empty() => {
                 Some((1, constant(0, 1)))
             }
-            Operator::LimitBy(counts) if can_run_in_each_round(&node.inputs[1]) => {
+            Operator::LimitBy(counts) if !only_skips(node) && can_run_in_each_round(&node.inputs[1]) => {
                 let [skip, fetch] = counts.map(|count| Expression::column(count.0, Int64));
                 Some((
                     0,
@@ -231,6 +238,23 @@ impl Quota {
             _ => None,
         }
     }
+
+    fn is_correlated(&self) -> bool {
+        !self.row.free().is_empty() || !self.skip.reads_only(&self.row.defined())
+    }
+
+    /// A number that is null or negative adds nothing.
+    fn skip_more(&mut self, rows: Expression) {
+        let is_positive = Expression::predicate(rows.clone(), BinaryOperator::Greater, scalar::bigint(0));
+        let rows = scalar::when(is_positive, rows, scalar::bigint(0));
+        self.skip = scalar::arithmetic(self.skip.clone(), BinaryOperator::Add, rows);
+    }
+}
+
+/// Whether `node` is a computed `OFFSET` without a `LIMIT`.
+fn only_skips(node: &Node) -> bool {
+    let Operator::LimitBy([_, fetch]) = node.operator else { return false };
+    matches!(&node.inputs[1].operator, Operator::Map(counts) if counts.contains(&(fetch, scalar::null(&Int64))))
 }
 
 fn can_run_in_each_round(node: &Node) -> bool {
@@ -240,7 +264,8 @@ fn can_run_in_each_round(node: &Node) -> bool {
 fn stop_after(node: &mut Node, mut quota: Quota, columns: &mut Columns) -> Result<()> {
     let (above, recursion) = stream(node, columns);
     let is_recursion = matches!(recursion.operator, Operator::Recursion { .. });
-    let Some((selection, extra_rows)) = selection(&above).filter(|_| is_recursion) else {
+    let own = node.defined();
+    let Some(selection) = selection(&above, &own, &mut quota).filter(|_| is_recursion) else {
         let rows = first_inputs(node).find(|node| !matches!(node.operator, Operator::Map(_)));
         let is_correlated = rows.into_iter().chain([&quota.row]).any(|node| !node.free().is_empty());
         if is_correlated && cannot_end(node) {
@@ -251,16 +276,15 @@ fn stop_after(node: &mut Node, mut quota: Quota, columns: &mut Columns) -> Resul
         }
         return Ok(());
     };
-    quota.skip = scalar::arithmetic(quota.skip, BinaryOperator::Add, scalar::bigint(extra_rows));
     let wanted_of = |round: Node| {
         selection.iter().rev().fold(round, |input, step| {
             let inputs = [input].into_iter().chain(step.inputs.iter().cloned()).collect();
             Node { operator: step.operator.clone(), inputs }
         })
     };
-    if !wanted_of(recursion.clone()).free().is_empty() || !quota.row.free().is_empty() {
+    if !wanted_of(recursion.clone()).free().is_empty() || quota.is_correlated() {
         // A condition on the outer row alone rejects every row or none, so the count might never be reached.
-        let (depth, own) = (above.len(), node.defined());
+        let depth = above.len();
         let filters = selection.iter().filter(|step| matches!(step.operator, Operator::Filter(_)));
         let gates =
             filters.flat_map(|filter| filter.operator.expressions()).filter(|test| !test.reads_some_of(&own));
@@ -280,6 +304,7 @@ fn stream<'a>(mut node: &'a Node, columns: &Columns) -> (Vec<&'a Node>, &'a Node
             partition.is_empty() && order.first().is_none_or(|key| follows_rounds(*key, node, columns))
         }
         Operator::Limit { fetch, .. } => fetch.is_none(),
+        Operator::LimitBy(_) => only_skips(node),
         _ => takes_rows_singly(node),
     } {
         above.push(node);
@@ -302,47 +327,103 @@ fn follows_rounds(key: SortKey, node: &Node, columns: &Columns) -> bool {
 }
 
 /// The operators of `path` that decide how many rows reach its top, from there down, each without its first input.
-/// Also how many more rows the others need, to skip them or to look ahead. `None` if a round alone cannot tell.
-fn selection(path: &[&Node]) -> Option<(Vec<Node>, i64)> {
-    let (mut steps, mut needed, mut extra_rows) = (Vec::<Node>::new(), ColumnSet::new(), 0_i64);
+/// The rows that the others skip or look ahead at are added to `quota`. `None` if a round alone cannot tell.
+///
+/// `own` are the columns that are not those of an enclosing query.
+fn selection(path: &[&Node], own: &ColumnSet, quota: &mut Quota) -> Option<Vec<Node>> {
+    let mut steps = Vec::<Node>::new();
     for node in path {
         let mut step = Node { operator: node.operator.clone(), inputs: node.inputs[1..].to_vec() };
+        let mut more_rows = take_lower_bounds(&step.operator, &mut steps, own);
+        let needed: ColumnSet = steps.iter().flat_map(Node::free).collect();
         let is_unread = step.defined().is_disjoint(&needed);
-        let more_rows = match &mut step.operator {
-            Operator::Sort(_) => Some(0),
-            Operator::Limit { skip, .. } => Some(i64::try_from(*skip).ok()?),
-            Operator::Window { calls, .. } if is_unread => calls
-                .iter()
-                .try_fold(0, |most: i64, (_, call)| Some(most.max(call.rows_ahead()?.try_into().ok()?))),
-            Operator::Join { kind: JoinKind::Mark | JoinKind::Single, .. } if is_unread => Some(0),
-            Operator::Join { kind: JoinKind::Inner, conditions, .. }
-                if is_unread && conditions.is_empty() && step.inputs[0].has_exactly_one_row() =>
-            {
-                Some(0)
+        let decides = match &mut step.operator {
+            Operator::Sort(_) => false,
+            &mut Operator::Limit { skip, .. } => {
+                more_rows.push(scalar::bigint(skip.try_into().ok()?));
+                false
+            }
+            Operator::LimitBy([skip, _]) if can_run_in_each_round(&step.inputs[0]) => {
+                more_rows.push(Expression::column(skip.0, Int64));
+                quota.row = quota.row.take().join(JoinKind::Inner, step.inputs[0].clone(), Vec::new());
+                false
+            }
+            Operator::Window { calls, .. } if is_unread => {
+                more_rows
+                    .extend(calls.iter().map(|(_, call)| rows_ahead(call, own)).collect::<Option<Vec<_>>>()?);
+                false
+            }
+            Operator::Join { kind: JoinKind::Mark | JoinKind::Single, .. } => !is_unread,
+            Operator::Join { kind: JoinKind::Inner, conditions, .. } => {
+                !(is_unread && conditions.is_empty() && step.inputs[0].has_exactly_one_row())
             }
             Operator::Map(added) => {
                 added.retain(|(column, _)| needed.contains(column));
-                None
+                true
+            }
+            _ => true,
+        };
+        more_rows.retain(|rows| *rows != scalar::bigint(0));
+        if (decides && !can_run_in_each_round(&step))
+            || (!more_rows.is_empty() && steps.iter().any(repeats_rows))
+        {
+            return None;
+        }
+        more_rows.into_iter().for_each(|rows| quota.skip_more(rows));
+        steps.extend(decides.then_some(step));
+    }
+    Some(steps)
+}
+
+fn repeats_rows(step: &Node) -> bool {
+    match step.operator {
+        Operator::Join { kind, .. } => {
+            matches!(kind, JoinKind::Inner | JoinKind::Left) && !step.inputs[0].has_exactly_one_row()
+        }
+        _ => matches!(step.operator, Operator::Unnest(_)),
+    }
+}
+
+/// Whether `value` is the same for all the rows of one run of a subquery.
+fn is_fixed(value: &Expression, own: &ColumnSet) -> bool {
+    !value.reads_some_of(own) && !value.is_volatile()
+}
+
+/// A lower bound on a `row_number()` of `window` is an offset. Takes such conditions out of `steps`, and gives their bounds.
+fn take_lower_bounds(window: &Operator, steps: &mut [Node], own: &ColumnSet) -> Vec<Expression> {
+    let Operator::Window { calls, .. } = window else { return Vec::new() };
+    let numbers = calls.iter().filter(|(_, call)| call.function == ranking("row_number"));
+    let lower_bound =
+        |test: &Expression| match numbers.clone().find_map(|&(number, _)| comparison(test, number))? {
+            (BinaryOperator::Greater | BinaryOperator::GreaterOrEqual, bound) if is_fixed(bound, own) => {
+                Some(bound.clone())
             }
             _ => None,
         };
-        let repeats_rows = |step: &Node| match step.operator {
-            Operator::Join { kind, .. } => {
-                matches!(kind, JoinKind::Inner | JoinKind::Left) && !step.inputs[0].has_exactly_one_row()
-            }
-            _ => matches!(step.operator, Operator::Unnest(_)),
-        };
-        match more_rows {
-            Some(1..) if steps.iter().any(repeats_rows) => return None,
-            Some(rows) => extra_rows = extra_rows.checked_add(rows)?,
-            None if !can_run_in_each_round(&step) => return None,
-            None => {
-                needed.extend(step.free());
-                steps.push(step);
-            }
+    let mut bounds = Vec::new();
+    for step in steps {
+        if let Operator::Filter(conditions) = &mut step.operator {
+            bounds.extend(conditions.iter().filter_map(lower_bound));
+            conditions.retain(|test| lower_bound(test).is_none());
         }
     }
-    Some((steps, extra_rows))
+    bounds
+}
+
+/// How many rows past its own a row's answer may depend on.
+fn rows_ahead(call: &WindowCall, own: &ColumnSet) -> Option<Expression> {
+    if let Some(rows) = call.rows_ahead() {
+        return rows.try_into().ok().map(scalar::bigint);
+    }
+    let WindowFunction::Positional { function, arguments, ignore_nulls: false, .. } = &call.function else {
+        return None;
+    };
+    let distance = scalar::cast(arguments.get(1).filter(|distance| is_fixed(distance, own))?.clone(), &Int64);
+    match function.as_str() {
+        "lead" => Some(distance),
+        "lag" => Some(scalar::arithmetic(scalar::bigint(0), BinaryOperator::Subtract, distance)),
+        _ => None,
+    }
 }
 
 /// Besides its rows, each round hands the next a *tally*: how many rows have been found, and in how many rounds.
