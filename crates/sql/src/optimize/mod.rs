@@ -40,6 +40,7 @@ pub fn drop_unused_work(tree: &mut Tree) -> Result<()> {
 }
 
 pub fn optimize(tree: &mut Tree) -> Result<()> {
+    duplicates::end_cycles(tree);
     recursion_limits::stop_at_limits(tree)?;
     each_output(tree, decorrelate::spell_out_limits);
     long_inputs::read_only_as_needed(tree)?;

@@ -265,7 +265,7 @@ fn stop_after(node: &mut Node, mut quota: Quota, columns: &mut Columns) -> Resul
     let (above, recursion) = stream(node, columns);
     let is_recursion = matches!(recursion.operator, Operator::Recursion { .. });
     let own = node.defined();
-    let Some(selection) = selection(&above, &own, &mut quota).filter(|_| is_recursion) else {
+    let Some(selection) = selection(&above, recursion, &own, &mut quota).filter(|_| is_recursion) else {
         let rows = first_inputs(node).find(|node| !matches!(node.operator, Operator::Map(_)));
         let is_correlated = rows.into_iter().chain([&quota.row]).any(|node| !node.free().is_empty());
         if is_correlated && cannot_end(node) {
@@ -330,8 +330,9 @@ fn follows_rounds(key: SortKey, node: &Node, columns: &Columns) -> bool {
 /// The rows that the others skip or look ahead at are added to `quota`. `None` if a round alone cannot tell.
 ///
 /// `own` are the columns that are not those of an enclosing query.
-fn selection(path: &[&Node], own: &ColumnSet, quota: &mut Quota) -> Option<Vec<Node>> {
+fn selection(path: &[&Node], recursion: &Node, own: &ColumnSet, quota: &mut Quota) -> Option<Vec<Node>> {
     let mut steps = Vec::<Node>::new();
+    let mut skips_repeated_rows = false;
     for node in path {
         let mut step = Node { operator: node.operator.clone(), inputs: node.inputs[1..].to_vec() };
         let mut more_rows = take_lower_bounds(&step.operator, &mut steps, own);
@@ -364,13 +365,20 @@ fn selection(path: &[&Node], own: &ColumnSet, quota: &mut Quota) -> Option<Vec<N
             _ => true,
         };
         more_rows.retain(|rows| *rows != scalar::bigint(0));
-        if (decides && !can_run_in_each_round(&step))
-            || (!more_rows.is_empty() && steps.iter().any(repeats_rows))
-        {
+        if decides && !can_run_in_each_round(&step) {
             return None;
         }
+        skips_repeated_rows |= !more_rows.is_empty() && steps.iter().any(repeats_rows);
         more_rows.into_iter().for_each(|rows| quota.skip_more(rows));
         steps.extend(decides.then_some(step));
+    }
+    // All that is made from a row may be skipped with it, so it counts only once.
+    if skips_repeated_rows && let Operator::Recursion { columns, .. } = &recursion.operator {
+        let keys = columns.iter().map(|(column, _)| *column).collect();
+        steps.insert(
+            0,
+            Node { operator: Operator::Aggregate { keys, calls: Vec::new() }, inputs: Vec::new() },
+        );
     }
     Some(steps)
 }
