@@ -18,8 +18,9 @@ PostgreSQL 15 still differs where its planner rewrites an expression before it l
 as `round(n, 0)`. Beside the keys `k` and `k = 3`, it gives a row in which `k = 3` is true and `NOT k = 3` is null. Its parser does not take those for the keys
 (it rejects `SELECT round(n, 0) .. GROUP BY round(n)`), and its commit 90947674f calls the same effect in a subquery's columns a bug. We follow its parser.
 
-PostgreSQL 18 gives our answer for that one, and wherever else the key is written inside the item. It still takes `round(n, 0)` for the key `round(n)`, or `k <> 3` for `NOT k = 3`, if
-`n` or `k` is a key too. It then gives a row in which `k` is 3 and `k <> 3` is null, though it rejects that item as no key when `k` is not one.
+That was checked on 608 pairs of a key and an item. We refuse 10, and differ from PostgreSQL 15 on 90. DuckDB gives our answer for all 88 of those that it can run.
+PostgreSQL 18 gives ours for 10, among them all in which the key is written inside the item. In the other 80 it still takes the item for the key, as `round(n, 0)` for `round(n)`,
+although its parser rejects that same item when the key stands alone. So the item can only be a function of the column, and must not be null where that is not.
 
 **Cost.** Some forms that agreed with PostgreSQL by chance are refused too, such as `k + 1.5` beside the keys `k` and `k::numeric`, or `BETWEEN` beside `k` and `k >= 1`.
 

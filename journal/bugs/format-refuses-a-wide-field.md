@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** The widths in the template are counted too.
 
 **Test.** `crates/sql/tests/logic/text.slt`
+
+**Found by** a developer, comparing with PostgreSQL.

@@ -26,15 +26,22 @@ A correlated limit is repeated in the branches of a `UNION ALL`, with the condit
 The count also allows for a computed offset, a lower bound on `row_number()`, and a distance of `lead` or `lag` that reads the outer row.
 It cannot tell which rows an offset skips, so it wants as many more that pass the conditions above, and waits in vain if the recursion makes too few of those.
 
-**What is left.** Some shapes still run until their time limit if the data has a cycle. The count does not pass a subquery that filters a `UNION ALL`, any other condition on a window's result,
-or rows that are multiplied above a window or an offset. An `IN` whose null matters reads all rows to look for one.
+If rows are multiplied above an offset or a window, each row of the recursion counts once.
 
-`EXISTS`, `IN` and a search by `=` read all of an uncorrelated recursion over a table. A copy for each outer value was built for those too, and ended all three. But it turns a hash join into a product:
+Under `EXISTS`, `IN`, `LIMIT 1`, `DISTINCT`, `min` and `max`, only the first copy of a row matters. If that holds for every reader of a recursion that looks rows up by a key, and its step takes rows singly,
+its `UNION ALL` becomes `UNION`. It then ends once it has gone round the cycle, even where nothing matches, and is still computed once and joined by hashing.
+
+**What is left.** Some shapes still run until their time limit if the data has a cycle. The count does not pass a subquery that filters a `UNION ALL`, or any other condition on a window's result:
+a round does not know the rows before it. An `IN` whose null matters counts all rows to look for one.
+`UNION` does not help rows that never repeat, as with a depth, or that hold values which are equal without being the same, such as floats.
+
+`EXISTS`, `IN` and a search by `=` read all of such a recursion if it is uncorrelated. A copy for each outer value was built for those too, and ended all three. But it turns a hash join into a product:
 200,000 lookups in a hierarchy of 20,000 rows took 0.02 s without it, and had not ended after 30 s with it. Nothing tells a cycle from a hierarchy beforehand, so it was taken out.
 
 PostgreSQL ends these only by the luck of its plan. It does not end `3 IN (SELECT n FROM walk WHERE n >= m)`, and its manual warns against relying on a limit where a recursion is joined or sorted.
 
 **Cost.** A recursion with several readers that all have limits runs once for each, and one that is searched as above once for each outer value.
 Below a correlated limit or `EXISTS`, the joins and subqueries that filter a recursion also run in each round. Plans have a new operator.
+A recursion that becomes `UNION` remembers its rows, in memory or in a spill.
 
 **Test.** `crates/sql/tests/logic/subqueries.slt` and `first_rows.slt`, and for what is left, `tests/known_issues/test_queries.py`

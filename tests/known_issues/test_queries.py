@@ -2,14 +2,14 @@
 import psycopg
 import pytest
 
-ROUND_AND_ROUND = "WITH RECURSIVE walk(n) AS (SELECT 1 UNION ALL SELECT id % 3 + 1 FROM walk JOIN ring ON id = n)"
+ROUND_AND_ROUND = "WITH RECURSIVE walk(n, depth) AS (SELECT 1, 0 UNION ALL SELECT id % 3 + 1, depth + 1 FROM walk JOIN ring ON id = n)"
+QUOTIENTS = "(SELECT 10 / (n - 4) AS x FROM generate_series(1, 5) n) quotients"
 
 
 @pytest.mark.xfail(strict=True, reason="some limits that read an enclosing query do not end a recursion that goes round a cycle")
 @pytest.mark.parametrize("search", [
     "SELECT n FROM walk WHERE n = m LIMIT 1",
     "SELECT m WHERE EXISTS (SELECT FROM walk WHERE n >= m)",
-    "SELECT n FROM (SELECT n FROM walk OFFSET m - 1) later, unnest(ARRAY[n, n]) LIMIT 1",
     "SELECT n FROM (SELECT n, row_number() OVER () AS place FROM walk) numbered WHERE place % 3 = m LIMIT 1"])
 def test_any_limit_ends_an_endless_recursion(cluster, search):
     with cluster.connect() as connection:
@@ -20,7 +20,8 @@ def test_any_limit_ends_an_endless_recursion(cluster, search):
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.DivisionByZero, reason="a correlated subquery computes the rows past its limit")
-@pytest.mark.parametrize("rest", ["WHERE x < m", "UNION ALL SELECT m"])
-def test_a_row_past_a_correlated_limit_does_not_fail(cluster, rest):
-    first = f"SELECT x FROM (SELECT 10 / (n - 4) AS x FROM generate_series(1, 5) n) quotients {rest} LIMIT 1"
+@pytest.mark.parametrize("first", [
+    f"SELECT lag(x, 0) OVER () FROM {QUOTIENTS} WHERE x < m LIMIT 1",
+    f"SELECT x FROM {QUOTIENTS} WHERE x < m LIMIT sign(m)"])
+def test_a_row_past_a_correlated_limit_does_not_fail(cluster, first):
     assert cluster.value(f"SELECT sum(({first})) FROM generate_series(1, 2) m") == -6

@@ -4,9 +4,10 @@
 //! reach it. Picking those rows out costs more than most branches do, so a cheap branch is first
 //! tried on every row, and only if that fails is it run again on its own rows.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, UInt32Array};
+use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use crossdock_protocol::{ErrorKind, Result};
@@ -22,6 +23,9 @@ use crate::value::Value;
 
 /// Even a cheap branch is run on its own rows when fewer than one in this many reach it.
 const SPARSE: usize = 16;
+
+/// The class of SQLSTATEs for values that do not suit an expression.
+const DATA_EXCEPTION: &str = "22";
 
 pub(crate) struct Evaluation<'a> {
     program: &'a Program,
@@ -84,6 +88,11 @@ impl<'a> Evaluation<'a> {
             Operation::Connective { decisive } => return self.connective(&node.operands, *decisive),
             Operation::Case => return self.case(node),
             Operation::Coalesce => return self.coalesce(node),
+            Operation::HoldsOrFails => {
+                let mut verdicts = BooleanBufferBuilder::new(self.rows);
+                self.holds_or_fails(node.operands[0], 0..self.rows as u32, &mut verdicts)?;
+                return Ok(Value::column(Arc::new(BooleanArray::from(verdicts.finish()))));
+            }
             _ => {}
         }
         let operands = node.operands.iter().map(|&id| self.value(id)).collect::<Result<Vec<_>>>()?;
@@ -185,6 +194,30 @@ impl<'a> Evaluation<'a> {
         // Copying a nested value to rows that do not want it could take any amount of memory.
         let nulls = node.data_type.is_nested().then(|| NullBuffer::new(wanted.clone()));
         gather(value, &UInt32Array::new(positions.into(), nulls))
+    }
+
+    /// Halves `rows` until each one that fails is alone.
+    fn holds_or_fails(
+        &self,
+        condition: NodeId,
+        rows: Range<u32>,
+        verdicts: &mut BooleanBufferBuilder,
+    ) -> Result<()> {
+        let source = Source::Subset { parent: self, rows: UInt32Array::from_iter_values(rows.clone()) };
+        let computed = vec![None; self.computed.len()];
+        match (Evaluation { source, rows: rows.len(), computed, speculating: false, ..*self })
+            .value(condition)
+        {
+            Ok(value) => verdicts.append_buffer(&value.rows_that_are(true, rows.len())),
+            Err(error) if !error.kind.sqlstate().starts_with(DATA_EXCEPTION) => return Err(error),
+            Err(_) if rows.len() <= 1 => verdicts.append_n(rows.len(), true),
+            Err(_) => {
+                let middle = rows.start.midpoint(rows.end);
+                self.holds_or_fails(condition, rows.start..middle, verdicts)?;
+                self.holds_or_fails(condition, middle..rows.end, verdicts)?;
+            }
+        }
+        Ok(())
     }
 
     fn connective(&mut self, operands: &[NodeId], decisive: bool) -> Result<Value> {

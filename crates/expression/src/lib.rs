@@ -42,4 +42,5 @@ pub use kernels::places::places;
 pub use kernels::take::{take, trimmed};
 pub use kernels::temporal::{add_interval, interval_length};
 pub use kernels::text::unshared_bytes;
+pub use program::HOLDS_OR_FAILS;
 pub use stop::{StopCheck, check as check_for_stop, stoppable};

@@ -12,6 +12,9 @@ use crate::functions::Call;
 use crate::kernels::membership::{ValueSet, constants_of_list};
 use crate::value::Value;
 
+/// `(condition)`: whether the condition is true, or fails on the row's values.
+pub const HOLDS_OR_FAILS: &str = "_holds_or_fails";
+
 /// Up to this many constants, comparing with each is faster than a hash lookup.
 const SHORT_LIST: usize = 6;
 
@@ -37,6 +40,7 @@ pub(crate) enum Operation {
     },
     Case,
     Coalesce,
+    HoldsOrFails,
     /// `greatest` or `least`: the operand that has this relation to the others, apart from nulls.
     Extreme(BinaryOperator),
     Unary(UnaryOperator),
@@ -117,6 +121,7 @@ impl<'a> Compiler<'a> {
         let mut cheap = match &operation {
             Operation::Binary(Divide | Remainder | Concatenate) => false,
             Operation::InSet(_) | Operation::Like { .. } | Operation::Call(_) => false,
+            Operation::HoldsOrFails => false,
             Operation::Cast { .. } => {
                 data_type.is_primitive()
                     && operands.iter().all(|id| self.nodes[id.0].data_type.is_primitive())
@@ -165,6 +170,7 @@ fn operation(expression: &Expression) -> Result<Operation> {
         ExpressionKind::Like { ignore_case } => Operation::Like { ignore_case: *ignore_case },
         ExpressionKind::Call { function, .. } => match function.as_str() {
             "coalesce" => Operation::Coalesce,
+            HOLDS_OR_FAILS => Operation::HoldsOrFails,
             "greatest" => Operation::Extreme(BinaryOperator::Greater),
             "least" => Operation::Extreme(BinaryOperator::Less),
             _ => Operation::Call(Call::new(function, expression)?),

@@ -8,7 +8,7 @@ use crossdock_plan::{AggregateCall, Expression, JoinKind, SharedId};
 
 use super::decorrelate::is_dependent;
 use super::estimate::Estimator;
-use super::long_inputs::{is_tableless, takes_rows_singly};
+use super::long_inputs::takes_rows_singly;
 use super::sharing::readers_first;
 use crate::tree::{ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, depends_on_order};
 
@@ -25,19 +25,25 @@ pub fn make_semi_joins(tree: &mut Tree) {
     for_each_uncounted(tree, &mut |node, needed, _| make_semi_join(node, needed, &mut estimator));
 }
 
-/// Turns the `UNION ALL` of a recursion over a table into `UNION`, which ends even if the table has a cycle.
+/// Turns the `UNION ALL` of a recursion that follows references into `UNION`, which ends even if they form a cycle.
 /// Whatever a repeated row would lead to has been made from its first copy already, and so comes earlier.
 pub fn end_cycles(tree: &mut Tree) {
     for_each_uncounted(tree, &mut |node, _, all| {
         if let (Operator::Recursion { columns, distinct, .. }, [_, step]) =
             (&mut node.operator, &node.inputs[..])
         {
-            *distinct |= !step.nodes().all(is_tableless)
+            *distinct |= follows_references(step)
                 && !step.is_volatile()
                 && steps_from_each_row(step, all)
                 && !columns.iter().any(|(column, _)| has_variants(all.type_of(*column)));
         }
     });
+}
+
+/// Whether `step` looks rows up by a key. One that only counts may run for millions of rounds, too many to remember.
+fn follows_references(step: &Node) -> bool {
+    let mut tests = step.nodes().flat_map(|node| node.operator.expressions()).filter_map(Scalar::as_equality);
+    tests.any(|(left, right, _)| !left.reads_nothing() && !right.reads_nothing())
 }
 
 /// Whether the rows that `step` makes from one row of the previous round do not depend on the others.

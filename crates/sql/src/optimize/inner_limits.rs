@@ -1,4 +1,5 @@
 //! Repeats a correlated limit next to the recursion that it searches, where `recursion_limits` can make it end that.
+//! It is also repeated in the branches of a union that are likely to fail, so that they compute no row past it.
 
 use std::collections::{HashMap, HashSet};
 
@@ -9,6 +10,7 @@ use itertools::Itertools;
 use super::long_inputs::takes_rows_singly;
 use super::recursion_limits::has_correlated_recursion;
 use super::{each_output, first_rows, sharing};
+use crate::sugar::pending::has_risky_step;
 use crate::tree::{Column, Columns, Node, Operator, Scalar, Source, Tree, scalar};
 
 pub fn repeat_limits(tree: &mut Tree) {
@@ -42,10 +44,15 @@ struct Pass<'a> {
 }
 
 impl Pass<'_> {
+    fn should_stop_early(&self, node: &Node) -> bool {
+        let is_risky = |node: &Node| matches!(&node.operator, Operator::Map(added) if added.iter().any(|(_, value)| has_risky_step(value)));
+        passes_on_a_recursion(node, self.recursive) || node.nodes().any(is_risky)
+    }
+
     fn visit(&mut self, node: &mut Node) {
         match (&mut node.operator, &mut node.inputs[..]) {
             (&mut Operator::Limit { skip, fetch: Some(fetch @ 1..) }, [input])
-                if passes_on_a_recursion(input, self.recursive) && !input.free().is_empty() =>
+                if self.should_stop_early(input) && !input.free().is_empty() =>
             {
                 self.limit(input, skip.saturating_add(fetch), Vec::new(), Vec::new())
             }
@@ -90,7 +97,7 @@ impl Pass<'_> {
                     let names: HashMap<_, _> =
                         sources.iter().map(|(column, own)| (*column, own[index])).collect();
                     let has_keys = keys.iter().all(|key| names.contains_key(&Column(key.column)));
-                    if has_keys && passes_on_a_recursion(branch, self.recursive) {
+                    if has_keys && self.should_stop_early(branch) {
                         let keys = first_rows::keys_in_branch(&keys, sources, index, branch);
                         let mut conditions = conditions.clone();
                         conditions.iter_mut().for_each(|test| test.rename(&names));

@@ -2,6 +2,7 @@
 
 mod alternatives;
 mod decorrelate;
+mod deferred_errors;
 mod dependent_keys;
 mod distinct;
 mod duplicates;
@@ -42,6 +43,7 @@ pub fn drop_unused_work(tree: &mut Tree) -> Result<()> {
 pub fn optimize(tree: &mut Tree) -> Result<()> {
     duplicates::end_cycles(tree);
     recursion_limits::stop_at_limits(tree)?;
+    each_output(tree, |node, _| deferred_errors::spare_rows_past_limits(node));
     each_output(tree, decorrelate::spell_out_limits);
     long_inputs::read_only_as_needed(tree)?;
     decorrelate::decorrelate(tree)?;

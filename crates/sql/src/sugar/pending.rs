@@ -303,8 +303,12 @@ fn spare_recursions(node: &mut Node, mut is_limited: bool, is_reached: &Expressi
     *rows = rows.take().filter(vec![is_reached.clone()]);
 }
 
+pub fn has_risky_step(value: &Expression) -> bool {
+    is_likely_to_fail(value) || value.operands.iter().any(has_risky_step)
+}
+
 /// Whether the last step of `value` is one that ordinary data makes fail, such as a division or a cast from text.
-pub(super) fn is_likely_to_fail(value: &Expression) -> bool {
+fn is_likely_to_fail(value: &Expression) -> bool {
     match value.kind {
         ExpressionKind::Binary(BinaryOperator::Divide | BinaryOperator::Remainder) => {
             literals::magnitude(&value.operands[1]).is_none_or(|divisor| divisor == 0.0)

@@ -6,7 +6,7 @@ use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
-use super::pending::{Pending, is_likely_to_fail};
+use super::pending::{Pending, has_risky_step};
 use crate::limits::MAX_SELECTED_COLUMNS;
 use crate::tree::{Node, Operator, Output, Tree, scalar};
 use crate::typing::{self, calls, operators};
@@ -98,10 +98,6 @@ fn may_fail_on_unmatched_rows(subquery: &Node) -> bool {
             && !node.inputs[0].free().is_empty()
     };
     subquery.nodes().any(is_risky) && !subquery.free().is_empty()
-}
-
-fn has_risky_step(value: &Expression) -> bool {
-    is_likely_to_fail(value) || value.operands.iter().any(has_risky_step)
 }
 
 /// A subquery that may well fail is copied and not shared, so that a `CASE` around it can still guard it.
