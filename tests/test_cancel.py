@@ -5,9 +5,11 @@ from contextlib import suppress
 from pathlib import Path
 
 import psycopg
+import pyarrow
 import pytest
 
 from harness import Reading, Running, wait_until
+from test_iceberg_metadata import local_catalog
 
 SERIES = "generate_series(1, 100000000000) x(a)"
 IN_A_JOIN = f"SELECT max(a * b % 1009) FROM {SERIES}, generate_series(1, 100000) y(b) WHERE a < 1000000000000"
@@ -199,6 +201,32 @@ def test_a_change_that_waits_for_a_store_outside_any_query_can_be_stopped_and_ch
             job.rows()
     cluster.stores[1].resume()
     assert cluster.query("SELECT * FROM t") == [(1,)]
+
+
+def test_a_change_that_commits_by_itself_or_a_description_can_be_stopped_while_it_waits_for_a_store(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, stores=2)
+    for sql in "CREATE TABLE t AS SELECT 1 AS id", "INSERT INTO t VALUES (2)", "CREATE USER old PASSWORD 'x'", "CREATE ROLE team":
+        cluster.query(sql)
+    theirs = local_catalog(tmp_path).create_table("n.t", pyarrow.schema({"id": pyarrow.int64()}))
+    cluster.query(f"CREATE LOCATION files '{tmp_path}'")
+    lists = "system.users", "system.connections", "system.table_versions", "pg_auth_members", "pg_tables WHERE schemaname = 'public'"
+    state = lambda: [cluster.query(f"SELECT * FROM {name}") for name in lists]
+    before = state()
+    changes = ["CALL expire_versions(t, 1)", "CREATE USER new PASSWORD 'x'", "DROP USER old", "GRANT team TO old", "DROP LOCATION files",
+               f"CALL register_table(theirs, '{theirs.metadata_location}')"]
+    with cluster.connect(options="-c statement_timeout=1s") as connection:
+        cluster.stores[1].pause()
+        for sql in changes:
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                connection.execute(sql)
+        cluster.stores[0].pause()
+        time.sleep(2)  # The coordinator must ask a store again whether it has been replaced.
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            connection.execute("SELECT * FROM t WHERE id = %s", ["1"])  # It is described first, for its parameter's type.
+        for store in cluster.stores:
+            store.resume()
+    cluster.query("CREATE SCHEMA later")
+    assert state() == before
 
 
 @pytest.mark.parametrize("sql", ["TRUNCATE t", "ALTER TABLE t RENAME TO u", "UPDATE t SET id = 2"])

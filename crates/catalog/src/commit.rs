@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -15,6 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::definitions::check_size_of_views;
 use crate::draft::{Applied, Draft};
+use crate::interruption::{commit_unless, note_sent};
 use crate::names::{already_exists, changed_meanwhile};
 use crate::root::{Entry, Pointer, Root};
 use crate::sweep::{Chore, Writer};
@@ -54,7 +54,7 @@ impl Transaction {
         let reads = std::mem::take(&mut *self.reads.lock()).versions;
         Box::pin(async move {
             let Some(changes) = changes else { return Ok(()) };
-            match catalog.commit(&changes, &reads, interruption).await {
+            match commit_unless(interruption, catalog.commit(&changes, &reads)).await {
                 // A successor deletes its predecessor's unfinished writes. Then nothing is damaged,
                 // and nobody else got there first: we were replaced.
                 Err(error) if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Conflict) => {
@@ -90,28 +90,7 @@ impl Transaction {
 }
 
 impl Catalog {
-    async fn commit(
-        &self,
-        changes: &Changes,
-        reads: &BTreeMap<String, String>,
-        interruption: impl Future<Output = Error>,
-    ) -> Result<()> {
-        let is_sent = AtomicBool::new(false);
-        let mut commit = std::pin::pin!(self.prepare_and_send(changes, reads, &is_sent));
-        tokio::select! {
-            biased;
-            reason = interruption => if is_sent.load(Relaxed) { commit.await } else { Err(reason) },
-            outcome = &mut commit => outcome,
-        }
-    }
-
-    /// Until it has set `is_sent`, this can be dropped and nothing lands.
-    async fn prepare_and_send(
-        &self,
-        changes: &Changes,
-        reads: &BTreeMap<String, String>,
-        is_sent: &AtomicBool,
-    ) -> Result<()> {
+    async fn commit(&self, changes: &Changes, reads: &BTreeMap<String, String>) -> Result<()> {
         let ledger = &self.shared.ledger;
         let turn =
             ledger.table_turn(changes.drafts.keys().chain(changes.watched.keys()).cloned().collect()).await?;
@@ -125,7 +104,7 @@ impl Catalog {
         tables.iter().flat_map(|table| &table.writers).for_each(|writer| writer.leave_to_root());
         let new_files: Vec<_> = tables.iter().flat_map(|table| table.new_files.iter().cloned()).collect();
         let commit = turn.commit(&new_files, |root| {
-            is_sent.store(true, Relaxed);
+            note_sent();
             // It is judged by the root as it was, but a conflict is the better explanation.
             let permission = self.check_requester(root);
             tables.iter().try_for_each(|table| table.settle_folders(root))?;

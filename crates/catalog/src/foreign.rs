@@ -19,6 +19,7 @@ use serde_json::Value;
 use crate::append::new_table_folder;
 use crate::files::{Files, LARGEST_METADATA_BYTES, loose_metadata_path};
 use crate::history::{Update, milliseconds_of};
+use crate::interruption::note_sent;
 use crate::layout::{built, creating, with_structs_marked, with_updates};
 use crate::names::check_name;
 use crate::root::Root;
@@ -173,6 +174,7 @@ impl Catalog {
         let owner = self.requester.as_ref().map(|requester| requester.principal.id);
         new_files.push(path.clone());
         let commit = self.shared.ledger.commit_files(&new_files, |root| {
+            note_sent();
             self.check_requester(root)?;
             let object = Object::relation(name);
             let predecessor = root.vacancy(&object).unwrap_or_default();

@@ -11,6 +11,7 @@ use iceberg::spec::{Snapshot, TableMetadata, TableMetadataBuilder};
 use serde_json::Value;
 
 use crate::files::loose_metadata_path;
+use crate::interruption::note_sent;
 use crate::layout::{built, changing, name_mapping, with_name_mapping};
 use crate::metadata::references;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
@@ -234,6 +235,7 @@ impl Update {
     }
 
     pub fn apply(&self, catalog: &Catalog, root: &mut Root, expiry_grace: Duration) -> Result<()> {
+        note_sent();
         catalog.check_requester(root)?;
         root.swap_table(&self.name, Some(&self.pointer), &self.pointer.folder, &self.path)?;
         if self.has_expired {

@@ -30,6 +30,7 @@ mod foreign_files;
 mod foreign_snapshots;
 mod founding;
 mod history;
+mod interruption;
 mod late_files;
 mod layout;
 mod lineage;
@@ -81,6 +82,7 @@ pub use foreign_files::PARTS_FOLDER;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join};
 pub use history::{KEEP_SECONDS, KEEP_VERSIONS, PastVersion};
+pub use interruption::commit_unless;
 pub use layout::{NewColumn, TableDefinition, limit_property};
 pub use locks::TableLock;
 pub use outline::SUFFIX as OUTLINE_SUFFIX;
@@ -244,6 +246,7 @@ impl Catalog {
         change: impl Fn(Option<&str>) -> Result<String> + Send + Sync,
     ) -> Result<()> {
         let commit = self.shared.ledger.commit(|root| {
+            interruption::note_sent();
             self.check_requester(root)?;
             let value = change(root.values.get(key).map(String::as_str))?;
             root.values.insert(key.to_owned(), value);

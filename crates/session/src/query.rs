@@ -16,7 +16,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::Semaphore;
 
-use crate::canceller::timed_out;
+use crate::canceller::{timed_out, unless};
 use crate::pg_catalog::{self, Facts};
 use crate::statement::PrivateTable;
 use crate::table_builder::TableBuilder;
@@ -52,7 +52,7 @@ impl Session {
         declared: Vec<Option<DataType>>,
     ) -> BoxFuture<'a, Result<Description>> {
         Box::pin(async move {
-            match self.describe_statement(statement, declared).await {
+            match unless(self.interruption(), self.describe_statement(statement, declared)).await {
                 Ok(description) => Ok(description),
                 Err(error) => Err(self.database.coordinator().diagnose(error).await),
             }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
-use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction};
+use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction, commit_unless};
 use crossdock_coordinator::ExplainFormat;
 use crossdock_coordinator::{Allowance, QueryHandle, Seat};
 use crossdock_plan::TableRef;
@@ -248,15 +248,19 @@ impl Session {
                 }
                 Outcome::done("CANCEL QUERY")
             }
-            StatementKind::Connection(connection) => self.change_connection(connection).await,
+            StatementKind::Connection(connection) => {
+                commit_unless(self.interruption(), self.change_connection(connection)).await
+            }
             StatementKind::Export(export) => self.export(statement, export).await,
             StatementKind::Membership { is_grant, roles, members } => {
                 let users = self.database.users().on_behalf_of(&self.user, Role::Administer)?;
                 self.permit_change()?;
-                users.set_membership(roles, members, *is_grant).await?;
+                commit_unless(self.interruption(), users.set_membership(roles, members, *is_grant)).await?;
                 self.changed(if *is_grant { "GRANT ROLE" } else { "REVOKE ROLE" })
             }
-            StatementKind::User { name, change } => self.change_user(name, change).await,
+            StatementKind::User { name, change } => {
+                commit_unless(self.interruption(), self.change_user(name, change)).await
+            }
         }
     }
 
@@ -355,7 +359,7 @@ impl Session {
             Sql::UNLISTEN { .. } => Outcome::done("UNLISTEN"),
 
             Sql::Analyze(analyze) => unless(self.interruption(), self.analyze(analyze)).await,
-            Sql::Call(call) => self.call(call).await,
+            Sql::Call(call) => commit_unless(self.interruption(), self.call(call)).await,
             _ => {
                 let words = statement.parsed.text().split_whitespace().take(2).collect::<Vec<_>>().join(" ");
                 Err(ErrorKind::Unsupported
