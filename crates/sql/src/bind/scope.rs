@@ -10,10 +10,10 @@ use sqlparser::ast;
 use super::spellings::Spelling;
 use super::windows::PendingWindow;
 use super::{Binder, Named, unsupported};
-use crate::identifier;
 use crate::sugar::pending::Pending;
 use crate::tree::{Column, ColumnSet, Node, Scalar};
 use crate::typing;
+use crate::{DATABASE_NAME, identifier};
 
 #[derive(Clone, PartialEq)]
 pub struct Field {
@@ -246,11 +246,19 @@ impl Binder<'_> {
         typing::suggest(error, "column", name, known)
     }
 
+    /// `schema.table` means the cluster's own table, however far out it is. Only if there is none may it mean an attached one.
+    pub(super) fn full_qualifier(&self, table: &[String]) -> Vec<String> {
+        let own = [&[DATABASE_NAME.to_owned()], table].concat();
+        let mut fields = self.levels.iter().flat_map(|level| &level.fields);
+        if table.len() == 2 && fields.any(|field| field.is_in(&own)) { own } else { table.to_vec() }
+    }
+
     /// The fields of the nearest table that has this name.
     pub(super) fn fields_of<'a>(&'a self, table: &'a [String]) -> Result<impl Iterator<Item = &'a Field>> {
-        let level = self.levels.iter().rfind(|level| level.fields.iter().any(|field| field.is_in(table)));
-        let fields =
-            level.ok_or_else(|| missing_table(table))?.fields.iter().filter(|field| field.is_in(table));
+        let qualifier = self.full_qualifier(table);
+        let is_named = move |field: &&Field| field.is_in(&qualifier);
+        let level = self.levels.iter().rfind(|level| level.fields.iter().any(|field| is_named(&field)));
+        let fields = level.ok_or_else(|| missing_table(table))?.fields.iter().filter(is_named);
         if !fields.clone().map(|field| &field.schema).all_equal() {
             return Err(ErrorKind::AmbiguousColumn
                 .with(format!("table reference \"{}\" is ambiguous", table.join("."))));

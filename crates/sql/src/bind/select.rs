@@ -253,6 +253,7 @@ impl Binder<'_> {
         if let Some(ast::ExcludeSelectItem::Multiple(excluded)) = &options.opt_exclude {
             for mut table in excluded.iter().map(name_parts) {
                 let name = table.pop().unwrap_or_default();
+                let table = self.full_qualifier(&table);
                 let count = fields.len();
                 fields.retain(|field| field.name != name || !(table.is_empty() || field.is_in(&table)));
                 if fields.len() == count {
