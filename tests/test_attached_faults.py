@@ -17,7 +17,7 @@ from harness.clients import new_user
 from harness.clock import ShiftedClock
 from harness.s3 import CREDENTIALS
 from lake.catalogs import KEYS
-from lake.parties import Lake, Place, admits_doubt, error_of, kill_coordinator, refuse_staging
+from lake.parties import Lake, Place, admits_doubt, conflict_after_a_commit, error_of, kill_coordinator, refuse_staging
 from lake.proxy import Proxy, is_commit, lose_the_answer, s3_error
 from pyiceberg.exceptions import CommitFailedException
 from pyiceberg.schema import Schema
@@ -658,7 +658,7 @@ def test_repeatable_read_holds_for_an_attached_table_and_shows_its_own_inserts(l
         lake.append([3])
         assert numbers() == numbers() == [1, 2]
         connection.execute("INSERT INTO lake.sales.t VALUES (4)")
-        with pytest.raises(psycopg.errors.SerializationFailure):
+        with conflict_after_a_commit():
             numbers()
         connection.close()
     with lake.cluster.connect() as connection:
@@ -691,7 +691,7 @@ def test_repeatable_read_sees_attached_tables_as_they_were_at_the_first_statemen
         assert [numbers("appended"), numbers("written"), numbers("empty")] == [[1], [0, 1], []]
         connection.execute("SAVEPOINT s")
         for name in "expired", "again", "again_empty", "replaced", "emptied":
-            with pytest.raises(psycopg.errors.SerializationFailure):
+            with conflict_after_a_commit():
                 numbers(name)
             connection.execute("ROLLBACK TO s")
         connection.execute("COMMIT")
@@ -712,8 +712,8 @@ def test_repeatable_read_leaves_out_another_sessions_insert_at_once_and_sees_the
         read = {"t": [1], "old": [1], "old FOR VERSION AS OF 'kept'": [1], "made": [5], "no_rows": [], "bare": [], "filled": [6]}
         assert {name: numbers(name) for name in read} == read
         lake.append([7], "sales.taken")
-        with suppress(psycopg.errors.SerializationFailure):
-            assert numbers("taken") == []
+        with conflict_after_a_commit():
+            numbers("taken")
         connection.close()
 
 
@@ -777,6 +777,14 @@ def test_a_coordinators_wrong_clock_changes_nothing_that_repeatable_read_sees(la
     # By the coordinator's clock, the transaction begins between the two commits.
     assert read_after(lambda: clock.move_to(0, int(appended_at - time.time()) - 2), lambda: clock.move_to(0)) in (None, [(1,), (2,)])
     assert read_after(lambda: clock.move_to(0, 50), lambda: lake.append([3])) in (None, [(1,), (2,)])
+
+
+def test_a_schema_and_a_table_name_our_own_table_before_an_attached_one(lake):
+    lake.make([1])
+    lake.cluster.query("CREATE SCHEMA sales; CREATE TABLE sales.t AS SELECT n FROM generate_series(1, 3) s(n)")
+    lake.cluster.query("DELETE FROM sales.t WHERE EXISTS (SELECT FROM lake.sales.t WHERE lake.sales.t.n = sales.t.n)")
+    assert lake.cluster.query("SELECT sales.t.*, lake.sales.t.n FROM lake.sales.t, sales.t ORDER BY 1") == [(2, 1), (3, 1)]
+    assert lake.cluster.query("SELECT sales.t.n FROM lake.sales.t") == [(1,)]
 
 
 def nested_table(lake):

@@ -19,7 +19,7 @@ from harness.cluster import preloading
 from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
 from lake.catalogs import KEYS
 from lake.files import lake  # noqa: F401
-from lake.parties import Place, admits_doubt, error_of, kill_coordinator
+from lake.parties import Place, admits_doubt, conflict_after_a_commit, error_of, kill_coordinator
 from lake.proxy import Proxy, lose_the_answer, s3_error
 from test_old_disks import restore_from
 
@@ -110,6 +110,17 @@ def test_repeatable_read_lists_a_folder_once_and_shows_its_own_exports(place):
         assert connection.execute(count).fetchall() == [(1,)]
         connection.execute(f"COPY (SELECT 3 AS n) TO '{place.url}/events' (FORMAT csv, HEADER, APPEND)")
         assert connection.execute(f"SELECT n FROM '{place.url}/events' ORDER BY n").fetchall() == [(1,), (3,)]
+
+
+def test_a_conflict_after_an_export_does_not_invite_a_retry(place):
+    place.cluster.query("CREATE TABLE outbox AS SELECT 1 AS n")
+    for ending in "COMMIT", "UPDATE outbox SET n = 3; COMMIT":
+        with place.cluster.connect() as connection:
+            connection.execute(f"BEGIN; COPY outbox TO '{place.url}/sent' (APPEND); UPDATE outbox SET n = 2")
+            place.cluster.query("UPDATE outbox SET n = n + 1")
+            with conflict_after_a_commit():
+                connection.execute(ending)
+            connection.close()
 
 
 def test_repeatable_read_dates_a_new_file_by_the_stores_own_clock(place):

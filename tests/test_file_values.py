@@ -11,6 +11,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 from lake.files import REFUSED, UUID, answer, lake, table, write  # noqa: F401
+from lake.parties import conflict_after_a_commit
 
 
 @pytest.mark.parametrize("usual, late, right", [
@@ -362,6 +363,6 @@ def test_repeatable_read_sees_a_folder_as_it_was_at_the_first_statement_or_fails
         connection.execute(f"COPY (SELECT 3 AS n) TO '{tmp_path}/exported' (APPEND)")
         write(tmp_path / "changed/a.parquet", {"n": [2]})
         assert connection.execute(f"SELECT n FROM '{tmp_path}/exported' ORDER BY n").fetchall() == [(1,), (3,)]
-        with pytest.raises(psycopg.errors.SerializationFailure):
+        with conflict_after_a_commit():
             connection.execute(f"SELECT n FROM '{tmp_path}/changed'")
         connection.close()

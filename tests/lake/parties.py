@@ -4,6 +4,7 @@ import secrets
 
 import psycopg
 import pyarrow as pa
+import pytest
 from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
 from pyiceberg.catalog.rest import RestCatalog
 
@@ -75,6 +76,11 @@ def error_of(cluster, sql):
 
 def admits_doubt(error):
     return "may have been saved" in str(error)
+
+
+def conflict_after_a_commit():
+    """Expects what stands for 40001 once one of the transaction's statements has committed by itself."""
+    return pytest.raises(psycopg.errors.FeatureNotSupported, match="(could not serialize access|meanwhile).*had already committed")
 
 
 def refuse_staging(lake):

@@ -175,7 +175,10 @@ impl Session {
             Err(error) => error,
         };
         let coordinator = self.database.coordinator();
-        let error = coordinator.diagnose(error).await;
+        let mut error = coordinator.diagnose(error).await;
+        if let Some(block) = &self.block {
+            error = block.forbid_retry_if_irreversible(error);
+        }
         for &query in self.details.queries.lock().iter() {
             coordinator.fail_late(query, &error);
         }

@@ -363,6 +363,7 @@ impl Session {
             self.catalog.commit_unless(interruption).await
         };
         if let Err(error) = commit.await {
+            let error = block.forbid_retry_if_irreversible(error);
             self.abort(block);
             return Err(error);
         }
@@ -440,6 +441,14 @@ impl Session {
 }
 
 impl Block {
+    /// Clients run a transaction again after a conflict, which would repeat what has committed by itself.
+    pub(crate) fn forbid_retry_if_irreversible(&self, error: Error) -> Error {
+        if error.kind != ErrorKind::Conflict || self.irreversible == 0 {
+            return error;
+        }
+        cannot_roll_back(self.irreversible).context(error.message)
+    }
+
     fn set(&mut self, modes: &Modes) -> Result<()> {
         let repeatable_read = modes.repeatable_read.unwrap_or(self.repeatable_read);
         let is_under_way = self.has_read || !self.savepoints.is_empty();
@@ -502,15 +511,15 @@ fn relations_with_lock(
 
 /// A `ROLLBACK` that ought to have undone something that it could not fails rather than pretend.
 fn rolled_back(irreversible: u64) -> Result<Outcome> {
-    if irreversible > 0 {
-        let message = format!(
-            "cannot roll back: {irreversible} of this transaction's statements had already committed"
-        );
-        let hint =
-            "Changes to users and the expiry of versions commit by themselves. All else was rolled back.";
-        return Err(ErrorKind::Unsupported.with(message).with_hint(hint));
-    }
-    Outcome::done("ROLLBACK")
+    if irreversible > 0 { Err(cannot_roll_back(irreversible)) } else { Outcome::done("ROLLBACK") }
+}
+
+fn cannot_roll_back(irreversible: u64) -> Error {
+    let message =
+        format!("cannot roll back: {irreversible} of this transaction's statements had already committed");
+    let hint = "Exports, changes to users and to other catalogs, and the expiry of versions commit by themselves. \
+        Run only the other statements again.";
+    ErrorKind::Unsupported.with(message).with_hint(hint)
 }
 
 fn no_block(command: &str) -> Error {
