@@ -712,8 +712,7 @@ def test_repeatable_read_leaves_out_another_sessions_insert_at_once_and_sees_the
         read = {"t": [1], "old": [1], "old FOR VERSION AS OF 'kept'": [1], "made": [5], "no_rows": [], "bare": [], "filled": [6]}
         assert {name: numbers(name) for name in read} == read
         lake.append([7], "sales.taken")
-        with conflict_after_a_commit():
-            numbers("taken")
+        assert numbers("taken") == []
         connection.close()
 
 
