@@ -23,6 +23,14 @@ def test_uuids_that_are_loaded_from_csv_are_kept(lake, table, tmp_path):
     assert lake.value(f"SELECT count(*) FROM {table} WHERE key = '{UUID}'") == 1
 
 
+def test_a_table_of_uuids_can_be_loaded_from_its_own_export(lake, table, tmp_path):
+    lake.query(f"CREATE TABLE {table} (key uuid); INSERT INTO {table} VALUES ('{UUID}'), (NULL)")
+    lake.query(f"COPY {table} TO '{tmp_path}/out/'")
+    lake.load(table, tmp_path / "out")
+    assert not is_loaded(lake, table, write(tmp_path / "other.parquet", {"key": ["sixteen letters!"]}))
+    assert lake.query(f"SELECT count(*), count(*) FILTER (WHERE key = '{UUID}') FROM {table}") == [(4, 2)]
+
+
 def test_a_uuid_that_an_earlier_load_stored_as_text_is_read_as_that_uuid(lake, table, tmp_path):
     lake.query(f"CREATE TABLE {table} (id bigint, key uuid)")
     lake.load(table, write(tmp_path / "a.csv", "id,key\n0,\n"))

@@ -244,7 +244,7 @@ def test_a_length_counts_characters_cuts_spaces_and_can_be_widened(cluster, tabl
     with pytest.raises(StringDataRightTruncation):
         cluster.query(f"ALTER TABLE {table} ALTER v TYPE varchar(2)")
     cluster.query(f"ALTER TABLE {table} ALTER v TYPE varchar(4), ALTER n TYPE integer; UPDATE {table} SET v = v || 'x', n = n - 1")
-    with pytest.raises(StringDataRightTruncation):
+    with pytest.raises(StringDataRightTruncation, match='column "v"'):
         cluster.query(f"UPDATE {table} SET v = v || 'x'")
     assert cluster.query(f"SELECT * FROM {table}") == [("äö x", -32769)]
 

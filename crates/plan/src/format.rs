@@ -27,9 +27,9 @@ pub struct CsvDialect {
     pub escape: Option<u8>,
     pub null: String,
     pub has_header: bool,
-    /// If set, fields are known by their places and not by the header. The first has the field id -1, the next -2.
+    /// If set, fields are known by their places, unless a header has `names` in another order. The first has the field id -1, the next -2.
     pub field_count: Option<usize>,
-    /// The names in the sampled headers. Every file's header must have one of them.
+    /// The names in the sampled headers. Every file's header must have one of them. With `field_count`, the fields' own names.
     pub names: Vec<String>,
 }
 

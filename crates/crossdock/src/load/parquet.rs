@@ -57,8 +57,11 @@ impl ParquetFile {
             let column = columns
                 .iter()
                 .find(|column| column.name == own.name || column.stored_names.contains(&own.name));
-            let fitting =
-                column.filter(|column| column.data_type == own.data_type || field.data_type().is_null());
+            let fitting = column.filter(|column| {
+                column.data_type == own.data_type
+                    || field.data_type().is_null()
+                    || is_text_of_uuids(&own, column)
+            });
             Ok(fitting.map_or(own, without_ids))
         };
         let own = fields.iter().map(|field| target(field)).collect::<Result<Vec<_>>>()?;
@@ -121,7 +124,11 @@ impl ParquetFile {
 
     /// Gives each batch of the file's own columns as the table stores them, and its number of rows.
     fn read(&self, mut visit: impl FnMut(Vec<ArrayRef>, usize) -> Result<()>) -> Result<()> {
-        let outcome = self.local.read(&self.own, self.drops_nanoseconds, |values, rows| {
+        let as_read = self.local.footer.fields().iter().zip(&self.own).map(|(field, column)| {
+            own_column(field).map(|own| if is_text_of_uuids(&own, column) { own } else { column.clone() })
+        });
+        let as_read = as_read.collect::<Result<Vec<_>>>()?;
+        let outcome = self.local.read(&as_read, self.drops_nanoseconds, |values, rows| {
             let stored = values.iter().zip(&self.own).map(|(values, column)| {
                 let typed = cast(values, &column.sql_type())
                     .with_context(|| format!("column \"{}\"", column.name))?;
@@ -150,6 +157,11 @@ fn open(path: &Path) -> Result<LocalFile> {
         bail!("it is not a Parquet file; --format says what else it is");
     }
     Ok(LocalFile::open(file, &path.to_string_lossy())?)
+}
+
+/// That is how an export writes them.
+fn is_text_of_uuids(own: &TableColumn, column: &TableColumn) -> bool {
+    own.data_type.is_string() && column.extension == Some(Extension::Uuid)
 }
 
 fn own_column(field: &Field) -> Result<TableColumn> {

@@ -55,11 +55,14 @@ impl Rows {
         };
         read.map_err(|fault| unreadable(fault, &header, 0))?;
         let names = column_names(header.fields())?;
-        if dialect.field_count.is_none() {
-            check_header(&names, &dialect.names)?;
-        }
-        let place = |column: &TableColumn| match dialect.field_count {
-            Some(_) => (!column.stored_names.is_empty()).then(|| (-1 - column.field_id) as usize),
+        let declared = match dialect.field_count {
+            Some(_) => Some(declared_places(&names, &dialect.names)?),
+            None => check_header(&names, &dialect.names).map(|()| None)?,
+        };
+        let place = |column: &TableColumn| match &declared {
+            Some(places) => {
+                (!column.stored_names.is_empty()).then(|| places[(-1 - column.field_id) as usize])
+            }
             None => column.place_among(names.iter().map(|name| (None, name.as_str()))),
         };
         let field = |column| Some((place(column)?, column.data_type == DataType::Utf8View));
@@ -142,6 +145,26 @@ pub(super) fn column_names<'a>(header: impl Iterator<Item = &'a str>) -> Result<
         name
     };
     Ok(given.into_iter().zip(1..).map(name).collect())
+}
+
+/// Where each `declared` field is in a line. A declaration may rename fields, so they go by place, unless the `header`
+/// has its names in another order.
+fn declared_places(header: &[String], declared: &[String]) -> Result<Vec<usize>> {
+    let place_of = |name: &String| {
+        let loosely = || header.iter().position(|other| other.eq_ignore_ascii_case(name));
+        header.iter().position(|other| other == name).or_else(loosely)
+    };
+    let found: Vec<_> = declared.iter().map(place_of).collect();
+    let Some(moved) = (0..found.len()).find(|&place| found[place].is_some_and(|other| other != place)) else {
+        return Ok((0..found.len()).collect());
+    };
+    let places: Vec<_> = found.into_iter().flatten().collect();
+    if header.len() == declared.len() && places.iter().collect::<HashSet<_>>().len() == declared.len() {
+        return Ok(places);
+    }
+    let message =
+        format!("its header has column \"{}\" in another place than the declaration", declared[moved]);
+    Err(ErrorKind::BadFile.with(message).with_hint("Declare all of the header's names, or keep their order."))
 }
 
 /// A file with another delimiter, in another format or without a header would otherwise give rows of nulls.

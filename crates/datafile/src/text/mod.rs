@@ -115,7 +115,7 @@ impl Scanner {
             Some(dialect) => {
                 // A later part of a file still needs the names in its first line.
                 let start = FileSplit { range: 0..1, ..split.clone() };
-                let needs_header = split.range.start > 0 && dialect.field_count.is_none();
+                let needs_header = split.range.start > 0 && dialect.has_header;
                 let header =
                     needs_header.then(|| Input::open(&self.storage, &start, &self.format, &self.resources));
                 let parser = csv::Rows::open(input, header.transpose()?, &split, dialect, &self.scan.columns);

@@ -252,9 +252,12 @@ fn scratch_columns(change: &ChangeQuery) -> Vec<TableColumn> {
         TableColumn::new(IS_WRITTEN_FIELD_ID, "is_written", DataType::Boolean),
     ];
     if !change.writing_clauses.is_empty() {
-        // The table's own names might be one of those above.
+        // An error should name the table's own column, but that may be called like one of those above.
+        let is_taken =
+            |own: &TableColumn| columns.iter().any(|column| column.name.eq_ignore_ascii_case(&own.name));
+        let are_numbered = change.table.columns().iter().any(is_taken);
         columns.extend(change.table.columns().iter().map(|column| {
-            let name = format!("c{}", column.field_id);
+            let name = if are_numbered { format!("c{}", column.field_id) } else { column.name.clone() };
             TableColumn { stored_names: vec![name.clone()], name, ..column.clone() }
         }));
     }

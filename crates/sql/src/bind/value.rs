@@ -171,7 +171,14 @@ impl Binder<'_> {
                 Expression::literal(ScalarValue::Int16(Some(-1))),
             ),
             PGAbs => scalar_call("abs", vec![self.value(operand)?]),
-            PGSquareRoot => scalar_call("sqrt", vec![self.value(operand)?]),
+            PGSquareRoot => {
+                let value = self.value(operand)?;
+                let is_exact = value.data_type.is_decimal();
+                scalar_call(
+                    "sqrt",
+                    vec![if is_exact { scalar::cast(value, &DataType::Float64) } else { value }],
+                )
+            }
             PGCubeRoot => scalar_call("cbrt", vec![self.value(operand)?]),
             _ => Err(unsupported(format!("operator {operator}"))),
         }

@@ -308,6 +308,14 @@ fn decimal_result(left: (u8, i8), operator: BinaryOperator, right: (u8, i8)) -> 
 fn temporal(left: Expression, operator: BinaryOperator, right: Expression) -> Result<Expression> {
     use DataType::{Date32, Float64, Int32, Interval, Time64, Timestamp};
     let is_interval = |value: &Expression| value.data_type == INTERVAL;
+    // As in PostgreSQL, a time of day is an interval beside a timestamp, and where it is scaled.
+    let takes_interval = matches!(operator, Multiply | Divide)
+        || matches!(left.data_type, Timestamp(..))
+        || operator == Add && matches!(right.data_type, Timestamp(..));
+    let [left, right] = [left, right].map(|value| match value.data_type {
+        Time64(_) if takes_interval => scalar::cast(value, &INTERVAL),
+        _ => value,
+    });
     let swaps = match operator {
         Add => {
             !left.data_type.is_temporal()

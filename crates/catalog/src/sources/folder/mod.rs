@@ -259,7 +259,9 @@ impl Folder {
         }
         // A CSV field's id says where it is in a line. The columns that are in no line count on from the last field.
         let is_field = |name: &str| !from_paths.iter().any(|column| column.name == name) || shape.has(name);
-        let field_count = named.iter().filter(|(name, _)| is_field(name)).count();
+        let fields: Vec<_> =
+            named.iter().map(|(name, _)| name.clone()).filter(|name| is_field(name)).collect();
+        let field_count = fields.len();
         let is_by_place = matches!(&shape.format,
             FileFormat::Text(TextFormat { csv: Some(dialect), .. }) if is_declared || !dialect.has_header);
         let mut field_places = 0..field_count;
@@ -277,6 +279,9 @@ impl Folder {
         TableColumn::ignore_case(&mut columns);
         if let FileFormat::Text(TextFormat { csv: Some(dialect), .. }) = &mut shape.format {
             dialect.field_count = is_by_place.then_some(field_count);
+            if is_by_place {
+                dialect.names = fields;
+            }
         }
         Ok(columns)
     }
