@@ -369,10 +369,11 @@ def test_repeatable_read_sees_a_folder_as_it_was_at_the_first_statement_or_fails
 
 
 def test_declared_columns_follow_the_order_of_each_csv_files_header(lake, tmp_path):
-    for name, text in {"a": "id,qty\n1,100\n", "b": "QTY,id\n200,2\n", "c": "key,amount\n3,300\n"}.items():
+    for name, text in {"a": "id,qty\n1,100\n", "b": "QTY,id\n200,2\n", "c": "id,amount\n3,300\n"}.items():
         write(tmp_path / f"{name}.csv", text)
     files = f"read_csv('{tmp_path}', columns => 'id int, qty int', header => true)"
     assert lake.query(f"SELECT id, qty FROM {files} ORDER BY id") == [(1, 100), (2, 200), (3, 300)]
     assert lake.value(f"SELECT sum(qty) FROM {files}") == 600
+    assert lake.query(f"SELECT * FROM read_csv('{tmp_path}/b.csv', columns => 'x int, y int', header => true)") == [(200, 2)]
     write(tmp_path / "d.csv", "qty,key\n400,4\n")
     assert answer(lake, f"SELECT id FROM {files}") == REFUSED

@@ -109,3 +109,18 @@ def test_a_question_about_functions_that_cannot_be_planned_is_refused_unless_it_
     for condition in ["n.nspname <> 'pg_catalog' AND true", "n.nspname IN ('public')", "p.prorettype::regtype != 'trigger'::regtype"]:
         assert cluster.query(question + condition) == []
     assert cluster.query("SELECT typname FROM pg_type WHERE oid::regtype = 'integer'::regtype") == [("int4",)]
+
+
+def test_only_a_declared_scale_is_reported(cluster):
+    """Tools copy a column's type from here, and a column that is declared with a scale rounds."""
+    cluster.query("""CREATE SCHEMA scaled; CREATE TABLE scaled.source (declared numeric(12, 2), plain numeric);
+        CREATE TABLE scaled.copied AS SELECT *, 0.0 AS computed FROM scaled.source;
+        CREATE VIEW scaled.seen AS SELECT *, round(declared, 1) AS computed FROM scaled.source""")
+    try:
+        for name in "copied", "seen":
+            assert cluster.query(f"""SELECT numeric_precision, numeric_scale FROM information_schema.columns
+                WHERE table_schema = 'scaled' AND table_name = '{name}' ORDER BY ordinal_position""") == [(12, 2), (None, None), (None, None)]
+            assert cluster.query(f"""SELECT format_type(atttypid, atttypmod) FROM pg_attribute
+                WHERE attrelid = 'scaled.{name}'::regclass AND attnum > 0 ORDER BY attnum""") == [("numeric(12,2)",), ("numeric",), ("numeric",)]
+    finally:
+        cluster.query("DROP SCHEMA scaled CASCADE")

@@ -35,10 +35,13 @@ const UNLISTED_WAIT: Duration = Duration::from_millis(250);
 
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
+#[derive(Default)]
 pub struct Description {
     pub parameters: Vec<DataType>,
     /// `None` if the statement returns no rows.
     pub columns: Option<Vec<Column>>,
+    /// For each column of a query, whether it has decimals whose scale was not declared.
+    pub(crate) derived_scales: Vec<bool>,
 }
 
 /// Enforces `statement_timeout` for as long as it is held.
@@ -78,12 +81,12 @@ impl Session {
             let table = self.table(&self.table_of(insert)?).await?;
             let Insertion { statement, types, .. } = self.insertion(statement, insert, &table).await?;
             let found = self.describe_query(&statement, declared, Some(types)).await?;
-            return Ok(Description { parameters: found.parameter_types, columns: None });
+            return Ok(Description { parameters: found.parameter_types, ..Description::default() });
         }
         if let Some(change) = self.change_query(statement).await? {
             self.type_by_earlier_clauses(statement, &mut declared).await?;
             let found = self.describe_query(&change.statement, declared, Some(change.types)).await?;
-            return Ok(Description { parameters: found.parameter_types, columns: None });
+            return Ok(Description { parameters: found.parameter_types, ..Description::default() });
         }
         if statement.parsed.query().is_none() {
             let columns = match statement.syntax() {
@@ -98,7 +101,7 @@ impl Session {
                 }
                 _ => None,
             };
-            return Ok(Description { parameters: Vec::new(), columns });
+            return Ok(Description { columns, ..Description::default() });
         }
         let found = self.describe_query(statement, declared, None).await?;
         let columns = match statement.syntax() {
@@ -112,7 +115,8 @@ impl Session {
             }
             _ => None,
         };
-        Ok(Description { parameters: found.parameter_types, columns })
+        let derived_scales = found.declarations.iter().map(|declared| declared.has_derived_scale).collect();
+        Ok(Description { parameters: found.parameter_types, columns, derived_scales })
     }
 
     pub(crate) async fn describe_query(

@@ -179,7 +179,9 @@ fn columns(relations: &[(u64, Relation)]) -> Result<RecordBatch> {
         .text("_name", |(.., column)| &column.name)
         .integer("_type", |(.., column)| PostgresType::of(&column.data_type).oid())
         .integer("_size", |(.., column)| PostgresType::of(&column.data_type).size())
-        .integer("_modifier", |(.., column)| PostgresType::modifier(&column.data_type))
+        .integer("_modifier", |(_, position, relation, column)| {
+            if relation.has_derived_scale(*position) { -1 } else { PostgresType::modifier(&column.data_type) }
+        })
         .integer("_dimensions", |(.., column)| PostgresType::of(&column.data_type).is_array)
         .boolean("_not_null", |(_, position, relation, _)| relation.is_not_null(*position))
         .optional_text("_default", |(_, position, relation, _)| relation.default_of(*position))

@@ -211,9 +211,10 @@ SELECT 'crossdock' AS table_catalog, r._schema AS table_schema, r._name AS table
     CAST(NULL AS text) AS collation_name, CAST(NULL AS text) AS domain_name, 'crossdock' AS udt_catalog,
     CASE WHEN t._name = 'numeric' THEN 10 WHEN t._category = 'N' THEN 2 END AS numeric_precision_radix,
     CASE r._kind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable,
-    CASE t._name WHEN 'numeric' THEN (c._modifier - 4) / 65536 WHEN 'int2' THEN 16 WHEN 'int4' THEN 32
+    CASE t._name WHEN 'numeric' THEN (nullif(c._modifier, -1) - 4) / 65536 WHEN 'int2' THEN 16 WHEN 'int4' THEN 32
         WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53 END AS numeric_precision,
-    CASE WHEN t._name = 'numeric' THEN (c._modifier - 4) % 65536 WHEN t._name LIKE 'int_' THEN 0 END AS numeric_scale,
+    CASE WHEN t._name = 'numeric' THEN (nullif(c._modifier, -1) - 4) % 65536
+        WHEN t._name LIKE 'int_' THEN 0 END AS numeric_scale,
     CASE WHEN t._name = 'date' THEN 0 WHEN t._category IN ('D', 'T') THEN 6 END AS datetime_precision,
     'pg_catalog' AS udt_schema, t._name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
 FROM pg_catalog._columns c

@@ -95,10 +95,11 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
         .iter_mut()
         .filter(|value| **value == ScalarValue::Null)
         .for_each(|value| *value = ScalarValue::Utf8View(None));
-    // A materialized view keeps the declarations, so they tell varchars if the statement allows that.
-    let bound = |tells_varchars| {
+    // Materialized views and the catalog use the declarations, so they tell varchars and scales if the statement allows that.
+    let bound = |is_detailed| {
         let mut binder = Binder::new(context, &parameters);
-        binder.strings.tells_varchars = tells_varchars;
+        binder.strings.tells_varchars = is_detailed;
+        binder.notes_scales = is_detailed && context.result_types.is_none();
         binder.statement(statement).map(|columns| (binder, columns))
     };
     let (binder, (column_names, declarations)) = bound(true).or_else(|_| bound(false))?;
@@ -127,8 +128,10 @@ struct Binder<'a> {
     starred_names: BTreeSet<String>,
     /// The columns that names have stood for, since the innermost aggregate's arguments began.
     named_columns: ColumnSet,
-    /// Whether the query is that of `CREATE TABLE AS`, which alone needs `scales`.
+    /// Whether the query is that of `CREATE TABLE AS`.
     creates_table: bool,
+    /// Only that, and the description of a view, need `scales`.
+    notes_scales: bool,
     scales: BTreeMap<Column, scales::Scale>,
     strings: strings::Strings,
     parameters: Vec<Expression>,
@@ -180,6 +183,7 @@ impl<'a> Binder<'a> {
             starred_names: BTreeSet::new(),
             named_columns: ColumnSet::new(),
             creates_table: false,
+            notes_scales: false,
             scales: BTreeMap::new(),
             strings: strings::Strings::default(),
             parameters: parameters.iter().map(canonical).collect(),
@@ -197,6 +201,7 @@ impl<'a> Binder<'a> {
         self.note_row_names(query);
         self.creates_table = matches!(&statement.kind, StatementKind::Sql(syntax) if matches!(**syntax, sqlparser::ast::Statement::CreateTable(_)));
         self.strings.tells_varchars |= self.creates_table;
+        self.notes_scales |= self.creates_table;
         let wanted = self.context.result_types.as_deref();
         let Named { output, names } = match wanted {
             Some(wanted) => self.inserted(query, wanted)?,

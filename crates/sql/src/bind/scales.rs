@@ -57,7 +57,7 @@ impl Binder<'_> {
 
     /// Equal values share a column, though `p` and `p::numeric` differ in their scales. So each decimal gets a copy.
     pub(super) fn note_scales(&mut self, output: &mut Output, scales: Vec<Scale>) {
-        if !self.creates_table {
+        if !self.notes_scales {
             return;
         }
         let mut copies = Vec::new();
