@@ -13,4 +13,4 @@ but it was made on the thread that commits, and had no time limit.
 
 **Test.** `tests/test_partial_faults.py::test_a_coordinator_whose_own_disk_hangs_goes_on_committing`
 
-**Found by** a developer, with injected faults.
+**Found by** a developer, with injected faults, and a tester of the core.
