@@ -29,10 +29,11 @@ It cannot tell which rows an offset skips, so it wants as many more that pass th
 If rows are multiplied above an offset or a window, each row of the recursion counts once.
 
 Under `EXISTS`, `IN`, `LIMIT 1`, `DISTINCT`, `min` and `max`, only the first copy of a row matters. If that holds for every reader of a recursion that looks rows up by a key, and its step takes rows singly,
-its `UNION ALL` becomes `UNION`. It then ends once it has gone round the cycle, even where nothing matches, and is still computed once and joined by hashing.
+its `UNION ALL` becomes `UNION`. It then ends once it has gone round the cycle, even where nothing matches, and is still computed once and joined by hashing. `IN`, `ANY` and `ALL` looked for
+a null by two counts, and now by `max`, so that this holds for them too.
 
 **What is left.** Some shapes still run until their time limit if the data has a cycle. The count does not pass a subquery that filters a `UNION ALL`, or any other condition on a window's result:
-a round does not know the rows before it. An `IN` whose null matters counts all rows to look for one.
+a round does not know the rows before it. An `IN` whose null matters reads all rows to look for one.
 `UNION` does not help rows that never repeat, as with a depth, or that hold values which are equal without being the same, such as floats.
 
 `EXISTS`, `IN` and a search by `=` read all of such a recursion if it is uncorrelated. A copy for each outer value was built for those too, and ended all three. But it turns a hash join into a product:

@@ -190,8 +190,8 @@ fn summarize(
     functions: &[&str],
 ) -> Result<(Expression, Vec<Expression>)> {
     let compared = tree.columns.values(&subquery.columns);
-    let mut calls =
-        vec![calls::aggregate_call("count", Vec::new())?, calls::aggregate_call("count", compared.clone())?];
+    // This is null if there are no rows. Unlike a count, it does not depend on duplicates.
+    let mut calls = vec![calls::aggregate_call("max", vec![scalar::is_null(compared[0].clone())])?];
     for function in functions {
         calls.push(calls::aggregate_call(function, compared.clone())?);
     }
@@ -199,9 +199,9 @@ fn summarize(
         calls.into_iter().map(|call| (tree.columns.add(call.data_type.clone()), call)).collect();
     let mut results: Vec<_> = calls.iter().map(|(column, _)| tree.columns.value(*column)).collect();
     pending.join(JoinKind::Inner, subquery.node.aggregate(&[], calls), Vec::new(), None);
-    let (rows, known) = (results.remove(0), results.remove(0));
-    let has_rows = Expression::predicate(rows.clone(), BinaryOperator::Greater, scalar::bigint(0));
-    let has_nulls = Expression::predicate(rows, BinaryOperator::Greater, known);
+    let some_is_null = results.remove(0);
+    let has_rows = scalar::is_not_null(some_is_null.clone());
+    let has_nulls = scalar::coalesce(some_is_null, scalar::boolean(false));
     Ok((scalar::any([has_nulls, scalar::all([has_rows, scalar::is_null(value.clone())])]), results))
 }
 
