@@ -54,6 +54,8 @@ def test_a_name_that_is_cast_to_regclass_is_read_as_sql_reads_it_and_must_exist(
         names = ["ORDERS", "Public.Orders", "Capital", '"Capital"', "of_capital", "system.queries", 'PUBLIC."Capital"', '"public".ORDERS']
         found = [connection.execute("SELECT to_regclass(%s) IS NOT NULL", [name]).fetchone()[0] for name in names]
         assert found == [True, True, False, True, True, True, True, True]
+        for name in '"public" . "Capital"', " public .orders ":
+            assert connection.execute("SELECT to_regclass(%s) IS NOT NULL", [name]).fetchall() == [(True,)]
         connection.execute("SELECT 'orders'::regclass, 'pg_catalog.pg_depend'::regclass, '0'::regclass, %s::regclass", ["orders"])
         with pytest.raises(psycopg.errors.UndefinedTable):
             connection.execute("SELECT 'nothing'::regclass")

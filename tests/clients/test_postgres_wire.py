@@ -390,6 +390,15 @@ def test_a_portal_reads_from_its_bind_and_ends_with_its_savepoint_or_transaction
         assert ask(wire, parse("ROLLBACK") + bind() + execute() + execute(0, "write")) == "12C[34000]"
 
 
+def test_an_error_under_a_savepoint_spares_the_portals_from_before_it(cluster):
+    with Wire(cluster) as wire:
+        read = parse("SELECT * FROM generate_series(1, 3)")
+        ask(wire, "BEGIN", read + bind("early") + execute(1, "early"), "SAVEPOINT s", read + bind("late") + execute(1, "late"))
+        assert ask(wire, "SELECT 1 / 0", execute(1, "early")) == "[25P02]"
+        assert ask(wire, "ROLLBACK TO s", execute(0, "early")) == "DDC"
+        assert ask(wire, execute(0, "late")) == "[34000]"
+
+
 def test_set_config_changes_the_session_only_if_it_is_run_for_the_session(cluster):
     call = "SELECT set_config('TimeZone', 'Asia/Tokyo', {})"
     with Wire(cluster) as wire:

@@ -92,6 +92,12 @@ impl Session {
         }
     }
 
+    /// What was opened before this moment outlasts an error, since a rollback may return to it.
+    pub fn latest_savepoint(&self) -> Moment {
+        let latest = self.block.as_ref().and_then(|block| block.savepoints.last());
+        latest.map_or_else(Moment::default, |(_, mark, _)| mark.moment)
+    }
+
     pub fn moment(&self) -> Moment {
         self.moment
     }
@@ -141,7 +147,11 @@ impl Session {
             statement.syntax(),
             Some(ast::Statement::Commit { .. } | ast::Statement::Rollback { .. })
         );
-        if self.transaction_state() == TransactionState::Failed && !ends {
+        if ends { Ok(()) } else { self.check_not_failed() }
+    }
+
+    pub fn check_not_failed(&self) -> Result<()> {
+        if self.transaction_state() == TransactionState::Failed {
             let message = "current transaction is aborted, commands ignored until end of transaction block";
             return Err(ErrorKind::FailedTransaction.with(message));
         }

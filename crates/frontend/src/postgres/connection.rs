@@ -283,14 +283,14 @@ impl Connection {
         self.failures += 1;
         self.script.clear();
         self.session.fail_transaction();
-        self.close_portals();
+        self.close_portals_since(self.session.latest_savepoint());
         self.output.send_error(error)
     }
 
     /// Cancels whatever they were still running.
-    fn close_portals(&mut self) {
-        self.session.take_voided();
-        self.extended.close_portals_since(Moment::default());
+    fn close_portals_since(&mut self, moment: Moment) {
+        let voided = self.session.take_voided().unwrap_or(moment);
+        self.extended.close_portals_since(moment.min(voided));
     }
 
     fn ready(&mut self) -> Result<()> {
@@ -307,7 +307,7 @@ impl Connection {
             TransactionState::Failed => TransactionStatus::Error,
         };
         if status == TransactionStatus::Idle {
-            self.close_portals();
+            self.close_portals_since(Moment::default());
         }
         self.output.send(ReadyForQuery::new(status))
     }

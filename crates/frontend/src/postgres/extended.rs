@@ -225,6 +225,9 @@ impl Connection {
 
     pub async fn execute(&mut self, execute: Execute) -> Result<()> {
         let name = execute.name.unwrap_or_default();
+        if self.extended.portals.get(&name).is_some_and(|portal| matches!(portal.state, State::Open(_))) {
+            self.session.check_not_failed()?;
+        }
         let portal = self.extended.take_portal(&name)?;
         match self.open(portal.state).await? {
             State::Empty => self.output.send(EmptyQueryResponse::new()),

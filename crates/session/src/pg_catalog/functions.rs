@@ -25,9 +25,11 @@ const SIZES: &[&str] = &["pg_relation_size", "pg_table_size", "pg_total_relation
 
 /// A relation may be given by its number or by any spelling of its name. What comes before or after its quotes is
 /// folded to lower case.
-const RELATION: &str = r#"translate(split_part(CAST($1 AS text), '"', 1), 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz')
-    || coalesce(replace(substring(CAST($1 AS text) FROM '".*"'), '"', '')
-        || translate(split_part(CAST($1 AS text), '"', -1), 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz'), '')"#;
+const RELATION: &str = r#"translate(split_part(NAME, '"', 1), 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz')
+    || coalesce(replace(substring(NAME FROM '".*"'), '"', '')
+        || translate(split_part(NAME, '"', -1), 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz'), '')"#;
+/// What `NAME` stands for above: the argument, without blanks around its parts.
+const NAME: &str = r#"regexp_replace(btrim(CAST($1 AS text)), '^("[^"]*"|[^ ".]+) *[.] *', '\1.')"#;
 
 /// A name that ends in `/N` is for calls with N arguments.
 const FUNCTIONS: &[(&str, &str)] = &[
@@ -93,8 +95,9 @@ const FUNCTIONS: &[(&str, &str)] = &[
 static BODIES: LazyLock<HashMap<&str, ast::Expr>> = LazyLock::new(|| {
     let version = format!("'PostgreSQL {SERVER_VERSION}'");
     let nulls = ALWAYS_NULL.iter().map(|&name| (name, "CAST(NULL AS text)"));
+    let relation = RELATION.replace("NAME", NAME);
     let of_relation =
-        |column| format!("(SELECT min({column}) FROM pg_catalog._spellings WHERE _spelling = {RELATION})");
+        |column| format!("(SELECT min({column}) FROM pg_catalog._spellings WHERE _spelling = {relation})");
     let (size, oid, definition) = (of_relation("_bytes"), of_relation("_oid"), of_relation("_definition"));
     let sizes = SIZES.iter().map(|&name| (name, size.as_str()));
     // A number need not be a relation's, and most of PostgreSQL's own relations have none here.
