@@ -341,3 +341,20 @@ def test_a_file_that_takes_the_name_of_a_deleted_one_is_not_answered_from_a_read
                 table.io.delete(f"{folder}/{name}.parquet")
     finally:
         cluster.query("DROP LOCATION reused_names")
+
+
+def test_a_time_between_a_rollback_and_its_undoing_has_a_version(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 0 AS n")
+    snapshots = lambda: catalog_of(cluster).load_table("public.t").manage_snapshots()
+    current = lambda: catalog_of(cluster).load_table("public.t").current_snapshot().snapshot_id
+    first = current()
+    snapshots().create_tag(first, "good").commit()
+    for _ in range(3):
+        cluster.query("INSERT INTO t VALUES (1)")
+    last = current()
+    cluster.query("CALL expire_versions(t, 1)")
+    snapshots().set_current_snapshot(snapshot_id=first).commit()
+    moment = cluster.value("SELECT now()")
+    snapshots().set_current_snapshot(snapshot_id=last).commit()
+    assert cluster.query(f"SELECT n FROM t FOR TIMESTAMP AS OF timestamptz '{moment}'") == [(0,)]

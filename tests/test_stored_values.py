@@ -2,6 +2,7 @@
 import datetime
 import itertools
 import struct
+import time
 import uuid
 from decimal import Decimal
 
@@ -276,6 +277,28 @@ def test_an_earlier_version_keeps_the_types_that_its_columns_had(cluster, table)
     answers.append(add_row())
     assert [rows for _, rows in answers] == [[(1, "ab  ")], [(2, "ab")], [(2, "ab")]]
     assert [(query, cluster.query(query)) for query, _ in answers] == answers
+
+
+def test_an_earlier_time_has_the_columns_of_that_time_though_no_version_had_them(cluster, table):
+    cluster.query(f"""CREATE TABLE {table} (a int, b int, j jsonb); INSERT INTO {table} VALUES (1, 2, '[1.0]'), (1, 2, '[1]')""")
+    answers = []
+    for change in "ADD z int", "DROP a", "RENAME b TO a", "ALTER j TYPE text", "DROP z":
+        query = f"SELECT DISTINCT * FROM {table}"
+        answers.append((f"{query} FOR TIMESTAMP AS OF timestamptz '{cluster.value('SELECT now()')}'", sorted(cluster.query(query))))
+        time.sleep(0.002)  # Dates count in milliseconds.
+        cluster.query(f"ALTER TABLE {table} {change}")
+    cluster.query(f"INSERT INTO {table} VALUES (3, '[]')")
+    assert [(query, sorted(cluster.query(query))) for query, _ in answers] == answers
+
+
+def test_no_earlier_time_shows_half_of_a_transaction(cluster, table):
+    names = f"{table}_small", f"{table}_large"
+    cluster.query(f"CREATE TABLE {names[0]} AS SELECT 0 AS n; CREATE TABLE {names[1]} PARTITION BY (n) AS SELECT 0 AS n")
+    for _ in range(5):
+        cluster.query(f"INSERT INTO {names[0]} VALUES (0); INSERT INTO {names[1]} SELECT generate_series(0, 20)")
+    for moment, in cluster.query(f"SELECT committed_at FROM system.table_versions WHERE table_name IN {names}"):
+        counts = (f"SELECT count(*) FROM {name} FOR TIMESTAMP AS OF timestamptz '{moment}' WHERE n = 0" for name in names)
+        assert len(set(map(cluster.value, counts))) == 1
 
 
 def test_a_stored_quotient_is_found_in_a_list_whatever_else_that_has(cluster, table):

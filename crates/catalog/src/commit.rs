@@ -95,7 +95,8 @@ impl Catalog {
         let turn =
             ledger.table_turn(changes.drafts.keys().chain(changes.watched.keys()).cloned().collect()).await?;
         let root = ledger.root();
-        let preparations = changes.drafts.values().map(|draft| self.prepare(draft, changes, &root));
+        let date_ms = crate::history::now_ms();
+        let preparations = changes.drafts.values().map(|draft| self.prepare(draft, changes, &root, date_ms));
         let preparations = stream::iter(preparations.collect::<Vec<_>>()).buffered(CONCURRENT_TABLES);
         let tables: Vec<_> = preparations.try_collect().await?;
         drop(root);
@@ -121,7 +122,7 @@ impl Catalog {
         Ok(())
     }
 
-    async fn prepare(&self, draft: &Draft, changes: &Changes, root: &Root) -> Result<Prepared> {
+    async fn prepare(&self, draft: &Draft, changes: &Changes, root: &Root, date_ms: i64) -> Result<Prepared> {
         let folder = draft.folder.clone();
         let Some(name) = changes.name_of(&folder).or_else(|| root.name_of(&folder)) else {
             return Err(ErrorKind::Conflict.with("a table that was written to has been dropped meanwhile"));
@@ -134,7 +135,8 @@ impl Catalog {
         let may_expire =
             root.chores.values().filter_map(|chore| chore.expiry_in(&folder)).count() < MAX_PENDING_EXPIRIES;
         let files = &self.shared.files.noting_writes();
-        let applied = draft.apply(files, base.as_deref(), &name, writers[0].folder(), may_expire).await;
+        let applied =
+            draft.apply(files, base.as_deref(), &name, writers[0].folder(), may_expire, date_ms).await;
         let data = draft.batches.iter().flat_map(|batch| &batch.files);
         let mut new_files = files.written_paths();
         new_files.extend(data.filter_map(|file| files.own_path(file.file_path())).map(str::to_owned));

@@ -14,8 +14,9 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 use crate::files::{Files, METADATA_SUFFIX};
-use crate::history::Retention;
+use crate::history::{Retention, now_ms};
 use crate::names::{changed_meanwhile, quoted};
+use crate::past_types::DatedColumns;
 use crate::root::Pointer;
 use crate::snapshot::{NewSnapshot, Reading};
 use crate::sweep::Writer;
@@ -205,7 +206,8 @@ impl Draft {
         self.changes.iter().try_fold(base, |metadata, change| change.apply(metadata))
     }
 
-    /// Writes the table's next metadata, and what that names, into `folder`.
+    /// Writes the table's next metadata, and what that names, into `folder`. All tables of a commit are given one
+    /// `date_ms`, so that no moment of their history shows a part of it.
     pub async fn apply(
         &self,
         files: &Files,
@@ -213,13 +215,16 @@ impl Draft {
         name: &TableRef,
         folder: &str,
         may_expire: bool,
+        date_ms: i64,
     ) -> Result<Applied> {
         let (base, json) = self.base(files, pointer, name).await?;
         let mut listed: Vec<_> =
             base.metadata_log().iter().map(|entry| entry.metadata_file.clone()).collect();
-        let layout = self.layout_on(base)?;
+        let date_ms = date_ms.max(base.last_updated_ms());
+        let columns_before = DatedColumns::of(&base);
+        let layout = columns_before.note_change(self.layout_on(base)?, date_ms)?;
         let snapshot = match self.has_snapshot {
-            true => Some(NewSnapshot::of_draft(files, self, &layout, name, folder).await?),
+            true => Some(NewSnapshot::of_draft(files, self, &layout, name, folder, date_ms).await?),
             false => None,
         };
         let retention = Retention::of(&layout).filter(|_| may_expire && self.has_snapshot);
@@ -260,7 +265,7 @@ impl Draft {
             return Ok(preview.table.clone());
         }
         let files = catalog.shared.files.for_own_table(&self.folder).writing_to_memory();
-        let applied = self.apply(&files, base.as_deref(), name, &self.folder, false).await?;
+        let applied = self.apply(&files, base.as_deref(), name, &self.folder, false, now_ms()).await?;
         let version = Arc::new(Version::load(&files, &files.metadata(&applied.path).await?, None).await?);
         let table = Arc::new(Table::new(version, files, Arc::new((base.clone(), self.batches.clone()))));
         *self.preview.lock() = Some(Preview { base, table: table.clone() });

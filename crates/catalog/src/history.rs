@@ -15,6 +15,7 @@ use crate::interruption::note_sent;
 use crate::layout::{built, changing, name_mapping, with_name_mapping};
 use crate::metadata::references;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
+use crate::past_types::DatedColumns;
 use crate::root::{Pointer, Root, TableTurn};
 use crate::{Catalog, TableChange, Transaction};
 
@@ -216,6 +217,8 @@ impl Update {
         if let Some(known) = name_mapping(&self.before)? {
             after = with_name_mapping(after, Some(known))?;
         }
+        let date_ms = after.last_updated_ms();
+        after = DatedColumns::of(&self.before).note_change(after, date_ms)?;
         let last_rollback = match descends_from(&after, self.before.current_snapshot_id()) {
             true => self.before.properties().get(LAST_ROLLBACK).cloned(),
             false => Some(uuid::Uuid::new_v4().to_string()),

@@ -1,17 +1,74 @@
-//! The types that columns had in earlier versions of a table.
+//! The columns and types that a table had in earlier versions, and at earlier times.
 //!
 //! A snapshot names its schema. But what Iceberg has no type for, such as `jsonb`, is in the table's properties, and
 //! those have no history. So a change of a column's type leaves its old properties in one more.
+//!
+//! A change of columns makes no snapshot, and Iceberg does not date it. So each leaves a dated property too.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::RangeInclusive;
 
-use crossdock_protocol::Result;
-use iceberg::spec::TableMetadata;
+use crossdock_protocol::{ErrorKind, Result};
+use iceberg::spec::{SchemaRef, TableMetadata};
+use serde::{Deserialize, Serialize};
 
+use crate::TableChange;
 use crate::layout::{built, changing, type_property_names};
 
 /// A field id follows, and the sequence number of the last snapshot in which the field had that type.
 const PAST_TYPE: &str = "crossdock.past-type.";
+/// A date in milliseconds follows. The value is the [`DatedColumns`] that the table had from then on.
+const COLUMNS_FROM: &str = "crossdock.columns-from.";
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) struct DatedColumns {
+    schema: i32,
+    /// The properties that complete the schema's types.
+    types: BTreeMap<String, String>,
+}
+
+impl DatedColumns {
+    pub fn of(metadata: &TableMetadata) -> Self {
+        let names = type_properties_of(metadata.current_schema());
+        let types =
+            names.filter_map(|name| metadata.properties().get(&name).cloned().map(|value| (name, value)));
+        Self { schema: metadata.current_schema_id(), types: types.collect() }
+    }
+
+    /// Records the columns of `after`, if they are no longer these. A table with no version has no history to keep.
+    pub fn note_change(&self, after: TableMetadata, date_ms: i64) -> Result<TableMetadata> {
+        let columns = Self::of(&after);
+        if columns == *self || after.snapshots().len() == 0 {
+            return Ok(after);
+        }
+        let value = Some(serde_json::json!(columns).to_string());
+        TableChange::Property { key: format!("{COLUMNS_FROM}{date_ms}"), value }.apply(after)
+    }
+
+    /// What the last change within `dates_ms` left: the schema, and `metadata` with the properties that go with it.
+    pub fn last_within(
+        metadata: &TableMetadata,
+        dates_ms: RangeInclusive<i64>,
+    ) -> Result<Option<(SchemaRef, TableMetadata)>> {
+        let records = metadata.properties().iter().filter_map(|(key, json)| {
+            let date_ms =
+                key.strip_prefix(COLUMNS_FROM)?.parse().ok().filter(|date| dates_ms.contains(date))?;
+            Some((date_ms, serde_json::from_str::<Self>(json).ok()?))
+        });
+        let Some((_, columns)) = records.max_by_key(|&(date_ms, _)| date_ms) else { return Ok(None) };
+        let gone = || ErrorKind::UndefinedObject.with("the schema that it had at that time has been removed");
+        let schema = metadata.schema_by_id(columns.schema).ok_or_else(gone)?;
+        let names: Vec<_> = type_properties_of(schema).collect();
+        let builder = changing(metadata.clone(), None)?.remove_properties(&names);
+        let restored =
+            built(builder.and_then(|builder| builder.set_properties(columns.types.into_iter().collect())))?;
+        Ok(Some((schema.clone(), restored)))
+    }
+}
+
+fn type_properties_of(schema: &SchemaRef) -> impl Iterator<Item = String> {
+    schema.as_struct().fields().iter().flat_map(|field| type_property_names(field.id))
+}
 
 /// The property that preserves a column's present type, if it needs one.
 pub(crate) fn record(metadata: &TableMetadata, field_id: i32) -> Option<(String, String)> {

@@ -75,6 +75,7 @@ impl<'a> NewSnapshot<'a> {
         base: &TableMetadata,
         name: &TableRef,
         folder: &str,
+        date_ms: i64,
     ) -> Result<Self> {
         let mut inherited = match base.current_snapshot() {
             Some(parent) => files.counted_manifest_list(parent).await?,
@@ -101,8 +102,10 @@ impl<'a> NewSnapshot<'a> {
 
         let list_path = format!("{folder}/snapshot-{snapshot_id}.avro");
         let summary = summary_of(draft, base, &manifests, snapshot_id);
+        // Iceberg refuses a snapshot that is dated a minute before the last change to the metadata.
+        let date_ms = date_ms.max(now_ms() - 30_000);
         let snapshot =
-            snapshot_after(base, snapshot_id, files.storage.url_of(&list_path), summary, &manifests);
+            snapshot_after(base, snapshot_id, date_ms, files.storage.url_of(&list_path), summary, &manifests);
         Ok(Self { files, snapshot, list_path, manifests, added_manifests })
     }
 
@@ -140,6 +143,7 @@ pub(crate) fn new_snapshot_id() -> i64 {
 pub(crate) fn snapshot_after(
     base: &TableMetadata,
     id: i64,
+    date_ms: i64,
     list: String,
     summary: Summary,
     manifests: &[ManifestFile],
@@ -148,7 +152,7 @@ pub(crate) fn snapshot_after(
         .with_snapshot_id(id)
         .with_parent_snapshot_id(base.current_snapshot_id())
         .with_sequence_number(base.next_sequence_number())
-        .with_timestamp_ms(now_ms().max(base.last_updated_ms()))
+        .with_timestamp_ms(date_ms)
         .with_manifest_list(list)
         .with_summary(summary)
         .with_schema_id(base.current_schema_id());

@@ -18,7 +18,7 @@ use crate::manifest::Manifest;
 use crate::metadata::references;
 use crate::outline::{self, Outline};
 use crate::partitions::{self, PartitionBounds};
-use crate::past_types;
+use crate::past_types::{self, DatedColumns};
 use crate::types::sql_literal;
 use crate::{ColumnStatistics, TableStatistics};
 
@@ -79,6 +79,11 @@ impl Version {
             Some(as_of) => Some(find_snapshot(metadata, as_of)?),
             None => metadata.current_snapshot(),
         };
+        if let (Some(past), Some(&AsOf::Time(moment))) = (snapshot, as_of)
+            && let Some((schema, then)) = DatedColumns::last_within(metadata, past.timestamp_ms()..=moment)?
+        {
+            return Self::of_snapshot(files, &then, snapshot, &schema).await;
+        }
         match snapshot {
             Some(past) if !has_current_columns(metadata, as_of)? => {
                 let schema = past.schema(metadata).map_err(refused)?;
@@ -304,6 +309,9 @@ fn snapshot_at(metadata: &TableMetadata, moment: i64) -> Result<Option<&Snapshot
     }
     let [found, following] =
         [log[..next].last(), log.get(next)].map(|entry| metadata.snapshot_by_id(entry?.snapshot_id));
+    // If the table went back to `found` when `following` already existed, the snapshots between them came before that.
+    let following =
+        following.filter(|following| next > 0 && following.timestamp_ms() >= log[next - 1].timestamp_ms);
     Ok(found
         .filter(|found| following.is_none_or(|following| !has_expired_between(metadata, found, following))))
 }

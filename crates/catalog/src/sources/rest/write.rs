@@ -418,7 +418,9 @@ impl AttachedAppend {
         let (folder, number) = (folder_for(base, "metadata"), self.leftovers.files.len());
         let list = format!("{folder}/snap-{}-{number}-{}.avro", self.snapshot_id, self.staging.id);
         self.leftovers.files.push(list.clone());
-        let snapshot = snapshot_after(base, self.snapshot_id, list, self.summary(parent), &manifests);
+        let date_ms = crate::history::now_ms().max(base.last_updated_ms());
+        let snapshot =
+            snapshot_after(base, self.snapshot_id, date_ms, list, self.summary(parent), &manifests);
         self.files.write_manifest_list(&snapshot, base.format_version(), manifests).await?;
         Ok(snapshot)
     }
