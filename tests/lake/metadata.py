@@ -51,6 +51,11 @@ def check_kept(before, after):
     for name, value in before.metadata.items():
         if name in GROWING:
             assert after.metadata[name][:len(value)] == value, name
+        elif name == "properties":
+            # A change of columns is dated by one more.
+            added = [key for key in after.metadata[name] if key.startswith("crossdock.columns-from.") and key not in value]
+            assert len(added) == (after.metadata["current-schema-id"] != before.metadata["current-schema-id"])
+            assert {key: kept for key, kept in after.metadata[name].items() if key not in added} == value
         elif name not in CHANGING:
             assert after.metadata[name] == value, name
     main = {"snapshot-id": after.metadata["current-snapshot-id"]}
