@@ -23,7 +23,7 @@ from pyiceberg.exceptions import CommitFailedException
 from pyiceberg.schema import Schema
 from pyiceberg.table.update import AddSchemaUpdate, AddSnapshotUpdate, RemoveSnapshotRefUpdate, SetCurrentSchemaUpdate, SetSnapshotRefUpdate
 from pyiceberg.types import NestedField, StringType
-from test_old_disks import restore_from
+from test_old_disks import restore_from, restore_on_new_machines
 
 SEEDS = range(*map(int, os.environ.get("FAULTY_RUNS", "0:2").split(":")))
 
@@ -188,13 +188,14 @@ def test_the_audit_trail_names_an_attached_table_whatever_its_schema_is_called(l
     assert lake.cluster.query("SELECT objects FROM system.audit WHERE sql = 'TABLE lake.pg_copy.t'") == [("lake.pg_copy.t",)]
 
 
-def test_restoring_a_backup_from_during_an_insert_deletes_none_of_its_files(lake, tmp_path):
+@pytest.mark.parametrize("restore", [restore_from, restore_on_new_machines])
+def test_restoring_a_backup_from_during_an_insert_deletes_none_of_its_files(lake, tmp_path, restore):
     lake.make([1])
     [store] = lake.cluster.stores
     lake.files.once(lambda request: request.method in ("PUT", "POST") and ".parquet" in request.path,
                     lambda request: store.copy_disk(tmp_path / "backup") and request.forward())
     lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
-    restore_from(lake.cluster, tmp_path / "backup")
+    restore(lake.cluster, tmp_path / "backup")
     wait_for_cleaning(lake)
     assert lake.their_numbers() == [1, 2]
 

@@ -144,6 +144,18 @@ def test_a_store_whose_restore_went_wrong_is_given_its_files(start_cluster, tmp_
     assert without_caches(cluster).value("SELECT sum(n * n) FROM t") == 9455
 
 
+def test_a_store_whose_move_to_another_disk_was_cut_short_catches_up(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, stores=2)
+    other, store = cluster.stores
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    copy = store.copy_disk(tmp_path / "copy")
+    [data] = copy.glob("objects/tables/**/*.parquet")
+    data.unlink()
+    lose_disk(cluster, store, copy)
+    lose_disk(cluster, other)
+    assert without_caches(cluster).query("SELECT n FROM t") == [(1,)]
+
+
 def catalog_as_an_earlier_version_wrote_it(cluster):
     (cluster.stores[1].dir / "objects/catalog/root-copy.json").unlink()
     for path in [path for store in cluster.stores for path in (store.dir / "objects/catalog").iterdir()]:

@@ -21,7 +21,7 @@ from lake.catalogs import KEYS
 from lake.files import lake  # noqa: F401
 from lake.parties import Place, admits_doubt, conflict_after_a_commit, error_of, kill_coordinator
 from lake.proxy import Proxy, lose_the_answer, s3_error
-from test_old_disks import restore_from
+from test_old_disks import restore_from, restore_on_new_machines
 
 
 @pytest.fixture
@@ -249,7 +249,8 @@ def test_an_export_whose_coordinator_dies_is_read_whole_or_not_at_all(place):
 
 
 @pytest.mark.parametrize("is_completed", [True, False])
-def test_an_export_that_was_under_way_in_a_backup_is_read_whole_or_not_at_all(place, tmp_path, is_completed):
+@pytest.mark.parametrize("restore", [restore_from, restore_on_new_machines])
+def test_an_export_that_was_under_way_in_a_backup_is_read_whole_or_not_at_all(place, tmp_path, is_completed, restore):
     cluster, is_dead = place.cluster, threading.Event()
 
     def back_up(request):
@@ -263,7 +264,7 @@ def test_an_export_that_was_under_way_in_a_backup_is_read_whole_or_not_at_all(pl
     place.proxy.once(is_copy_to("k=3"), back_up)
     error = error_of(cluster, EXPORT.format(place.url))
     assert error is None if is_completed else is_dead.wait(10)
-    restore_from(cluster, tmp_path / "backup")
+    restore(cluster, tmp_path / "backup")
     count = f"SELECT count(*) FROM '{place.url}/out'"
     if is_completed:
         assert cluster.value(count) == 100

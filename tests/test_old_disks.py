@@ -74,6 +74,15 @@ def restore_from(cluster, backup):
     cluster.restore()
 
 
+def restore_on_new_machines(cluster, backup):
+    """No node remembers more, so nothing is refused."""
+    for node in cluster.coordinator, *cluster.workers:
+        node.kill(wipe_disk=True)
+    cluster.stores[0].restore_snapshot(backup)
+    cluster.coordinator.options = [*cluster.coordinator.options, "--witness-seconds", 1]
+    cluster.restore()
+
+
 @pytest.mark.parametrize("witness", ["coordinator", "worker", "store"])
 def test_any_one_witness_is_enough_and_the_latest_disk_mends_it(start_cluster, tmp_path, witness):
     cluster = with_a_backup(start_cluster, tmp_path, stores=3 if witness == "store" else 1)

@@ -140,6 +140,19 @@ def test_a_crash_loses_only_the_last_seconds_and_old_files_expire(start_cluster)
     assert cluster.restore().query("SELECT sql FROM system.history WHERE sql LIKE 'SELECT ''%'") == [("SELECT 'recent'",)]
 
 
+def test_the_trail_has_both_histories_after_a_backup_was_copied_over_the_store(start_cluster, tmp_path):
+    """No node remembers the epoch that was given up, so it is used again."""
+    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 0])
+    [store] = cluster.stores
+    backup = store.copy_disk(tmp_path / "backup")
+    for life in 1, 2:
+        for node in cluster.nodes:
+            node.kill(wipe_disk=node is not store)
+        shutil.copytree(backup, store.dir, dirs_exist_ok=True)
+        cluster.restore().query(f"CREATE SCHEMA life_{life}")
+        assert cluster.value("SELECT count(*) FROM system.audit WHERE sql LIKE 'CREATE SCHEMA life%'") == life
+
+
 def test_metrics_are_live_and_a_lost_worker_stays_in_view(start_cluster):
     cluster = start_cluster(workers=2)
     login = ("admin", cluster.password)

@@ -1,10 +1,11 @@
 """Known issues of other parties' catalogs and buckets."""
+import threading
 from contextlib import suppress
 
 import psycopg
 import pytest
 from harness import wait_until
-from lake.parties import admits_doubt, error_of
+from lake.parties import admits_doubt, error_of, kill_coordinator
 from lake.proxy import is_commit, s3_error
 from lake.spark import attach_crossdock
 from test_attached_faults import lake, wait_for_cleaning  # noqa: F401
@@ -30,6 +31,24 @@ def test_a_commit_in_doubt_that_did_not_land_leaves_no_file(lake):
     assert admits_doubt(error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (2)"))
     wait_for_cleaning(lake)
     assert lake.their_numbers("sales.renamed") == [1]
+    assert sum(key.endswith(".parquet") and "/later" not in key for key in lake.warehouse.keys()) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a store that has restarted may hold a backup, after which the write may have been committed")
+def test_an_insert_during_which_the_store_and_the_coordinator_stop_leaves_no_file(lake):
+    lake.make([1])
+    is_dead = threading.Event()
+
+    def store_and_stop(request):
+        answer = request.forward()
+        lake.cluster.stores[0].kill()
+        kill_coordinator(lake.cluster, is_dead)
+        return answer
+
+    lake.files.once(lambda request: request.method == "PUT" and ".parquet" in request.path, store_and_stop)
+    assert error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (2)") and is_dead.wait(10)
+    lake.cluster.restore()
+    wait_for_cleaning(lake)
     assert sum(key.endswith(".parquet") and "/later" not in key for key in lake.warehouse.keys()) == 1
 
 

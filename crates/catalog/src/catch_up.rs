@@ -15,10 +15,11 @@ use crossdock_storage::{HISTORY_FOLDER, Storage, TABLES_FOLDER};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::expiry::unless_gone;
 use crate::root::Root;
 use crate::root_store::RootStore;
 use crate::stores::{self, Mark, Marks, Sequence};
-use crate::{Shared, reused_names};
+use crate::{Catalog, Shared, reused_names};
 
 /// Each holds up to about 15 MiB.
 const CONCURRENT_COPIES: usize = 16;
@@ -95,6 +96,38 @@ pub(crate) fn stores_behind(marks: &Marks, root: &Root) -> Result<Vec<bool>> {
         Some(position) if marks[position].is_none() => Err(stores::lost(position, root.cluster)),
         Some(position) => Err(stores::gone_back(position)),
         None => Ok((0..count).map(is_behind).collect()),
+    }
+}
+
+impl Catalog {
+    /// Fails with `StoreLostData` if a store was given a copy of its folder while we serve, and that lacks a file of
+    /// some table. The next takeover finds its mark in doubt.
+    pub(crate) async fn check_moved_stores(&self) -> Result<()> {
+        let (storage, stores) = (&self.shared.files.storage, &self.shared.ledger.stores);
+        let moved = stores.moved.lock().clone();
+        if moved.is_empty() || storage.store_count() == 1 {
+            return Ok(());
+        }
+        let listings = list_each(storage, TABLES_FOLDER).await?;
+        for missing in missing_copies(storage, &listings, &vec![false; listings.len()]) {
+            if moved.contains_key(&missing.to) && self.is_still_missed(&missing).await? {
+                return Err(stores::gone_back(missing.to));
+            }
+        }
+        stores.moved.lock().retain(|position, incarnation| moved.get(position) != Some(incarnation));
+        Ok(())
+    }
+
+    /// Files are being written and deleted meanwhile. Only those that are committed must have both copies.
+    async fn is_still_missed(&self, missing: &MissingCopy<'_>) -> Result<bool> {
+        let (storage, path) = (&self.shared.files.storage, missing.path);
+        let Some((end, _)) = path.match_indices('/').nth(1) else { return Ok(false) };
+        // The table's metadata may be what was cut short.
+        let live = unless_gone(self.live_files_in(&path[..end]).await)?;
+        if live.is_some_and(|live| live.is_none_or(|live| !live.contains(&storage.url_of(path)))) {
+            return Ok(false);
+        }
+        Ok(storage.store(missing.to).find(path).await?.is_none_or(|file| file.bytes < missing.bytes))
     }
 }
 

@@ -211,7 +211,8 @@ impl Catalog {
     /// Fails with `Superseded` if another coordinator has opened the catalog, and with
     /// `StoreLostData` if a store has lost its data.
     pub async fn confirm_current(&self) -> Result<()> {
-        self.shared.ledger.confirm_every_store().await
+        self.shared.ledger.confirm_every_store().await?;
+        self.check_moved_stores().await
     }
 
     /// The part of [`Self::confirm_current`] that asks only the store which holds the root.

@@ -322,7 +322,7 @@ impl Entry {
 /// This coordinator's hold on the root: the copy that reads see, and the way to commit a change.
 pub(crate) struct Ledger {
     roots: RootStore,
-    stores: Stores,
+    pub stores: Stores,
     /// Whether a store's disk can go back without the root's version showing it.
     may_lose_files: bool,
     pub witnesses: Witnesses,

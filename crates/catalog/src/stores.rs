@@ -11,6 +11,7 @@
 //! A mark speaks only for the folder in which it was written, and for the history of that time. A copy of the folder may
 //! have been cut short, and a restored root may name files that the store has since deleted. Then the mark is in doubt.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result};
@@ -177,6 +178,8 @@ pub(crate) struct Stores {
     incarnations: Mutex<Vec<Option<u64>>>,
     /// Told when those change, and at the first check.
     pub has_restarted: Notify,
+    /// The stores that have been given another folder, whose files are yet to be checked: their incarnations, by position.
+    pub moved: Mutex<BTreeMap<usize, Option<u64>>>,
 }
 
 impl Stores {
@@ -188,6 +191,7 @@ impl Stores {
             raising: Default::default(),
             incarnations: Mutex::default(),
             has_restarted: Notify::new(),
+            moved: Mutex::default(),
         }
     }
 
@@ -200,7 +204,14 @@ impl Stores {
         let marks = (0..self.storage.store_count()).map(|position| self.read_mark(position, ours));
         let found: Vec<_> =
             try_join_all(marks).await?.iter().map(|(_, version)| version.incarnation()).collect();
-        if std::mem::replace(&mut *self.incarnations.lock(), found.clone()) != found {
+        let mut known = self.incarnations.lock();
+        for (position, (&earlier, &later)) in known.iter().zip(&found).enumerate() {
+            if Restart::between(earlier, later) != Restart::InPlace {
+                self.moved.lock().insert(position, later);
+            }
+        }
+        if *known != found {
+            *known = found;
             self.has_restarted.notify_one();
         }
         Ok(())

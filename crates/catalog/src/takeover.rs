@@ -10,6 +10,7 @@ use tokio::sync::OnceCell;
 use crate::expiry::unless_gone;
 use crate::root::Root;
 use crate::root_store::{Latest, RootStore};
+use crate::sources::staging::Leftovers;
 use crate::stores::{self, Marks, Sequence};
 use crate::{catch_up, founding, rollback};
 
@@ -83,7 +84,13 @@ async fn take_next_epoch(
         {
             return Ok(None);
         }
-        (Some(Latest { root, version, .. }), _) => (root, version),
+        (Some(Latest { mut root, version, is_certain, .. }), _) => {
+            // A backup looks like the latest root if no node remembers more. A bucket never shows that it was put back.
+            if !is_certain || storage.is_service() && candidate.remembered.is_empty() {
+                root.leftovers.values_mut().for_each(Leftovers::allow_for_completion);
+            }
+            (root, version)
+        }
         (None, Some(witness)) => return Err(stores::lost(0, witness.cluster)),
         (None, None) => (Root::first(founding::new_cluster(storage)), None),
     };

@@ -57,16 +57,21 @@ pub(crate) struct Leftovers {
     pub drops_table: bool,
     /// Set once the writer has gone. Any change of the record that it sent has then landed, or never will.
     pub has_ended: bool,
-    /// The record is from a backup, and its export may have been completed since. See [`settle_restored`].
+    /// The record may be from a backup, and its export may have been completed since. See [`settle_restored`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_be_complete: bool,
 }
 
 impl Leftovers {
-    /// For a root that is restored from a backup. A write that was under way then may have finished since, and is not
-    /// ours to give up. What stays is waste either way: a hidden folder, losing attempts and a temporary name.
+    /// For a root that is restored from a backup.
     pub fn restore(&mut self) {
         self.unmarked = None;
+        self.allow_for_completion();
+    }
+
+    /// For a root that may be from a backup. A write that was under way then may have finished since, and is not
+    /// ours to give up. What stays is waste either way: a hidden folder, losing attempts and a temporary name.
+    pub fn allow_for_completion(&mut self) {
         if !self.has_ended {
             self.may_be_complete = self.destination.is_some();
             self.files.clear();

@@ -73,7 +73,8 @@ struct Written {
 
 /// A file in the store, and what its name says.
 struct Listed {
-    epoch: u64,
+    /// The epoch and the random number. After a restore, two coordinators may have had the same epoch.
+    author: (u64, u64),
     first: u64,
     last: u64,
     object: Object,
@@ -220,7 +221,7 @@ impl Files {
 
     /// No later than when the store took our latest file, so that no one clock can make files look old.
     fn present(&self, live: &[Listed]) -> Option<SystemTime> {
-        let latest = live.last().filter(|file| file.epoch == self.epoch.0)?;
+        let latest = live.iter().rfind(|file| file.author == (self.epoch.0, self.random))?;
         Some(latest.object.modified.min(crossdock_storage::clock::earliest()))
     }
 
@@ -228,11 +229,11 @@ impl Files {
     async fn list(&self) -> Result<(Vec<Listed>, Vec<(Listed, SystemTime)>)> {
         let mut files: Vec<_> =
             self.storage.list(HISTORY_FOLDER).await?.into_iter().filter_map(Listed::of).collect();
-        files.sort_by_key(|file| (file.epoch, file.first, std::cmp::Reverse(file.last)));
+        files.sort_by_key(|file| (file.author, file.first, std::cmp::Reverse(file.last)));
         let mut live: Vec<Listed> = Vec::new();
         let mut merged = Vec::new();
         for file in files {
-            match live.last().filter(|wider| wider.epoch == file.epoch && wider.last >= file.last) {
+            match live.last().filter(|wider| wider.author == file.author && wider.last >= file.last) {
                 Some(wider) => merged.push((file, wider.object.modified)),
                 None => live.push(file),
             }
@@ -263,8 +264,9 @@ impl Waiting {
 impl Listed {
     fn of(object: Object) -> Option<Self> {
         let name = object.path.rsplit('/').next()?.strip_suffix(".parquet")?;
-        let mut numbers = name.split('-').map(|number| number.parse().ok());
-        Some(Self { epoch: numbers.next()??, first: numbers.next()??, last: numbers.next()??, object })
+        let [epoch, first, last, random] = name.split('-').collect::<Vec<_>>()[..] else { return None };
+        let author = (epoch.parse().ok()?, u64::from_str_radix(random, 16).ok()?);
+        Some(Self { author, first: first.parse().ok()?, last: last.parse().ok()?, object })
     }
 }
 
