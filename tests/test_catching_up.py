@@ -396,6 +396,19 @@ def test_files_that_were_deleted_while_a_disk_was_away_go_when_it_catches_up(sta
     assert without_caches(cluster).query("SELECT n FROM t") == [(2,)]
 
 
+def test_a_live_file_that_only_an_old_disk_still_has_is_not_taken_for_waste(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, stores=2)
+    other, store = cluster.stores
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    [data] = other.dir.glob("objects/tables/**/*.parquet")
+    backup = store.copy_disk(tmp_path / "backup")
+    cluster.query("INSERT INTO t VALUES (2)")
+    data.unlink()
+    lose_disk(cluster, store, backup)
+    assert data.exists() and files_of(store) == files_of(other)
+    assert without_caches(cluster).value("SELECT sum(n) FROM t") == 3
+
+
 def test_a_disk_that_has_missed_only_a_deletion_catches_up(start_cluster, tmp_path):
     """The files are another tool's, and the root is on the other two stores."""
     cluster = start_cluster(workers=0, stores=3)

@@ -10,12 +10,15 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use crossdock_datafile::Reader;
 use crossdock_protocol::{Epoch, ErrorKind, Result};
 use crossdock_storage::{HISTORY_FOLDER, Storage, TABLES_FOLDER};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::expiry::unless_gone;
+use crate::files::Files;
+use crate::foreign_files::FileSet;
 use crate::root::Root;
 use crate::root_store::RootStore;
 use crate::stores::{self, Mark, Marks, Sequence};
@@ -59,13 +62,14 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
         };
         let listings = list_each(storage, TABLES_FOLDER).await?;
         check_unchanged().await?;
-        if !doubts_all {
-            delete_waste(storage, root, &listings, &is_behind).await?;
-        }
-        let (needed, others): (Vec<_>, _) =
+        let (needed, mut others): (Vec<_>, _) =
             missing_copies(storage, &listings, &is_behind).into_iter().partition(|copy| is_behind[copy.to]);
+        if !doubts_all {
+            others.retain(|copy| is_behind[copy.from]);
+            others = delete_waste(storage, root, others).await?;
+        }
         copy_all(storage, &needed).await?;
-        if doubts_all && !copy_if_there_is_room(storage, &others).await? {
+        if !copy_if_there_is_room(storage, &others).await? {
             pending.retain(|&(position, _)| is_behind[position]);
         }
         check_unchanged().await?;
@@ -121,9 +125,8 @@ impl Catalog {
     /// Files are being written and deleted meanwhile. Only those that are committed must have both copies.
     async fn is_still_missed(&self, missing: &MissingCopy<'_>) -> Result<bool> {
         let (storage, path) = (&self.shared.files.storage, missing.path);
-        let Some((end, _)) = path.match_indices('/').nth(1) else { return Ok(false) };
         // The table's metadata may be what was cut short.
-        let live = unless_gone(self.live_files_in(&path[..end]).await)?;
+        let live = unless_gone(self.live_files_in(table_folder_of(path)).await)?;
         if live.is_some_and(|live| live.is_none_or(|live| !live.contains(&storage.url_of(path)))) {
             return Ok(false);
         }
@@ -180,24 +183,37 @@ async fn list_each(storage: &Storage, folder: &str) -> Result<Vec<Listing>> {
     try_join_all(listings).await
 }
 
-/// A store that is not behind has every committed file. So one that it should hold, and lacks, is waste on its neighbour.
-async fn delete_waste(
+/// `surplus` are the files that a store which is behind has, and its neighbour lacks. Most have been deleted there as
+/// waste. Returns those that a table needs all the same, which the neighbour must have lost.
+async fn delete_waste<'a>(
     storage: &Storage,
     root: &Root,
-    listings: &[Listing],
-    is_behind: &[bool],
-) -> Result<()> {
-    let mut waste = Vec::new();
-    for position in (0..listings.len()).filter(|&position| is_behind[position]) {
-        for path in listings[position].keys() {
-            let lacks_it = |holder: usize| !is_behind[holder] && !listings[holder].contains_key(path);
-            if storage.holders_of(path).any(lacks_it) {
-                waste.push((storage.store(position), path.clone()));
-            }
+    surplus: Vec<MissingCopy<'a>>,
+) -> Result<Vec<MissingCopy<'a>>> {
+    let files = Files::new(storage.clone(), Reader::new(storage.clone(), 0));
+    let mut by_table: HashMap<_, Vec<_>> = HashMap::new();
+    for copy in surplus {
+        by_table.entry(table_folder_of(copy.path)).or_default().push(copy);
+    }
+    let (mut needed, mut waste) = (Vec::new(), Vec::new());
+    for (folder, mut copies) in by_table {
+        if let Some(pointer) = root.pointer_in(folder) {
+            let live = match FileSet::of_table(&files, &pointer.metadata).await {
+                Err(error) if error.kind == ErrorKind::StoreUnavailable => return Err(error),
+                // A table that cannot be read may need any of them.
+                live => live.ok(),
+            };
+            let is_live = |path: &str| live.as_ref().is_none_or(|live| live.contains(&storage.url_of(path)));
+            needed.extend(copies.extract_if(.., |copy| is_live(copy.path)));
         }
+        waste.extend(copies.iter().map(|copy| (storage.store(copy.from), copy.path.to_owned())));
     }
     let confirm = async { RootStore::new(storage).read_ours(root).await.map(drop) };
-    reused_names::delete(waste, confirm).await.map(drop)
+    reused_names::delete(waste, confirm).await.map(|_| needed)
+}
+
+fn table_folder_of(path: &str) -> &str {
+    path.match_indices('/').nth(1).map_or(path, |(end, _)| &path[..end])
 }
 
 /// A file that the store at `to` should hold, as the one at `from` has it.

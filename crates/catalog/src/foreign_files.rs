@@ -81,7 +81,7 @@ impl FileSet {
     }
 
     /// The URLs of every file that some version of a table needs.
-    async fn of_table(files: &Files, metadata_path: &str) -> Result<Arc<Self>> {
+    pub async fn of_table(files: &Files, metadata_path: &str) -> Result<Arc<Self>> {
         let metadata = files.metadata(metadata_path).await?;
         let mut live = Self(HashSet::new());
         live.insert(&files.storage.url_of(metadata_path));
