@@ -112,7 +112,7 @@ impl QueryHandle {
     /// Returns the outcome that stands, which is the first.
     fn end(&self, outcome: Result<()>) -> Result<()> {
         self.coordinator.0.control.end(&self.record, outcome);
-        self.record.check()
+        self.record.check().map_err(|error| self.coordinator.for_clients(error))
     }
 
     /// The query starts when its results are first polled, and ends when they do.
