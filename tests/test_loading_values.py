@@ -219,3 +219,13 @@ def test_a_load_drops_nanoseconds_only_when_told_to(lake, table, tmp_path, layou
                          ids=["parquet", "csv", "json"])
 def test_a_load_refuses_a_zero_byte_in_text(lake, table, tmp_path, name, content):
     assert not is_loaded(lake, table, write(tmp_path / name, content))
+
+
+def test_a_copy_of_a_computed_column_takes_its_export_and_does_not_round(lake, table, tmp_path):
+    lake.query(f"CREATE TABLE {table} AS SELECT 10.5 AS v")
+    lake.query(f"COPY {table} TO '{tmp_path}/out/'")
+    lake.query(f"DROP TABLE {table}; " + lake.value(f"SHOW CREATE TABLE {table}"))
+    lake.load(table, tmp_path / "out")
+    lake.query(f"INSERT INTO {table} VALUES (0.25)")
+    assert not is_loaded(lake, table, write(tmp_path / "fine.parquet", {"v": [Decimal("1.000000000000000001")]}))
+    assert lake.query(f"SELECT v FROM {table} ORDER BY v") == [(Decimal("0.25"),), (Decimal("10.5"),)]

@@ -63,3 +63,14 @@ def test_exact_sums_and_averages_are_merged_from_many_tasks(lake):
     """Each third has 20 places, and ends in a 3."""
     query = "SELECT sum(third), avg(third) FROM (SELECT n, 1 / (3.0 + n - n) AS third FROM generate_series(1, 3000000) AS s(n)) AS t"
     assert lake.query(query) == [(Decimal("999999.99999999999999"), Decimal("0.33333333333333333333"))]
+
+
+def test_a_result_is_described_with_a_scale_only_if_its_values_have_that(cluster):
+    """DuckDB places the point of a binary number by its column's scale."""
+    with cluster.connect() as connection:
+        cursor = connection.execute("""SELECT x * 0.075, least(x, 1.5), round(price, places), price
+            FROM (VALUES (2::numeric(30, 18), 10.50, 0), (3, 1.25, 1)) AS t(x, price, places)""")
+        for row in cursor.fetchall():
+            for column, value in zip(cursor.description, row):
+                assert column.scale in (None, -value.as_tuple().exponent)
+        assert cursor.description[-1].scale == 2

@@ -12,6 +12,9 @@ depth but in a map, and that is what is shown or made into text. A first fix tri
 So 1.50 gives `1.5`, where PostgreSQL gives `1.50`. The value is the same. Iceberg's decimal has no place for each value's scale. A second
 column for it would show in every other engine, and go stale when one wrote to the table. Text in place of decimals would be unusable there.
 
+`round(amount, decimals)` with a column of places keeps the scale of `amount` too, and shows 11 as `11.00`. An exact form for it was tried, and undone: its column is
+described with a scale, and [some clients misread](described-scale-is-not-that-of-the-values.md) a value that has another.
+
 **Cost.** Results with such columns travel from the workers as text.
 
 **Test.** `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py`, and for what is left,

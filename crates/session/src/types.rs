@@ -1,6 +1,6 @@
 //! The PostgreSQL type that each of our types is shown as, on the wire and in the catalog views.
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUnit};
+use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use crossdock_plan::{Extension, PLAIN_SCALE};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,10 +138,10 @@ impl PostgresType {
     }
 
     /// The same for a column of a result. In one that may hold quotients or plain `numeric`, each value is sent with a
-    /// scale of its own. JDBC would round them to the column's, a tiny one to zero.
+    /// scale of its own. JDBC would round them to the column's, and DuckDB would move their points.
     pub fn result_modifier(data_type: &DataType) -> i32 {
         match *data_type {
-            DataType::Decimal128(DECIMAL128_MAX_PRECISION, PLAIN_SCALE..) => -1,
+            DataType::Decimal128(_, PLAIN_SCALE..) => -1,
             _ => Self::modifier(data_type),
         }
     }

@@ -14,8 +14,8 @@ use arrow::compute::take;
 use arrow::datatypes::Field;
 use crossdock_catalog::table_type;
 use crossdock_datafile::{ChecksumWriter, LocalFile, as_stored, file_batch, file_schema, parquet_writer};
-use crossdock_expression::{cast, finer_than_microseconds};
-use crossdock_plan::{Extension, TableColumn};
+use crossdock_expression::{cast, cast_exactly, finer_than_microseconds};
+use crossdock_plan::{Extension, NUMERIC, TableColumn};
 use crossdock_protocol::Error;
 use indicatif::ProgressBar;
 
@@ -58,9 +58,7 @@ impl ParquetFile {
                 .iter()
                 .find(|column| column.name == own.name || column.stored_names.contains(&own.name));
             let fitting = column.filter(|column| {
-                column.data_type == own.data_type
-                    || field.data_type().is_null()
-                    || is_text_of_uuids(&own, column)
+                column.data_type == own.data_type || field.data_type().is_null() || is_converted(&own, column)
             });
             Ok(fitting.map_or(own, without_ids))
         };
@@ -125,13 +123,18 @@ impl ParquetFile {
     /// Gives each batch of the file's own columns as the table stores them, and its number of rows.
     fn read(&self, mut visit: impl FnMut(Vec<ArrayRef>, usize) -> Result<()>) -> Result<()> {
         let as_read = self.local.footer.fields().iter().zip(&self.own).map(|(field, column)| {
-            own_column(field).map(|own| if is_text_of_uuids(&own, column) { own } else { column.clone() })
+            own_column(field).map(|own| if is_converted(&own, column) { own } else { column.clone() })
         });
         let as_read = as_read.collect::<Result<Vec<_>>>()?;
         let outcome = self.local.read(&as_read, self.drops_nanoseconds, |values, rows| {
             let stored = values.iter().zip(&self.own).map(|(values, column)| {
-                let typed = cast(values, &column.sql_type())
-                    .with_context(|| format!("column \"{}\"", column.name))?;
+                let data_type = column.sql_type();
+                let typed = if data_type == NUMERIC {
+                    cast_exactly(values, &data_type, false)
+                } else {
+                    cast(values, &data_type)
+                }
+                .with_context(|| format!("column \"{}\"", column.name))?;
                 Ok(as_stored(&typed, column)?)
             });
             visit(stored.collect::<Result<_>>()?, rows)
@@ -159,9 +162,10 @@ fn open(path: &Path) -> Result<LocalFile> {
     Ok(LocalFile::open(file, &path.to_string_lossy())?)
 }
 
-/// That is how an export writes them.
-fn is_text_of_uuids(own: &TableColumn, column: &TableColumn) -> bool {
+/// An export writes a UUID as text, and a computed column with a scale that a copy of its table need not have.
+fn is_converted(own: &TableColumn, column: &TableColumn) -> bool {
     own.data_type.is_string() && column.extension == Some(Extension::Uuid)
+        || own.data_type.is_decimal() && column.data_type == NUMERIC && column.has_derived_scale
 }
 
 fn own_column(field: &Field) -> Result<TableColumn> {

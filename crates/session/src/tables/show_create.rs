@@ -1,6 +1,7 @@
 //! `SHOW CREATE TABLE` and `SHOW CREATE VIEW`: the statements that would make the same object again.
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
 use crossdock_catalog::{QUERY, TEMPORARY_SCHEMA, Table, View};
 use crossdock_plan::{Limit, NUMERIC, PartitionKey, TableColumn, TableRef, Transform, type_name};
 use crossdock_protocol::Result;
@@ -49,7 +50,11 @@ fn declared_type(column: &TableColumn) -> String {
         return name.replace("text", "character varying");
     }
     if column.has_derived_scale {
-        return name.replace(&type_name(&NUMERIC), "numeric");
+        let mut element = &column.data_type;
+        while let DataType::List(inner) = element {
+            element = inner.data_type();
+        }
+        return name.replace(&type_name(if element.is_decimal() { element } else { &NUMERIC }), "numeric");
     }
     if let Some(digits) = column.second_digits {
         name.insert_str(name.find([' ', '[']).unwrap_or(name.len()), &format!("({digits})"));

@@ -306,13 +306,13 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
             let difference = Difference { has_quotient: true, may_be_tiny: true, ..difference };
             Some(Exact { value: numeric(function, (0..forms.len()).map(operand).collect()), difference })
         }
+        _ if forms.iter().all(Option::is_none) => None,
         // The result's type has the right scale only if that is a constant.
         _ if matches!(function, "round" | "trunc")
             && value.operands[1..].iter().any(|places| places.as_literal().is_none()) =>
         {
             derived(numeric(function, vec![operand(0), value.operands[1].clone()]))
         }
-        _ if forms.iter().all(Option::is_none) => None,
         ExpressionKind::Unary(UnaryOperator::Negate) => derived(negated(operand(0))),
         _ if function == "abs" => derived(numeric("abs", vec![operand(0)])),
         kind if *kind == ExpressionKind::Case || MOVING.contains(&function) => {
