@@ -210,6 +210,15 @@ def test_a_command_for_a_local_cluster_never_follows_the_environment_to_another(
     assert cluster.value("SELECT count(*) FROM pg_tables WHERE tablename = 'meant_for_home'") == 0
 
 
+def test_a_command_for_a_home_whose_cluster_is_down_does_not_follow_the_environment_either(cluster, home, harrowgate):
+    elsewhere = {"CROSSDOCK_URL": cluster.url(), "CROSSDOCK_SERVER": cluster.http_url, "CROSSDOCK_PASSWORD": cluster.password}
+    for option in ["--home", home], [f"--home={home}"]:
+        for command, *arguments in ("sql", "CREATE TABLE meant_for_stopped (n int)"), ("load", "meant_for_stopped", harrowgate / "depots"):
+            assert "names one cluster" in crossdock(command, *option, *arguments, environment=elsewhere).stderr
+    assert cluster.value("SELECT count(*) FROM pg_tables WHERE tablename = 'meant_for_stopped'") == 0
+    assert crossdock("sql", "SELECT 1", environment=elsewhere | {"CROSSDOCK_HOME": str(home)}).returncode == 0
+
+
 def test_a_demo_that_is_stopped_before_its_verdict_fails(home):
     with subprocess.Popen([BINARY, "demo", "--home", home, "--exit", *SMALL], env=base_environment(), stdout=subprocess.PIPE) as demo:
         assert any(b"Starting" in line for line in demo.stdout)

@@ -56,10 +56,11 @@ impl Target {
     pub fn unless_local(&self, given: Option<String>, variable: &str) -> Result<Option<String>> {
         let Some(address) = given.filter(|_| !self.demo) else { return Ok(None) };
         let is_inherited = std::env::var(variable).is_ok_and(|value| value == address);
-        if is_inherited && self.home.home.is_some() && self.running(Purpose::Local).is_some() {
-            bail!(
-                "{variable} names one cluster, and another is running in the home that was given: leave one out"
-            );
+        // A home from the environment may only say where the shell keeps its history.
+        let means_home =
+            Home::is_on_command_line() || self.home.home.is_some() && self.running(Purpose::Local).is_some();
+        if is_inherited && means_home {
+            bail!("{variable} names one cluster, and the home that was given names another: leave one out");
         }
         Ok(Some(address))
     }
@@ -94,6 +95,10 @@ pub enum Purpose {
 }
 
 impl Home {
+    fn is_on_command_line() -> bool {
+        std::env::args_os().any(|word| word == "--home" || word.as_encoded_bytes().starts_with(b"--home="))
+    }
+
     fn root(&self) -> Result<PathBuf> {
         let default = || std::env::home_dir().map(|home| home.join(".crossdock"));
         self.home.clone().or_else(default).context("there is no home folder: give --home")
