@@ -155,6 +155,18 @@ def test_a_parameter_that_is_first_used_as_text_is_not_read_as_a_number(connecti
     assert connection.execute("TABLE own").fetchall() == [(7, "007")]
 
 
+@pytest.mark.parametrize("source", [
+    "VALUES ($1)", "VALUES ($1), ('5')", "SELECT $1 UNION SELECT $1", "SELECT $1 UNION ALL SELECT '5'", "SELECT $1 EXCEPT SELECT '7'",
+    "SELECT '007' INTERSECT SELECT $1", "SELECT DISTINCT $1", "SELECT max($1)", "SELECT min($1) OVER ()",
+    "WITH RECURSIVE c(x, i) AS (SELECT $1, 1 UNION ALL SELECT x, i + 1 FROM c WHERE i < 2) SELECT max(x) FROM c",
+    "WITH RECURSIVE c(x) AS (SELECT '5'::text UNION SELECT $1 FROM c) TABLE c", "SELECT $1 GROUP BY GROUPING SETS (1, ())",
+    "SELECT lag('5'::text, 1, $1) OVER ()", "SELECT * FROM upper($1)", "SELECT '007' WHERE $1 IN (SELECT '007'::text)",
+    "SELECT '007' WHERE '007'::text IN (SELECT $1)", "SELECT '007' WHERE '007'::text = ANY (ARRAY[$1])"])
+def test_a_parameter_that_a_query_passes_on_as_text_keeps_its_zeros(connection, source):
+    sql = f"SELECT x, $1::int FROM ({source}) AS given (x) WHERE x <> '5'"
+    assert psycopg.RawCursor(connection).execute(sql, ["007"]).fetchall() == [("007", 7)]
+
+
 def test_a_parameter_in_an_array_or_a_subquery_takes_the_type_that_is_wanted_there(connection):
     connection.execute("CREATE TEMP TABLE own (n int, day date)")
     cursor = psycopg.RawCursor(connection)

@@ -11,6 +11,7 @@ use super::select::{Direction, sortable};
 use super::{Binder, refuse};
 use crate::tree::{Column, ColumnSet, Scalar, safety, scalar};
 use crate::typing::calls::{self, scalar_call};
+use crate::typing::strings::is_string;
 use crate::typing::{arrays, is_compound};
 
 impl Binder<'_> {
@@ -118,6 +119,9 @@ impl Binder<'_> {
             None => self.aggregate_arguments(syntax, filter.as_ref())?,
         };
         let mut call = calls::aggregate_call(&syntax.name, arguments.clone())?;
+        if call.data_type.is_null() || is_string(&call.data_type) {
+            call.arguments.iter().for_each(|argument| self.note_text(argument));
+        }
         call.distinct =
             syntax.distinct || ["approx_distinct", "approx_count_distinct"].contains(&syntax.name.as_str());
         if call.distinct && syntax.name.starts_with("json") {

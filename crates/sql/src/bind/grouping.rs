@@ -81,6 +81,7 @@ impl Binder<'_> {
             group_by.sets =
                 bounded(group_by.sets.iter().cartesian_product(&sets).map(|(earlier, set)| earlier | set))?;
         }
+        group_by.keys.iter().for_each(|key| self.note_text(key));
         if elements.first().is_some_and(|first| Modifier::Distinct.strip(first).is_some()) {
             group_by.sets = group_by.sets.into_iter().unique().collect();
         }

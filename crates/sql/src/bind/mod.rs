@@ -139,8 +139,8 @@ struct Binder<'a> {
     untyped: Option<BTreeMap<usize, Column>>,
     /// While describing: see `parameters`.
     first_casts: FirstCasts,
-    /// While describing: the parameters that are whole columns of a subquery.
-    parameters_as_columns: BTreeSet<Column>,
+    /// While describing: the parameters that some use passes on as text.
+    text_parameters: BTreeSet<Column>,
     /// While describing: expressions that were used up, and so are not in the tree.
     consumed: Vec<Expression>,
     nesting: usize,
@@ -189,7 +189,7 @@ impl<'a> Binder<'a> {
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
             first_casts: FirstCasts::new(),
-            parameters_as_columns: BTreeSet::new(),
+            text_parameters: BTreeSet::new(),
             consumed: Vec::new(),
             nesting: 0,
             clauses: 0,

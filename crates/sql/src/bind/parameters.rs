@@ -14,8 +14,9 @@ use sqlparser::ast::{self, Expr};
 use sqlparser::tokenizer::Location;
 
 use super::{Binder, Named};
-use crate::sugar::sets::literal_behind;
-use crate::tree::{Column, Scalar};
+use crate::sugar::sets;
+use crate::tree::{Column, Operator, Output, Scalar};
+use crate::typing::strings::is_string;
 use crate::typing::{self, TEXT};
 
 /// `Null` for a parameter whose first use gave it no type.
@@ -36,12 +37,43 @@ impl Binder<'_> {
     /// Binds a subquery, and notes the parameters that are whole columns of its result.
     pub(super) fn inner_query(&mut self, query: &ast::Query) -> Result<Named> {
         let result = self.query(query)?;
-        if self.untyped.is_some() {
-            let values =
-                (0..result.names.len()).filter_map(|position| literal_behind(&result.output, position));
-            self.parameters_as_columns.extend(values.filter_map(|value| untyped_column(&value)));
-        }
+        self.note_texts_in(&result.output);
         Ok(result)
+    }
+
+    /// Gives the inputs of a set operation the same types.
+    pub(super) fn align(&mut self, inputs: Vec<Output>, construct: &str) -> Result<Vec<Output>> {
+        let inputs = sets::align(&mut self.tree.columns, inputs, construct)?;
+        inputs.iter().for_each(|input| self.note_texts_in(input));
+        Ok(inputs)
+    }
+
+    /// As [`Self::note_text`], for each column of `output`.
+    pub(super) fn note_texts_in(&mut self, output: &Output) {
+        if self.untyped.as_ref().is_none_or(BTreeMap::is_empty) {
+            return;
+        }
+        let columns: BTreeSet<_> = output.columns.iter().collect();
+        for node in output.node.nodes() {
+            if let Operator::Map(added) = &node.operator {
+                let selected = added.iter().filter(|(column, _)| columns.contains(column));
+                selected.for_each(|(_, value)| self.note_text(value));
+            }
+        }
+    }
+
+    /// For a value that has had its last chance of a type. A parameter that got none, or a string's, is text,
+    /// unless an earlier use gave it a type.
+    pub(super) fn note_text(&mut self, value: &Expression) {
+        if self.untyped.is_none() {
+            return;
+        }
+        let value = match (&value.kind, &value.operands[..]) {
+            (ExpressionKind::Cast { .. }, [operand]) if is_string(&value.data_type) => operand,
+            _ => value,
+        };
+        self.note_whole_item(value);
+        self.text_parameters.extend(untyped_column(value));
     }
 
     /// For an item of a select list or of `VALUES`, and for a value that is compared with a subquery.
@@ -54,7 +86,7 @@ impl Binder<'_> {
     /// Each with the index of its parameter. Those to which no use gives a type are left out.
     pub(super) fn inferred_types(&self) -> Vec<(usize, DataType)> {
         // Some uses pass a parameter on as it is, and would see what a later use's type made of it.
-        let mut texts = self.parameters_as_columns.clone();
+        let mut texts = self.text_parameters.clone();
         self.consumed.iter().for_each(|value| visit_casts(value, &mut |column, _| _ = texts.remove(&column)));
         let mut widest = BTreeMap::new();
         let nodes = self.tree.outputs().flat_map(|output| output.node.nodes());

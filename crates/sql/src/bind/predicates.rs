@@ -196,7 +196,15 @@ impl Binder<'_> {
     fn any_row(&mut self, left: &Expr, operator: BinaryOperator, query: &ast::Query) -> Result<Expression> {
         let row = self.row(left)?;
         row.iter().for_each(|value| self.note_whole_item(value));
-        self.row_subquery(query, |tree, pending, rows| subqueries::any(tree, pending, row, operator, rows))
+        let mut beside_strings = Vec::new();
+        let test = self.row_subquery(query, |tree, pending, rows| {
+            let pairs = row.iter().zip(tree.columns.types_of(&rows.columns));
+            beside_strings
+                .extend(pairs.filter(|(_, other)| strings::is_string(other)).map(|(value, _)| value.clone()));
+            subqueries::any(tree, pending, row, operator, rows)
+        })?;
+        beside_strings.iter().for_each(|value| self.note_text(value));
+        Ok(test)
     }
 
     /// `left operator ANY (right)`, over a subquery or an array.
@@ -216,6 +224,9 @@ impl Binder<'_> {
         let (value, mut list) = (self.value(left)?, typing::arrays::flattened(self.value(right)?)?);
         if value.data_type.is_decimal() {
             typing::literals::read_as_numbers(&mut list)?;
+        }
+        if matches!(right, Expr::Array(_)) && strings::is_string(&value.data_type) {
+            list.operands.iter().for_each(|element| self.note_text(element));
         }
         // A client's array of text may have been sent without a type, or as one of `varchar`.
         if typing::is_untyped(&list) || is_of_parameters(right) && strings::is_char(&value.data_type) {

@@ -78,11 +78,10 @@ impl Binder<'_> {
                 binder.note_pairs(&names, &right.names);
                 let sides = vec![output, right.output];
                 let scales = binder.common_scales(&sides);
-                let columns = &mut binder.tree.columns;
-                let mut sides = sets::align(columns, sides, &op.to_string())?;
+                let mut sides = binder.align(sides, &op.to_string())?;
                 let kind = if *op == SetOperator::Intersect { JoinKind::Semi } else { JoinKind::Anti };
                 let mut output = sets::intersect_or_except(
-                    columns,
+                    &mut binder.tree.columns,
                     sides.remove(0),
                     kind,
                     sides.remove(0),
@@ -122,7 +121,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn unite(&mut self, inputs: Vec<Output>, all: bool) -> Result<Output> {
-        let inputs = sets::align(&mut self.tree.columns, inputs, "UNION")?;
+        let inputs = self.align(inputs, "UNION")?;
         if all {
             return Ok(sets::union_all(&mut self.tree, inputs));
         }
@@ -150,7 +149,9 @@ impl Binder<'_> {
                             let written = rows.rows.iter().map(|row| written_scale(&row[position]));
                             let types = values.iter().map(|value| value.data_type.clone());
                             scales.push(common_scale(written.zip(types).collect()));
-                            typing::unify(values, "VALUES")
+                            let values = typing::unify(values, "VALUES")?;
+                            values.iter().for_each(|value| binder.note_text(value));
+                            Ok(values)
                         }
                     }
                 };

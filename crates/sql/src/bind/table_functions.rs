@@ -155,11 +155,13 @@ impl Binder<'_> {
     fn elements(&mut self, name: &str, arguments: Vec<Expression>, level: &mut Level) -> Result<Output> {
         let Some(lists) = lists_of(name, &arguments)? else {
             let value = self.named_call(name, arguments)?;
+            self.note_casts(&value);
             return Ok(self
                 .tree
                 .columns
                 .project(level.pending.apply_all(Node::default()), [value, scalar::bigint(1)]));
         };
+        lists.iter().for_each(|list| self.note_casts(list));
         refuse([(lists.iter().any(|list| typing::is_row(&element_type(list))), "unnest of rows in FROM")])?;
         let mut columns = lists.iter().map(|list| self.tree.columns.add(element_type(list))).collect_vec();
         let lists = columns.iter().copied().zip(lists).collect();

@@ -340,7 +340,7 @@ impl Binder<'_> {
         query: &ast::Query,
         join: impl FnOnce(&mut Tree, &mut Pending, Output) -> Result<T>,
     ) -> Result<T> {
-        let rows = self.query(query)?;
+        let rows = self.inner_query(query)?;
         self.note_order_of(&rows.names);
         self.join_subquery(rows.output, join)
     }

@@ -115,7 +115,11 @@ impl Binder<'_> {
             let reads_values = ["lag", "lead"].contains(&call.name.as_str()) || call.name.ends_with("_value");
             refuse([(call.ignore_nulls && !reads_values, &format!("IGNORE NULLS in {}", call.name))])?;
             let arguments = self.values(call.arguments.iter().copied())?;
-            calls::positional_call(&call.name, &arguments, call.ignore_nulls)?
+            let function = calls::positional_call(&call.name, &arguments, call.ignore_nulls)?;
+            if let WindowFunction::Positional { arguments, .. } = &function {
+                arguments.iter().for_each(|argument| self.note_casts(argument));
+            }
+            function
         };
         let partition = self.values(partition_keys(specification))?;
         let exclusion = exclusion_of(specification);

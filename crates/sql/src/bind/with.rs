@@ -185,6 +185,8 @@ impl Binder<'_> {
         if !is_recursive || rows.columns.len() != types.len() {
             return Ok(Named { output: self.unite(vec![seed, rows], all)?, names });
         }
+        self.note_texts_in(&seed);
+        self.note_texts_in(&rows);
         // Widening one column may widen another that is computed from it. Each pass counts towards the limit on clauses.
         loop {
             let stepped = self.tree.columns.types_of(&rows.columns);
