@@ -96,6 +96,21 @@ def test_a_statement_works_only_on_its_own_kinds_of_relation(run, tmp_path, sql,
     assert accepted == kinds
 
 
+def test_an_external_table_is_listed_and_shown_as_a_table(run, tmp_path):
+    (tmp_path / "it's.csv").write_text("007;NA\n")
+    location = f"l{secrets.token_hex(4)}"
+    run(f"CREATE LOCATION {location} '{tmp_path}'",
+        f"""CREATE EXTERNAL TABLE e ("A b" varchar(3), n int) LOCATION '{tmp_path}/it''s.csv' WITH (header = false, delimiter = ';', null = 'NA')""",
+        "COMMENT ON TABLE e IS 'outside'")
+    assert run("SELECT relkind::text FROM pg_class WHERE oid = 'e'::regclass") == [("r",)]
+    assert run("SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = current_schema()") == [("e", "BASE TABLE")]
+    assert run("SELECT matviewname FROM pg_matviews WHERE schemaname = current_schema()") == []
+    [(shown,)] = run("SHOW CREATE TABLE e")
+    assert run("DROP TABLE e", shown, 'SELECT "A b", n FROM e') == [("007", None)]
+    assert run("SHOW CREATE TABLE e") == [(shown,)] and "'outside'" in shown
+    run("DROP TABLE e", f"DROP LOCATION {location}")
+
+
 def test_a_view_fails_rather_than_read_another_column_and_follows_a_table_that_is_replaced(run):
     run("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross", "CREATE VIEW v AS SELECT net FROM t", "CREATE MATERIALIZED VIEW m AS SELECT net FROM t")
     run("ALTER TABLE t RENAME net TO old_net", "ALTER TABLE t RENAME gross TO net")

@@ -67,7 +67,7 @@ impl Relation {
     pub(crate) fn definition(&self) -> Option<&String> {
         match (&self.table, &self.view) {
             (Some(table), _) => table.properties().get(QUERY),
-            (None, view) => Some(&view.as_ref()?.query),
+            (None, view) => view.as_ref().filter(|view| !view.is_external_table).map(|view| &view.query),
         }
     }
 }

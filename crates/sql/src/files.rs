@@ -52,6 +52,22 @@ pub(crate) fn table_of_call(
     Ok(Some(TableRef { origin, schema: function, name, version: None }))
 }
 
+/// The URL and the options of a query that is `SELECT * FROM read_files(...)`, as an external table's is.
+pub fn arguments_of_stored_call(query: &str) -> Result<(String, BTreeMap<String, String>)> {
+    let statements = parse(query)?;
+    let arguments = || {
+        let select = statements.first()?.query()?.body.as_select()?;
+        let ast::TableFactor::Table { args: Some(call), .. } = &select.from.first()?.relation else {
+            return None;
+        };
+        let [FunctionArg::Unnamed(FunctionArgExpr::Expr(url)), options @ ..] = &call.args[..] else {
+            return None;
+        };
+        literal(url).zip(options.iter().map(option).collect())
+    };
+    arguments().ok_or_else(|| ErrorKind::Internal.with("an external table's query is not a call"))
+}
+
 /// DuckDB's `name = value` is taken as well as `name => value`.
 fn option(argument: &FunctionArg) -> Option<(String, String)> {
     match argument {

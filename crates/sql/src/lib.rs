@@ -28,7 +28,7 @@ pub use sqlparser::ast;
 pub use bind::Declaration;
 pub use bind::{Resolutions, check_resolutions, declares_scale, meaning_has_changed};
 pub use context::{ColumnStatistics, Context, ReadRights, Table, TableStatistics, View};
-pub use files::READ_FILES;
+pub use files::{READ_FILES, arguments_of_stored_call};
 pub use references::{DATABASE_NAME, any_table_name, identifier, table_name, table_references};
 pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, RenameView, RightsChange};
 pub use syntax::{

@@ -16,7 +16,7 @@ impl Session {
     pub(crate) async fn show_create(&self, name: &ast::ObjectName) -> Result<RecordBatch> {
         let name = self.resolve(name)?;
         let statements = match self.catalog.view(&name) {
-            Some(view) => self.catalog.require_sight(&name).map(|()| view_statements(&name, &view))?,
+            Some(view) => self.catalog.require_sight(&name).and_then(|()| view_statements(&name, &view))?,
             None => table_statements(&name, &*self.table(&name).await?),
         };
         TableBuilder::new(&[statements.join(";\n") + ";"]).text("create_statement", String::clone).finish()
@@ -27,13 +27,26 @@ fn full_name(name: &TableRef) -> String {
     format!("{}.{}", quoted(&name.schema), quoted(&name.name))
 }
 
-fn view_statements(name: &TableRef, view: &View) -> Vec<String> {
+fn view_statements(name: &TableRef, view: &View) -> Result<Vec<String>> {
     let name = full_name(name);
+    let (kind, create) = match view.is_external_table {
+        true => ("TABLE", format!("CREATE EXTERNAL TABLE {name} {}", external_clauses(&view.query)?)),
+        false => ("VIEW", format!("CREATE VIEW {name} AS\n{}", view.query)),
+    };
     let comments = view.comments.iter().map(|(column, text)| match column.as_str() {
-        "" => format!("COMMENT ON VIEW {name} IS {}", literal(text)),
+        "" => format!("COMMENT ON {kind} {name} IS {}", literal(text)),
         _ => format!("COMMENT ON COLUMN {name}.{} IS {}", quoted(column), literal(text)),
     });
-    std::iter::once(format!("CREATE VIEW {name} AS\n{}", view.query)).chain(comments).collect()
+    Ok(std::iter::once(create).chain(comments).collect())
+}
+
+/// The clauses that gave the arguments of an external table's query. Its columns are among the options.
+fn external_clauses(query: &str) -> Result<String> {
+    let (url, options) = crossdock_sql::arguments_of_stored_call(query)?;
+    let options: Vec<_> =
+        options.iter().map(|(name, value)| format!("{} = {}", quoted(name), literal(value))).collect();
+    let with = if options.is_empty() { String::new() } else { format!(" WITH ({})", options.join(", ")) };
+    Ok(format!("LOCATION {}{with}", literal(&url)))
 }
 
 fn declared_type(column: &TableColumn) -> String {
