@@ -38,6 +38,16 @@ def test_rows_that_a_driver_encodes_arrive_exactly(connection, options):
     assert connection.execute("SELECT * FROM t ORDER BY n").fetchall() == ROWS
 
 
+def test_an_array_of_smallint_is_taken_in_the_binary_form_of_its_declared_type(connection):
+    rows = [(1, [-32768, None, 32767]), (2, []), (3, None)]
+    connection.execute("CREATE TEMP TABLE small (n smallint, list smallint[])")
+    with connection.cursor().copy("COPY small FROM STDIN (FORMAT binary)") as copy:
+        copy.set_types(["int2", "int2[]"])
+        for row in rows:
+            copy.write_row(row)
+    assert connection.execute("SELECT * FROM small ORDER BY n").fetchall() == rows
+
+
 @pytest.mark.parametrize("options", ["", "(FORMAT binary)", "(FORMAT csv, HEADER)", "CSV",
                                      "(FORMAT csv, DELIMITER ';', NULL 'NA', QUOTE '''', ESCAPE '\\')"])
 def test_what_copy_to_sends_is_read_back_wherever_its_messages_are_cut(connection, options):

@@ -313,11 +313,18 @@ fn read_binary_row(bytes: &mut &[u8], columns: &[LoadColumn], values: &mut [Vec<
 
 /// All the values of a column come out with one type, which can be cast to the column's.
 fn decode(bytes: Option<&[u8]>, column: &LoadColumn) -> Result<ScalarValue> {
-    use arrow::datatypes::DataType::{Decimal128, Int32, List, Struct};
+    use arrow::datatypes::DataType::{Decimal128, Int16, Int32, List, Struct};
     let oid = match (&column.data_type, bytes) {
         // A `smallint` column is stored as `integer`, which a client that created it may not know.
         (Int32, Some(&[high, low])) => {
             return Ok(ScalarValue::Int32(Some(i16::from_be_bytes([high, low]).into())));
+        }
+        // So is an array of them, whose third word is the type of its elements.
+        (List(element), Some(array))
+            if *element.data_type() == Int32
+                && array.get(8..12) == Some(&PostgresType::of(&Int16).oid().to_be_bytes()) =>
+        {
+            PostgresType { is_array: true, ..PostgresType::of(&Int16) }.oid()
         }
         (Decimal128(..) | List(_) | Struct(_), None) => {
             return Ok(ScalarValue::try_new_null(&column.data_type)?);
