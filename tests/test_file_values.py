@@ -265,6 +265,35 @@ def test_a_local_file_whose_name_ends_in_a_hash_and_a_number_is_not_passed_over(
     assert answer(lake, f"SELECT id FROM read_csv('{tmp_path}/in') ORDER BY id") in (REFUSED, [(1,), (2,)])
 
 
+def test_a_link_whose_target_is_missing_is_not_passed_over(lake, tmp_path):
+    write(tmp_path / "in/a.csv", "id\n1\n")
+    for name in "b.csv", ".#a.csv":
+        (tmp_path / "in" / name).symlink_to(tmp_path / "unmounted/b.csv")
+    for url in "in", "in/*.csv":
+        for options in "", ", columns => 'id int'":
+            with pytest.raises(psycopg.Error, match="b.csv"):
+                lake.query(f"SELECT id FROM read_csv('{tmp_path}/{url}'{options})")
+    assert lake.query(f"SELECT id FROM '{tmp_path}/in/a*.csv'") == [(1,)]
+    write(tmp_path / "unmounted/b.csv", "id\n2\n")
+    assert lake.query(f"SELECT id FROM '{tmp_path}/in' ORDER BY id") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("name, url", [("report{}.csv", "report{}.csv"), ("out{}/a.csv", "out{}/*.csv"), ("out{}/a.csv", "out{}")])
+def test_a_name_with_brackets_is_not_taken_for_the_name_that_they_match(lake, tmp_path, name, url):
+    write(tmp_path / name.format("1"), "id\n1\n")
+    write(tmp_path / name.format("[1]"), "id\n2\n")
+    with pytest.raises(psycopg.Error, match="are wildcards") as refusal:
+        lake.query(f"SELECT id FROM '{tmp_path}/{url.format('[1]')}'")
+    assert lake.query(f"SELECT id FROM '{refusal.value.diag.message_hint.split()[-1]}'") == [(2,)]
+    assert lake.query(f"SELECT id FROM '{tmp_path}/{name.format('[0-9]')}'") == [(1,)]
+
+
+@pytest.mark.parametrize("key", [".k", "_k"])
+def test_an_export_is_read_back_whatever_its_partition_column_begins_with(lake, tmp_path, key):
+    lake.query(f"""COPY (SELECT 1 AS n, 2 AS "{key}") TO '{tmp_path}/out' (PARTITION_BY ("{key}"))""")
+    assert lake.query(f"""SELECT n, "{key}" FROM '{tmp_path}/out'""") == [(1, 2)]
+
+
 @pytest.mark.parametrize("layout", [{}, {"use_deprecated_int96_timestamps": True}, {"use_deprecated_int96_timestamps": True, "use_dictionary": False}],
                          ids=["64 bits", "96 bits", "96 bits without a dictionary"])
 def test_nanoseconds_are_dropped_only_from_a_column_whose_type_is_declared(lake, tmp_path, layout):

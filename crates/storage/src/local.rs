@@ -38,16 +38,17 @@ pub(crate) fn is_within(path: &str, grant: &Grant) -> bool {
         && !real.ancestors().any(|folder| folder.join(FOLDER_MARK).is_file())
 }
 
-/// The files in `folder`, or with `is_deep` at any depth below it, whose names end in `#` and a number.
-/// `object_store` takes them for its unfinished uploads, and neither lists nor reads them.
+/// The files in `folder`, or with `is_deep` at any depth below it, that `object_store` neither lists nor reads: symbolic
+/// links whose target is missing, and names that end in `#` and a number, which it takes for its unfinished uploads.
 pub(crate) fn unreadable_files(folder: PathBuf, is_deep: bool) -> Vec<PathBuf> {
     let mut found = Vec::new();
     walk(
         folder,
         |_, _| is_deep,
         |path, is_folder| {
-            if !is_folder && path.file_name().is_some_and(|name| has_unreadable_name(&name.to_string_lossy()))
-            {
+            let is_misnamed =
+                path.file_name().is_some_and(|name| has_unreadable_name(&name.to_string_lossy()));
+            if !is_folder && (is_misnamed || path.is_symlink() && !path.exists()) {
                 found.push(path.to_owned());
             }
         },

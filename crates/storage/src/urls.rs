@@ -182,7 +182,7 @@ impl Storage {
         found.into_iter().map(|found| listed(&shard.root_url, service, found)).collect()
     }
 
-    /// The local files that listings leave out because of their names. They cannot be read, so their sizes are
+    /// The local files that listings leave out, such as dangling links. They cannot be read, so their sizes are
     /// made up. A query that ought to read one then fails, and does not go without its rows.
     pub async fn unreadable_files(&self, url: &str, is_deep: bool) -> Result<Vec<ListedFile>> {
         let found = self.search_locally(url, move |folder| local::unreadable_files(folder, is_deep)).await?;

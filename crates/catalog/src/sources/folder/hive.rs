@@ -66,5 +66,7 @@ pub(crate) fn folder_name(column: &str, value: &ScalarValue) -> Result<String> {
         Some(NULL) => NULL.replacen('_', "%5F", 1),
         Some(text) => utf8_percent_encode(text, ESCAPED).to_string(),
     };
-    Ok(format!("{}={value}", utf8_percent_encode(column, ESCAPED)))
+    let name = format!("{}={value}", utf8_percent_encode(column, ESCAPED));
+    // Readers pass over a folder whose name begins with a dot.
+    Ok(name.strip_prefix('.').map_or_else(|| name.clone(), |rest| format!("%2E{rest}")))
 }

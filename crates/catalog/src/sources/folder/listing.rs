@@ -47,13 +47,30 @@ pub(super) fn fixed_part(pattern: &str) -> &str {
     pattern.find(WILDCARDS).map_or(pattern, folder_before)
 }
 
+/// Brackets are wildcards. The URL is refused if, taken literally, they would name files that they do not match.
+pub(super) async fn files_at(storage: &Storage, url: &str, is_folder: bool) -> Result<Vec<ListedFile>> {
+    let files = files_matching(storage, url, is_folder).await?;
+    if !url.contains('[') {
+        return Ok(files);
+    }
+    let escaped = url.replace('[', "[[]");
+    let as_folder = Some(format!("{escaped}/**")).filter(|_| !url.contains(['*', '?']));
+    let is_matched =
+        |file: &ListedFile| files.binary_search_by(|other| other.id.url.cmp(&file.id.url)).is_ok();
+    for pattern in std::iter::once(escaped).chain(as_folder) {
+        if !files_matching(storage, &pattern, false).await?.iter().all(is_matched) {
+            let message = format!("the brackets in {url} are wildcards, but are also part of a name there");
+            return Err(ErrorKind::InvalidPattern
+                .with(message)
+                .with_hint(format!("For that name, write {pattern}")));
+        }
+    }
+    Ok(files)
+}
+
 /// In order of name, and without hidden or empty files. A store may have both an object and a folder of one
 /// name. The object is meant, unless it is empty or the URL was given as that of a folder.
-pub(super) async fn files_matching(
-    storage: &Storage,
-    pattern: &str,
-    is_folder: bool,
-) -> Result<Vec<ListedFile>> {
+async fn files_matching(storage: &Storage, pattern: &str, is_folder: bool) -> Result<Vec<ListedFile>> {
     let base = fixed_part(pattern);
     let named = if base == pattern && !is_folder { storage.find_file(pattern).await? } else { None };
     if named.as_ref().is_some_and(|file| file.id.bytes > 0) {
@@ -153,14 +170,26 @@ fn matcher_of(pattern: &str) -> Result<Regex> {
             '*' if rest.starts_with("**") => (2, ".*".to_owned()),
             '*' => (1, "[^/]*".to_owned()),
             '?' => (1, "[^/]".to_owned()),
-            '[' if let Some(end) = rest.find(']') => (end + 1, rest[..=end].replacen("[!", "[^", 1)),
-            _ => (first.len_utf8(), format!("\\x{{{:x}}}", u32::from(first))),
+            '[' if let Some(end) = rest.find(']') => (end + 1, class_of(&rest[1..end])),
+            _ => (first.len_utf8(), escaped(first)),
         };
         expression.push_str(&translated);
         rest = &rest[length..];
     }
     Regex::new(&(expression + "$"))
         .map_err(|_| ErrorKind::InvalidPattern.with(format!("the wildcards in {pattern} are not valid")))
+}
+
+/// Between brackets, only a dash and a first `!` or `^` are special.
+fn class_of(members: &str) -> String {
+    let (negation, members) = members.strip_prefix(['!', '^']).map_or(("", members), |rest| ("^", rest));
+    let members: String =
+        members.chars().map(|each| if each == '-' { each.into() } else { escaped(each) }).collect();
+    format!("[{negation}{members}]")
+}
+
+fn escaped(character: char) -> String {
+    format!("\\x{{{:x}}}", u32::from(character))
 }
 
 pub(super) fn too_many(pattern: &str) -> Error {
