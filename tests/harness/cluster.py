@@ -293,7 +293,7 @@ class Cluster:
 
     def check_no_node_crashed(self):
         for node in self.nodes:
-            assert node.is_running() or not node.should_run, f"{node.name} exited by itself:\n{node.log()[-3000:]}"
+            assert node.is_running() or not node.should_run, f"{node.name} exited by itself, with {node.process.returncode}:\n{node.log()[-3000:]}"
 
     def stop(self):
         """End every process, after checking what must hold in every test."""

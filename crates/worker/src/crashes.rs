@@ -91,8 +91,10 @@ extern "C" fn handle(signal: i32) {
         record(signal);
         std::thread::sleep(RESTART_PATIENCE);
     }
-    // SAFETY: both calls are safe in a handler. The signal is delivered again when this one returns.
+    let last_words = b"the worker is ending for a fatal signal, which its exit status names\n";
+    // SAFETY: these calls are safe in a handler. The signal is delivered again when this one returns.
     unsafe {
+        libc::write(libc::STDERR_FILENO, last_words.as_ptr().cast(), last_words.len());
         libc::signal(signal, libc::SIG_DFL);
         libc::raise(signal);
     }
