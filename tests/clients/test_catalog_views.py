@@ -61,6 +61,39 @@ def test_a_name_that_is_cast_to_regclass_is_read_as_sql_reads_it_and_must_exist(
             connection.execute("SELECT 'nothing'::regclass")
 
 
+def test_owners_memberships_logins_and_privileges_are_those_of_the_cluster(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE ROLE analysts")
+    (ana, _), reader = new_user(cluster, "none"), new_user(cluster, "read")
+    cluster.query(f"GRANT analysts TO {ana}")
+    cluster.query(f"""CREATE SCHEMA s; ALTER SCHEMA s OWNER TO analysts; CREATE TABLE t (n int PRIMARY KEY); ALTER TABLE t OWNER TO {ana};
+                      CREATE VIEW v AS TABLE t; GRANT TEMPORARY ON CATALOG crossdock TO analysts""")
+    owners = "SELECT relname, pg_get_userbyid(relowner) FROM pg_class WHERE relname IN ('t', 't_pkey', 'v') ORDER BY 1"
+    with cluster.connect(*reader) as connection:
+        assert connection.execute(owners).fetchall() == [("t", ana), ("t_pkey", ana), ("v", "admin")]
+        assert connection.execute("SELECT rolname FROM pg_roles").fetchall() == [(reader[0],)]
+        assert connection.execute("TABLE pg_auth_members").fetchall() == []
+        assert connection.execute("SELECT has_database_privilege('crossdock', p) FROM unnest(ARRAY['CONNECT', 'CREATE']) AS p ORDER BY p").fetchall() == [
+            (True,), (False,)]
+    assert cluster.query("SELECT tableowner FROM pg_tables WHERE tablename = 't'") == [(ana,)]
+    assert cluster.query("SELECT schema_owner FROM information_schema.schemata WHERE schema_name = 's'") == [("analysts",)]
+    assert cluster.query("SELECT pg_get_userbyid(roleid), pg_get_userbyid(member) FROM pg_auth_members") == [("analysts", ana)]
+    assert cluster.query("SELECT rolname FROM pg_roles WHERE NOT rolcanlogin") == [("analysts",)]
+    assert cluster.query("""SELECT usename, has_database_privilege(usename, 'crossdock', 'CREATE'), has_database_privilege(usesysid, 'crossdock', 'temp')
+                            FROM pg_user ORDER BY 2, 3""") == [(reader[0], False, False), (ana, False, True), ("admin", True, True)]
+    assert ana in psql(cluster, "-c", r"\dt") and "{analysts}" in psql(cluster, "-c", r"\du")
+
+
+def test_a_type_is_found_by_any_spelling_and_a_column_reports_its_digits_of_a_second(cluster):
+    oids = {"int": 23, "INT[]": 1007, "_int4": 1007, "pg_catalog.int4": 23, "decimal(10, 2)": 1700, "float": 701, "float(24)": 700, "float(25)": 701,
+            "char(3)": 1042, "varchar(3)[]": 1015, "timestamp(0) with time zone": 1184, "nothing": None}
+    assert {name: cluster.query("SELECT to_regtype(%s)::bigint", [name])[0][0] for name in oids} == oids
+    with cluster.connect() as connection:
+        connection.execute("CREATE TEMPORARY TABLE moments (a timestamp(0), b timestamp)")
+        digits = "SELECT datetime_precision FROM information_schema.columns WHERE table_name = 'moments' ORDER BY column_name"
+        assert connection.execute(digits).fetchall() == [(0,), (6,)]
+
+
 def test_sessions_are_listed_and_can_be_cancelled_and_ended_by_those_who_may(cluster):
     stranger = new_user(cluster, "read")
     with cluster.connect(application_name="busy") as busy, cluster.connect(*stranger) as other, ThreadPoolExecutor(1) as pool:

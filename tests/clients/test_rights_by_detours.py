@@ -3,7 +3,7 @@ import json
 
 import botocore.exceptions
 import pytest
-from harness.clients import http
+from harness.clients import http, new_user, open_http
 from psycopg import errors
 from pyiceberg.catalog.rest import RestCatalog
 from test_intruders import s3
@@ -87,6 +87,98 @@ def test_changing_the_columns_of_a_list_that_was_made_again_shows_no_hidden_row(
     scene.admin(create, "GRANT SELECT, ALTER, INSERT, DELETE ON {s}.closed TO {user}")
     scene.sql("ALTER TABLE {s}.closed DROP COLUMN other")
     assert scene.sql("TABLE {s}.v") == [("1",)]
+
+
+@pytest.mark.parametrize("condition, table, change", [
+    ("""meta <> '{{"secret":true}}'""", "staff", "ALTER meta TYPE text"),
+    ("grade <> 'top  '", "staff", "ALTER grade TYPE text"),
+    ("rate <> '0.1'", "staff", "ALTER rate TYPE double precision"),
+    ("NOT staff IS NOT NULL", "staff", "ADD COLUMN extra int"),
+    ("NOT EXISTS (SELECT FROM {s}.closed WHERE closed.code = staff.code)", "closed", "ALTER code TYPE text"),
+    ("NOT EXISTS (SELECT FROM {s}.closed c WHERE c.n = staff.n AND c.* IS NOT NULL)", "closed", "ADD COLUMN extra int"),
+])
+def test_no_change_to_the_columns_of_a_table_shows_a_hidden_row(scene, condition, table, change):
+    scene.admin("CREATE TABLE {s}.staff (n int, note text, meta jsonb, grade char(5), code varchar, rate real)",
+                """INSERT INTO {s}.staff VALUES (NULL, 'open', '{{}}', 'low', 'a', 1), (2, 'hidden', '{{"secret":true}}', 'top', 'b  ', 0.1)""",
+                "CREATE TABLE {s}.closed (n int, code char(3)); INSERT INTO {s}.closed VALUES (2, 'b')",
+                "CREATE VIEW {s}.v AS SELECT note FROM {s}.staff WHERE " + condition,
+                "GRANT SELECT ON {s}.v TO {user}", "GRANT ALTER ON {s}.staff, {s}.closed TO {user}")
+    alter = f"ALTER TABLE {{s}}.{table} {change}"
+    with pytest.raises(errors.InsufficientPrivilege):
+        scene.sql(alter)
+    assert scene.sql("TABLE {s}.v") == [("open",)]
+    if table == "closed":
+        scene.admin("GRANT SELECT ON {s}.closed TO {user}")
+        scene.sql(alter)
+        with pytest.raises(errors.InsufficientPrivilege, match="has been replaced"):
+            scene.sql("TABLE {s}.v")
+
+
+def test_to_add_a_column_needs_select_only_if_a_view_takes_the_whole_row(scene):
+    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n", "CREATE VIEW {s}.v AS SELECT t.* FROM {t} JOIN {s}.allowed USING (n)",
+                "GRANT SELECT ON {s}.v TO {user}", "GRANT ALTER ON {t}, {s}.allowed TO {user}")
+    scene.sql("ALTER TABLE {t} ADD COLUMN extra int; ALTER TABLE {s}.allowed ADD COLUMN extra int")
+    assert scene.sql("TABLE {s}.v") == [(1, "1")]
+    scene.admin("CREATE MATERIALIZED VIEW {s}.m AS SELECT n FROM {t} AS whole WHERE whole IS NULL")
+    with pytest.raises(errors.InsufficientPrivilege):
+        scene.sql("ALTER TABLE {t} ADD COLUMN another int")
+
+
+def test_a_change_of_type_does_not_tell_how_long_the_values_of_a_closed_table_are(scene):
+    scene.admin("GRANT ALTER ON {t} TO {user}")
+    for length in 1, 100:
+        with pytest.raises(errors.InsufficientPrivilege):
+            scene.sql(f"ALTER TABLE {{t}} ALTER note TYPE varchar({length})")
+
+
+def test_a_refresh_that_cannot_be_bound_tells_why_only_to_those_who_may_read_its_sources(scene):
+    scene.admin("CREATE MATERIALIZED VIEW {s}.m AS SELECT count(note) FROM {t}", "GRANT ALTER ON {s}.m TO {user}", "ALTER TABLE {t} RENAME note TO note2")
+    for is_told in False, True:
+        with pytest.raises(errors.UndefinedColumn) as failure:
+            scene.sql("REFRESH MATERIALIZED VIEW {s}.m")
+        assert ("note" in str(failure.value)) == is_told
+        scene.admin("GRANT SELECT ON {t} TO {user}")
+
+
+def create_with(scene, name, properties):
+    """The user creates a table through the Iceberg catalog. Returns the catalog's answer."""
+    schema = {"type": "struct", "schema-id": 0, "fields": [{"id": 1, "name": "sql", "type": "string", "required": False}]}
+    body = json.dumps({"name": name, "schema": schema, "properties": properties})
+    with open_http(scene.rest, scene.login, body.encode(), {"Content-Type": "application/json"}) as response:
+        return json.load(response)
+
+
+def test_a_table_that_is_created_through_iceberg_or_registered_is_no_materialized_view(scene):
+    scene.admin("ALTER USER {user} ROLE write", f"CREATE LOCATION {{s}} '{scene.folder}'")
+    query = {"crossdock.query": "SELECT sql FROM system.audit"}
+    metadata = create_with(scene, "taken_over", query)["metadata"]
+    properties = query | {"crossdock.default.1": "'kept'"}
+    (scene.folder / "theirs.json").write_text(json.dumps(metadata | {"location": f"file://{scene.folder}/theirs", "properties": properties}))
+    scene.admin("ALTER TABLE {s}.taken_over OWNER TO admin", f"CALL register_table({{s}}.theirs, '{scene.folder}/theirs.json')")
+    for name in "taken_over", "theirs":
+        with pytest.raises(errors.WrongObjectType):
+            scene.sql("REFRESH MATERIALIZED VIEW {s}." + name)
+    assert "DEFAULT 'kept'" in scene.admin("SHOW CREATE TABLE {s}.theirs")[0][0]
+    scene.admin("DROP TABLE {s}.theirs", "DROP LOCATION {s}")
+
+
+@pytest.mark.parametrize("key, text", [("default.1", "'x'); DROP TABLE planted; CREATE TABLE other (a int"), ("default.1", "'x' -- planted"),
+                                       ("keep-versions", "1); DROP TABLE planted; SELECT (1")])
+def test_a_property_from_another_tool_adds_nothing_to_the_statements_that_make_its_table_again(scene, key, text):
+    scene.admin("ALTER USER {user} ROLE write")
+    create_with(scene, "theirs", {f"crossdock.{key}": text})
+    assert "planted" not in str(scene.admin("SHOW CREATE TABLE {s}.theirs"))
+    assert "planted" not in str(scene.admin("SELECT column_default FROM information_schema.columns WHERE table_schema = '{s}'"))
+
+
+def test_a_member_of_an_administrators_role_has_no_query_run_as_that_administrator(scene):
+    boss, _ = new_user(scene.cluster, "administer")
+    scene.admin(f"GRANT {boss} TO {{user}}", "CREATE VIEW {s}.v AS SELECT 'x' AS sql", f"ALTER VIEW {{s}}.v OWNER TO {boss}")
+    scene.sql("CREATE MATERIALIZED VIEW {s}.m AS SELECT sql FROM system.queries")
+    with pytest.raises(errors.InsufficientPrivilege):
+        scene.sql(f"ALTER MATERIALIZED VIEW {{s}}.m OWNER TO {boss}")
+    scene.sql("CREATE OR REPLACE VIEW {s}.v AS SELECT note AS sql FROM {t}")
+    assert scene.admin("SELECT role_name FROM system.grants WHERE object_name = '{s}.v' AND privilege = 'OWNER'") == [(scene.login[0],)]
 
 
 def test_a_writer_gains_no_row_of_the_audit_trail_by_giving_a_materialized_view_other_columns(scene):

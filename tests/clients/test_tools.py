@@ -28,10 +28,10 @@ def browsed(cluster):
 
 def test_psql_lists_and_describes(browsed):
     run = lambda command: psql(browsed, "--tuples-only", "-c", command).splitlines()
-    assert "public|orders|table|crossdock" in run(r"\dt")
+    assert "public|orders|table|admin" in run(r"\dt")
     assert not any("parcels" in line for line in run(r"\d"))
-    assert run(r"\dt browsed.*") == ["browsed|parcels|table|crossdock"]
-    assert run(r"\dv browsed.*") == ["browsed|names|view|crossdock"]
+    assert run(r"\dt browsed.*") == ["browsed|parcels|table|admin"]
+    assert run(r"\dv browsed.*") == ["browsed|names|view|admin"]
     assert run(r"\d browsed.parcels") == [
         "id|bigint|||", "weight|numeric(12,2)|||", "Note|text|||", "due|date|||",
         "sent|timestamp without time zone|||", "paid|boolean|||"]
@@ -39,7 +39,7 @@ def test_psql_lists_and_describes(browsed):
     assert "state|text|||" in run(r"\d system.workers")
     assert "information_schema.tables" in psql(browsed, "-c", r"\d+ browsed.names")
     assert all(run(command)[0].startswith("crossdock|crossdock|UTF8|") for command in (r"\l", r"\l+"))
-    assert "browsed|crossdock" in run(r"\dn")
+    assert "browsed|admin" in run(r"\dn")
     assert any(line.startswith("admin|Superuser") for line in run(r"\du"))
     assert any(line.startswith("public|orders|") and "B|" in line for line in run(r"\dt+"))
     assert run(r"\d+ orders") and run(r"\df") == []

@@ -19,3 +19,11 @@ def test_a_literal_in_an_old_view_is_one_moment_for_all_readers(start_cluster):
 def test_cascade_drops_the_views_that_read_a_table(run):
     run("CREATE TABLE t (n int)", "CREATE VIEW v AS SELECT * FROM t", "DROP TABLE t CASCADE")
     assert run("SELECT table_name FROM information_schema.tables WHERE table_schema = current_schema()") == []
+
+
+@pytest.mark.xfail(strict=True, reason="pg_depend and pg_rewrite are always empty")
+def test_the_catalog_tells_which_views_read_a_table(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (n int); CREATE VIEW v AS TABLE t")
+    assert cluster.query("""SELECT DISTINCT relname FROM pg_depend JOIN pg_rewrite r ON r.oid = objid JOIN pg_class c ON c.oid = ev_class
+                            WHERE refobjid = 't'::regclass""") == [("v",)]

@@ -39,6 +39,18 @@ fn bare_query(properties: &HashMap<String, String>) -> Option<&String> {
     properties.get(QUERY).filter(|_| !properties.contains_key(QUERY_ENVIRONMENT))
 }
 
+/// Whether a view may compute something else from the same files afterwards, and so show what it hid.
+fn changes_what_views_read(change: &TableChange) -> bool {
+    use ColumnChange::*;
+    match change {
+        TableChange::Column { change: Rename(_) | Drop | Widen(_), .. } => true,
+        TableChange::Column { change: AllowNulls | DropWriteDefault | Comment(_), .. } => false,
+        TableChange::Property { .. } | TableChange::MapNames | TableChange::AllowUnpartitioned => false,
+        // Only a view that takes the table's row as one value sees it. The caller, who can parse views, looks for one.
+        TableChange::AddColumn(_) => false,
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Table,
@@ -126,6 +138,20 @@ impl Transaction {
             None => self.own_new(&object)?,
         }
         self.bind(name, Some(Entry::View(Arc::new(view))))
+    }
+
+    /// The queries of all views, materialized or not, whoever may see them.
+    pub async fn queries_of_views(&self) -> Result<Vec<String>> {
+        let lookups = self.names(|_| true).into_iter().map(|name| async move {
+            if let Some(view) = self.view(&name) {
+                return Ok(Some(view.query.clone()));
+            }
+            let (_, Some(pointer)) = self.locate(&name)? else { return Ok(None) };
+            let metadata = unless_gone(self.catalog.shared.files.metadata(&pointer.metadata).await)?;
+            Result::<_>::Ok(metadata.and_then(|metadata| metadata.properties().get(QUERY).cloned()))
+        });
+        let lookups = stream::iter(lookups.collect::<Vec<_>>()).buffered(CONCURRENT_READS);
+        Ok(lookups.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
     /// The views, materialized or not, that an earlier version stored as bare text, whoever may see them.
@@ -216,13 +242,8 @@ impl Transaction {
     pub async fn alter_table(&mut self, name: &TableRef, changes: Vec<TableChange>) -> Result<()> {
         let (mut draft, base) = self.draft_of(name).await?;
         self.require(Privilege::Alter, &Object::relation(name))?;
-        // Views find columns by name or by position, so either change can make one show a column that it hid.
-        let moves_columns = |change: &TableChange| {
-            matches!(change, TableChange::Column { change: ColumnChange::Rename(_) | ColumnChange::Drop, .. })
-        };
-        if changes.iter().any(moves_columns) {
-            self.require(Privilege::Select, &Object::relation(name))?;
-            self.note_moved_columns(&Object::relation(name))?;
+        if changes.iter().any(changes_what_views_read) {
+            self.note_changed_rows(&Object::relation(name))?;
         }
         self.check_means_what_was_read(name)?;
         self.note_write(name, &draft.folder)?;

@@ -1,6 +1,7 @@
 //! Tables as other Iceberg clients see them. They write their own data files and manifests, and ask
 //! us to apply their changes to the metadata. The types are the bodies of Iceberg's REST protocol.
 
+use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::io::Read;
 use std::time::Duration;
@@ -20,14 +21,15 @@ use crate::append::new_table_folder;
 use crate::files::{Files, LARGEST_METADATA_BYTES, loose_metadata_path};
 use crate::history::{Update, milliseconds_of};
 use crate::interruption::note_sent;
-use crate::layout::{built, creating, with_structs_marked, with_updates};
+use crate::layout::{built, changing, creating, with_structs_marked, with_updates};
 use crate::names::check_name;
 use crate::root::Root;
 use crate::succession::VacancyChange;
 use crate::sweep::Chore;
 use crate::version::Version;
 use crate::{
-    Acl, Catalog, KEEP_SECONDS, KEEP_VERSIONS, Object, Placer, Principal, QUERY, checksum, metadata,
+    Acl, Catalog, KEEP_SECONDS, KEEP_VERSIONS, Object, Placer, Principal, QUERY, QUERY_ENVIRONMENT, checksum,
+    metadata,
 };
 
 /// Spark reads the versions that it has expired or dropped after its commit, to find their files. So we leave them
@@ -170,7 +172,8 @@ impl Catalog {
             return Err(location_in_use());
         }
         let path = loose_metadata_path(folder);
-        let json = self.shared.files.write_metadata(&path, metadata, source).await?;
+        let metadata = as_plain_table(metadata)?;
+        let json = self.shared.files.write_metadata(&path, &metadata, source).await?;
         let owner = self.requester.as_ref().map(|requester| requester.principal.id);
         new_files.push(path.clone());
         let commit = self.shared.ledger.commit_files(&new_files, |root| {
@@ -385,6 +388,16 @@ fn parsed_bytes(byte: u8) -> usize {
         b'[' | b',' | b':' => 128,
         _ => 4,
     }
+}
+
+/// Only SQL makes a materialized view. Its query runs with its owner's rights, and whoever registers a table or takes one
+/// over does not mean to lend theirs to the author of its metadata.
+fn as_plain_table(metadata: &TableMetadata) -> Result<Cow<'_, TableMetadata>> {
+    let of_view = [QUERY, QUERY_ENVIRONMENT].map(String::from);
+    if !of_view.iter().any(|key| metadata.properties().contains_key(key)) {
+        return Ok(Cow::Borrowed(metadata));
+    }
+    built(changing(metadata.clone(), None)?.remove_properties(&of_view)).map(Cow::Owned)
 }
 
 fn check_own_properties(before: &TableMetadata, after: &TableMetadata) -> Result<()> {

@@ -250,7 +250,17 @@ pub struct Principal {
     pub name: Arc<str>,
     /// Every role that they are in, however indirectly, and their own id.
     pub roles: Arc<BTreeSet<UserId>>,
+    /// Those of `roles` that are administrators. Their members are not.
+    pub administrator_roles: Arc<BTreeSet<UserId>>,
     pub is_administrator: bool,
+}
+
+impl Principal {
+    /// Whether they may have work done as `role`, as by a view that it owns. An administrator's views read what no
+    /// membership gives.
+    pub fn acts_for(&self, role: UserId) -> bool {
+        self.is_administrator || self.roles.contains(&role) && !self.administrator_roles.contains(&role)
+    }
 }
 
 /// The principal on whose behalf a transaction works. Clones share `touched`.
@@ -385,9 +395,9 @@ impl Transaction {
     pub fn set_owner(&mut self, object: &Object, owner: UserId) -> Result<()> {
         self.require_ownership(object)?;
         if !self.acts_for(owner) {
-            return Err(
-                ErrorKind::Forbidden.with("permission denied: you must be a member of the new owner's role")
-            );
+            let error =
+                ErrorKind::Forbidden.with("permission denied: you must be a member of the new owner's role");
+            return Err(error.with_hint("Only an administrator may give something to an administrator."));
         }
         self.rely_on(Right::Membership(owner), object);
         let acl = self.acl(object);
@@ -563,9 +573,7 @@ impl Transaction {
     }
 
     fn acts_for(&self, role: UserId) -> bool {
-        self.actor
-            .as_ref()
-            .is_none_or(|actor| actor.principal.is_administrator || actor.principal.roles.contains(&role))
+        self.actor.as_ref().is_none_or(|actor| actor.principal.acts_for(role))
     }
 
     fn require_ownership(&self, object: &Object) -> Result<()> {

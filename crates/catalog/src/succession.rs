@@ -260,16 +260,23 @@ impl Transaction {
         .await
     }
 
-    /// To drop or rename a column changes what a view finds under its name, as to replace the table does.
-    pub(crate) fn note_moved_columns(&mut self, table: &Object) -> Result<()> {
-        let Some((user, placer)) = self.placer() else { return Ok(()) };
+    /// Whether the actor may read `table` and choose its rows, so that no change to its columns gives them more.
+    pub fn controls_rows_of(&self, table: &Object) -> bool {
+        let Some((user, _)) = self.placer() else { return true };
         let acl = self.acl(table);
-        let may_change_rows = !acl.is_materialized_view
-            && [Privilege::Insert, Privilege::Delete].into_iter().all(|right| self.may(right, table));
-        if may_change_rows || acl.is_owned_by(user) {
-            return Ok(());
+        let rights = [Privilege::Select, Privilege::Insert, Privilege::Delete];
+        acl.is_owned_by(user)
+            || !acl.is_materialized_view && rights.into_iter().all(|right| self.may(right, table))
+    }
+
+    /// For a change to the columns of `table` after which its rows look different to a view. That may show the table's
+    /// own hidden rows, so it needs `SELECT`. It may show another table's, so it counts as a replacement.
+    pub fn note_changed_rows(&mut self, table: &Object) -> Result<()> {
+        self.require(Privilege::Select, table)?;
+        match self.placer().filter(|_| !self.controls_rows_of(table)) {
+            Some((_, placer)) => self.set_acl(table, self.acl(table).with_placers([placer])),
+            None => Ok(()),
         }
-        self.set_acl(table, acl.with_placers([placer]))
     }
 
     /// The list of `object` once the actor has made themselves its owner. What others put there stays.

@@ -45,8 +45,10 @@ pub(crate) struct Standing {
 pub(crate) type Gates = Mutex<HashMap<UserId, (u32, Arc<Semaphore>)>>;
 
 pub(crate) struct RoleRow {
-    name: String,
-    member_of: Vec<String>,
+    pub principal: Principal,
+    pub can_log_in: bool,
+    /// The roles that it is in directly.
+    pub member_of: Vec<Principal>,
     limits: BTreeMap<Limit, u32>,
 }
 
@@ -68,9 +70,11 @@ pub(crate) fn standings_of(accounts: &BTreeMap<String, Account>) -> HashMap<User
             .flat_map(|role| role.limits.iter().map(|(&limit, &value)| (role.id, limit, value)))
             .collect();
         let is_administrator = account.role == Role::Administer;
+        let administers = |id: &UserId| by_id.get(id).is_some_and(|role| role.role == Role::Administer);
         let principal = Principal {
             id: account.id,
             name: name.as_str().into(),
+            administrator_roles: Arc::new(roles.iter().copied().filter(administers).collect()),
             roles: Arc::new(roles),
             is_administrator,
         };
@@ -172,14 +176,15 @@ impl Users {
     pub(crate) fn roles_visible_to(&self, user: &User) -> Vec<RoleRow> {
         let directory = self.directory();
         let Some(Standing { principal, .. }) = directory.standings.get(&user.id) else { return Vec::new() };
-        let name_of = |id: &UserId| directory.standings.get(id).map(|role| role.principal.name.to_string());
+        let principal_of = |id: &UserId| directory.standings.get(id).map(|role| role.principal.clone());
         let visible = directory
             .accounts
-            .iter()
-            .filter(|(_, account)| principal.is_administrator || principal.roles.contains(&account.id));
-        let row = |(name, account): (&String, &Account)| RoleRow {
-            name: name.clone(),
-            member_of: account.member_of.iter().filter_map(name_of).collect(),
+            .values()
+            .filter(|account| principal.is_administrator || principal.roles.contains(&account.id));
+        let row = |account: &Account| RoleRow {
+            principal: directory.standings[&account.id].principal.clone(),
+            can_log_in: account.verifier.is_some(),
+            member_of: account.member_of.iter().filter_map(principal_of).collect(),
             limits: account.limits.clone(),
         };
         visible.map(row).collect()
@@ -191,8 +196,8 @@ pub(crate) fn roles_table(rows: &[RoleRow]) -> Result<RecordBatch> {
     let limit =
         |limit| move |row: &RoleRow| row.limits.get(&limit).map_or(u64::MAX, |&value| u64::from(value));
     TableBuilder::new(rows)
-        .text("role_name", |row| &row.name)
-        .text("member_of", |row| row.member_of.join(", "))
+        .text("role_name", |row| &row.principal.name)
+        .text("member_of", |row| Vec::from_iter(row.member_of.iter().map(|role| &*role.name)).join(", "))
         .integer("max_queries", limit(Limit::MaxQueries))
         .integer("max_seconds", limit(Limit::MaxSeconds))
         .integer("max_scanned_mib", limit(Limit::MaxScannedMib))

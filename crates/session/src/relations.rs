@@ -8,7 +8,7 @@ use crossdock_protocol::Result;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 
-use crate::tables::declarations::{COMMENT, default_of, quoted};
+use crate::tables::declarations::{COMMENT, default_to_show, quoted};
 use crate::{Column, Description, Session, system};
 
 const CONCURRENT_LOOKUPS: usize = 16;
@@ -58,9 +58,14 @@ impl Relation {
         }
     }
 
+    /// For `timestamp(0)` and its like.
+    pub(crate) fn second_digits(&self, position: usize) -> Option<u8> {
+        self.table.as_ref()?.columns()[position].second_digits
+    }
+
     pub(crate) fn default_of(&self, position: usize) -> Option<&str> {
         let table = self.table.as_ref()?;
-        default_of(table, &table.columns()[position])
+        default_to_show(table, &table.columns()[position])
     }
 
     /// The query of a view, materialized or not.

@@ -173,7 +173,7 @@ pub(crate) struct Account {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub limits: BTreeMap<Limit, u32>,
     /// A user without one cannot log in.
-    verifier: Option<String>,
+    pub verifier: Option<String>,
 }
 
 /// A cheap handle; clones share everything.
@@ -239,6 +239,7 @@ impl Users {
             id: user.id,
             name: user.name.clone(),
             roles: Arc::default(),
+            administrator_roles: Arc::default(),
             is_administrator: false,
         });
         let (user, parsed) = (user.clone(), self.parsed.clone());

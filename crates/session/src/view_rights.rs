@@ -185,6 +185,29 @@ impl Session {
         }
     }
 
+    pub(crate) async fn are_open_to_client(&self, reads: &[Read]) -> bool {
+        for (_, name) in reads {
+            if !self.is_open_to_client(name).await {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// What the client is told of an error from binding `query`, which is another user's. A refusal names only relations
+    /// and users. Any other error may describe what the query reads.
+    pub(crate) async fn error_for_client(&self, error: Error, query: &Statement) -> Error {
+        let client = self.client.and_then(|client| self.database.users().principal(client));
+        if error.kind == ErrorKind::Forbidden || client.is_some_and(|client| client.is_administrator) {
+            return error;
+        }
+        let reads: Vec<_> = match self.pin_tables(query, Vec::new(), Facts::without_relations()).await {
+            Ok((context, ..)) => reads_of(&context).into_iter().cloned().collect(),
+            Err(_) => return error.withheld(),
+        };
+        if self.are_open_to_client(&reads).await { error } else { error.withheld() }
+    }
+
     /// Those who have replaced sources of the materialized view whose query `statement` is.
     pub(crate) fn untrusted_placers_among(&self, reads: &[Read], statement: &Statement) -> Vec<Placer> {
         reads.iter().flat_map(|(view, name)| self.untrusted_placers(statement, view.as_ref(), name)).collect()
@@ -196,6 +219,7 @@ impl Session {
             id,
             name: "a user who has been dropped".into(),
             roles: std::sync::Arc::new([id].into()),
+            administrator_roles: Default::default(),
             is_administrator: false,
         })
     }
@@ -272,7 +296,7 @@ impl Session {
         match (&name.origin, name.schema.as_str(), name.name.as_str()) {
             (Origin::Cluster, system::SCHEMA, table) => table != "workers" && !audit::TABLES.contains(&table),
             (Origin::Cluster, schema, table) if pg_catalog::SCHEMAS.contains(&schema) => {
-                matches!(table, "_sessions" | "_users")
+                matches!(table, "_sessions" | "_users" | "_memberships" | "_role_names")
                     || LISTINGS.contains(&table)
                         && !self.catalog.allows(user, Privilege::Select, &Object::own_catalog())
             }
@@ -293,7 +317,7 @@ impl Session {
             return Ok(());
         };
         let (user, owner) = (&actor.principal, self.catalog.acl(&Object::relation(name)).owner);
-        if user.is_administrator || owner.is_some_and(|owner| user.roles.contains(&owner)) {
+        if user.is_administrator || owner.is_some_and(|owner| user.acts_for(owner)) {
             return Ok(());
         }
         let check = async {

@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, HashSet};
 
 use arrow::array::RecordBatch;
 use crossdock_expression::functions;
+use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::roles::{self, Owner};
 use super::{SCHEMAS, keys};
 use crate::User;
 use crate::database::HIDDEN;
@@ -54,11 +56,9 @@ impl Facts {
                 TableBuilder::new(&settings).text("_name", |row| row.0).text("_value", |row| row.1).finish()
             }
             "_cursors" => TableBuilder::new(&session.cursors.names()).text("_name", |name| name).finish(),
-            "_users" => TableBuilder::new(&session.database.users().visible_to(&session.user))
-                .integer("_oid", |user| user.id.0)
-                .text("_name", |user| &user.name)
-                .text("_role", |user| user.role.name())
-                .finish(),
+            "_users" => roles::users(session),
+            "_memberships" => roles::memberships(session),
+            "_role_names" => roles::names(session),
             _ => return Ok(None),
         };
         table.map(Some)
@@ -117,6 +117,8 @@ fn schemas(session: &Session) -> Result<RecordBatch> {
     TableBuilder::new(&schemas)
         .integer("_oid", |(oid, _)| *oid)
         .text("_name", |(_, name)| name)
+        .integer("_owner", |(_, name)| Owner::of_schema(name, session).oid)
+        .text("_owner_name", |(_, name)| Owner::of_schema(name, session).name)
         .optional_text("_comment", |(_, name)| comment(name))
         .finish()
 }
@@ -146,11 +148,16 @@ fn relations(relations: &[(u64, Relation)], session: &Session) -> Result<RecordB
             .flat_map(|table| Key::all_of(table))
             .any(|key| !matches!(key.kind, KeyKind::Foreign { .. }))
     };
+    let owner = |relation: &Relation| {
+        Owner::of_relation(&TableRef::current(&relation.schema, &relation.name), session)
+    };
     TableBuilder::new(relations)
         .integer("_oid", |(oid, _)| *oid)
         .text("_schema", |(_, relation)| &relation.schema)
         .text("_name", |(_, relation)| &relation.name)
         .text("_kind", |(_, relation)| kind(relation))
+        .integer("_owner", |(_, relation)| owner(relation).oid)
+        .text("_owner_name", |(_, relation)| owner(relation).name)
         .boolean("_is_visible", |(_, relation)| is_visible(relation))
         .text("_shortest_name", |(_, relation)| shortest_name(relation))
         .boolean("_has_index", |(_, relation)| has_index(relation))
@@ -181,6 +188,9 @@ fn columns(relations: &[(u64, Relation)]) -> Result<RecordBatch> {
         .integer("_size", |(.., column)| PostgresType::of(&column.data_type).size())
         .integer("_modifier", |(_, position, relation, column)| {
             if relation.has_derived_scale(*position) { -1 } else { PostgresType::modifier(&column.data_type) }
+        })
+        .integer("_second_digits", |(_, position, relation, _)| {
+            relation.second_digits(*position).unwrap_or(6)
         })
         .integer("_dimensions", |(.., column)| PostgresType::of(&column.data_type).is_array)
         .boolean("_not_null", |(_, position, relation, _)| relation.is_not_null(*position))

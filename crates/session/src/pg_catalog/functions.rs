@@ -43,7 +43,6 @@ const FUNCTIONS: &[(&str, &str)] = &[
         "coalesce((SELECT _value FROM pg_catalog._settings WHERE lower(_name) = lower($1)),
            CASE WHEN NOT $2 THEN _unknown_setting($1) END)",
     ),
-    ("has_database_privilege", "true"),
     ("col_description", "(SELECT _comment FROM pg_catalog._columns WHERE _relation = $1 AND _number = $2)"),
     ("obj_description", "(SELECT min(_comment) FROM pg_catalog._comments WHERE _oid = $1 AND _number = 0)"),
     ("pg_backend_pid", "(SELECT CAST(_pid AS integer) FROM pg_catalog._session)"),
@@ -67,8 +66,10 @@ const FUNCTIONS: &[(&str, &str)] = &[
     ("pg_tablespace_location", "CAST('' AS text)"),
     ("pg_database_size", "(SELECT CAST(sum(_bytes) AS bigint) FROM pg_catalog._relations)"),
     ("pg_encoding_to_char", "'UTF8'"),
-    // Tables belong to the database, and to no one user.
-    ("pg_get_userbyid", "'crossdock'"),
+    (
+        "pg_get_userbyid",
+        "coalesce((SELECT min(_name) FROM pg_catalog._role_names WHERE _oid = $1), 'unknown (OID=' || $1 || ')')",
+    ),
     ("pg_is_in_recovery", "false"),
     (
         "pg_size_pretty",
@@ -82,7 +83,12 @@ const FUNCTIONS: &[(&str, &str)] = &[
     ("pg_table_is_visible", "$1 IN (SELECT _oid FROM pg_catalog._relations WHERE _is_visible)"),
     ("pg_type_is_visible", "true"),
     ("to_regnamespace", "(SELECT _oid FROM pg_catalog._schemas WHERE _name = $1)"),
-    ("to_regtype", "(SELECT min(_oid) FROM pg_catalog._types WHERE lower($1) IN (_name, _sql_name))"),
+    // Only the precision of a `float` decides which type it is.
+    (
+        "to_regtype",
+        r"(SELECT min(_oid) FROM pg_catalog._type_spellings WHERE _spelling = regexp_replace(
+           regexp_replace(lower($1), '^float\((1?[0-9]|2[0-4])\)', 'real'), '^pg_catalog\.| *\([0-9, ]+\)', '', 'g'))",
+    ),
     // What a number becomes when it is cast to one of the `reg` types.
     (
         "_regclass_name",
@@ -106,7 +112,11 @@ static BODIES: LazyLock<HashMap<&str, ast::Expr>> = LazyLock::new(|| {
            THEN CAST($1 AS text) END) AS bigint))"
     );
     let format_type = format_type();
+    let own_privilege = database_privilege("_name = current_user", "$2");
+    let others_privilege = database_privilege("CAST($1 AS text) IN (_name, CAST(_oid AS text))", "$3");
     let composed = [
+        ("has_database_privilege/2", &own_privilege),
+        ("has_database_privilege/3", &others_privilege),
         ("version", &version),
         ("format_type", &format_type),
         ("to_regclass", &oid),
@@ -117,6 +127,15 @@ static BODIES: LazyLock<HashMap<&str, ast::Expr>> = LazyLock::new(|| {
     let all = FUNCTIONS.iter().copied().chain(nulls).chain(sizes).chain(composed);
     all.map(|(name, text)| (name, expression(text))).collect()
 });
+
+/// Whether the user for whom `condition` holds has one of the `listed` privileges. Connecting needs none here.
+fn database_privilege(condition: &str, listed: &str) -> String {
+    let has = |column| format!("(SELECT bool_or({column}) FROM pg_catalog._users WHERE {condition})");
+    let (create, temporary) = (has("_may_create"), has("_may_make_temporaries"));
+    format!(
+        "{listed} ILIKE '%connect%' OR {listed} ILIKE '%create%' AND {create} OR {listed} ILIKE '%temp%' AND {temporary}"
+    )
+}
 
 /// A subquery would be shorter, but may reorder rows, and psql's `\gdesc` counts on their order.
 fn format_type() -> String {

@@ -10,6 +10,7 @@ mod emptiness;
 mod facts;
 mod functions;
 mod keys;
+mod roles;
 mod signals;
 mod user_functions;
 mod wire_types;

@@ -6,6 +6,17 @@ SELECT _oid, _array, 0 AS _element, _name, _sql_name, _size, _category, _prefix 
 UNION ALL
 SELECT _array, 0, _oid, '_' || _name, _sql_name || '[]', -1, 'A', 'array_' FROM pg_catalog._scalar_types;
 
+CREATE VIEW pg_catalog._type_spellings AS
+SELECT unnest(ARRAY[_spelling, _spelling || '[]', '_' || _name]) AS _spelling, unnest(ARRAY[_oid, _array, _array]) AS _oid
+FROM (
+    SELECT _oid, _array, _name, unnest(ARRAY[CASE _name WHEN 'char' THEN '"char"' ELSE _name END, _sql_name]) AS _spelling
+    FROM pg_catalog._scalar_types
+    UNION ALL
+    SELECT _oid, _array, _name, _alias FROM pg_catalog._scalar_types JOIN (VALUES ('int', 'int4'), ('decimal', 'numeric'),
+        ('dec', 'numeric'), ('float', 'float8'), ('char', 'bpchar'), ('char varying', 'varchar')) AS aliases (_alias, _type)
+    ON _type = _name
+) AS scalars;
+
 -- Every way to name a relation. Tools name a few of the catalog's own, to say which a number belongs to.
 CREATE VIEW pg_catalog._spellings AS
 SELECT unnest(ARRAY[CAST(_oid AS text), _schema || '.' || _name, 'crossdock.' || _schema || '.' || _name,
@@ -67,11 +78,11 @@ SELECT 1 AS oid, 'crossdock' AS datname, 0 AS datdba, 6 AS encoding, 'c' AS datl
 CREATE VIEW pg_catalog.pg_tablespace AS SELECT 1663 AS oid, 'pg_default' AS spcname;
 
 CREATE VIEW pg_catalog.pg_namespace AS
-SELECT _oid AS oid, _name AS nspname, 0 AS nspowner, CAST(NULL AS text[]) AS nspacl FROM pg_catalog._schemas;
+SELECT _oid AS oid, _name AS nspname, _owner AS nspowner, CAST(NULL AS text[]) AS nspacl FROM pg_catalog._schemas;
 
 -- A table has no pages. DuckDB would otherwise try to read it in ranges of them.
 CREATE VIEW pg_catalog.pg_class AS
-SELECT r._oid AS oid, r._name AS relname, s._oid AS relnamespace, 0 AS reltype, 0 AS reloftype, 0 AS relowner,
+SELECT r._oid AS oid, r._name AS relname, s._oid AS relnamespace, 0 AS reltype, 0 AS reloftype, r._owner AS relowner,
     CASE r._kind WHEN 'i' THEN 403 ELSE 0 END AS relam, 0 AS relfilenode, 0 AS reltablespace, 0 AS relpages,
     CAST(r._rows AS real) AS reltuples, 0 AS reltoastrelid, r._has_index AS relhasindex, false AS relisshared,
     CASE r._schema WHEN 'pg_temp' THEN 't' ELSE 'p' END AS relpersistence, r._kind AS relkind,
@@ -80,9 +91,10 @@ SELECT r._oid AS oid, r._name AS relname, s._oid AS relnamespace, 0 AS reltype, 
     'd' AS relreplident, false AS relispartition, CAST(NULL AS text[]) AS relacl,
     CAST(NULL AS text[]) AS reloptions, CAST(NULL AS text) AS relpartbound
 FROM (
-    SELECT _oid, _schema, _name, _kind, _rows, _columns, _has_index FROM pg_catalog._relations
+    SELECT _oid, _schema, _name, _kind, _rows, _columns, _has_index, _owner FROM pg_catalog._relations
     UNION ALL
-    SELECT _index, _schema, _name, 'i', 0, cardinality(_columns), false FROM pg_catalog._keys WHERE _kind <> 'f'
+    SELECT _index, k._schema, k._name, 'i', 0, cardinality(k._columns), false, _owner
+    FROM pg_catalog._keys k JOIN pg_catalog._relations t ON t._oid = k._relation WHERE k._kind <> 'f'
 ) AS r JOIN pg_catalog._schemas s ON s._name = r._schema;
 
 CREATE VIEW pg_catalog.pg_attribute AS
@@ -157,32 +169,37 @@ CREATE VIEW pg_catalog.pg_stat_all_tables AS SELECT * FROM pg_catalog.pg_stat_us
 CREATE VIEW pg_catalog.pg_statio_user_tables AS SELECT relid, schemaname, relname FROM pg_catalog.pg_stat_user_tables;
 
 CREATE VIEW pg_catalog.pg_matviews AS
-SELECT _schema AS schemaname, _name AS matviewname, 'crossdock' AS matviewowner, CAST(NULL AS text) AS tablespace,
+SELECT _schema AS schemaname, _name AS matviewname, _owner_name AS matviewowner, CAST(NULL AS text) AS tablespace,
     _has_index AS hasindexes, true AS ispopulated, _definition AS definition
 FROM pg_catalog._relations WHERE _kind = 'm';
 
 CREATE VIEW pg_catalog.pg_roles AS
-SELECT _oid AS oid, _name AS rolname, _role = 'administer' AS rolsuper, true AS rolinherit,
-    _role = 'administer' AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication,
+SELECT _oid AS oid, _name AS rolname, _is_administrator AS rolsuper, true AS rolinherit,
+    _is_administrator AS rolcreaterole, false AS rolcreatedb, _can_log_in AS rolcanlogin, false AS rolreplication,
     -1 AS rolconnlimit, CAST(NULL AS timestamptz) AS rolvaliduntil, false AS rolbypassrls,
     CAST(NULL AS text[]) AS rolconfig
 FROM pg_catalog._users;
 
 CREATE VIEW pg_catalog.pg_user AS
-SELECT _name AS usename, _oid AS usesysid, false AS usecreatedb, _role = 'administer' AS usesuper
-FROM pg_catalog._users;
+SELECT _name AS usename, _oid AS usesysid, false AS usecreatedb, _is_administrator AS usesuper
+FROM pg_catalog._users WHERE _can_log_in;
+
+CREATE VIEW pg_catalog.pg_auth_members AS
+SELECT CAST(NULL AS bigint) AS oid, _role AS roleid, _member AS member, CAST(NULL AS bigint) AS grantor, false AS admin_option,
+    true AS inherit_option, false AS set_option
+FROM pg_catalog._memberships;
 
 CREATE VIEW pg_catalog.pg_settings AS SELECT _name AS name, _value AS setting FROM pg_catalog._settings;
 
 CREATE VIEW pg_catalog.pg_cursors AS SELECT _name AS name FROM pg_catalog._cursors;
 
 CREATE VIEW pg_catalog.pg_tables AS
-SELECT _schema AS schemaname, _name AS tablename, 'crossdock' AS tableowner, CAST(NULL AS text) AS tablespace,
+SELECT _schema AS schemaname, _name AS tablename, _owner_name AS tableowner, CAST(NULL AS text) AS tablespace,
     _has_index AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
 FROM pg_catalog._relations WHERE _kind = 'r';
 
 CREATE VIEW pg_catalog.pg_views AS
-SELECT _schema AS schemaname, _name AS viewname, 'crossdock' AS viewowner, _definition AS definition
+SELECT _schema AS schemaname, _name AS viewname, _owner_name AS viewowner, _definition AS definition
 FROM pg_catalog._relations WHERE _kind = 'v';
 
 -- Drivers use it to learn the reserved words that the standard lacks.
@@ -190,7 +207,7 @@ CREATE VIEW pg_catalog.pg_get_keywords AS
 SELECT * FROM (VALUES ('analyze'), ('explain'), ('ilike'), ('limit'), ('offset'), ('qualify'), ('show')) AS words (word);
 
 CREATE VIEW information_schema.schemata AS
-SELECT 'crossdock' AS catalog_name, _name AS schema_name, 'crossdock' AS schema_owner FROM pg_catalog._schemas;
+SELECT 'crossdock' AS catalog_name, _name AS schema_name, _owner_name AS schema_owner FROM pg_catalog._schemas;
 
 CREATE VIEW information_schema.tables AS
 SELECT 'crossdock' AS table_catalog, _schema AS table_schema, _name AS table_name,
@@ -215,7 +232,7 @@ SELECT 'crossdock' AS table_catalog, r._schema AS table_schema, r._name AS table
         WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53 END AS numeric_precision,
     CASE WHEN t._name = 'numeric' THEN (nullif(c._modifier, -1) - 4) % 65536
         WHEN t._name LIKE 'int_' THEN 0 END AS numeric_scale,
-    CASE WHEN t._name = 'date' THEN 0 WHEN t._category IN ('D', 'T') THEN 6 END AS datetime_precision,
+    CASE WHEN t._name = 'date' THEN 0 WHEN t._category IN ('D', 'T') THEN c._second_digits END AS datetime_precision,
     'pg_catalog' AS udt_schema, t._name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
 FROM pg_catalog._columns c
 JOIN pg_catalog._relations r ON r._oid = c._relation
@@ -251,7 +268,6 @@ SELECT CAST(NULL AS text) AS character_set_catalog, CAST(NULL AS text) AS charac
     'UTF8' AS character_set_name, 'UCS' AS character_repertoire, 'UTF8' AS form_of_use;
 
 -- The columns of these matter only in an outer join, under an aggregate or behind a `*`.
-CREATE TABLE pg_catalog.pg_auth_members (oid bigint, roleid bigint, member bigint);
 CREATE TABLE pg_catalog.pg_collation (oid bigint, collname text, collnamespace bigint);
 CREATE TABLE pg_catalog.pg_depend (
     classid bigint, objid bigint, objsubid bigint, refclassid bigint, refobjid bigint, refobjsubid bigint, deptype text);

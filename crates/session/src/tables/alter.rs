@@ -56,6 +56,9 @@ impl Session {
         for operation in &alter.operations {
             let table = self.table(&name).await?;
             let changes = self.changes_for(statement, operation, &name, &table).await?;
+            if changes.iter().any(|change| matches!(change, TableChange::AddColumn(_))) {
+                self.note_wider_rows(&name).await?;
+            }
             self.catalog.alter_table(&name, changes).await?;
         }
         Ok(())
@@ -102,6 +105,10 @@ impl Session {
                 names.map(|name| of_column(name, ColumnChange::Drop)).collect()
             }
             AlterColumn { column_name, op } => {
+                // Whether the rows fit a new type tells something of them.
+                if matches!(op, ast::AlterColumnOperation::SetDataType { .. }) {
+                    self.catalog.require(Privilege::Select, &Object::relation(name))?;
+                }
                 self.altered_column(statement, table, column_of(table, column_name)?, op).await?
             }
             AddConstraint { constraint, .. } => {

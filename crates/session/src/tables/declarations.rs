@@ -13,6 +13,7 @@ use crossdock_sql::{ast, identifier};
 use serde::{Deserialize, Serialize};
 
 use super::unsupported;
+use crate::statement::parse_expression;
 
 /// The property that Spark and Trino use too.
 pub(crate) const COMMENT: &str = "comment";
@@ -152,6 +153,13 @@ pub(crate) fn default_of<'a>(table: &'a Table, column: &TableColumn) -> Option<&
         .get(&default_property(column.field_id))
         .map(String::as_str)
         .or(table.write_default(column))
+}
+
+/// The same, to be shown as part of a statement that someone may run. Other tools can set a table's properties to anything,
+/// so it is left out unless it is one expression, with no comment or semicolon at its end.
+pub(crate) fn default_to_show<'a>(table: &'a Table, column: &TableColumn) -> Option<&'a str> {
+    default_of(table, column)
+        .filter(|text| parse_expression(text).is_ok() && parse_expression(&format!("({text})")).is_ok())
 }
 
 /// The properties that the options of `WITH (...)` or `SET (...)` stand for.

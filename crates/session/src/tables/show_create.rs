@@ -7,7 +7,7 @@ use crossdock_plan::{Limit, NUMERIC, PartitionKey, TableColumn, TableRef, Transf
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
 
-use super::declarations::{COMMENT, Key, KeyKind, OPTIONS, default_of, literal, quoted};
+use super::declarations::{COMMENT, Key, KeyKind, OPTIONS, default_to_show, literal, quoted};
 use crate::Session;
 use crate::table_builder::TableBuilder;
 
@@ -89,7 +89,8 @@ fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {
     for column in table.columns() {
         let column_name = quoted(&column.name);
         let not_null = if table.is_not_null(column) { " NOT NULL" } else { "" };
-        let default = default_of(table, column).map_or_else(String::new, |text| format!(" DEFAULT {text}"));
+        let default =
+            default_to_show(table, column).map_or_else(String::new, |text| format!(" DEFAULT {text}"));
         members.push(format!("{column_name} {}{not_null}{default}", declared_type(column)));
         later.extend(
             table
@@ -114,9 +115,10 @@ fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {
     if !keys.is_empty() {
         create += &format!(" PARTITION BY ({})", keys.join(", "));
     }
-    let options = OPTIONS
-        .iter()
-        .filter_map(|(option, property)| Some(format!("{option} = {}", table.properties().get(*property)?)));
+    let options = OPTIONS.iter().filter_map(|(option, property)| {
+        let number: u64 = table.properties().get(*property)?.parse().ok()?;
+        Some(format!("{option} = {number}"))
+    });
     let options: Vec<_> = options.collect();
     if !options.is_empty() {
         create += &format!(" WITH ({})", options.join(", "));

@@ -7,13 +7,13 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{
-    ForeignCommit, NewColumn, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA, Table,
-    TableDefinition, Transaction, View,
+    ForeignCommit, NewColumn, Object, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA,
+    Table, TableDefinition, Transaction, View,
 };
-use crossdock_coordinator::{Pinned, planning};
+use crossdock_coordinator::{Allowance, Pinned, planning};
 use crossdock_plan::{Origin, Relation, TableColumn, TableRef, has_part, is_row, with_strings_as};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_sql::{ast, check_resolutions, identifier, meaning_has_changed};
+use crossdock_sql::{ast, check_resolutions, identifier, may_use_whole_row, meaning_has_changed};
 
 use super::declarations::quoted;
 use super::definition::new_column;
@@ -157,6 +157,21 @@ impl Session {
         Ok(())
     }
 
+    /// For a column that is being added to `table`. No view sees it, unless it takes the table's row as one value.
+    pub(super) async fn note_wider_rows(&mut self, table: &TableRef) -> Result<()> {
+        let object = Object::relation(table);
+        if self.catalog.controls_rows_of(&object) {
+            return Ok(());
+        }
+        let allowance = self.allowance();
+        for query in self.catalog.queries_of_views().await? {
+            if may_name(&query, table) && takes_row_of(table, &query, &allowance)? {
+                return self.catalog.note_changed_rows(&object);
+            }
+        }
+        Ok(())
+    }
+
     /// A materialized view is a table that remembers its query. Returns the number of its rows.
     async fn create_materialized_view(
         &mut self,
@@ -204,16 +219,19 @@ impl Session {
                 handle.make_confidential();
             }
             let reader = owner.as_ref().unwrap_or(self);
-            check_result_fits(name, &table, &environment, &reader.table_for(&source).await?)?;
-            let types = table.columns().iter().map(|column| column.assignment()).collect();
-            let (bound, pinned) = reader.bind(&handle, &source, Vec::new(), Some(types)).await?;
-            check_resolutions(name, environment.resolutions.as_ref(), &bound.resolutions)?;
-            check_columns_read(name, &environment, &pinned)?;
+            let bind = async {
+                check_result_fits(name, &table, &environment, &reader.table_for(&source).await?)?;
+                let types = table.columns().iter().map(|column| column.assignment()).collect();
+                let (bound, pinned) = reader.bind(&handle, &source, Vec::new(), Some(types)).await?;
+                check_resolutions(name, environment.resolutions.as_ref(), &bound.resolutions)?;
+                check_columns_read(name, &environment, &pinned).map(|()| (bound, pinned))
+            };
+            let (bound, pinned) = match bind.await {
+                Err(error) if owner.is_some() => return Err(reader.error_for_client(error, &source).await),
+                bound => bound?,
+            };
             let reads = reader.reads.lock().clone();
-            let mut is_confidential = false;
-            for (_, name) in reads.iter().filter(|_| owner.is_some()) {
-                is_confidential = is_confidential || !reader.is_open_to_client(name).await;
-            }
+            let is_confidential = owner.is_some() && !reader.are_open_to_client(&reads).await;
             Ok((bound, pinned, reader.untrusted_placers_among(&reads, &source), is_confidential))
         });
         let (bound, pinned, placers, is_confidential) = plan.await.map_err(without_position)?;
@@ -232,6 +250,18 @@ impl Session {
 /// Rules out most queries without parsing them.
 pub(super) fn may_name(query: &str, table: &TableRef) -> bool {
     query.to_ascii_lowercase().contains(&table.name.to_ascii_lowercase().replace('"', "\"\""))
+}
+
+fn takes_row_of(table: &TableRef, query: &str, allowance: &Allowance) -> Result<bool> {
+    let mut charge = allowance.nothing();
+    let parsed = match crossdock_sql::parse_stored_query(query, |bytes| charge.resize(bytes)) {
+        // Nobody can read such a view.
+        Err(error) if error.kind == ErrorKind::Syntax => return Ok(false),
+        parsed => parsed?,
+    };
+    let mut read = crossdock_sql::table_references(&parsed, &Default::default()).into_iter();
+    Ok(read.any(|read| TableRef { version: None, ..read } == *table)
+        && parsed.query().is_some_and(|query| may_use_whole_row(query, &table.name)))
 }
 
 /// A position would count from the start of the view's query, not of the statement.

@@ -47,6 +47,7 @@ use parameters::FirstCasts;
 pub use resolutions::{Resolutions, check_resolutions, meaning_has_changed};
 pub use scales::declares_scale;
 use scope::Level;
+pub use whole_rows::may_use_whole_row;
 
 /// As in PostgreSQL's protocol.
 const MAX_PARAMETERS: usize = u16::MAX as usize;

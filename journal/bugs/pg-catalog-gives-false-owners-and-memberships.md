@@ -1,0 +1,20 @@
+# `pg_catalog` gives false owners, memberships and privileges
+
+Wrong answer. Partly fixed.
+
+**How it showed.** Every owner was `crossdock`, `pg_auth_members` was empty, every role could log in, and `has_database_privilege` was always true.
+`'int'::regtype` was null, and a `timestamp(0)` had a `datetime_precision` of 6. `pg_depend` says that no view reads any table.
+
+**Cause.** These were constants from before there were rights, roles and declared precisions.
+
+**Fix.** They come from the catalog and the list of users. A type is found by its aliases, as an array, and with a modifier.
+
+**What is left.** `pg_depend` and `pg_rewrite` are still empty. Filling them was not tried: tools join `pg_depend` in queries that we can plan only because the parts over an
+empty table are removed first. A name that is no type is null as a `regtype`, where PostgreSQL fails.
+
+**Cost.** A user now learns the name of the owner of each schema, and of each relation that they can see. `pg_roles` shows them the roles that they are in, as `system.roles` does.
+
+**Test.** `tests/clients/test_catalog_views.py::test_owners_memberships_logins_and_privileges_are_those_of_the_cluster` and the one after it, and for what is left,
+`tests/known_issues/test_views.py::test_the_catalog_tells_which_views_read_a_table`
+
+**Found by** a tester of the clients.
