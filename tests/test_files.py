@@ -102,6 +102,18 @@ def test_csv_and_json_lines_plain_or_compressed(cluster, folder):
         cluster.query(f"SELECT * FROM read_json('{folder}/json', columns => 'id bigint')")
 
 
+@pytest.mark.parametrize("header", ["\ufeffqty,id,pad\n", '\ufeff"qty","id","pad"\n', "\r\n\nqty,id,pad\n"], ids=["mark", "quotes", "empty lines"])
+def test_every_part_of_a_large_csv_file_finds_the_same_header(cluster, folder, header):
+    count = 400_000
+    write(folder / "large.csv", header + f"100,1,{'x' * 90}\n" * count)
+    with cluster.connect() as connection:
+        connection.execute("SET crossdock.task_bytes = 1000")
+        for options in "", ", columns => 'id int, qty int, pad text'":
+            query = f"SELECT id, qty, count(*) FROM read_csv('{folder}/large.csv'{options}) GROUP BY 1, 2"
+            assert ": 3 tasks" in str(connection.execute(f"EXPLAIN {query}").fetchall())
+            assert connection.execute(query).fetchall() == [(1, 100, count)]
+
+
 def test_large_text_files_are_shared_out_with_every_line_read_once(cluster, folder):
     count = 700_000
     lines = [f"{n},{'x' * (n % 97)}\n" for n in range(count)]

@@ -37,10 +37,10 @@ pub(super) fn reader_of<R: BufRead>(text: R, dialect: &CsvDialect) -> RecordRead
 }
 
 impl Rows {
-    /// `first_line` is given if the split does not hold the header that names its fields.
+    /// The text `before` the split is given if the split does not hold the header that names its fields.
     pub fn open(
         input: Input,
-        first_line: Option<Input>,
+        before: Option<Input>,
         split: &FileSplit,
         dialect: &CsvDialect,
         columns: &[TableColumn],
@@ -48,12 +48,18 @@ impl Rows {
         let leaves = Leaves::of(columns, &input.memory)?;
         let mut reader = reader_of(BufReader::with_capacity(BUFFER_BYTES, input), dialect);
         let mut header = Record::default();
-        let read = match first_line {
-            Some(line) => read_start(&mut reader_of(BufReader::new(line), dialect), dialect, &mut header),
+        let needs_earlier_header = before.is_some();
+        let read = match before {
+            Some(text) => read_start(&mut reader_of(BufReader::new(text), dialect), dialect, &mut header),
             None if split.range.start == 0 => read_start(&mut reader, dialect, &mut header),
             None => Ok(()),
         };
         read.map_err(|fault| unreadable(fault, &header, 0))?;
+        if needs_earlier_header && (header.field_count() == 0 || header.is_empty_line()) {
+            let error =
+                ErrorKind::BadFile.with(format!("its first {} bytes have no header", split.range.start));
+            return Err(error.with_hint("Give multiline => true, so that one task reads each file."));
+        }
         let names = column_names(header.fields())?;
         let declared = match dialect.field_count {
             Some(_) => Some(declared_places(&names, &dialect.names)?),

@@ -43,6 +43,27 @@ impl Input {
         resources: &Resources,
     ) -> Result<Self> {
         let window_bytes = WINDOW_BYTES.min(resources.memory_bytes() as u64 / 16).max(OVERRUN_BYTES);
+        Self::with_window(storage, split, format, resources, window_bytes)
+    }
+
+    /// The text that comes before `split`, for a reader that wants only its first record.
+    pub fn open_before(
+        storage: &Storage,
+        split: &FileSplit,
+        format: &TextFormat,
+        resources: &Resources,
+    ) -> Result<Self> {
+        let before = FileSplit { range: 0..split.range.start, ..split.clone() };
+        Self::with_window(storage, &before, format, resources, OVERRUN_BYTES)
+    }
+
+    fn with_window(
+        storage: &Storage,
+        split: &FileSplit,
+        format: &TextFormat,
+        resources: &Resources,
+        window_bytes: u64,
+    ) -> Result<Self> {
         let fixed_bytes = (2 * window_bytes).min(split.file.bytes) as usize;
         let memory = Memory::new(resources.reservation("a scan of text"));
         let held = memory.hold(fixed_bytes)?;

@@ -113,11 +113,10 @@ impl Scanner {
         let Some((split, input)) = self.opened.pop_front() else { return Ok(None) };
         let parser: Box<dyn Parser> = match &self.format.csv {
             Some(dialect) => {
-                // A later part of a file still needs the names in its first line.
-                let start = FileSplit { range: 0..1, ..split.clone() };
+                // A later part of a file still needs the names in its header.
                 let needs_header = split.range.start > 0 && dialect.has_header;
-                let header =
-                    needs_header.then(|| Input::open(&self.storage, &start, &self.format, &self.resources));
+                let header = needs_header
+                    .then(|| Input::open_before(&self.storage, &split, &self.format, &self.resources));
                 let parser = csv::Rows::open(input, header.transpose()?, &split, dialect, &self.scan.columns);
                 Box::new(parser.map_err(|error| error.context(format_args!("cannot read {}", split.file)))?)
             }
