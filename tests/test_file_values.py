@@ -397,6 +397,31 @@ def test_repeatable_read_sees_a_folder_as_it_was_at_the_first_statement_or_fails
         connection.close()
 
 
+@pytest.mark.parametrize("exports", [False, True])
+def test_a_statement_that_is_described_first_meets_the_same_conflict_as_any_other(lake, tmp_path, exports):
+    """A parameter without a type has the statement described. After an export, the conflict must not invite a retry."""
+    file = write(tmp_path / "in/a.parquet", {"n": [1]})
+    with lake.connect() as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        if exports:
+            connection.execute(f"COPY (SELECT 1 AS n) TO '{tmp_path}/out'")
+        time.sleep(0.05)  # A file's date may be a tick of the kernel's clock behind.
+        write(file, {"n": [2]})
+        with conflict_after_a_commit() if exports else pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute(f"SELECT n FROM '{file}' WHERE n > %s", ["0"])
+        connection.close()
+
+
+def test_repeatable_read_reads_a_folder_after_its_own_export_of_no_rows(lake, tmp_path):
+    lake.query(f"COPY (SELECT 1 AS n) TO '{tmp_path}/out'")
+    with lake.connect() as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        time.sleep(0.05)
+        connection.execute(f"COPY (SELECT 2 AS n LIMIT 0) TO '{tmp_path}/out' (APPEND)")
+        assert connection.execute(f"SELECT n FROM '{tmp_path}/out'").fetchall() == [(1,)]
+        connection.close()
+
+
 def test_declared_columns_follow_the_order_of_each_csv_files_header(lake, tmp_path):
     for name, text in {"a": "id,qty\n1,100\n", "b": "QTY,id\n200,2\n", "c": "id,amount\n3,300\n"}.items():
         write(tmp_path / f"{name}.csv", text)

@@ -213,9 +213,12 @@ impl Session {
         Ok(())
     }
 
-    /// An idle session must not keep old files from being deleted.
+    /// An idle session must not keep old files from being deleted. A repeatable block keeps its snapshot, and whatever
+    /// reads in it from now on, even to describe a statement, comes after the statement that took it.
     pub(crate) fn release_snapshot(&mut self) {
-        if !self.is_in_repeatable_block() {
+        if self.is_in_repeatable_block() {
+            self.catalog.reuse_snapshot();
+        } else {
             self.catalog.release_snapshot();
         }
     }

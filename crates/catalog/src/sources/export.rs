@@ -224,7 +224,9 @@ impl Export {
         let names = files.iter().enumerate().map(|(number, file)| self.name_of(number, file));
         let names = names.collect::<Result<Vec<_>>>()?;
         transaction.catalog.confirm_epoch().await?;
-        transaction.note_export(&self.destination, &names);
+        // An export of no rows changes its folder too.
+        let marker = (!self.target.is_one_file).then(|| success_marker(&self.destination));
+        transaction.note_export(&self.destination, names.iter().cloned().chain(marker));
         let copies: Vec<_> =
             files.iter().zip(&names).map(|(file, name)| self.storage.copy_file(&file.url, name)).collect();
         let copied = stream::iter(copies).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await;

@@ -208,7 +208,7 @@ impl Transaction {
     }
 
     /// Lets later statements see the files at `urls`, which this transaction exports to `destination`.
-    pub(super) fn note_export(&self, destination: &str, urls: &[String]) {
+    pub(super) fn note_export(&self, destination: &str, urls: impl Iterator<Item = String>) {
         let Some(pins) = &self.pins else { return };
         let is_affected = |name: &TableRef| matches!(&name.origin, Origin::Files(set) if Folder::overlaps(set, destination));
         for (_, pin) in pins.tables.lock().iter_mut().filter(|(name, _)| is_affected(name)) {
@@ -216,7 +216,7 @@ impl Transaction {
                 *pin = Pin::Exported(table.clone());
             }
         }
-        Arc::make_mut(&mut pins.own_files.lock()).extend(urls.iter().cloned());
+        Arc::make_mut(&mut pins.own_files.lock()).extend(urls);
     }
 }
 

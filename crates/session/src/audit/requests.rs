@@ -36,7 +36,10 @@ impl Session {
     ) -> Result<Description> {
         self.user = self.database.users().refresh(&self.user)?;
         self.catalog.act_as(self.database.users().requester(&self.user));
-        let description = self.describe(statement, declared).await;
+        let mut description = self.describe(statement, declared).await;
+        if let Some(block) = &self.block {
+            description = description.map_err(|error| block.forbid_retry_if_irreversible(error));
+        }
         let Err(error) = &description else { return description };
         self.database.audit().wait_for_room(&self.user).await;
         let mut entry = self.database.audit().begin("statement", &self.user).watching(&self.catalog);
