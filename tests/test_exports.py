@@ -1,6 +1,7 @@
 """Folders and exports in another party's bucket, when its service misbehaves or the coordinator dies."""
 import io
 import re
+import shutil
 import subprocess
 import threading
 import time
@@ -271,6 +272,57 @@ def test_an_export_that_was_under_way_in_a_backup_is_read_whole_or_not_at_all(pl
     else:
         assert isinstance(error_of(cluster, count), psycopg.errors.UndefinedTable)
         wait_until(lambda: not place.keys(), "the export's files to be deleted")
+
+
+def test_a_bucket_that_is_put_back_with_its_coordinators_folder_deletes_no_finished_export(start_cluster, seaweedfs, bucket, tmp_path):
+    cluster = start_cluster(workers=1, **bucket.cluster_options)
+    place, client, backup = Place(cluster, seaweedfs.client, seaweedfs.url), bucket.client, {}
+    keys = lambda: [found["Key"] for found in client.list_objects_v2(Bucket=bucket.name)["Contents"] if not found["Key"].endswith("/")]
+
+    def back_up(_):
+        cluster.coordinator.pause()
+        cluster.coordinator.copy_disk(tmp_path / "coordinator")
+        for key in keys():
+            with suppress(client.exceptions.NoSuchKey):
+                backup[key] = client.get_object(Bucket=bucket.name, Key=key)["Body"].read()
+        cluster.coordinator.resume()
+
+    with ExitStack() as ending:
+        ending.callback(place.proxy.stop)
+        place.proxy.once(is_copy_to("k=3"), back_up)
+        cluster.query(EXPORT.format(place.url))
+        for node in cluster.nodes:
+            node.kill(wipe_disk=True)
+        for key in set(keys()) - set(backup):
+            client.delete_object(Bucket=bucket.name, Key=key)
+        for key, body in backup.items():
+            client.put_object(Bucket=bucket.name, Key=key, Body=body)
+        shutil.copytree(tmp_path / "coordinator", cluster.coordinator.dir, dirs_exist_ok=True)
+        assert backup and cluster.restore().value(f"SELECT count(*) FROM '{place.url}/out'") == 100
+
+
+@pytest.mark.parametrize("trouble", ["the bucket refuses", "another export ends"])
+def test_an_export_during_which_the_store_and_the_coordinator_stop_is_not_taken_for_complete(place, trouble):
+    cluster, is_dead, appends = place.cluster, threading.Event(), trouble == "another export ends"
+    export = f"COPY ({{}}) TO '{place.url}/out' (PARTITION_BY (k), APPEND)"
+
+    def stop(_):
+        wait_until(lambda: len(place.visible()) == 3, "the other copies")
+        if appends:
+            cluster.query(export.format("SELECT 0 AS n, 9 AS k"))
+        cluster.stores[0].kill()
+        kill_coordinator(cluster, is_dead)
+        return s3_error(500, "InternalError")
+
+    place.proxy.once(is_copy_to("k=3"), stop)
+    assert error_of(cluster, export.format("SELECT n, n % 4 AS k FROM generate_series(1, 100) AS s(n)")) and is_dead.wait(10)
+    if not appends:
+        place.proxy.always(lambda _: True, lambda _: s3_error(403, "AccessDenied"))
+    cluster.restore()
+    place.proxy.rules.clear()
+    count = f"SELECT count(*) FROM '{place.url}/out'"
+    assert cluster.value(count) == 1 if appends else error_of(cluster, count)
+    wait_until(lambda: len(place.visible()) == int(appends), "the export's files to be deleted")
 
 
 def test_a_complete_export_gets_its_success_mark_from_the_next_coordinator(place):

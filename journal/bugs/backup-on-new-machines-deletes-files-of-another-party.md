@@ -7,7 +7,7 @@ It deleted the files of both, and the other party's table was unreadable for eve
 
 **Cause.** [The care that a restore takes](restore-deletes-files-of-another-party.md) came only with `--restore-revision`. If no node remembers more, nothing asks for that option, and the old records look like those of a crash.
 
-**Fix.** Every takeover takes that care unless it knows that its root is the latest. On our stores, one that holds the root must have run throughout. A bucket shows nothing, so there the coordinator or a worker must remember the cluster.
+**Fix.** Every takeover takes that care unless it knows that its root is the latest. On our stores, one that holds the root must have run throughout. A bucket shows nothing, so there [it never knows](bucket-put-back-deletes-files-of-another-party.md).
 
 **Cost.** If the stores and the coordinator stop together, a write to another catalog that was under way leaves its files, unread. An export that was under way is judged by its folder before the first query,
 which waits up to 30 s for a location that is away.

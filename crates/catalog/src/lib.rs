@@ -191,7 +191,7 @@ impl Catalog {
             _background: Arc::new([background, commits]),
         };
         catalog.connections();
-        sources::staging::settle_restored(&catalog.shared).await?;
+        sources::staging::settle_restored(&catalog.shared).await;
         Ok(catalog)
     }
 

@@ -85,8 +85,9 @@ async fn take_next_epoch(
             return Ok(None);
         }
         (Some(Latest { mut root, version, is_certain, .. }), _) => {
-            // A backup looks like the latest root if no node remembers more. A bucket never shows that it was put back.
-            if !is_certain || storage.is_service() && candidate.remembered.is_empty() {
+            // A backup looks like the latest root if no node remembers more. A bucket never shows that it was put back,
+            // and what this node remembers may come from the same backup.
+            if !is_certain || storage.is_service() {
                 root.leftovers.values_mut().for_each(Leftovers::allow_for_completion);
             }
             (root, version)

@@ -116,6 +116,7 @@ impl Catalog {
         let exports = Exports::now(self);
         let mut files = storage.list_files(folder, MAX_LISTED).await?;
         let is_cut_short = files.len() == MAX_LISTED;
+        exports.check_settled(&files)?;
         files.retain(|file| !exports.is_unfinished(file));
         // Consoles make a folder as an empty object of its name.
         let is_visible = |file: &ListedFile| {
@@ -143,6 +144,20 @@ impl<'a> Exports<'a> {
 
     pub fn as_of(catalog: &'a Catalog, before: Arc<Root>) -> Self {
         Self { catalog, before }
+    }
+
+    /// Fails if it is not known yet whether the export that wrote one of `files` was completed.
+    pub fn check_settled(&self, files: &[ListedFile]) -> Result<()> {
+        let mut records =
+            files.iter().filter_map(|file| self.before.leftovers.get(&author_of(&file.id.url)?));
+        match records.find(|record| record.may_be_complete).and_then(|record| record.destination.as_ref()) {
+            Some(folder) => {
+                let message =
+                    format!("it is not yet known whether an interrupted export to {folder} was completed");
+                Err(ErrorKind::Io.with(message).with_hint("Try again later."))
+            }
+            None => Ok(()),
+        }
     }
 
     /// Of an export that was not complete when the listing began, the listing may have found only a part.

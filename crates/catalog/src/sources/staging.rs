@@ -11,7 +11,7 @@ use std::time::Duration;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Access, ErrorKind, FileVersion, Result};
 use crossdock_storage::Storage;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -142,27 +142,36 @@ impl Drop for Staging {
     }
 }
 
-/// Finds out from their folders which of a backup's exports were completed. It comes before any query, since those pass
-/// over the files of the others. Where a folder cannot be read, its files are kept.
-pub(crate) async fn settle_restored(shared: &Arc<Shared>) -> Result<()> {
-    let records = shared.ledger.root().leftovers.clone();
-    let settle = async |(&id, record): (&Uuid, &Leftovers)| {
-        let has_failed = tokio::time::timeout(RESTORE_PATIENCE, export_has_failed(shared, id, record)).await;
-        let destination = record.destination.clone().filter(|_| matches!(has_failed, Ok(Ok(true))));
-        let settled = Leftovers { destination, may_be_complete: false, has_ended: true, ..record.clone() };
-        shared.ledger.commit(|root| Ok(root.leftovers.insert(id, settled.clone()))).await
-    };
-    let settlings: Vec<_> = records.iter().filter(|(_, record)| record.may_be_complete).map(settle).collect();
-    try_join_all(settlings).await.map(drop)
+/// Finds out from their folders which of a backup's exports were completed. It comes before any query, since those cannot
+/// read such an export's files. Where a folder cannot be read now, the cleaner tries again.
+pub(crate) async fn settle_restored(shared: &Arc<Shared>) {
+    let root = shared.ledger.root();
+    let records = root.leftovers.iter().filter(|(_, record)| record.may_be_complete);
+    let settlings: Vec<_> = records.map(|(&id, record)| settle(shared, id, record)).collect();
+    tokio::time::timeout(RESTORE_PATIENCE, join_all(settlings)).await.ok();
 }
 
-/// A complete export has written `_SUCCESS` after its files. Its owner may have deleted that, so a failure also takes
-/// something left in the hidden folder.
+/// Returns the record as it then is. Of two that settle it at once, the first decides.
+async fn settle(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<Leftovers> {
+    let has_failed = export_has_failed(shared, id, record).await?;
+    let commit = shared.ledger.commit(|root| {
+        let Some(record) = root.leftovers.get_mut(&id) else { return Ok(Leftovers::default()) };
+        if std::mem::take(&mut record.may_be_complete) {
+            record.destination.take_if(|_| !has_failed);
+            record.has_ended = true;
+        }
+        Ok(record.clone())
+    });
+    commit.await
+}
+
+/// A complete export has emptied its hidden folder, if it could, and has written `_SUCCESS` after its files. That mark
+/// proves nothing if another export has added files meanwhile. Outside the writable locations, the files are kept.
 async fn export_has_failed(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<bool> {
     let Some((folder, destination)) = record.folder.as_ref().zip(record.destination.as_ref()) else {
         return Ok(false);
     };
-    let storage = storage_for(shared, record, folder).await?;
+    let Ok(storage) = storage_for(shared, record, folder).await else { return Ok(false) };
     let (store, path) = storage.resolve(destination)?;
     let files = store.list(path).await?;
     let latest = |is_wanted: &dyn Fn(&str) -> bool| {
@@ -171,7 +180,8 @@ async fn export_has_failed(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -
     let hidden = latest(&|file| file.contains(file_name(folder)));
     let published = latest(&|file| export::author_of(file) == Some(id));
     let marked = latest(&|file| file == export::success_marker(path));
-    Ok(hidden.is_some() && published > marked)
+    let of_others = latest(&|file| export::author_of(file).is_some_and(|author| author != id));
+    Ok(hidden.is_some() && (published > marked || of_others >= hidden))
 }
 
 struct Watch {
@@ -223,7 +233,7 @@ impl Cleaner {
         self.watched.retain(|id, _| root.leftovers.contains_key(id));
         let due_at = |id: &Uuid| self.watched.get(id).map(|watch| watch.due);
         let mut due: Vec<_> = root.leftovers.iter().collect();
-        due.retain(|(_, record)| record.has_ended && !record.may_be_complete);
+        due.retain(|(_, record)| record.has_ended);
         due.retain(|(id, _)| !self.running.contains_key(id) && due_at(id).is_none_or(|due| due <= now));
         due.sort_by_key(|(id, _)| due_at(id));
         for (&id, record) in due {
@@ -231,7 +241,7 @@ impl Cleaner {
             if self.running.values().filter(|other| **other == place).count() < CLEANINGS_AT_ONCE {
                 self.running.insert(id, place);
                 let (shared, record) = (self.shared.clone(), record.clone());
-                self.tasks.spawn(async move { (id, clean(&shared, id, &record).await) });
+                self.tasks.spawn(async move { (id, clean(&shared, id, record).await) });
             }
         }
     }
@@ -298,7 +308,8 @@ async fn mark_ended(shared: &Shared) -> Result<()> {
     Ok(())
 }
 
-async fn clean(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<()> {
+async fn clean(shared: &Arc<Shared>, id: Uuid, record: Leftovers) -> Result<()> {
+    let record = &if record.may_be_complete { settle(shared, id, &record).await? } else { record };
     if let Some(folder) = &record.folder {
         // It is put back only if it works, since its credentials may have expired.
         let remembered = shared.stagings.storages.lock().remove(&id);

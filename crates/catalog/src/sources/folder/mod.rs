@@ -153,6 +153,7 @@ impl Folder {
         let exports = Exports::now(&self.catalog);
         for (pattern, given) in patterns.iter().zip(&self.set.patterns) {
             let mut found = listing::files_at(&files.storage, pattern, given.ends_with('/')).await?;
+            exports.check_settled(&found)?;
             found.retain(|file| !exports.is_unfinished(file));
             if let Some(past) = past.filter(|past| past.listed.is_none()) {
                 self.rewind(&files.storage, pattern, &mut found, past).await?;
