@@ -717,21 +717,29 @@ def test_repeatable_read_leaves_out_another_sessions_insert_at_once_and_sees_the
         connection.close()
 
 
-def date_the_last_commit(lake, when):
+def test_repeatable_read_never_shows_another_programs_commit_from_just_after_its_first_statement(lake):
+    lake.make([1])
+    with lake.cluster.connect() as connection, suppress(psycopg.errors.SerializationFailure):
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        lake.append([2])
+        assert connection.execute("SELECT n FROM lake.sales.t").fetchall() == [(1,)]
+
+
+def date_the_last_commit(lake, when, has_date=True):
     def redate(request):
         _, headers, body = request.forward()
         answer = json.loads(body)
         table = answer["metadata"]
         table["last-updated-ms"] = table["snapshot-log"][-1]["timestamp-ms"] = table["snapshots"][-1]["timestamp-ms"] = int(when() * 1000)
-        return 200, {"Date": headers["Date"]}, json.dumps(answer).encode()
+        return 200, {"Date": headers["Date"]} if has_date else {}, json.dumps(answer).encode()
 
     lake.catalog.always(lambda request: request.path.endswith("/tables/t"), redate)
 
 
-@pytest.mark.parametrize("age", [0, 1.5], ids=["in the same second", "earlier"])
-def test_a_writers_clock_that_is_ahead_does_not_hide_its_commit_from_repeatable_read(lake, age):
+@pytest.mark.parametrize("age, has_date", [(0, True), (1.5, True), (1.5, False)], ids=["in the same second", "earlier", "no Date header"])
+def test_a_writers_clock_that_is_ahead_does_not_hide_its_commit_from_repeatable_read(lake, age, has_date):
     lake.make([1])
-    date_the_last_commit(lake, time.time)
+    date_the_last_commit(lake, time.time, has_date)
     with lake.cluster.connect() as connection:
         time.sleep(1 - time.time() % 1)  # The store dates its files in whole seconds.
         lake.append([2])
@@ -785,6 +793,8 @@ def test_a_schema_and_a_table_name_our_own_table_before_an_attached_one(lake):
     lake.cluster.query("DELETE FROM sales.t WHERE EXISTS (SELECT FROM lake.sales.t WHERE lake.sales.t.n = sales.t.n)")
     assert lake.cluster.query("SELECT sales.t.*, lake.sales.t.n FROM lake.sales.t, sales.t ORDER BY 1") == [(2, 1), (3, 1)]
     assert lake.cluster.query("SELECT sales.t.n FROM lake.sales.t") == [(1,)]
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        lake.cluster.query("DELETE FROM sales.t AS ours WHERE EXISTS (SELECT FROM lake.sales.t WHERE lake.sales.t.n = sales.t.n)")
 
 
 def nested_table(lake):

@@ -209,7 +209,7 @@ def test_a_change_that_commits_by_itself_or_a_description_can_be_stopped_while_i
         cluster.query(sql)
     theirs = local_catalog(tmp_path).create_table("n.t", pyarrow.schema({"id": pyarrow.int64()}))
     cluster.query(f"CREATE LOCATION files '{tmp_path}'")
-    lists = "system.users", "system.connections", "system.table_versions", "pg_auth_members", "pg_tables WHERE schemaname = 'public'"
+    lists = "system.users", "system.connections", "system.table_versions", "system.roles", "pg_tables WHERE schemaname = 'public'"
     state = lambda: [cluster.query(f"SELECT * FROM {name}") for name in lists]
     before = state()
     changes = ["CALL expire_versions(t, 1)", "CREATE USER new PASSWORD 'x'", "DROP USER old", "GRANT team TO old", "DROP LOCATION files",

@@ -358,3 +358,15 @@ def test_a_time_between_a_rollback_and_its_undoing_has_a_version(start_cluster):
     moment = cluster.value("SELECT now()")
     snapshots().set_current_snapshot(snapshot_id=last).commit()
     assert cluster.query(f"SELECT n FROM t FOR TIMESTAMP AS OF timestamptz '{moment}'") == [(0,)]
+
+
+def test_another_tools_appends_do_not_conflict_with_a_merge_once_they_have_expired(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1::bigint AS n")
+    with cluster.connect() as session:
+        session.execute("BEGIN; MERGE INTO t USING (SELECT 0 AS n) AS new ON t.n = new.n WHEN NOT MATCHED THEN INSERT VALUES (new.n)")
+        for _ in range(3):
+            catalog_of(cluster).load_table("public.t").append(pa.table({"n": [1]}))
+        cluster.query("CALL expire_versions(t, 1)")
+        session.execute("COMMIT")
+    assert cluster.query("SELECT count(*), sum(n) FROM t") == [(5, 4)]

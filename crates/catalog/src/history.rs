@@ -219,6 +219,7 @@ impl Update {
         }
         let date_ms = after.last_updated_ms();
         after = DatedColumns::of(&self.before).note_change(after, date_ms)?;
+        after = crate::snapshot::keeping_last_exclusive(&self.before, after)?;
         let last_rollback = match descends_from(&after, self.before.current_snapshot_id()) {
             true => self.before.properties().get(LAST_ROLLBACK).cloned(),
             false => Some(uuid::Uuid::new_v4().to_string()),

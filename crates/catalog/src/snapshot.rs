@@ -35,6 +35,7 @@ const LARGE_MANIFEST_FILES: u64 = 512;
 /// In the summary of a snapshot that was made from an exclusive draft.
 const EXCLUSIVE: &str = "crossdock.exclusive";
 /// In the summary of any other: what [`last_exclusive`] gave before it, so that this outlasts the expiry of earlier snapshots.
+/// Other tools' snapshots lack it. For them it is a property too, followed by `/` and the last sequence number that it covers.
 const LAST_EXCLUSIVE: &str = "crossdock.last-exclusive";
 
 pub(crate) struct NewSnapshot<'a> {
@@ -202,11 +203,27 @@ fn last_exclusive(metadata: &TableMetadata) -> i64 {
         .snapshots()
         .map(|snapshot| (snapshot.sequence_number(), &snapshot.summary().additional_properties))
         .collect();
+    let recorded = metadata.properties().get(LAST_EXCLUSIVE).and_then(|record| record.split_once('/'));
     let known_at = |sequence| match summaries.get(&sequence) {
+        _ if let Some((last, covered)) = recorded
+            && covered.parse() == Ok(sequence) =>
+        {
+            last.parse().ok()
+        }
         Some(summary) if !summary.contains_key(EXCLUSIVE) => summary.get(LAST_EXCLUSIVE)?.parse().ok(),
         _ => Some(sequence),
     };
     (1..=metadata.last_sequence_number()).rev().find_map(known_at).unwrap_or(0)
+}
+
+/// Keeps [`last_exclusive`] known through a change that may have expired other tools' snapshots.
+pub(crate) fn keeping_last_exclusive(before: &TableMetadata, after: TableMetadata) -> Result<TableMetadata> {
+    let last = last_exclusive(before);
+    if last_exclusive(&after) <= last {
+        return Ok(after);
+    }
+    let value = Some(format!("{last}/{}", after.last_sequence_number()));
+    crate::TableChange::Property { key: LAST_EXCLUSIVE.into(), value }.apply(after)
 }
 
 impl ManifestWriter<'_> {

@@ -251,7 +251,8 @@ impl Binder<'_> {
         if let Some(alias) = alias {
             item.fields.retain(|field| !field.is_merged);
             for field in &mut item.fields {
-                field.table = Some(identifier(&alias.name));
+                let table = field.table.replace(identifier(&alias.name));
+                field.hidden_table = field.schema.iter().cloned().chain(table).collect();
                 field.schema = Arc::default();
             }
             self.rename_columns(item.fields.iter_mut().map(|field| &mut field.name), alias)?;

@@ -20,6 +20,8 @@ pub struct Field {
     pub table: Option<String>,
     /// The database and the schema, for a table or a view that has no alias. Otherwise empty.
     pub schema: Arc<[String]>,
+    /// The full name of the table, if an alias hides that.
+    pub hidden_table: Vec<String>,
     pub name: String,
     /// Its name in a table or a view, which the whole row keeps whatever an alias calls the column.
     pub defined_name: Option<String>,
@@ -89,6 +91,7 @@ impl Field {
         Self {
             table: None,
             schema: Arc::default(),
+            hidden_table: Vec::new(),
             name,
             defined_name: None,
             value,
@@ -250,7 +253,8 @@ impl Binder<'_> {
     pub(super) fn full_qualifier(&self, table: &[String]) -> Vec<String> {
         let own = [&[DATABASE_NAME.to_owned()], table].concat();
         let mut fields = self.levels.iter().flat_map(|level| &level.fields);
-        if table.len() == 2 && fields.any(|field| field.is_in(&own)) { own } else { table.to_vec() }
+        let is_own = |field: &Field| field.is_in(&own) || field.hidden_table == own;
+        if table.len() == 2 && fields.any(is_own) { own } else { table.to_vec() }
     }
 
     /// The fields of the nearest table that has this name.
