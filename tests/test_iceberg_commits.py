@@ -15,7 +15,7 @@ from harness import wait_until
 from harness.clients import http, new_user
 from harness.clock import ShiftedClock
 from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
-from pyiceberg.exceptions import BadRequestError, CommitFailedException, RESTError
+from pyiceberg.exceptions import BadRequestError, CommitFailedException, ForbiddenError, RESTError
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.table.update import SetSnapshotRefUpdate
 from pyiceberg.typedef import Record
@@ -138,8 +138,12 @@ def test_a_commit_cannot_bring_back_a_file_of_an_earlier_write_that_was_restored
         catalog_of(cluster).load_table("public.t").add_files([task.file.file_path])
 
 
-@pytest.mark.parametrize("spell", [lambda url: url.replace("s3:", "s3a:"), lambda url: f"{url}/"], ids=["s3a", "final slash"])
-def test_a_commit_cannot_name_a_file_by_another_spelling(cluster, session, s, spell):
+@pytest.mark.parametrize("spell, refusal", [
+    (lambda url: url.replace("s3:", "s3a:"), "not how the cluster names"),
+    (lambda url: f"{url}/", "not how the cluster names"),
+    (lambda url: url.replace("/data/", "/data/../data/"), "lies outside"),
+], ids=["s3a", "final slash", "dots"])
+def test_a_commit_cannot_name_a_file_by_another_spelling(cluster, session, s, spell, refusal):
     """The file would not be known to be live, and could be deleted."""
     session.execute("CREATE TABLE t (id bigint)")
     table = catalog_of(cluster).load_table(f"{s}.t")
@@ -147,7 +151,7 @@ def test_a_commit_cannot_name_a_file_by_another_spelling(cluster, session, s, sp
     [task] = table.scan().plan_files()
     table.delete()
     task.file[1] = spell(task.file.file_path)
-    with pytest.raises(BadRequestError, match="not how the cluster names"):
+    with pytest.raises((BadRequestError, ForbiddenError), match=refusal):
         with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
             append.append_data_file(task.file)
 

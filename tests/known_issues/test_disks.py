@@ -16,7 +16,7 @@ def test_emptied_stores_are_not_served_however_late_the_only_witness_is(start_cl
     for node in emptied:
         node.start()
     with pytest.raises(AssertionError):
-        wait_until(lambda: "coordinating" in cluster.coordinator.log().rpartition("starting role")[2], "a new cluster", timeout_s=30)
+        wait_until(lambda: cluster.coordinator.log().count("coordinating") > 1, "a new cluster", timeout_s=30)
 
 
 @pytest.mark.xfail(strict=True, reason="old snapshots of half of the workers and all other nodes are served once the time for witnesses is up")
@@ -31,11 +31,12 @@ def test_old_snapshots_with_half_of_the_workers_are_not_served_however_late_the_
     for node, backup in zip(put_back, backups):
         node.restore_snapshot(backup).start()
     with pytest.raises(AssertionError):
-        wait_until(lambda: "coordinating" in cluster.coordinator.log().rpartition("starting role")[2], "the old state", timeout_s=30)
+        wait_until(lambda: cluster.coordinator.log().count("coordinating") > 1, "the old state", timeout_s=30)
 
 
-@pytest.mark.xfail(strict=True, reason="a worker that joined after the old snapshots were taken is not waited for once the earlier workers are heard")
-def test_old_disks_are_not_served_before_a_worker_that_they_do_not_list_is_heard(start_cluster, tmp_path):
+@pytest.mark.xfail(strict=True, reason="a worker that joined after the old disks were copied is not waited for once the earlier workers are heard")
+@pytest.mark.parametrize("put_in", ["restore_snapshot", "swap_disk"])
+def test_old_disks_are_not_served_before_a_worker_that_they_do_not_list_is_heard(start_cluster, tmp_path, put_in):
     cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 600])
     cluster.query("CREATE SCHEMA kept")
     put_back = list(cluster.nodes)
@@ -44,11 +45,11 @@ def test_old_disks_are_not_served_before_a_worker_that_they_do_not_list_is_heard
     cluster.restore().query("CREATE SCHEMA lost")
     witness.kill()
     for node, backup in zip(put_back, backups):
-        node.restore_snapshot(backup)
+        getattr(node, put_in)(backup)
     for node in put_back:
         node.start()
     with pytest.raises(AssertionError):
-        wait_until(lambda: "coordinating" in cluster.coordinator.log().rpartition("starting role")[2], "the old state", timeout_s=60)
+        wait_until(lambda: cluster.coordinator.log().count("coordinating") > 1, "the old state", timeout_s=60)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,

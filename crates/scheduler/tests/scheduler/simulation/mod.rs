@@ -139,7 +139,7 @@ fn a_query_ends_in_time_beside_endless_ones_and_a_worker_that_is_slow() {
 /// In these runs the finite query loses its slot, or needs a whole worker, while endless tasks are in their protected turns.
 #[test]
 fn a_query_ends_in_time_though_endless_ones_have_had_long_turns() {
-    for seed in [80_170_682, 80_648_493, 80_911_925] {
+    for seed in [80_170_682, 80_648_493, 80_911_925, 82_865_467] {
         World::new(Scenario::sparing_nobody(seed), false).run();
     }
 }
