@@ -156,6 +156,51 @@ def test_a_store_whose_move_to_another_disk_was_cut_short_catches_up(start_clust
     assert without_caches(cluster).query("SELECT n FROM t") == [(1,)]
 
 
+def test_another_tools_file_that_a_restore_cut_short_is_copied_again(start_cluster, tmp_path):
+    """Its name may have been used twice, so its size alone does not tell."""
+    cluster = start_cluster(workers=1, stores=2)
+    cluster.query("CREATE TABLE t (n bigint)")
+    catalog_of(cluster).load_table("public.t").append(pyarrow.table({"n": range(1000)}))
+    cluster.coordinator.kill()
+    for store in cluster.stores:
+        store.swap_disk(store.copy_disk(tmp_path / store.name))
+    [file] = cluster.stores[1].dir.glob("objects/tables/*/data/*.parquet")
+    os.truncate(file, file.stat().st_size // 2)
+    lose_disk(cluster.restore(), cluster.stores[0])
+    assert without_caches(cluster).value("SELECT sum(n) FROM t") == 499500
+
+
+def restore_after_names_were_reused(cluster, folder, missed):
+    """Returns what the table then holds. At the backup, each of its 30 files held a 1."""
+    def add_files_holding(number):
+        table = catalog_of(cluster).load_table("public.t")
+        urls = [f"{table.location()}/data/day-{day}.parquet" for day in range(30)]
+        for url in urls:
+            with table.io.new_output(url).create() as file:
+                pyarrow.parquet.write_table(pyarrow.table({"n": [number]}), file)
+        table.add_files(urls)
+
+    coordinator = cluster.coordinator
+    cluster.query("CREATE TABLE t (n bigint)")
+    add_files_holding(1)
+    coordinator.kill()
+    backups = {store: store.copy_disk(folder / store.name) for store in cluster.stores[:-missed]}
+    cluster.restore().query("TRUNCATE t")
+    cluster.query("CALL expire_versions(t, 1)")
+    wait_until(lambda: not any(list(store.dir.glob("objects/tables/*/data/*")) for store in cluster.stores), "the files to go")
+    add_files_holding(2)
+    coordinator.kill()
+    for store, backup in backups.items():
+        store.swap_disk(backup).start()
+    coordinator.start().wait()
+    coordinator.options += re.findall(r"(--restore-revision) (\d+)", coordinator.log())[-1]
+    return without_caches(cluster.restore()).query("SELECT n, count(*) FROM t GROUP BY n")
+
+
+def test_a_store_that_a_restore_missed_loses_its_later_files_of_the_same_names(start_cluster, tmp_path):
+    assert restore_after_names_were_reused(start_cluster(workers=1, stores=3), tmp_path, missed=1) == [(1, 30)]
+
+
 def catalog_as_an_earlier_version_wrote_it(cluster):
     (cluster.stores[1].dir / "objects/catalog/root-copy.json").unlink()
     for path in [path for store in cluster.stores for path in (store.dir / "objects/catalog").iterdir()]:

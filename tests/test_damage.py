@@ -11,7 +11,7 @@ import psycopg
 import pyarrow.parquet as pq
 import pytest
 
-from harness import Running
+from harness import Running, wait_until
 
 ROWS = "SELECT n AS id, md5(n::text) AS name, n % 7 AS kind, ARRAY[n, n + 1] AS pair FROM generate_series(1, 30000) AS s(n)"
 # Each test of random flips makes this many. Any seed must pass, so each run has a new one.
@@ -144,6 +144,21 @@ def test_a_damaged_root_is_replaced_by_the_other_stores(start_cluster, position,
     cluster.coordinator.kill()
     cluster.stores[1 - position].restart(wipe_disk=True)
     assert cluster.restore().value("SELECT sum(n) FROM t") == 3, (SEED, bit)
+
+
+def test_a_former_holder_of_the_lease_takes_over_from_a_damaged_root(start_cluster):
+    """It remembers a later commit than the lease does, and the first store cannot say which of them is right."""
+    cluster = start_cluster(workers=1, stores=2, coordinator_options=["--standby"])
+    catalog = cluster.stores[0].dir / "objects/catalog"
+    wait_until(lambda: b'"revision"' in (catalog / "lease.json").read_bytes(), "the lease to carry a commit")
+    earlier_lease = (catalog / "lease.json").read_bytes()
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    cluster.coordinator.kill()
+    cluster.stores[0].kill()
+    (catalog / "lease.json").write_bytes(earlier_lease)
+    flip(catalog / "root.json", 1600)
+    assert cluster.restore().value("SELECT n FROM t") == 1
+    assert "root.json is damaged" in cluster.coordinator.log()
 
 
 def test_a_commit_that_meets_a_damaged_copy_of_the_root_is_acknowledged(start_cluster):

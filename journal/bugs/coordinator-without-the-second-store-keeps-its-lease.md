@@ -7,7 +7,7 @@ Hang. Fixed.
 **Cause.** The lease was older than the second copies, and still took the first store for all that a coordinator needs.
 
 **Fix.** The holder asks the other stores too, and says in the lease if one is silent. A standby that reaches them all for 10 s meanwhile takes over.
-If the store is away for both, nothing changes.
+So does a former holder, from a standby that took the lease and cannot start. If the store is away for both, nothing changes.
 
 **Cost.** The holder asks each other store for one small object every 0.4 s. This failover takes about 13 s, so that an outage is not taken for it.
 

@@ -175,12 +175,28 @@ pub(crate) async fn make_second_copies(storage: &Storage) -> Result<()> {
     }
 }
 
+/// A copy that was cut short is left out, as if it were missing.
 async fn list_each(storage: &Storage, folder: &str) -> Result<Vec<Listing>> {
     let listings = storage.each_store().map(|store| async move {
         let files = store.list(folder).await?.into_iter();
-        Ok(files.map(|file| (file.path, file.bytes)).collect())
+        Result::<Listing>::Ok(files.map(|file| (file.path, file.bytes)).collect())
     });
-    try_join_all(listings).await
+    let mut listings = try_join_all(listings).await?;
+    let mut shorter = Vec::new();
+    for (from, listing) in listings.iter().enumerate() {
+        for (path, bytes) in listing {
+            let is_shorter = |&to: &usize| listings[to].get(path).is_some_and(|held| held < bytes);
+            shorter.extend(storage.holders_of(path).filter(is_shorter).map(|to| (from, to, path.clone())));
+        }
+    }
+    for (from, to, path) in shorter {
+        let Some(&bytes) = listings[to].get(&path) else { continue };
+        // Otherwise, they may be two files that have had the same name.
+        if unless_gone(storage.begin_alike(from, to, &path, bytes).await)? == Some(true) {
+            listings[to].remove(&path);
+        }
+    }
+    Ok(listings)
 }
 
 /// `surplus` are the files that a store which is behind has, and its neighbour lacks. Most have been deleted there as

@@ -29,15 +29,11 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
 /// A commit goes on without a witness after this long. Later ones do not wait until some worker has answered again.
 const WITNESS_PATIENCE: Duration = Duration::from_secs(1);
-/// Likewise without the coordinator's own file.
-const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Tells other disks how far the root has got, and the root who they are.
 pub(crate) struct Witnesses {
     latest: watch::Sender<Checkpoint>,
-    file: Arc<Mutex<Option<CheckpointFile>>>,
-    /// Held by the thread that writes a commit to `file`.
-    file_turn: Arc<tokio::sync::Mutex<()>>,
+    file: tokio::sync::Mutex<Option<CheckpointFile>>,
     /// Whether a single disk holds the root. If that goes back while this process dies, only a worker can tell.
     are_awaited: bool,
     /// The latest revision that a worker is known to remember. `None` while no worker answers.
@@ -77,8 +73,7 @@ impl Witnesses {
     pub fn new(root: &Root, storage: &Storage, patience: Duration) -> Self {
         Self {
             latest: watch::Sender::new(root.checkpoint()),
-            file: Arc::default(),
-            file_turn: Arc::default(),
+            file: None.into(),
             are_awaited: storage.store_count() == 1 && !storage.is_service(),
             witnessed: watch::Sender::new(None),
             vouched: root.incarnation.into(),
@@ -92,8 +87,8 @@ impl Witnesses {
     /// Call it once a commit is durable, and before it is acknowledged or shown to anyone. One that changes
     /// nothing that a client can see, such as the start of a write, waits for no worker.
     pub async fn record(&self, checkpoint: Checkpoint, is_visible: bool) {
-        if tokio::time::timeout(DISK_PATIENCE, self.write_file(checkpoint)).await.is_err() {
-            tracing::warn!("this coordinator's disk is too slow to record the catalog's revision");
+        if let Some(file) = &*self.file.lock().await {
+            file.set(checkpoint).save_unless_hung().await;
         }
         self.latest.send_replace(checkpoint);
         let mut witnessed = self.witnessed.subscribe();
@@ -105,20 +100,6 @@ impl Witnesses {
         {
             self.witnessed.send_replace(None);
         }
-    }
-
-    /// Writes on another thread, since the disk may hang. Writes take turns, so that a hang holds up only one thread.
-    async fn write_file(&self, checkpoint: Checkpoint) {
-        let turn = self.file_turn.clone().lock_owned().await;
-        if self.file.lock().is_none() {
-            return;
-        }
-        let file = self.file.clone();
-        let write = move || {
-            file.lock().as_ref().inspect(|file| file.write(checkpoint));
-            drop(turn);
-        };
-        tokio::task::spawn_blocking(write).await.ok();
     }
 
     /// Stores that have restarted may have gone back to a time before we were replaced. So they are believed only
@@ -178,15 +159,18 @@ impl Catalog {
     }
 
     /// From now on, each commit is written to `file` before it is acknowledged, unless the disk hangs.
-    pub fn record_checkpoints_in(&self, file: CheckpointFile) {
+    pub async fn record_checkpoints_in(&self, file: CheckpointFile) {
         let witnesses = &self.shared.ledger.witnesses;
-        let mut slot = witnesses.file.lock();
-        slot.insert(file).write(*witnesses.latest.borrow());
+        let mut slot = witnesses.file.lock().await;
+        let latest = *witnesses.latest.borrow();
+        slot.insert(file).set(latest).save_unless_hung().await;
     }
 
     /// Leaves `checkpoint` in the file for the next start to find, whatever is committed later.
-    pub fn record_last_checkpoint(&self, checkpoint: Checkpoint) {
-        self.shared.ledger.witnesses.file.lock().take().inspect(|file| file.write(checkpoint));
+    pub async fn record_last_checkpoint(&self, checkpoint: Checkpoint) {
+        let mut slot = self.shared.ledger.witnesses.file.lock().await;
+        let Some(file) = slot.take() else { return };
+        file.set(checkpoint).save_unless_hung().await;
     }
 
     /// Lists a worker as a witness, by a commit in the background.
@@ -260,7 +244,7 @@ impl Catalog {
             return Err(ErrorKind::Superseded.with(message));
         };
         confirmed?;
-        self.record_last_checkpoint(remembered);
+        self.record_last_checkpoint(remembered).await;
         Err(refusal(root.revision, remembered.revision))
     }
 
@@ -279,7 +263,7 @@ impl Catalog {
             "restoring the catalog: writes after this revision are given up"
         );
         // A store that was not put back has deleted files that this root names.
-        marks.cast_doubt(storage).await?;
+        marks.cast_doubt(storage, &root).await?;
         // Nodes that are away may remember more. No catalog commits once a microsecond, so this passes them all.
         let microseconds =
             SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_micros() as u64);

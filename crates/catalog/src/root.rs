@@ -456,7 +456,7 @@ impl Ledger {
                 // Those have errors of their own, which a refused change gives.
                 return self.commit(|root| change(root).and(Err(loss.clone()))).await;
             }
-            let commit = self.commit(|root| {
+            let commit = self.commit_after_a_write(|root| {
                 // The swap succeeds only in the incarnation that `root` names. If that is a new one, we look again.
                 if root.incarnation != before.incarnation {
                     return Ok(None);
@@ -488,7 +488,7 @@ impl Ledger {
     /// comes back with them then counts as behind, and loses them as it catches up.
     pub async fn commit_deletions<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
         self.stores.raise(self.root().checkpoint()).await?;
-        self.commit(|root| {
+        self.commit_after_a_write(|root| {
             root.sequence = Some(self.stores.reached());
             change(root)
         })
@@ -498,6 +498,12 @@ impl Ledger {
     /// Applies `change` durably and at most once. If the store fails or this future is dropped, the
     /// change may still land, until [`Self::settle`] returns.
     pub async fn commit<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
+        self.roots.wait_until_second_store_writes().await?;
+        self.commit_after_a_write(change).await
+    }
+
+    /// The same, for a caller whose write the second store has just taken, as when the marks are raised.
+    async fn commit_after_a_write<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
         if let Some(moment) = self.alone_from.filter(|&moment| moment > Instant::now()) {
             tokio::time::sleep_until(moment).await;
         }

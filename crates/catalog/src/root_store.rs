@@ -15,6 +15,8 @@ use crate::{checksum, rollback, stores};
 
 const PATH: &str = "catalog/root.json";
 const COPY_PATH: &str = "catalog/root-copy.json";
+/// Written only to learn whether the copy could be. It is not empty, since a disk that takes no data may still take that.
+const PROBE_PATH: &str = "catalog/root-probe.json";
 
 pub(crate) struct RootStore {
     first: Storage,
@@ -128,6 +130,12 @@ impl RootStore {
     pub async fn wait_for_second_store(&self) -> Result<()> {
         let Some(second) = &self.second else { return Ok(()) };
         second.find(COPY_PATH).await.map(drop)
+    }
+
+    /// Returns once the second store takes a write. One whose disk has gone read-only still answers.
+    pub async fn wait_until_second_store_writes(&self) -> Result<()> {
+        let Some(second) = &self.second else { return Ok(()) };
+        second.put(PROBE_PATH, "{}".into()).await
     }
 
     /// The compare-and-swap on the first store. It must be followed by [`Self::write_copy`].

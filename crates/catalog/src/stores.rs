@@ -74,6 +74,11 @@ impl Mark {
         Self { compared_in: Some(version.incarnation().unwrap_or(0)), ..self }
     }
 
+    fn checkpoint(&self) -> Checkpoint {
+        let epoch = self.sequence.map_or(Epoch(0), |Sequence(epoch, _)| epoch);
+        Checkpoint { cluster: self.cluster, epoch, revision: self.revision, coordinator: self.coordinator }
+    }
+
     pub async fn write(&self, store: &Storage, expected: Option<&Version>) -> Result<Version> {
         let bytes = checksum::add(serde_json::json!(self).to_string().as_bytes());
         match expected {
@@ -117,12 +122,7 @@ impl Marks {
 
     /// The commits that the marks remember.
     pub fn checkpoints(&self) -> impl Iterator<Item = Checkpoint> {
-        self.0.iter().flatten().map(|(mark, _)| Checkpoint {
-            cluster: mark.cluster,
-            epoch: mark.sequence.map_or(Epoch(0), |Sequence(epoch, _)| epoch),
-            revision: mark.revision,
-            coordinator: mark.coordinator,
-        })
+        self.0.iter().flatten().map(|(mark, _)| mark.checkpoint())
     }
 
     /// Which life of each store answered.
@@ -139,11 +139,26 @@ impl Marks {
         self.0.iter().map(|found| self.0.len() > 1 && found.as_ref().is_some_and(is_in_doubt)).collect()
     }
 
-    /// Has the next takeover compare the files of all the stores.
-    pub async fn cast_doubt(&self, storage: &Storage) -> Result<()> {
-        for (store, found) in storage.each_store().zip(&self.0) {
+    /// Has the next takeover compare the files of all the stores, now that `root` is restored.
+    ///
+    /// A store that remembers a later commit may hold later files under names that `root` uses. It counts as behind from
+    /// now on, so that those are replaced, unless a neighbour could not stand in for it.
+    pub async fn cast_doubt(&self, storage: &Storage, root: &Root) -> Result<()> {
+        let count = self.0.len();
+        let is_as_restored = |position: usize| {
+            let found = self.0[position % count].as_ref();
+            found.is_some_and(|(mark, _)| mark.sequence >= root.sequence && root.includes(mark.checkpoint()))
+        };
+        for (position, found) in self.0.iter().enumerate() {
             let Some((mark, version)) = found else { continue };
-            Mark { compared_in: None, ..mark.clone() }.write(&store, Some(version)).await?;
+            let mut mark = Mark { compared_in: None, ..mark.clone() };
+            if !is_as_restored(position)
+                && is_as_restored(position + count - 1)
+                && is_as_restored(position + 1)
+            {
+                mark.sequence = None;
+            }
+            mark.write(&storage.store(position), Some(version)).await?;
         }
         Ok(())
     }

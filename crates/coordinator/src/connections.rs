@@ -283,7 +283,7 @@ impl Host {
                 };
                 match self.check_remembered(theirs).await {
                     Ok(()) => _ = connection.sender.send(&ToWorker::Remember(ours)).await,
-                    Err(refusal) => self.doubt_the_stores(theirs, &worker.name, refusal),
+                    Err(refusal) => self.doubt_the_stores(theirs, &worker.name, refusal).await,
                 }
             }
             Some(ToCoordinator::Announce(theirs)) => {
@@ -312,7 +312,7 @@ impl Host {
             tracing::error!(%peer, %refusal, "refused a worker");
             // Whether or not it hears why, the worker is not let in.
             sender.send(&ToWorker::Refused(refusal.clone())).await.ok();
-            return self.doubt_the_stores(remembered, &registration.name, refusal);
+            return self.doubt_the_stores(remembered, &registration.name, refusal).await;
         }
         let name = registration.name.clone();
         self.catalog.add_witness(name.clone());
@@ -346,13 +346,13 @@ impl Host {
     }
 
     /// Stops this coordinator if the refused worker's memory is better evidence than the stores.
-    fn doubt_the_stores(&self, remembered: Checkpoint, worker: &str, refusal: Error) {
+    async fn doubt_the_stores(&self, remembered: Checkpoint, worker: &str, refusal: Error) {
         if remembered.cluster == self.catalog.cluster() {
             if matches!(refusal.kind, ErrorKind::StoreLostData | ErrorKind::Superseded) {
                 self.control.close(refusal);
             }
         } else if self.catalog.must_give_way_to(remembered.cluster, worker) {
-            self.catalog.record_last_checkpoint(remembered);
+            self.catalog.record_last_checkpoint(remembered).await;
             self.control.close(refusal);
         }
     }

@@ -33,13 +33,13 @@ pub(crate) async fn awaited_workers(
     file: &CheckpointFile,
     empty_stores: EmptyStores,
 ) -> Result<Awaited> {
-    let awaited = Catalog::awaited_witnesses(storage, file.read()?).await?;
+    let awaited = Catalog::awaited_witnesses(storage, file.latest()).await?;
     if awaited != Awaited::AnyWorker {
         return Ok(awaited);
     }
     match empty_stores {
         // We know for ourselves that the stores are not new, and the takeover will say so.
-        _ if file.read()?.is_some() => Ok(Awaited::Nobody),
+        _ if file.latest().is_some() => Ok(Awaited::Nobody),
         EmptyStores::Wait => Ok(awaited),
         EmptyStores::Found => Ok(Awaited::Nobody),
         EmptyStores::Refuse => Err(ErrorKind::Configuration
@@ -61,7 +61,7 @@ pub(crate) async fn open_catalog(
     candidate: Candidate,
 ) -> Result<Catalog> {
     let of_workers = workers.iter().filter_map(|worker| worker.checkpoint);
-    let mut remembered: Vec<Checkpoint> = file.read()?.into_iter().chain(of_workers).collect();
+    let mut remembered: Vec<Checkpoint> = file.latest().into_iter().chain(of_workers).collect();
     // A worker that has strayed from another cluster is refused later.
     let cluster = remembered.first().map(|first| first.cluster);
     remembered.retain(|checkpoint| Some(checkpoint.cluster) == cluster);
@@ -70,7 +70,7 @@ pub(crate) async fn open_catalog(
     }
     let candidate = Candidate { remembered, ..candidate };
     let catalog = Catalog::open_as(storage.clone(), candidate).await?;
-    catalog.record_checkpoints_in(file);
+    catalog.record_checkpoints_in(file).await;
     Ok(catalog)
 }
 

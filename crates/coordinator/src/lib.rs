@@ -90,7 +90,10 @@ const READINESS_PATIENCE: Duration = Duration::from_secs(3);
 pub struct CoordinatorConfig {
     /// Where workers connect.
     pub address: SocketAddr,
+    /// For spill files.
     pub folder: PathBuf,
+    /// What this node remembers of the cluster.
+    pub checkpoint_file: CheckpointFile,
     pub stores: Vec<String>,
     pub secret: Secret,
     /// What one query may have in the spool at a time. By default it grows with the cluster.
@@ -152,6 +155,7 @@ impl Coordinator {
         let CoordinatorConfig {
             address,
             folder,
+            checkpoint_file: file,
             stores,
             secret,
             spool_limit_bytes,
@@ -164,7 +168,6 @@ impl Coordinator {
         // Nobody else can take over what is done here, so it waits for a store as long as a task may.
         let storage = Storage::connect_with_patience(&stores, &secret, crossdock_scheduler::STORE_PATIENCE)?;
         let links = BulkLinks::new(&secret, storage.is_encrypted());
-        std::fs::create_dir_all(&folder).map_err(|error| Error::from(error).context(folder.display()))?;
         let threads = ControlThreads::new()?;
         let reception = threads.run(Reception::open(address, secret.clone())).await??;
         let address = reception.address();
@@ -172,7 +175,6 @@ impl Coordinator {
 
         let open = async {
             identity::wait_for_stores(&storage).await?;
-            let file = CheckpointFile::in_folder(&folder);
             let awaited = identity::awaited_workers(&storage, &file, empty_stores).await?;
             let candidate = Candidate {
                 address: Some(known_as.clone()),

@@ -207,24 +207,29 @@ impl Lease {
     /// Keeps the holder's checkpoint if it says more than our own. Returns whether we alone know that the store has lost writes.
     async fn compare_memories(&self, theirs: Option<Checkpoint>) -> Result<bool> {
         let Some(theirs) = theirs else { return Ok(false) };
-        let is_news = match self.file.read()? {
+        let is_news = match self.file.latest() {
             None => true,
             Some(ours) if ours.coordinator == theirs.coordinator && ours.revision <= theirs.revision => {
                 ours != theirs
             }
-            Some(ours) => {
-                let is_lost = |commit| within_time(Catalog::is_contradicted_by(&self.store, commit));
-                match (is_lost(theirs).await?, is_lost(ours).await?) {
-                    (false, true) => return Ok(true),
-                    (true, false) => true,
-                    _ => ours.cluster == theirs.cluster && ours.revision < theirs.revision,
-                }
-            }
+            Some(ours) => match (self.is_lost(theirs).await?, self.is_lost(ours).await?) {
+                (false, true) => return Ok(true),
+                (true, false) => true,
+                _ => ours.cluster == theirs.cluster && ours.revision < theirs.revision,
+            },
         };
         if is_news {
-            self.file.write(theirs);
+            self.file.set(theirs).save_unless_hung().await;
         }
         Ok(false)
+    }
+
+    /// A damaged root proves nothing. The takeover reads its copy too, and checks that against what we remember.
+    async fn is_lost(&self, commit: Checkpoint) -> Result<bool> {
+        match within_time(Catalog::is_contradicted_by(&self.store, commit)).await {
+            Err(error) if error.kind == ErrorKind::Corrupt => Ok(false),
+            outcome => outcome,
+        }
     }
 
     /// Renews the lease until another coordinator is seen to have taken it. A store that is away ends nothing.
@@ -288,7 +293,7 @@ impl Lease {
 
     async fn write(&mut self) -> Result<()> {
         self.document.renewals += 1;
-        self.document.checkpoint = self.file.read()?;
+        self.document.checkpoint = self.file.latest();
         let bytes = self.document.to_json().into();
         self.version = Some(match &self.version {
             Some(version) => within_time(self.store.put_if_unchanged(PATH, bytes, version)).await?,

@@ -7,7 +7,7 @@ use anyhow::Result;
 use crossdock_coordinator::{ClientAddresses, Coordinator, CoordinatorConfig, Lease};
 use crossdock_frontend::FrontendConfig;
 use crossdock_protocol::{Error, ErrorKind};
-use crossdock_resources::{AbortOnDropHandle, CheckpointFile, essential};
+use crossdock_resources::{AbortOnDropHandle, essential};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -77,7 +77,7 @@ pub async fn with_standbys(
     let acquire = {
         let (stores, secret) = (config.stores.clone(), config.secret.clone());
         let addresses = addresses_of(&frontend);
-        let file = CheckpointFile::in_folder(&config.folder);
+        let file = config.checkpoint_file.clone();
         AbortOnDropHandle::new(
             lease_thread.spawn(async move { Lease::acquire(&stores, &secret, addresses, file).await }),
         )

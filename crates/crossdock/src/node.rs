@@ -183,6 +183,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
     let admin_password = settings::password();
     let config = CoordinatorConfig {
         address,
+        checkpoint_file: CheckpointFile::open(&dir)?,
         folder: dir,
         stores: options.store,
         secret: node.secret.clone(),
@@ -314,7 +315,7 @@ struct Node {
 /// A folder may hold other people's files, but none that the node would write over.
 fn claim_folder(folder: &Path) -> Result<()> {
     if !is_marked_folder(folder) {
-        CheckpointFile::in_folder(folder).check_is_ours()?;
+        CheckpointFile::open(folder)?.check_is_ours()?;
     }
     Ok(mark_folder(folder)?)
 }

@@ -3,47 +3,75 @@
 use std::fs::File;
 use std::io::{ErrorKind::NotFound, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
-/// A read in the middle of a write could see a revision that never was.
-static IN_USE: Mutex<()> = Mutex::new(());
+/// A coordinator goes on without its own disk after this long.
+const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
-/// It is not synced. An old or missing checkpoint only makes the check against the stores weaker.
+/// The file is read once, and the checkpoint is then kept in memory too. So a node whose disk fails while it runs forgets
+/// nothing. The file is not synced: an old or missing checkpoint only makes the check against the stores weaker.
 #[derive(Clone)]
-pub struct CheckpointFile(PathBuf);
+pub struct CheckpointFile {
+    path: PathBuf,
+    latest: Arc<Mutex<Option<Checkpoint>>>,
+    /// Writes take turns, so that a disk that hangs holds up only one thread.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
 
 impl CheckpointFile {
-    pub fn in_folder(folder: &Path) -> Self {
-        Self(folder.join("cluster-id"))
+    pub fn open(folder: &Path) -> Result<Self> {
+        let path = folder.join("cluster-id");
+        let latest = match std::fs::read(&path) {
+            Ok(bytes) => Checkpoint::parse(&String::from_utf8_lossy(&bytes)),
+            Err(error) if error.kind() == NotFound => None,
+            Err(error) => return Err(Error::from(error).context(path.display())),
+        };
+        Ok(Self { path, latest: Arc::new(Mutex::new(latest)), turn: Arc::default() })
     }
 
-    pub fn read(&self) -> Result<Option<Checkpoint>> {
-        let _turn = IN_USE.lock();
-        match std::fs::read(&self.0) {
-            Ok(bytes) => Ok(Checkpoint::parse(&String::from_utf8_lossy(&bytes))),
-            Err(error) if error.kind() == NotFound => Ok(None),
-            Err(error) => Err(Error::from(error).context(self.0.display())),
-        }
+    pub fn latest(&self) -> Option<Checkpoint> {
+        *self.latest.lock()
     }
 
     /// Fails if another program has put something under this file's name.
     pub fn check_is_ours(&self) -> Result<()> {
-        if self.0.metadata().is_ok_and(|file| file.len() > 0) && self.read()?.is_none() {
-            return Err(
-                ErrorKind::Configuration.with(format!("{} is another program's file", self.0.display()))
-            );
+        if self.path.metadata().is_ok_and(|file| file.len() > 0) && self.latest().is_none() {
+            let message = format!("{} is another program's file", self.path.display());
+            return Err(ErrorKind::Configuration.with(message));
         }
         Ok(())
     }
 
+    /// Changes only what is in memory, until [`Self::save`].
+    pub fn set(&self, checkpoint: Checkpoint) -> &Self {
+        *self.latest.lock() = Some(checkpoint);
+        self
+    }
+
     /// Writes in place, which neither a crash nor a full disk can leave half done. A failure is only logged.
-    pub fn write(&self, checkpoint: Checkpoint) {
-        let _turn = IN_USE.lock();
-        let file = File::options().write(true).create(true).truncate(false).open(&self.0);
-        if let Err(error) = file.and_then(|mut file| file.write_all(format!("{checkpoint}\n").as_bytes())) {
-            tracing::warn!(%error, path = %self.0.display(), "cannot record the catalog's revision");
+    pub async fn save(&self) {
+        let turn = self.turn.clone().lock_owned().await;
+        let Some(checkpoint) = self.latest() else { return };
+        let path = self.path.clone();
+        let write = move || {
+            let file = File::options().write(true).create(true).truncate(false).open(&path);
+            if let Err(error) = file.and_then(|mut file| file.write_all(format!("{checkpoint}\n").as_bytes()))
+            {
+                tracing::warn!(%error, path = %path.display(), "cannot record the catalog's revision");
+            }
+            drop(turn);
+        };
+        tokio::task::spawn_blocking(write).await.ok();
+    }
+
+    /// The same, but it stops waiting for a disk that hangs.
+    pub async fn save_unless_hung(&self) {
+        if tokio::time::timeout(DISK_PATIENCE, self.save()).await.is_err() {
+            tracing::warn!("this coordinator's disk is too slow to record the catalog's revision");
         }
     }
 }

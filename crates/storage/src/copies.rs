@@ -31,6 +31,18 @@ impl Storage {
         Self { shards: Arc::new([self.shards[position].clone()]), ..self.clone() }
     }
 
+    /// Whether the first `bytes` bytes of a file are the same on the stores at two positions.
+    pub async fn begin_alike(&self, one: usize, other: usize, path: &str, bytes: u64) -> Result<bool> {
+        let (one, other) = (self.store(one), self.store(other));
+        for start in (0..bytes).step_by(COPY_BYTES as usize) {
+            let range = start..bytes.min(start + COPY_BYTES);
+            if one.get_range(path, range.clone()).await? != other.get_range(path, range).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Copies a file of `bytes` bytes from the store at one position to that at another, through this node.
     pub async fn copy_between(&self, from: usize, to: usize, path: &str, bytes: u64) -> Result<()> {
         let source = self.store(from);

@@ -129,7 +129,10 @@ impl Storage {
         if let Some(bulk) = shard.bulk.as_ref().filter(|_| demand.bytes <= MAX_READ_BYTES) {
             let explain = |error: Error| error.context(format_args!("store {} failed", shard.url));
             let progress = bulk.progress(Direction::Read);
-            let stuck = demand.lost_store_patience.map(|patience| progress.until_stuck_for(patience));
+            // The disk may only be slow. That is worth waiting for, unless the data can be made again on another store.
+            let can_move = ranges.iter().any(|(path, _)| self.places_of(path).len() > 1);
+            let patience = demand.lost_store_patience.filter(|_| can_move);
+            let stuck = patience.map(|patience| progress.until_stuck_for(patience));
             let outcome = tokio::select! {
                 biased;
                 outcome = shard.persist(demand, || read_in_turn(shard, bulk, ranges, turns)) => outcome,

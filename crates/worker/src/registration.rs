@@ -130,15 +130,14 @@ impl<'a> Registrar<'a> {
 /// So stores that come back empty or older are noticed even after a restart. The file is written
 /// on another thread, because a slow disk must not delay a heartbeat.
 fn keep_checkpoint_on_disk(worker: &Worker) -> Result<AbortOnDropHandle<()>> {
-    let file = CheckpointFile::in_folder(&worker.config.folder);
-    worker.checkpoint.send_replace(file.read()?);
+    let file = CheckpointFile::open(&worker.config.folder)?;
+    worker.checkpoint.send_replace(file.latest());
     let mut checkpoints = worker.checkpoint.subscribe();
     let mut folder_to_note = Some(worker.config.folder.clone());
     Ok(crossdock_resources::spawn(async move {
         while checkpoints.changed().await.is_ok() {
             let Some(latest) = *checkpoints.borrow_and_update() else { continue };
-            let file = file.clone();
-            tokio::task::spawn_blocking(move || file.write(latest)).await.ok();
+            file.set(latest).save().await;
             if let Some(folder) = folder_to_note.take() {
                 tokio::task::spawn_blocking(move || note_folder_is_current(&folder)).await.ok();
             }

@@ -39,6 +39,7 @@ pub fn config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
         host_name: "127.0.0.1".into(),
         address: (store.address().ip(), 0).into(),
         folder: folder.path().into(),
+        checkpoint_file: crossdock_resources::CheckpointFile::open(folder.path()).unwrap(),
         stores: vec![store.url()],
         client_memory_bytes: 8 << 30,
         secret: TestStore::secret(),
