@@ -123,3 +123,16 @@ def test_a_standby_whose_own_disk_has_failed_still_notices_a_store_that_goes_bac
     for worker in cluster.workers:
         worker.start()
     assert standby.wait() != 0 and "gone back to an older copy" in standby.log()
+
+
+def test_a_holder_of_the_lease_whose_own_disk_hangs_ends_on_sigterm(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinator_options=["--standby"], start=False)
+    coordinator = cluster.coordinator
+    fail = give_a_disk_that_can_fail(coordinator, 0, tmp_path)
+    cluster.restore()
+    fail.touch()
+    cluster.query("CREATE SCHEMA s")
+    assert fail.with_suffix(".hit").exists()
+    coordinator.terminate()
+    wait_until(lambda: not coordinator.is_running(), "the coordinator to end")
+    assert coordinator.wait() == 0
