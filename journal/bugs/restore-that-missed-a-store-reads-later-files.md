@@ -8,7 +8,7 @@ Wrong answer. Partly fixed.
 
 **Fix.** A restore marks a store as behind if it remembers a commit that the restored root lacks, and both its neighbours are as restored. It then gets those files from them.
 
-If a neighbour was missed too, or is behind, the backup's version of some files is on no store that can be trusted, and the later one is still read. Refusing that restore was not chosen:
+If a neighbour was missed too, or is behind, the backup's version of some files is on no store that can be trusted, and the later one is still read, unless the table fails with XX001 because another file is gone. Refusing that restore was not chosen:
 after the first two stores have lost their latest disks, it is the only way to get any table back. Iceberg's manifests have no checksum that would tell the two versions apart.
 
 **Cost.** Such a start copies all files that other tools wrote to that store again.

@@ -109,6 +109,6 @@ def test_a_late_file_of_a_committed_write_is_deleted_after_many_other_commits_an
     wait_until(lambda: not late.exists(), "the late file to go", timeout_s=10)
 
 
-@pytest.mark.xfail(reason="both copies of some files are later ones of the same names. Which files lie there is left to chance")
+@pytest.mark.xfail(reason="both copies of some files are later ones of the same names, or are gone. Chance decides which")
 def test_a_restore_that_missed_two_neighbours_shows_no_rows_that_were_given_up(start_cluster, tmp_path):
     assert restore_after_names_were_reused(start_cluster(workers=1, stores=4), tmp_path, missed=2) == [(1, 30)]
