@@ -27,8 +27,9 @@ def terms(coordinators):
 
 
 def files_of(store):
+    """Unlike `glob`, `os.walk` passes over a folder that the store deletes meanwhile."""
     objects = store.dir / "objects"
-    return {path.relative_to(objects) for path in objects.glob("tables/**/*") if path.is_file()}
+    return {(objects / folder / name).relative_to(objects) for folder, _, names in os.walk(objects / "tables") for name in names}
 
 
 def lose_disk(cluster, store, backup=None):
@@ -238,6 +239,24 @@ def test_an_upgrade_without_room_for_the_second_copies_changes_nothing(start_clu
     assert (first.dir / "objects/catalog/root.json").read_bytes() == root and not files_of(second)
     (small_disk / "other data").unlink()
     assert cluster.restore().value("SELECT count(v) FROM t") == 500000 and files_of(first) == files_of(second)
+
+
+def test_an_upgrade_without_room_takes_back_the_copies_of_an_earlier_try(start_cluster, small_disk):
+    """The earlier version knows of one copy of each file, and would never delete the other."""
+    cluster = start_cluster(start=False, workers=1, stores=2)
+    first, second = cluster.stores
+    second.dir = small_disk / "store"
+    cluster.restore().query("CREATE TABLE t PARTITION BY (k) AS SELECT n % 40 AS k, md5(n::text) AS v FROM generate_series(1, 500000) AS s(n)")
+    cluster.coordinator.kill()
+    files = files_of(first)
+    for file in sorted(files)[::2]:
+        (second.dir / "objects" / file).unlink()
+    (small_disk / "other data").write_bytes(bytes(shutil.disk_usage(small_disk).free - (1 << 20)))
+    catalog_as_an_earlier_version_wrote_it(cluster)
+    assert cluster.coordinator.start().wait() != 0 and "too full" in cluster.coordinator.log()
+    assert files_of(first) ^ files_of(second) == files
+    (small_disk / "other data").unlink()
+    assert cluster.restore().value("SELECT count(v) FROM t") == 500000
 
 
 class Clients:

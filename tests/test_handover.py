@@ -217,6 +217,12 @@ def test_a_drain_takes_no_new_load_while_it_waits_for_an_earlier_one(start_clust
     assert cluster.coordinator.wait() == 0
 
 
+def test_a_coordinator_passes_its_health_checks_while_it_drains(handover):
+    """The standby has no port yet. So a load balancer would have nowhere to send a cancel, or a load's next file."""
+    assert [handover.http(path)[0] for path in ("/health", "/ready")] == [200, 200]
+    assert "handed over" not in handover.cluster.coordinator.log()
+
+
 def test_a_load_that_was_passed_on_can_go_on(start_cluster, tmp_path):
     pyarrow.parquet.write_table(pyarrow.table({"n": [1]}), file := tmp_path / "rows.parquet")
     handover = Handover(start_cluster)

@@ -9,6 +9,7 @@ import psycopg
 import pytest
 
 from harness import Relay, wait_until
+from harness.clients import http
 from harness.clock import ShiftedClock
 from harness.cluster import preloading
 from harness.tap import cluster_behind_a_tap
@@ -184,7 +185,8 @@ def test_a_copy_that_is_known_to_be_old_is_refused_without_the_other_witnesses(s
     refusal(cluster.coordinator.start())
 
 
-@pytest.mark.parametrize("event", ["half are back", "one takes the place of half", "the operator's word", "a move to another folder"])
+@pytest.mark.parametrize("event", ["half are back", "one takes the place of half", "the operator's word", "a move to another folder",
+                                   "no worker returns"])
 def test_a_worker_that_is_gone_for_good_is_given_up(start_cluster, tmp_path, event):
     cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 1])
     set_version(cluster, 1)
@@ -196,11 +198,14 @@ def test_a_worker_that_is_gone_for_good_is_given_up(start_cluster, tmp_path, eve
         cluster.add_worker().start()
     elif event == "the operator's word":
         cluster.coordinator.options[-1] = 0
-    else:
+    elif event == "a move to another folder":
         moved, cluster = cluster.stores[0].dir, start_cluster(start=False, workers=0, coordinator_options=["--witness-seconds", 1])
         shutil.copytree(moved, cluster.stores[0].dir)
+    cluster.coordinator.log_path.write_text("")
     cluster.stores[0].start(), cluster.coordinator.start()
-    wait_until(lambda: "coordinating" in this_life_of(cluster.coordinator), "the wait to end")
+    limit_s = 45 if event == "no worker returns" else 0
+    wait_until(lambda: "coordinating" in cluster.coordinator.log(), "the wait to end", timeout_s=limit_s + 60)
+    assert not limit_s or "seconds_left" in cluster.coordinator.log()
 
 
 def test_a_running_coordinator_goes_on_with_half_of_its_workers_after_its_store_has_restarted(start_cluster):
@@ -209,6 +214,32 @@ def test_a_running_coordinator_goes_on_with_half_of_its_workers_after_its_store_
     cluster.workers[0].kill()
     cluster.stores[0].restart()
     assert cluster.query("SELECT n FROM t") == [(1,)]
+
+
+@pytest.mark.parametrize("stop, kept", [("terminate", 1), ("kill", 1), ("terminate", 0)])
+def test_workers_that_left_before_the_store_restarted_are_not_waited_for(start_cluster, stop, kept):
+    cluster = start_cluster(workers=3, coordinator_options=["--witness-seconds", 600])
+    for worker in cluster.workers[kept:]:
+        getattr(worker, stop)()
+        worker.wait()
+    wait_until(lambda: cluster.coordinator.log().count("a worker left") >= 3 - kept, "the workers to leave")
+    set_version(cluster, 1)
+    cluster.stores[0].restart()
+    assert cluster.query(VERSION) == [(1,)]
+
+
+def test_the_wait_for_workers_that_went_with_the_store_ends_and_is_explained(start_cluster):
+    cluster = start_cluster(workers=3, coordinator_options=["--witness-seconds", 1])
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    with cluster.connect() as connection:
+        for node in cluster.stores[0], *cluster.workers[1:]:
+            node.kill()
+        cluster.stores[0].start()
+        with pytest.raises(psycopg.OperationalError, match="too few workers have confirmed its disk"):
+            cluster.connect()
+        assert http(f"{cluster.http_url}/ready")[0] == 503
+        assert connection.execute("SELECT n FROM t").fetchall() == [(1,)]
+    assert http(f"{cluster.http_url}/ready")[0] == 200
 
 
 def moved_with_a_worker_gone(start_cluster, tmp_path, has_copy):

@@ -8,7 +8,7 @@ Broken promise. Fixed.
 
 **Fix.** During a drain, a new connection is served only if it is for a load that is open, or watches or cancels queries. Any other goes to the successor. A connection that was open before is closed after its next answer.
 
-**Cost.** `/api/sql`, `/health` and the Iceberg catalog now wait for the loads that are draining, as PostgreSQL's statements did. Each request of such a load takes a new connection.
+**Cost.** `/api/sql` and the Iceberg catalog now wait for the loads that are draining, as PostgreSQL's statements did. Each request of such a load takes a new connection.
 
 **Test.** `tests/test_handover.py::test_a_drain_takes_no_new_load_while_it_waits_for_an_earlier_one`
 

@@ -155,7 +155,7 @@ async fn copy_history(storage: &Storage) -> Result<()> {
 }
 
 /// An earlier version kept one copy of each file, and cannot open the root once we have taken it over. So the second
-/// copies are made before that. If they do not fit, they are taken back.
+/// copies are made before that. If they do not fit, they are taken back, with those of any try that was cut short.
 pub(crate) async fn make_second_copies(storage: &Storage) -> Result<()> {
     let listings = list_each(storage, TABLES_FOLDER).await?;
     let mut copies = missing_copies(storage, &listings, &vec![false; listings.len()]);
@@ -164,8 +164,10 @@ pub(crate) async fn make_second_copies(storage: &Storage) -> Result<()> {
         Err(error) if error.kind == ErrorKind::DiskFull => {
             let is_still_earlier =
                 RootStore::new(storage).read_first().await?.is_some_and(|(root, _)| root.sequence.is_none());
-            for copy in copies.iter().filter(|_| is_still_earlier) {
-                storage.store(copy.to).delete(copy.path).await?;
+            let made = copies.iter().map(|copy| (copy.to, copy.path));
+            for (position, path) in made.chain(second_copies(storage, &listings)).filter(|_| is_still_earlier)
+            {
+                storage.store(position).delete(path).await?;
             }
             Err(error.context("cannot give each file a second copy").with_hint(
                 "The catalog is unchanged. Start the earlier version, and make room by dropping tables or with larger disks.",
@@ -173,6 +175,20 @@ pub(crate) async fn make_second_copies(storage: &Storage) -> Result<()> {
         }
         outcome => outcome,
     }
+}
+
+/// The store and the path of each copy of a file that is also, whole, on the one store where an earlier version kept it.
+fn second_copies<'a>(storage: &Storage, listings: &'a [Listing]) -> Vec<(usize, &'a str)> {
+    let mut copies = Vec::new();
+    for (position, listing) in listings.iter().enumerate() {
+        for (path, bytes) in listing {
+            let home = storage.holders_of(path).next().filter(|&home| home != position);
+            if home.is_some_and(|home| listings[home].get(path) >= Some(bytes)) {
+                copies.push((position, path.as_str()));
+            }
+        }
+    }
+    copies
 }
 
 /// A copy that was cut short is left out, as if it were missing.

@@ -1,9 +1,9 @@
 //! Decides for how long to wait for workers after the stores that hold the root have restarted.
 //!
 //! Such stores may have been given older disks, and a snapshot of a volume leaves no trace. Any worker that the root
-//! lists may be the only node that remembers a later commit. But it may also be gone for good, and queries must finish
-//! while half of the workers can be reached. So the wait has no limit until half as many have come, and then the rest get
-//! a stated time. A worker counts whatever its name, since it may have come in the place of one that is gone.
+//! lists may be the only node that remembers a later commit. But it may also be gone for good, as after a scale-down. So
+//! the wait has a limit, which is longer until half as many workers have come. A worker counts whatever its name, since it
+//! may have come in the place of one that is gone. Only folders that are known to be copies are never believed alone.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,13 +11,19 @@ use std::time::Duration;
 use crossdock_protocol::Checkpoint;
 use crossdock_protocol::messages::Registration;
 use crossdock_storage::wire::Restart;
+use tokio::time::Instant;
 
 use crate::root::Root;
+
+/// Long enough for a machine to boot, and well within the time for which a query waits for a store.
+const QUORUM_PATIENCE: Duration = Duration::from_secs(45);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RollCall {
     listed: BTreeSet<String>,
     heard: BTreeSet<String>,
+    /// When the call began, or a worker was last heard for the first time.
+    last_arrival: Instant,
     /// The commit that the stores hold.
     held: Checkpoint,
     /// That of the first store, whose disk is in question.
@@ -33,11 +39,17 @@ impl RollCall {
         Self {
             listed: root.workers.clone(),
             heard: BTreeSet::new(),
+            last_arrival: Instant::now(),
             held: root.checkpoint(),
             incarnation,
             has_only_copies: restart == Restart::OnACopy,
             is_decided: restart == Restart::Elsewhere,
         }
+    }
+
+    pub(crate) fn without(mut self, departed: &BTreeSet<String>) -> Self {
+        self.listed.retain(|name| !departed.contains(name));
+        self
     }
 
     pub fn incarnation(&self) -> Option<u64> {
@@ -60,7 +72,9 @@ impl RollCall {
     }
 
     pub(crate) fn mark_present(&mut self, name: &str, has_copied_folder: bool) {
-        self.heard.insert(name.to_owned());
+        if self.heard.insert(name.to_owned()) {
+            self.last_arrival = Instant::now();
+        }
         self.has_only_copies &= has_copied_folder;
     }
 
@@ -69,9 +83,17 @@ impl RollCall {
     }
 
     /// Whether the absent workers may be given up once `patience` has passed. Zero is an operator's word that they may.
-    pub fn has_a_limit(&self, patience: Duration) -> bool {
+    pub fn has_quorum(&self, patience: Duration) -> bool {
         let has_enough = 2 * self.heard.len() >= self.listed.len() && !self.has_only_copies;
         has_enough || self.is_decided || patience.is_zero() || self.absent().is_empty()
+    }
+
+    /// When to give up the absent workers, unless another comes first. `None` while every folder is a copy.
+    pub fn deadline(&self, patience: Duration) -> Option<Instant> {
+        if self.has_quorum(patience) {
+            return Some(self.last_arrival + patience);
+        }
+        (!self.has_only_copies).then(|| self.last_arrival + patience.max(QUORUM_PATIENCE))
     }
 
     /// Whether every disk so far is from a backup, which says nothing of the workers that joined after it.
@@ -79,12 +101,24 @@ impl RollCall {
         self.has_only_copies && !self.is_decided
     }
 
-    pub fn warn_of_no_limit(&self) {
-        tracing::warn!(
-            absent = ?self.absent(),
-            "waiting for workers without a limit, since the stores have restarted and their disks may be old. \
-             If these are gone for good, start others until there are half as many as before, one of them \
-             in a folder that is no copy, or start the coordinator once with --witness-seconds 0"
-        );
+    pub fn log_wait(&self, patience: Duration) {
+        let absent = self.absent();
+        match self.deadline(patience) {
+            Some(deadline) => tracing::warn!(
+                ?absent,
+                seconds_left = deadline.duration_since(Instant::now()).as_secs(),
+                "waiting for workers, since the stores have restarted and their disks may be old"
+            ),
+            None => tracing::warn!(
+                ?absent,
+                "waiting for workers without a limit, since the stores' folders are copies and may be old. If these \
+                 are gone for good, start one in a folder that is no copy, or start the coordinator once with \
+                 --witness-seconds 0"
+            ),
+        }
+    }
+
+    pub fn log_giving_up(&self) {
+        tracing::warn!(absent = ?self.absent(), "taking the stores as they are, without hearing from these workers");
     }
 }

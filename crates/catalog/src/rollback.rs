@@ -15,7 +15,7 @@ use crossdock_storage::Storage;
 use crossdock_storage::wire::Restart;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::lineage::Lineage;
 use crate::roll_call::RollCall;
@@ -45,6 +45,8 @@ pub(crate) struct Witnesses {
     patience: Duration,
     /// The names of the workers, which each commit takes into the root.
     pub workers: Mutex<BTreeSet<String>>,
+    /// Workers that had left when we last knew that we were not replaced. The root may list them for another minute.
+    departed: Mutex<BTreeSet<String>>,
     /// Asks for a commit that changes no table, because what is stored of the root is out of date.
     pub needs_commit: Notify,
 }
@@ -80,6 +82,7 @@ impl Witnesses {
             roll_call: watch::Sender::new(None),
             patience,
             workers: Mutex::new(root.workers.clone()),
+            departed: Mutex::default(),
             needs_commit: Notify::new(),
         }
     }
@@ -109,23 +112,35 @@ impl Witnesses {
         if *vouched == incarnation {
             return;
         }
-        self.roll_call.send_replace(Some(RollCall::new(
-            known,
-            incarnation,
-            Restart::between(known.incarnation, incarnation),
-        )));
-        // Workers answer whenever they are told of the latest commit.
-        self.latest.send_modify(|_| {});
-        while timeout(REMINDER_INTERVAL, self.until(|call| call.has_a_limit(self.patience))).await.is_err() {
-            self.roll_call.borrow().iter().for_each(RollCall::warn_of_no_limit);
+        // A caller that gave up has left its roll call, whose time goes on counting.
+        if self.roll_call.borrow().as_ref().is_none_or(|call| call.incarnation() != incarnation) {
+            let call = RollCall::new(known, incarnation, Restart::between(known.incarnation, incarnation));
+            let call = call.without(&self.departed.lock());
+            self.roll_call.send_replace(Some(call));
+            // Workers answer whenever they are told of the latest commit.
+            self.latest.send_modify(|_| {});
         }
-        timeout(self.patience, self.until(|call| call.absent().is_empty())).await.ok();
+        self.finish_roll_call().await;
         self.roll_call.send_replace(None);
         *vouched = incarnation;
     }
 
-    async fn until(&self, condition: impl Fn(&RollCall) -> bool) {
-        self.roll_call.subscribe().wait_for(|call| call.as_ref().is_some_and(&condition)).await.ok();
+    async fn finish_roll_call(&self) {
+        let mut changes = self.roll_call.subscribe();
+        let mut reminder = Instant::now() + REMINDER_INTERVAL;
+        loop {
+            let call = changes.borrow_and_update().clone();
+            let Some(call) = call.filter(|call| !call.absent().is_empty()) else { return };
+            let deadline = call.deadline(self.patience);
+            if deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+                return call.log_giving_up();
+            }
+            if reminder <= Instant::now() {
+                call.log_wait(self.patience);
+                reminder = Instant::now() + REMINDER_INTERVAL;
+            }
+            timeout_at(deadline.unwrap_or(reminder).min(reminder), changes.changed()).await.ok();
+        }
     }
 }
 
@@ -176,9 +191,19 @@ impl Catalog {
     /// Lists a worker as a witness, by a commit in the background.
     pub fn add_witness(&self, name: String) {
         let witnesses = &self.shared.ledger.witnesses;
+        witnesses.departed.lock().remove(&name);
         if witnesses.workers.lock().insert(name) {
             witnesses.needs_commit.notify_one();
         }
+    }
+
+    /// Call it for a worker that has left, once the epoch has been confirmed since. It did not leave for a successor, so
+    /// this coordinator will not wait for it.
+    pub fn excuse_witness(&self, name: String) {
+        let root = self.shared.ledger.root();
+        let mut departed = self.shared.ledger.witnesses.departed.lock();
+        departed.retain(|name| root.workers.contains(name));
+        departed.insert(name);
     }
 
     /// Replaces the list of witnesses, and commits it if the root has another.

@@ -153,17 +153,22 @@ impl Reception {
     }
 
     /// A coordinator whose own disk is empty or old cannot tell that the stores' are too, but a worker can.
-    /// Waits for the `awaited` workers for up to `patience`, once their roll call allows a limit. It gives any other that
+    /// Waits for the `awaited` workers for up to `patience`, once their roll call has a quorum. It gives any other that
     /// remembers something a moment.
     pub(crate) async fn hear_witnesses(mut self, mut awaited: Awaited, patience: Duration) -> Self {
         let mut arriving = FuturesUnordered::new();
         let mut reminders = interval_at(Instant::now() + FIRST_WORKER_WAIT, REMINDER_INTERVAL);
         while let Awaited::Workers(call) = &mut awaited
-            && !call.has_a_limit(patience)
+            && !call.has_quorum(patience)
         {
+            let deadline = call.deadline(patience);
             tokio::select! {
                 worker = self.next_worker(&mut arriving) => call.hear(&worker),
-                _ = reminders.tick() => call.warn_of_no_limit(),
+                _ = reminders.tick() => call.log_wait(patience),
+                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
+                    call.log_giving_up();
+                    return self;
+                }
             }
         }
         // The others may be starting only now too.
@@ -336,6 +341,9 @@ impl Host {
         };
         self.control.leave(worker);
         tracing::warn!(%worker, %peer, %reason, "a worker left");
+        if self.tenure.confirm_now().await.is_ok() && !self.control.worker_names().contains(&name) {
+            self.catalog.excuse_witness(name);
+        }
     }
 
     async fn check_remembered(&self, remembered: Checkpoint) -> Result<()> {

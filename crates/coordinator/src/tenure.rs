@@ -131,7 +131,7 @@ impl Tenure {
             .ok_or_else(|| self.why_unconfirmed())?
     }
 
-    fn why_unconfirmed(&self) -> Error {
+    pub(crate) fn why_unconfirmed(&self) -> Error {
         if !self.catalog.is_waiting_for_witnesses() {
             return ErrorKind::StoreUnavailable.with("the store that holds the catalog does not answer");
         }
@@ -139,7 +139,7 @@ impl Tenure {
             .with(
                 "the store that holds the catalog has restarted, and too few workers have confirmed its disk",
             )
-            .with_hint("Start the workers that the coordinator's log names, or others in their place.")
+            .with_hint("Try again in a minute. The coordinator's log says which workers it waits for.")
     }
 
     pub(crate) async fn confirm_with_every_store(&self) -> Result<()> {

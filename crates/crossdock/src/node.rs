@@ -117,7 +117,7 @@ pub struct CoordinatorOptions {
     #[arg(long, env = "CROSSDOCK_RESTORE_REVISION", value_name = "NUMBER")]
     restore_revision: Option<u64>,
     /// How long to wait for workers that may remember more than stores which are empty or have restarted.
-    /// After a restart it counts from when half of the workers are back, unless it is 0
+    /// Unless it is 0, the wait after a restart is at least 45 s while under half of the workers are back
     #[arg(long, env = "CROSSDOCK_WITNESS_SECONDS", value_name = "SECONDS", default_value_t = 12)]
     witness_seconds: u32,
     // `refuse` keeps lost disks from being taken for a new cluster. It is off because no cluster could then

@@ -28,6 +28,8 @@ use crate::presence::{keep_asking, while_present};
 pub(crate) const UNSENT_BYTES: usize = 128 << 10;
 
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
+/// For a login's wait for the catalog. It ends early enough for the client to be told why.
+pub(crate) const CONFIRMATION_TIMEOUT: Duration = LOGIN_TIMEOUT.saturating_sub(Duration::from_secs(2));
 const BYTES_BEFORE_LOGIN: usize = 64 << 10;
 const MAX_CONNECTIONS: usize = 2048;
 

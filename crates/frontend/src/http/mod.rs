@@ -40,9 +40,11 @@ use crate::sockets::{Socket, Tls, serve_each, too_late_to_log_in};
 
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// How the requests begin that are served during a drain: those by which the console watches and cancels queries, and
-/// those of loads that are open.
-const URGENT_REQUESTS: [&str; 9] = [
+/// How the requests begin that are served during a drain: those by which the console watches and cancels queries, those
+/// of loads that are open, and the checks without which a load balancer would bring none of them here.
+const URGENT_REQUESTS: [&str; 11] = [
+    "GET /health",
+    "GET /ready",
     "GET / ",
     "GET /console/",
     "GET /api/queries",
@@ -188,6 +190,12 @@ async fn ready(State(database): State<Database>) -> (StatusCode, &'static str) {
     let coordinator = database.coordinator();
     if !coordinator.workers().iter().any(|worker| worker.state == WorkerState::Active) {
         return (StatusCode::SERVICE_UNAVAILABLE, "no worker can take tasks\n");
+    }
+    if coordinator.catalog().is_waiting_for_witnesses() {
+        return (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "a store has restarted, and workers must confirm its disk\n",
+        );
     }
     if coordinator.may_lack_copies().await {
         return (StatusCode::SERVICE_UNAVAILABLE, "a store is away, or must catch up\n");

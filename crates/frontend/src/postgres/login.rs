@@ -17,7 +17,7 @@ use super::Server;
 use super::cancel::CancelKey;
 use super::latecomer::{Introduction, PassedOn};
 use super::wire::{Wire, malformed};
-use crate::sockets::Socket;
+use crate::sockets::{CONFIRMATION_TIMEOUT, Socket};
 
 /// Begins a startup parameter that asks for an extension of the protocol. We know none.
 const EXTENSION_PREFIX: &str = "_pq_.";
@@ -189,7 +189,12 @@ async fn authenticate(server: &Server, wire: &mut Wire, name: &str, login: &Logi
     let proof = proof.into_sasl_response().map_err(malformed)?.data;
     let signature = scram.on_client_final_message(&proof).ok();
     let proved = user.filter(|_| signature.is_some());
-    server.database.confirm_login(proved.as_ref()).await?;
+    crossdock_resources::timeout_unpaused(
+        CONFIRMATION_TIMEOUT,
+        server.database.confirm_login(proved.as_ref()),
+    )
+    .await
+    .ok_or_else(|| server.database.coordinator().why_unconfirmed())??;
     let user = server.database.users().conclude_login(name, proved, login.client.ip()).await?;
     wire.output.send(Authentication::SASLFinal(signature.unwrap_or_default().into()))?;
     wire.output.send(Authentication::Ok)?;
