@@ -31,3 +31,21 @@ def test_conditions_reach_a_join_that_is_made_for_each_block(cluster, pairs):
                   pairs AS (SELECT * FROM generate_series(1, 900000) a(a), generate_series(1, 900000) b(b))
               SELECT n FROM r, {pairs} WHERE a = b AND a = n AND n NOT IN (SELECT 3) LIMIT 50"""
     assert sorted(cluster.query(sql)) == [(n,) for n in range(1, 41) if n != 3]
+
+
+@pytest.mark.parametrize("condition", ["n / (n % 3 + 1) BETWEEN m AND m + 1", "n::text::int = m OR n = -m"])
+def test_a_correlated_limit_does_not_make_a_product_of_a_condition_that_might_fail(cluster, condition):
+    """The product would have 50 billion rows."""
+    with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '30s'")
+        first = f"SELECT n FROM generate_series(1, 1000000) n WHERE {condition} LIMIT 1"
+        assert connection.execute(f"SELECT count(({first})) FROM generate_series(1, 50000) m").fetchall() == [(50000,)]
+
+
+def test_a_recursion_whose_duplicates_do_not_matter_is_not_read_again_in_each_round(cluster):
+    """Its 30 million rows do not fit in memory, and there are 3,000 rounds."""
+    with cluster.connect() as connection:
+        connection.execute("CREATE TEMP TABLE link AS SELECT id, id + 1 AS next FROM generate_series(1, 3000) id; SET statement_timeout = '50s'")
+        assert connection.execute("""
+            WITH RECURSIVE r(chain, id) AS (SELECT generate_series(1, 10000), 1 UNION ALL SELECT chain, next FROM r JOIN link USING (id))
+            SELECT max(id) FROM r""").fetchall() == [(3001,)]

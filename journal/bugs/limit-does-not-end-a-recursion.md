@@ -43,6 +43,6 @@ PostgreSQL ends these only by the luck of its plan. It does not end `3 IN (SELEC
 
 **Cost.** A recursion with several readers that all have limits runs once for each, and one that is searched as above once for each outer value.
 Below a correlated limit or `EXISTS`, the joins and subqueries that filter a recursion also run in each round. Plans have a new operator.
-A recursion that becomes `UNION` remembers its rows, in memory or in a spill.
+A recursion that becomes `UNION` remembers its rows [while they fit in memory](maximum-over-a-long-recursion-takes-quadratic-time.md).
 
 **Test.** `crates/sql/tests/logic/subqueries.slt` and `first_rows.slt`, and for what is left, `tests/known_issues/test_queries.py`

@@ -2,7 +2,8 @@
 //!
 //! Rows are emitted as they are made, so a limit above ends a recursion that would not end by
 //! itself. A round is kept in a [`RowStore`]. For `UNION`, the rows seen so far are a set in memory
-//! for as long as that fits, and then a spill against which each round is anti-joined.
+//! for as long as that fits, and then a spill against which each round is anti-joined. That takes time quadratic in the
+//! number of rounds, so a recursion that may repeat rows forgets them instead.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub(crate) fn open(plan: &Recursion, output: SchemaRef, pipeline: &Pipeline) -> 
         step: plan.step.clone(),
         round: RowStore::new(schema.clone(), "recursion", resources),
         seen: plan.distinct.then(|| Seen::new(plan.seed.types(), schema.clone(), resources)).transpose()?,
+        may_repeat: plan.may_repeat,
         rows_are_new: false,
         pipeline: pipeline.first_input().after(&plan.seed),
         schema,
@@ -62,6 +64,7 @@ struct Rounds {
     rows: Batches,
     round: RowStore,
     seen: Option<Seen>,
+    may_repeat: bool,
     /// Whether `rows` have already been checked against those seen.
     rows_are_new: bool,
 }
@@ -74,6 +77,10 @@ impl Rounds {
                 Some(seen) if self.rows_are_new => seen.remember(batch)?,
                 Some(seen) => match seen.keep_new(&batch)? {
                     Some(new) => new,
+                    None if self.may_repeat => {
+                        self.seen = None;
+                        batch
+                    }
                     None => {
                         let rest = std::mem::replace(&mut self.rows, Box::new(std::iter::empty()));
                         self.rows = seen.anti_join(std::iter::once(Ok(batch)).chain(rest))?;
@@ -142,7 +149,7 @@ impl Seen {
         let keys = self.encoder.encode(rows.columns())?;
         let mut bytes = self.memory.bytes();
         if !self.memory.try_resize(bytes + keys.size() + SET_BYTES_PER_ROW * rows.num_rows()) {
-            return self.spill_set().map(|()| None);
+            return Ok(None);
         }
         let mut new = Vec::new();
         for (key, row) in keys.iter().zip(0..) {
@@ -174,7 +181,10 @@ impl Seen {
     }
 
     /// The distinct rows of `round` that are not in the spill.
-    fn anti_join(&self, round: impl Iterator<Item = Result<RecordBatch>>) -> Result<Batches> {
+    fn anti_join(&mut self, round: impl Iterator<Item = Result<RecordBatch>>) -> Result<Batches> {
+        if !self.is_spilled {
+            self.spill_set()?;
+        }
         let mut candidates = Spill::new(self.schema.clone(), &self.resources);
         round.into_iter().try_for_each(|batch| candidates.push(&batch?))?;
         let columns = || 0..self.types.len();

@@ -169,6 +169,8 @@ pub struct Recursion {
     pub seed: Relation,
     pub step: Relation,
     pub distinct: bool,
+    /// Whether `distinct` is only there to end a cycle, and may be given up if memory is short.
+    pub may_repeat: bool,
     /// Whether it adds an `Int64` column that numbers its rows.
     pub is_numbered: bool,
 }

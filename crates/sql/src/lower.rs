@@ -295,12 +295,15 @@ impl Lowering {
         });
         let mut inputs: Vec<_> = inputs.try_collect()?;
         let relation = match node.operator {
-            Operator::Recursion { distinct, ordinal, .. } => Relation::Recursion(Box::new(Recursion {
-                step: inputs.remove(1),
-                seed: inputs.remove(0),
-                distinct,
-                is_numbered: ordinal.is_some(),
-            })),
+            Operator::Recursion { distinct, may_repeat, ordinal, .. } => {
+                Relation::Recursion(Box::new(Recursion {
+                    may_repeat,
+                    step: inputs.remove(1),
+                    seed: inputs.remove(0),
+                    distinct,
+                    is_numbered: ordinal.is_some(),
+                }))
+            }
             _ => Relation::Union(inputs),
         };
         Ok(Lowered { relation, layout })

@@ -21,6 +21,7 @@ fn reachable(distinct: bool) -> Relation {
         output: vec![2],
     };
     Relation::Recursion(Box::new(Recursion {
+        may_repeat: false,
         seed: scan(0, &[Int64]),
         step: Relation::Join(Box::new(step)),
         distinct,

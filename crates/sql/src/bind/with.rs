@@ -215,7 +215,12 @@ impl Binder<'_> {
         let columns = sources.iter().map(|(column, _)| *column).collect();
         let ordinal = self.tree.columns.add_ordinal();
         let node = Node {
-            operator: Operator::Recursion { columns: sources, distinct: !all, ordinal: Some(ordinal) },
+            operator: Operator::Recursion {
+                columns: sources,
+                distinct: !all,
+                may_repeat: false,
+                ordinal: Some(ordinal),
+            },
             inputs: inputs.map(|input| input.node).into(),
         };
         let mut output = Output { node: node.sort(vec![ascending(ordinal)]), columns };

@@ -11,11 +11,14 @@ use crossdock_expression::HOLDS_OR_FAILS;
 use crossdock_plan::Expression;
 use itertools::Itertools;
 
+use super::estimate::Estimator;
 use crate::sugar::pending::has_risky_step;
-use crate::tree::{Node, Operator, Scalar, scalar};
+use crate::tree::{Node, Operator, Scalar, Source, scalar};
 
 /// Writing out columns that read each other could double an expression at each level.
 const MAX_EXPRESSION_SIZE: usize = 200;
+/// The most rows that are worth testing against every outer row.
+const MAX_PRODUCT_ROWS: f64 = 1000.0;
 
 pub fn spare_rows_past_limits(node: Node) -> Node {
     node.rewrite(&mut |node| limit_first(&node).unwrap_or(node))
@@ -41,6 +44,7 @@ fn limit_first(limit: &Node) -> Option<Node> {
     }
     let is_shared = source.free().is_empty();
     let (mut computed, mut tests, mut later) = (HashMap::new(), Vec::new(), Vec::new());
+    let (mut has_key, mut hides_a_join) = (false, false);
     for step in steps.iter().rev() {
         let written_out = step.operator.expressions().into_iter();
         let written_out = written_out
@@ -56,9 +60,12 @@ fn limit_first(limit: &Node) -> Option<Node> {
         }
         for test in written_out {
             // Without its key, the join with the outer rows would be a product.
-            if !has_risky_step(&test) || (is_shared && test.as_join_key(&outer).is_some()) {
+            let is_key = is_shared && test.as_join_key(&outer).is_some();
+            has_key |= is_key;
+            if is_key || !has_risky_step(&test) {
                 tests.push(test);
             } else {
+                hides_a_join |= is_shared && !test.reads().is_disjoint(&outer);
                 // It must fail again, or a row would be missing. In a `CASE`, its terms cannot be put in another order.
                 let again = scalar::when(test.clone(), scalar::boolean(true), scalar::boolean(false));
                 later.push(Operator::Filter(vec![again]));
@@ -66,8 +73,17 @@ fn limit_first(limit: &Node) -> Option<Node> {
             }
         }
     }
+    // So it would be without a range, or an `OR` of keys.
+    if hides_a_join && !has_key && !is_short(source) {
+        return None;
+    }
     let first = source.clone().filter(tests).limit(0, Some(skip.saturating_add(fetch)));
     Some(later.into_iter().fold(first, Node::under).limit(skip, None))
+}
+
+fn is_short(source: &Node) -> bool {
+    let is_shared = |node: &Node| matches!(node.operator, Operator::Read { source: Source::Shared(_), .. });
+    !source.nodes().any(is_shared) && Estimator::default().rows_from_scratch(source) <= MAX_PRODUCT_ROWS
 }
 
 fn keeps_order(node: &Node) -> bool {

@@ -29,13 +29,14 @@ pub fn make_semi_joins(tree: &mut Tree) {
 /// Whatever a repeated row would lead to has been made from its first copy already, and so comes earlier.
 pub fn end_cycles(tree: &mut Tree) {
     for_each_uncounted(tree, &mut |node, _, all| {
-        if let (Operator::Recursion { columns, distinct, .. }, [_, step]) =
+        if let (Operator::Recursion { columns, distinct: distinct @ false, may_repeat, .. }, [_, step]) =
             (&mut node.operator, &node.inputs[..])
         {
-            *distinct |= follows_references(step)
+            *may_repeat = follows_references(step)
                 && !step.is_volatile()
                 && steps_from_each_row(step, all)
                 && !columns.iter().any(|(column, _)| has_variants(all.type_of(*column)));
+            *distinct = *may_repeat;
         }
     });
 }

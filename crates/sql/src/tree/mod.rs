@@ -116,6 +116,8 @@ pub enum Operator {
     Recursion {
         columns: Vec<(Column, Vec<Column>)>,
         distinct: bool,
+        /// See [`crossdock_plan::Recursion::may_repeat`].
+        may_repeat: bool,
         /// Numbers the rows as they are made.
         ordinal: Option<Column>,
     },
