@@ -1,4 +1,5 @@
 """What tools read in pg_catalog is true: keys, defaults, comments, functions and sessions."""
+import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -46,6 +47,16 @@ def test_functions_take_a_table_by_name_or_number_and_are_listed(cluster):
         ("_int4", "array_recv"), ("date", "date_recv"), ("int4", "int4recv")]
     with pytest.raises(psycopg.errors.UndefinedColumn):
         cluster.query("SELECT nothing FROM pg_index")
+
+
+def test_the_options_of_an_index_are_an_int2vector(cluster):
+    """By that type pg8000 and asyncpg know to make a list of them, which SQLAlchemy needs."""
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; CREATE TABLE indexed (a int, b int); CREATE INDEX ON indexed (a, b)")
+        for binary, sent in (False, b"0 0"), (True, struct.pack("!5iihih", 1, 0, 21, 2, 1, 2, 0, 2, 0)):
+            result = connection.execute("SELECT indoption FROM pg_index WHERE indrelid = 'indexed'::regclass", binary=binary).pgresult
+            assert (result.ftype(0), result.get_value(0, 0)) == (22, sent)
+        connection.execute("ROLLBACK")
 
 
 def test_a_name_that_is_cast_to_regclass_is_read_as_sql_reads_it_and_must_exist(cluster):

@@ -28,9 +28,11 @@ pub enum ScalarType {
     Json,
     Jsonb,
     Uuid,
-    /// This and the next are only in queries of the catalog.
+    /// This and those after it are only in queries of the catalog.
     Oid,
     Char,
+    /// Held as its text: numbers between blanks.
+    Int2Vector,
 }
 
 /// A type as PostgreSQL's own catalog has it.
@@ -76,6 +78,7 @@ const DEFINITIONS: &[Definition] = &[
     define(ScalarType::Uuid, [2950, 2951], ["uuid", "uuid"], 16, "U"),
     define(ScalarType::Oid, [26, 1028], ["oid", "oid"], 4, "N"),
     define(ScalarType::Char, [18, 1002], ["char", "\"char\""], 1, "Z"),
+    define(ScalarType::Int2Vector, [22, 1006], ["int2vector", "int2vector"], -1, "A"),
     define(ScalarType::Text, [19, 1003], ["name", "name"], 64, "S"),
     define(ScalarType::Text, [PostgresType::BPCHAR_OID, 1014], ["bpchar", "character"], -1, "S"),
     define(ScalarType::Text, [1043, 1015], ["varchar", "character varying"], -1, "S"),
@@ -156,7 +159,7 @@ impl PostgresType {
             ScalarType::Float4 => DataType::Float32,
             ScalarType::Float8 => DataType::Float64,
             ScalarType::Numeric => DataType::Decimal128(38, 10),
-            ScalarType::Text | ScalarType::Char => DataType::Utf8View,
+            ScalarType::Text | ScalarType::Char | ScalarType::Int2Vector => DataType::Utf8View,
             ScalarType::Bytes => DataType::BinaryView,
             ScalarType::Date => DataType::Date32,
             ScalarType::Time => DataType::Time64(TimeUnit::Microsecond),

@@ -152,6 +152,9 @@ fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
         ScalarType::Float4 => ScalarValue::Float32(Some(f32::from_be_bytes(exactly(bytes)?))),
         ScalarType::Float8 => ScalarValue::Float64(Some(f64::from_be_bytes(exactly(bytes)?))),
         ScalarType::Numeric => numeric(&numeric_text(bytes).ok_or_else(|| invalid("numeric"))?)?,
+        ScalarType::Int2Vector => {
+            return Err(ErrorKind::Unsupported.with("a binary parameter cannot be an int2vector"));
+        }
         ScalarType::Text | ScalarType::Char => ScalarValue::Utf8View(Some(utf8(bytes)?.to_owned())),
         ScalarType::Uuid => from_text(
             &Uuid::from_bytes(exactly(bytes)?).to_string(),

@@ -185,6 +185,15 @@ impl Values {
                 Self::ExactNumeric(cast(array, &DataType::Utf8View)?.as_string_view().clone())
             }
             ScalarType::Text | ScalarType::Json | ScalarType::Char => Self::as_text(array, scalar)?,
+            ScalarType::Int2Vector => {
+                let texts = array.as_string_view().iter();
+                let numbers =
+                    texts.map(|text| Some(text?.split_whitespace().map(|number| number.parse().ok())));
+                let lists: ArrayRef =
+                    std::sync::Arc::new(ListArray::from_iter_primitive::<Int16Type, _, _>(numbers));
+                Field::new(&lists, PostgresType { scalar: ScalarType::Int2, is_array: true }, Format::Binary)?
+                    .values
+            }
             ScalarType::Jsonb => Self::Jsonb(cast(array, &DataType::Utf8View)?.as_string_view().clone()),
             ScalarType::Bytes | ScalarType::Uuid => {
                 Self::Bytes(cast(array, &DataType::BinaryView)?.as_binary_view().clone())

@@ -2,7 +2,8 @@
 -- underscore are built in facts.rs. A CREATE TABLE here declares one that is always empty.
 
 CREATE VIEW pg_catalog._types AS
-SELECT _oid, _array, 0 AS _element, _name, _sql_name, _size, _category, _prefix FROM pg_catalog._scalar_types
+SELECT _oid, _array, CASE _name WHEN 'int2vector' THEN 21 ELSE 0 END AS _element, _name, _sql_name, _size, _category, _prefix
+FROM pg_catalog._scalar_types
 UNION ALL
 SELECT _array, 0, _oid, '_' || _name, _sql_name || '[]', -1, 'A', 'array_' FROM pg_catalog._scalar_types;
 

@@ -1,5 +1,5 @@
-//! Where a catalog query has PostgreSQL's types `"char"` and `oid[]`, which the engine holds as text and
-//! `bigint[]`.
+//! Where a catalog query has PostgreSQL's types `"char"`, `int2vector` and `oid[]`, which the engine holds as text
+//! and `bigint[]`.
 //!
 //! Most clients cannot tell. asyncpg can: it looks up every type that it has no built-in codec for,
 //! `bigint[]` among them, with a query that takes and returns `oid[]`, and so would look up for ever.
@@ -16,6 +16,7 @@ use crate::statement::parameter_number;
 use crate::{Column, PostgresType, ScalarType};
 
 const CHAR: PostgresType = PostgresType { scalar: ScalarType::Char, is_array: false };
+const VECTOR: PostgresType = PostgresType { scalar: ScalarType::Int2Vector, is_array: false };
 const OIDS: PostgresType = PostgresType { scalar: ScalarType::Oid, is_array: true };
 
 #[derive(Clone, Default)]
@@ -74,9 +75,11 @@ impl Visitor for WireTypes {
 fn type_of(expression: &Expr) -> Option<PostgresType> {
     let name_of = |expression: &Expr| column_name(expression).as_ref().map(identifier);
     match expression {
-        Expr::Identifier(_) | Expr::CompoundIdentifier(_) => {
-            matches!(name_of(expression)?.as_str(), "typdelim" | "typtype").then_some(CHAR)
-        }
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) => match name_of(expression)?.as_str() {
+            "typdelim" | "typtype" => Some(CHAR),
+            "indoption" => Some(VECTOR),
+            _ => None,
+        },
         Expr::Function(call) if local_name(&call.name)? == "array_agg" => {
             matches!(name_of(arguments(&call.args).first()?)?.as_str(), "oid" | "atttypid").then_some(OIDS)
         }
