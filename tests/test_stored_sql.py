@@ -383,6 +383,14 @@ def test_a_word_for_the_present_in_stored_sql_means_when_it_was_written(run, val
     assert len(run("SELECT x FROM t UNION SELECT x FROM v UNION TABLE m")) == 1
 
 
+def test_a_bare_word_for_the_present_in_a_default_is_settled_and_one_that_is_cast_from_text_is_not(run):
+    run("SET timezone = 'Pacific/Kiritimati'")
+    run("""CREATE TABLE t (n int, at timestamptz DEFAULT 'now', day date DEFAULT ('today'), moving timestamptz DEFAULT ('now'::text)::timestamptz,
+                           word text DEFAULT 'now'); INSERT INTO t (n) VALUES (1)""")
+    run("SET timezone = 'Pacific/Pago_Pago'", "INSERT INTO t (n) VALUES (2)")
+    assert run("SELECT count(DISTINCT at), count(DISTINCT day), count(DISTINCT moving), max(word) FROM t") == [(1, 1, 2, "now")]
+
+
 def test_a_temporary_table_hides_another_unless_the_search_path_puts_it_later(run):
     [(schema,)] = run("CREATE TABLE t AS SELECT 1 AS n", "CREATE TEMP TABLE t AS SELECT 2 AS n", "SELECT current_schema()")
     assert run("TABLE t") == [(2,)]

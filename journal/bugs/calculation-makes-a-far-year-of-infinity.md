@@ -8,6 +8,7 @@ A `timestamp(0)` column stored one. `day - day` and `at - at` were zero, and `is
 **Cause.** [Only the writers of text](infinite-date-is-shown-as-a-far-year.md) knew the numbers that stand for infinity.
 
 **Fix.** Casts, zones, rounding, `date_bin` and adding an interval keep an infinity, and `isfinite` looks at its argument. To subtract one, or to add a number of days to one, is an error.
+At first `isfinite` then refused a `time`, which `tests/expressions.txt` now covers.
 
 **Test.** `tests/test_stored_values.py::test_an_infinity_from_another_system_never_becomes_a_far_year`
 

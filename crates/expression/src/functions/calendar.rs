@@ -81,7 +81,7 @@ pub(super) fn all() -> Vec<Function> {
         ),
         builtin(
             "isfinite",
-            [&[Date], &[Timestamp], &[Parameter::Interval]]
+            [&[Date], &[Timestamp], &[Parameter::Time], &[Parameter::Interval]]
                 .map(|parameters| overload(parameters, Returns::Always(DataType::Boolean), is_finite)),
         ),
         builtin("make_interval", [overload(INTERVAL_PARTS, AN_INTERVAL, make_interval).optional(7)]),
@@ -133,7 +133,7 @@ fn is_finite(arguments: &Arguments) -> Result<ArrayRef> {
                 !is_infinite_timestamp(timestamp)
             })
         }
-        _ => BooleanArray::from_unary(moments.as_primitive::<IntervalMonthDayNanoType>(), |_| true),
+        _ => BooleanArray::new(arrow::buffer::BooleanBuffer::new_set(moments.len()), moments.logical_nulls()),
     }))
 }
 

@@ -27,6 +27,8 @@ impl Session {
         column: &TableColumn,
     ) -> Result<[(String, String); 2]> {
         let text = crossdock_sql::written_text(value).ok_or_else(|| unsupported("this form of DEFAULT"))?;
+        let moment = self.moment_for(&parse_expression(text)?, &column.data_type)?;
+        let text = moment.as_deref().unwrap_or(text);
         self.bind_default(text, None, column).await?;
         let text = self.with_literals_settled(&format!("SELECT {text}"))?.split_off("SELECT ".len());
         Ok([

@@ -52,6 +52,19 @@ impl Session {
         Ok(result)
     }
 
+    /// A literal for the moment that `value` names, if it is a bare `'now'` or its like for a column of times.
+    pub(super) fn moment_for(&self, value: &Expr, column: &DataType) -> Result<Option<String>> {
+        Ok(match value {
+            Expr::Nested(inner) => self.moment_for(inner, column)?,
+            Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(word), .. })
+                if column.is_temporal() =>
+            {
+                moment_named(word, &self.now_as_text()?).map(|moment| literal(&moment))
+            }
+            _ => None,
+        })
+    }
+
     /// `None` unless `text` is the bare name of a relation.
     fn name_with_schema(&self, text: &str) -> Option<String> {
         let name = crossdock_sql::parse_name(text).ok().filter(|name| name.0.len() == 1)?;

@@ -112,9 +112,13 @@ impl Binder<'_> {
         self.cast(value, name)
     }
 
-    /// `'today'` and its like.
+    /// `'today'` and its like. Old dumps of PostgreSQL have `'now'::text::date` for `current_date`.
     fn relative_moment(&self, value: &Expression) -> Result<Option<Expression>> {
-        let days = match typing::untyped_text(value).map(|text| text.trim().to_ascii_lowercase()).as_deref() {
+        if !strings::is_string(&value.data_type) || !typing::is_constant(value) {
+            return Ok(None);
+        }
+        let word = crossdock_expression::fold(&strings::as_text(value.clone()));
+        let days = match typing::untyped_text(&word).map(|text| text.trim().to_ascii_lowercase()).as_deref() {
             Some("now") => return Ok(Some(self.now())),
             Some("yesterday") => -1,
             Some("today") => 0,

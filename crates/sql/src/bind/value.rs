@@ -213,8 +213,7 @@ impl Binder<'_> {
             .zip(are_beyond)
             .any(|(side, is_beyond)| side.data_type.is_floating() && !is_beyond);
         if are_beyond.contains(&true) && !has_float {
-            let error = ErrorKind::OutOfRange.with("an operand has more digits than a numeric can hold");
-            return Err(error.with_hint("A numeric has at most 38. Cast the number to double precision."));
+            return Err(operators::beyond_numeric());
         }
         match operator {
             // A parameter that is text is an element of the array, whatever it looks like.

@@ -60,6 +60,12 @@ pub fn binary(left: Expression, operator: BinaryOperator, right: Expression) -> 
     })
 }
 
+pub fn beyond_numeric() -> Error {
+    ErrorKind::OutOfRange
+        .with("an operand has more digits than a numeric can hold")
+        .with_hint("A numeric has at most 38. Cast the number to double precision.")
+}
+
 fn mismatch() -> Error {
     ErrorKind::TypeMismatch.with("the operands' types do not match")
 }
@@ -153,9 +159,18 @@ pub fn like(text: Expression, pattern: Expression, ignore_case: bool) -> Result<
 
 /// `(start, end) OVERLAPS (start, end)`. An end may be a length, and may come before its start.
 pub fn overlaps(periods: [[Expression; 2]; 2]) -> Result<Expression> {
+    let mut types = periods.iter().flatten().map(|value| &value.data_type);
+    let untyped_start = types
+        .find(|data_type| matches!(data_type, DataType::Time64(_) | DataType::Timestamp(..)))
+        .map_or_else(super::timestamp_with_zone, zone::local_type);
     let mut moments = Vec::new();
-    for [start, end] in periods {
-        let end = if end.data_type == INTERVAL { binary(start.clone(), Add, end)? } else { end };
+    for [mut start, mut end] in periods {
+        if end.data_type == INTERVAL {
+            if is_untyped(&start) {
+                start = convert(start, &untyped_start)?;
+            }
+            end = binary(start.clone(), Add, end)?;
+        }
         moments.extend([start, end]);
     }
     let moments = super::unify_moments(moments, "OVERLAPS")?;
@@ -236,7 +251,11 @@ fn arithmetic(mut left: Expression, operator: BinaryOperator, mut right: Express
         return temporal(zone::local(left), operator, zone::local(right));
     }
     if left.data_type.is_decimal() || right.data_type.is_decimal() {
+        let has_float = left.data_type.is_floating() || right.data_type.is_floating();
         [&mut left, &mut right].into_iter().try_for_each(literals::read_as_number)?;
+        if !has_float && (left.data_type.is_floating() || right.data_type.is_floating()) {
+            return Err(beyond_numeric());
+        }
         if let (Some(left_digits), Some(right_digits)) = (digits(&left.data_type), digits(&right.data_type)) {
             let data_type = match operator {
                 Divide => quotient_type(left_digits.1.max(right_digits.1), &right),
