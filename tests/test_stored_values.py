@@ -262,6 +262,19 @@ def test_a_column_can_be_narrowed_only_if_its_rows_fit(cluster, table, wide, nar
         cluster.query(f"INSERT INTO {table} VALUES ({beyond!r})")
 
 
+@pytest.mark.parametrize("alters_first", [True, False])
+def test_a_write_and_a_narrowing_that_overlap_do_not_both_commit(cluster, table, alters_first):
+    cluster.query(f"CREATE TABLE {table} (v text)")
+    statements = [f"INSERT INTO {table} VALUES ('abcd')", f"ALTER TABLE {table} ALTER v TYPE varchar(3)"]
+    later, first = statements if alters_first else reversed(statements)
+    with cluster.connect() as connection:
+        connection.execute(f"BEGIN; {later}")
+        cluster.query(first)
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("COMMIT")
+    assert cluster.value(f"SELECT count(*) FROM {table}") == (0 if alters_first else 1)
+
+
 def test_an_earlier_version_keeps_the_types_that_its_columns_had(cluster, table):
     def add_row():
         cluster.query(f"""INSERT INTO {table} VALUES ('{{"a": 1.0}}', 'ab'), ('{{"a": 1}}', 'ab')""")
@@ -306,11 +319,34 @@ def test_a_stored_quotient_is_found_in_a_list_whatever_else_that_has(cluster, ta
     assert cluster.query(f"SELECT ratio IN (a / b, other), a / b IN (ratio, other) FROM {table}") == [(True, True)]
 
 
+def test_a_product_that_a_plain_numeric_would_refuse_is_not_rounded_beside_one(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (x numeric, p numeric(20, 18), v numeric)")
+    cluster.query(f"INSERT INTO {table} VALUES (1, 0.333333333333333333, 0.3333333333333333)")
+    with pytest.raises(NumericValueOutOfRange):
+        cluster.query(f"UPDATE {table} SET v = x * p")
+    assert cluster.query(f"SELECT x * p IN (v, 3), v = x * p, v < x * p, x * p - v FROM {table}") == [(False, False, True, Decimal("33e-18"))]
+
+
 def test_a_longer_value_from_another_program_outlasts_compaction(lake, table):
     lake.query(f"CREATE TABLE {table} (v varchar(3)); INSERT INTO {table} VALUES ('a')")
     catalog_of(lake).load_table(f"public.{table}").append(pa.table({"v": ["abc  ", "abcde"]}))
     lake.query(f"OPTIMIZE {table}")
     assert lake.query(f"SELECT v FROM {table} ORDER BY v") == [("a",), ("abc  ",), ("abcde",)]
+
+
+def test_a_longer_value_from_another_program_outlasts_a_change_of_another_column(lake, table):
+    lake.query(f"CREATE TABLE {table} (v varchar(3), k bigint)")
+    catalog_of(lake).load_table(f"public.{table}").append(pa.table({"v": ["abc  ", "abcde"], "k": [0, 0]}))
+    lake.query(f"UPDATE {table} SET k = 1; MERGE INTO {table} t USING (SELECT 1 AS n) s ON k = n WHEN MATCHED THEN UPDATE SET k = 2")
+    assert lake.query(f"SELECT * FROM {table} ORDER BY v") == [("abc  ", 2), ("abcde", 2)]
+
+
+def test_a_copy_of_a_computed_column_has_its_places_and_does_not_round_in_a_map(cluster, table):
+    row = "SELECT 0.123456789 * 0.123456789 AS v, map(ARRAY['a'], ARRAY[{}]) AS m"
+    cluster.query(f"CREATE TABLE {table} AS {row.format(1.5)}")
+    cluster.query(f"DROP TABLE {table}; " + cluster.value(f"SHOW CREATE TABLE {table}"))
+    cluster.query(f"INSERT INTO {table} {row.format(0.25)}")
+    assert cluster.query(f"SELECT v, m['a'] FROM {table}") == [(Decimal("0.015241578750190521"), Decimal("0.25"))]
 
 
 def test_no_map_is_stored_with_a_key_twice(cluster, table, tmp_path):

@@ -7,10 +7,13 @@ Lost data. Fixed.
 **Cause.** [The earlier fix](show-create-declares-a-scale.md) covered only the type of a plain `numeric`.
 
 **Fix.** Any scale that was not declared is printed as `numeric`. So that such a copy can take its original's export, a load converts any decimal for a plain `numeric`, and fails if that would round.
+At first that missed maps and structs, and took places from a column that has over 16. Such a column is now printed with its scale, since no other type holds its rows.
 
-The same report named the tables that a load or `CREATE TABLE AS` makes from a Parquet file. Those keep rounding, and the documents now say so: a file's `DECIMAL(p, s)` is the only declaration
-that such a table gets, and without it `SET price = price * 1.1` would fail on every loaded table.
+**Cost.** A copy refuses values of over 22 digits before the point, which its original may hold.
 
-**Test.** `tests/test_loading_values.py::test_a_copy_of_a_computed_column_takes_its_export_and_does_not_round`
+The same report named the tables that a load or `CREATE TABLE AS` makes from a Parquet file. [Those still round](table-from-parquet-rounds-to-an-inferred-scale.md).
+
+**Test.** `tests/test_loading_values.py::test_a_copy_of_a_computed_column_takes_its_export_and_does_not_round`,
+`tests/test_stored_values.py::test_a_copy_of_a_computed_column_has_its_places_and_does_not_round_in_a_map`
 
 **Found by** a tester of the clients.

@@ -6,7 +6,7 @@ import pyarrow as pa
 import pytest
 from harness.clients import flight
 from psycopg.errors import NumericValueOutOfRange
-from lake.files import REFUSED, answer, catalog_of, lake, table  # noqa: F401
+from lake.files import REFUSED, answer, catalog_of, lake, table, write  # noqa: F401
 
 
 @pytest.mark.xfail(strict=True, reason="a numeric column that an earlier version made from a query rounds as if its scale had been declared")
@@ -15,6 +15,14 @@ def test_a_numeric_column_that_an_earlier_version_made_from_a_query_does_not_rou
     schema = pa.schema({"v": pa.decimal128(10, 0)})
     catalog_of(lake).create_table(f"public.{table}", schema).append(pa.table({"v": [Decimal(0)]}, schema))
     assert answer(lake, f"UPDATE {table} SET v = 19.99") == REFUSED or lake.value(f"SELECT v FROM {table}") == Decimal("19.99")
+
+
+@pytest.mark.xfail(strict=True, reason="a table that is made from Parquet rounds to the file's scale, which its writer may have inferred")
+@pytest.mark.parametrize("is_loaded", [True, False], ids=["load", "query"])
+def test_a_table_from_parquet_does_not_round_to_a_scale_that_nobody_declared(lake, table, tmp_path, is_loaded):
+    file = write(tmp_path / "a.parquet", {"v": [Decimal("10.5")]})
+    lake.load(table, file) if is_loaded else lake.query(f"CREATE TABLE {table} AS SELECT * FROM '{file}'")
+    assert answer(lake, f"UPDATE {table} SET v = 0.25") == REFUSED or lake.value(f"SELECT v FROM {table}") == Decimal("0.25")
 
 
 @pytest.mark.xfail(strict=True, reason="a plain numeric does not remember how many zeros were written after its point")
@@ -51,6 +59,12 @@ def test_a_product_is_stored_whole_or_refused(lake, table):
         assert lake.value(f"SELECT v FROM {table}") == Decimal("1.000000002000000001")
 
 
+@pytest.mark.xfail(strict=True, reason="beside a plain numeric, a product is rounded as it would have been stored")
+def test_a_product_differs_from_its_first_16_places(lake, table):
+    lake.query(f"CREATE TABLE {table} (x numeric, v numeric); INSERT INTO {table} VALUES (1.000000001, 1.000000002)")
+    assert not lake.value(f"SELECT x * x IN (v, 1) FROM {table}")
+
+
 @pytest.mark.xfail(strict=True, reason="a sum or a recursion is cut to 16 places when it is stored in a plain numeric")
 @pytest.mark.parametrize("query, value", [
     ("SELECT 1 - exp(x) FROM (VALUES (-50.0)) AS t(x)", "0.9999999999999999999998071250152036082"),
@@ -74,6 +88,15 @@ def test_a_tiny_quotient_can_be_used_anywhere(lake, condition):
 def test_a_column_from_a_query_keeps_its_length(lake, table):
     lake.query(f"CREATE TABLE {table} AS SELECT 'a'::varchar(3) AS v")
     assert answer(lake, f"INSERT INTO {table} VALUES ('abcd')") == REFUSED
+
+
+@pytest.mark.xfail(strict=True, reason="a MERGE that assigns a column in one clause applies its limit in all of them")
+def test_a_merge_that_also_inserts_keeps_a_longer_value_from_another_program(lake, table):
+    lake.query(f"CREATE TABLE {table} (v varchar(3), k bigint)")
+    catalog_of(lake).load_table(f"public.{table}").append(pa.table({"v": ["abc  "], "k": [0]}))
+    lake.query(f"""MERGE INTO {table} USING (SELECT 0 AS n) s ON k = n
+                   WHEN MATCHED THEN UPDATE SET k = 1 WHEN NOT MATCHED THEN INSERT VALUES ('new', n)""")
+    assert lake.value(f"SELECT v FROM {table}") == "abc  "
 
 
 @pytest.mark.xfail(strict=True, reason="a few results have a neighbouring type of number, and so other last digits")

@@ -186,7 +186,7 @@ impl Changes {
             (reads.contains_key(folder) && is_replaced()).then_some(folder)
         });
         let narrowed =
-            self.drafts.values().filter(|draft| draft.replaces_a_column()).map(|draft| &draft.folder);
+            self.drafts.values().filter(|draft| draft.narrows_a_column()).map(|draft| &draft.folder);
         for folder in replaced.chain(narrowed) {
             if let Some((read, current)) = reads.get(folder).zip(root.pointer_in(folder))
                 && current.metadata != *read

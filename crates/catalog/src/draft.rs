@@ -4,7 +4,7 @@
 //! memory when the transaction reads its own writes and in the store when it commits. Applying it is
 //! also where a conflict with another transaction shows.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use crossdock_plan::TableRef;
@@ -15,6 +15,7 @@ use serde_json::Value;
 
 use crate::files::{Files, METADATA_SUFFIX};
 use crate::history::{Retention, now_ms};
+use crate::layout::{LIMIT_PREFIX, limits_of};
 use crate::names::{changed_meanwhile, quoted};
 use crate::past_types::DatedColumns;
 use crate::root::Pointer;
@@ -34,6 +35,8 @@ pub(crate) struct Draft {
     /// The columns and partitioning that the table had when the draft began.
     base_schema: SchemaRef,
     base_spec: PartitionSpecRef,
+    /// The limits that its columns had then, against which the draft's rows are checked.
+    base_limits: HashMap<String, String>,
     /// The draft's new columns take the ids after this one, and its files carry those ids.
     base_last_column_id: i32,
     pub changes: Vec<TableChange>,
@@ -108,6 +111,7 @@ impl Draft {
             created: None,
             base_schema: base.current_schema().clone(),
             base_spec: base.default_partition_spec().clone(),
+            base_limits: limits_of(base),
             base_last_column_id: base.last_column_id(),
             changes: Vec::new(),
             has_snapshot: false,
@@ -129,8 +133,9 @@ impl Draft {
         self.created.is_some()
     }
 
-    /// Whether it drops a column, or gives the name of one to another.
-    pub fn replaces_a_column(&self) -> bool {
+    /// Whether it drops a column, gives the name of one to another, or gives one a limit. Any of these may rest on the
+    /// rows that the transaction has read.
+    pub fn narrows_a_column(&self) -> bool {
         let mut freed = HashSet::new();
         self.changes.iter().any(|change| match change {
             TableChange::Column { change: ColumnChange::Drop, .. } => true,
@@ -138,6 +143,7 @@ impl Draft {
                 freed.insert(name);
                 freed.contains(new_name)
             }
+            TableChange::Property { key, .. } => key.starts_with(LIMIT_PREFIX),
             TableChange::AddColumn(column) => freed.contains(&column.name),
             _ => false,
         })
@@ -183,7 +189,9 @@ impl Draft {
     /// Fails unless the draft means on `base` what it meant on the metadata that it began from.
     fn check_layout(&self, base: &TableMetadata, name: &TableRef) -> Result<()> {
         let adds_columns = self.changes.iter().any(|change| matches!(change, TableChange::AddColumn(_)));
-        if adds_columns && base.last_column_id() != self.base_last_column_id {
+        if adds_columns && base.last_column_id() != self.base_last_column_id
+            || limits_of(base) != self.base_limits
+        {
             return Err(columns_changed(name));
         }
         self.check_began_with(base.current_schema(), base.default_partition_spec(), name)

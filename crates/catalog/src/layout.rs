@@ -109,6 +109,7 @@ pub(crate) fn varchar_property(field_id: i32) -> (String, String) {
 }
 
 const SMALLINT: &str = "smallint";
+pub(crate) const LIMIT_PREFIX: &str = "crossdock.limit.";
 
 /// The table property that records a column's limit.
 pub fn limit_property(field_id: i32, limit: Limit) -> (String, String) {
@@ -130,7 +131,13 @@ fn limit_of(column: &TableColumn, metadata: &TableMetadata) -> Option<Limit> {
 }
 
 fn limit_property_name(field_id: i32) -> String {
-    format!("crossdock.limit.{field_id}")
+    format!("{LIMIT_PREFIX}{field_id}")
+}
+
+/// The properties that hold the limits of a table's columns.
+pub(crate) fn limits_of(metadata: &TableMetadata) -> HashMap<String, String> {
+    let limits = metadata.properties().iter().filter(|(key, _)| key.starts_with(LIMIT_PREFIX));
+    limits.map(|(key, value)| (key.clone(), value.clone())).collect()
 }
 
 fn type_property_name(field_id: i32) -> String {

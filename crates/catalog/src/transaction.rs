@@ -217,7 +217,7 @@ impl Transaction {
 
     /// If this transaction drops the table or a column of it, or gives the name of either to another, it may have
     /// copied the values first. So the commit then fails if anyone else has written to the table since this snapshot.
-    /// See also [`Self::check_means_what_was_read`].
+    /// So it does if it gives a column a limit. See also [`Self::check_means_what_was_read`].
     pub fn note_read(&self, name: &TableRef) {
         let Some(mut meaning) = self.entry(name) else { return };
         let mut reads = self.reads.lock();

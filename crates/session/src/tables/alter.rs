@@ -109,7 +109,7 @@ impl Session {
                 if matches!(op, ast::AlterColumnOperation::SetDataType { .. }) {
                     self.catalog.require(Privilege::Select, &Object::relation(name))?;
                 }
-                self.altered_column(statement, table, column_of(table, column_name)?, op).await?
+                self.altered_column(statement, name, table, column_of(table, column_name)?, op).await?
             }
             AddConstraint { constraint, .. } => {
                 vec![self.added_key(self.table_key(constraint)?, name, table)?]
@@ -134,6 +134,7 @@ impl Session {
     async fn altered_column(
         &self,
         statement: &Statement,
+        name: &TableRef,
         table: &Arc<Table>,
         column: &TableColumn,
         operation: &ast::AlterColumnOperation,
@@ -152,7 +153,10 @@ impl Session {
                     string.filter(|_| stored.is_string()).map_or(stored, Extension::data_type),
                 ));
                 if let Some(limit) = crossdock_sql::limit(wider) {
-                    self.check_rows_fit(statement, table, column, limit).await?;
+                    if column.limit.is_none_or(|present| present > limit) {
+                        self.catalog.note_read(name);
+                        self.check_rows_fit(statement, table, column, limit).await?;
+                    }
                     let (key, value) = limit_property(column.field_id, limit);
                     changes.push(TableChange::Property { key, value: Some(value) });
                 }
@@ -173,7 +177,6 @@ impl Session {
         })
     }
 
-    /// Reads the column, unless its present limit is as strict.
     async fn check_rows_fit(
         &self,
         statement: &Statement,
@@ -181,9 +184,6 @@ impl Session {
         column: &TableColumn,
         limit: Limit,
     ) -> Result<()> {
-        if column.limit.is_some_and(|present| present <= limit) {
-            return Ok(());
-        }
         let (kind, misfit) = match limit {
             Limit::Characters(most) => (ErrorKind::TextTooLong, format!("length(v::text) > {most}")),
             Limit::Smallint => (ErrorKind::OutOfRange, "v NOT BETWEEN -32768 AND 32767".to_owned()),

@@ -256,10 +256,14 @@ fn scratch_columns(change: &ChangeQuery) -> Vec<TableColumn> {
         let is_taken =
             |own: &TableColumn| columns.iter().any(|column| column.name.eq_ignore_ascii_case(&own.name));
         let are_numbered = change.table.columns().iter().any(is_taken);
-        columns.extend(change.table.columns().iter().map(|column| {
-            let name = if are_numbered { format!("c{}", column.field_id) } else { column.name.clone() };
-            TableColumn { stored_names: vec![name.clone()], name, ..column.clone() }
-        }));
+        columns.extend(change.table.columns().iter().zip(&change.are_assigned).map(
+            |(column, &is_assigned)| {
+                let name = if are_numbered { format!("c{}", column.field_id) } else { column.name.clone() };
+                // An old value may be another program's, which knows of no limit.
+                let limit = column.limit.filter(|_| is_assigned);
+                TableColumn { stored_names: vec![name.clone()], name, limit, ..column.clone() }
+            },
+        ));
     }
     columns
 }

@@ -3,7 +3,7 @@
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use crossdock_catalog::{QUERY, TEMPORARY_SCHEMA, Table, View};
-use crossdock_plan::{Limit, NUMERIC, PartitionKey, TableColumn, TableRef, Transform, type_name};
+use crossdock_plan::{Limit, PLAIN_SCALE, PartitionKey, TableColumn, TableRef, Transform, type_name};
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
 
@@ -63,16 +63,24 @@ fn declared_type(column: &TableColumn) -> String {
         return name.replace("text", "character varying");
     }
     if column.has_derived_scale {
-        let mut element = &column.data_type;
-        while let DataType::List(inner) = element {
-            element = inner.data_type();
-        }
-        return name.replace(&type_name(if element.is_decimal() { element } else { &NUMERIC }), "numeric");
+        return without_scales(name, &column.data_type);
     }
     if let Some(digits) = column.second_digits {
         name.insert_str(name.find([' ', '[']).unwrap_or(name.len()), &format!("({digits})"));
     }
     name
+}
+
+/// The `name` of a type with a plain `numeric` for each decimal in it, unless that would have too few places.
+fn without_scales(name: String, data_type: &DataType) -> String {
+    match data_type {
+        DataType::Decimal128(_, ..=PLAIN_SCALE) => name.replace(&*type_name(data_type), "numeric"),
+        DataType::List(part) | DataType::Map(part, _) => without_scales(name, part.data_type()),
+        DataType::Struct(parts) => {
+            parts.iter().fold(name, |name, part| without_scales(name, part.data_type()))
+        }
+        _ => name,
+    }
 }
 
 fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {

@@ -72,6 +72,8 @@ pub struct Difference {
     pub is_padded: bool,
     /// Whether it has a quotient, or a product of what may be a stored one. If not, somebody gave all its digits.
     pub has_quotient: bool,
+    /// Whether it has a quotient or a power of its own, and not only such a product.
+    pub has_division: bool,
     /// Whether some rows have more than 16 places that somebody gave, beside those that have a quotient's.
     pub has_given_digits: bool,
     /// Whether everyday data can make it so small that the fixed form has few digits.
@@ -90,6 +92,7 @@ impl Difference {
         loss: Loss::None,
         is_padded: false,
         has_quotient: false,
+        has_division: false,
         has_given_digits: false,
         may_be_tiny: false,
         may_cancel: false,
@@ -97,7 +100,8 @@ impl Difference {
         is_mixed: false,
     };
     pub const PADDED: Self = Self { is_padded: true, ..Self::NONE };
-    pub const QUOTIENT: Self = Self { loss: Loss::OneRounding, has_quotient: true, ..Self::NONE };
+    pub const QUOTIENT: Self =
+        Self { loss: Loss::OneRounding, has_quotient: true, has_division: true, ..Self::NONE };
     /// That of a value about which nothing is known.
     pub const ANY: Self = Self { loss: Loss::Any, may_be_tiny: true, is_mixed: true, ..Self::QUOTIENT };
 
@@ -117,6 +121,7 @@ impl Difference {
             loss: self.loss.max(other.loss),
             is_padded: self.is_padded || other.is_padded,
             has_quotient: self.has_quotient || other.has_quotient,
+            has_division: self.has_division || other.has_division,
             has_given_digits: self.has_given_digits || other.has_given_digits,
             may_be_tiny: self.may_be_tiny || other.may_be_tiny,
             may_cancel: self.may_cancel || other.may_cancel,
@@ -303,7 +308,8 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
         _ if POWERS.contains(&function) && value.data_type.is_decimal() => {
             let loss = if difference.is_rounded() { Loss::Any } else { Loss::OneRounding };
             let difference = Difference { loss, is_padded: false, has_given_digits: false, ..difference };
-            let difference = Difference { has_quotient: true, may_be_tiny: true, ..difference };
+            let difference =
+                Difference { has_quotient: true, has_division: true, may_be_tiny: true, ..difference };
             Some(Exact { value: numeric(function, (0..forms.len()).map(operand).collect()), difference })
         }
         _ if forms.iter().all(Option::is_none) => None,
@@ -414,6 +420,7 @@ fn arithmetic(value: &Expression, operator: BinaryOperator, forms: &[Option<Exac
     // A quotient keeps its zeros, as it does in PostgreSQL.
     difference.is_padded &= operator != Divide;
     difference.has_quotient |= operator == Divide || operator == Multiply && difference.has_stored_part;
+    difference.has_division |= operator == Divide;
     difference.may_be_tiny |= operator == Divide && !is_constant(right);
     difference.may_cancel |=
         matches!(operator, Subtract | Remainder) && (left_is_rounded || right_is_rounded);
@@ -575,6 +582,10 @@ fn as_stored_in(operands: &[Expression], forms: &[Option<Exact>], side: usize) -
     // A declared scale rounds the exact form, which for a large quotient has fewer places than the fixed one.
     let is_declared = forms[1 - side].is_none() && column.identity().is_some();
     let rounds = match scale_of(column).cmp(&scale_of(unwidened(value))) {
+        // A column refuses to round digits that somebody gave, so it cannot hold a rounded product of them.
+        std::cmp::Ordering::Less if form.difference.has_given_digits && !form.difference.has_division => {
+            false
+        }
         std::cmp::Ordering::Less => !is_constant(column),
         std::cmp::Ordering::Equal => is_declared && form.difference.loss < Loss::Any,
         std::cmp::Ordering::Greater => false,
