@@ -9,7 +9,8 @@ Lost data. Fixed.
 **Fix.** Any scale that was not declared is printed as `numeric`. So that such a copy can take its original's export, a load converts any decimal for a plain `numeric`, and fails if that would round.
 At first that missed maps and structs, and took places from a column that has over 16. Such a column is now printed with its scale, since no other type holds its rows.
 
-**Cost.** A copy refuses values of over 22 digits before the point, which its original may hold.
+**Cost.** A copy refuses values of over 22 digits before the point, which its original may hold. Every sum has such a type, so to print it would bring the rounding back for most computed columns.
+`tests/known_issues/test_values.py::test_a_copy_of_a_computed_column_takes_its_largest_values` shows it.
 
 The same report named the tables that a load or `CREATE TABLE AS` makes from a Parquet file. [Those still round](table-from-parquet-rounds-to-an-inferred-scale.md).
 

@@ -99,6 +99,14 @@ def test_a_merge_that_also_inserts_keeps_a_longer_value_from_another_program(lak
     assert lake.value(f"SELECT v FROM {table}") == "abc  "
 
 
+@pytest.mark.xfail(strict=True, raises=NumericValueOutOfRange, reason="SHOW CREATE TABLE prints a plain numeric, which has 22 digits before its point")
+def test_a_copy_of_a_computed_column_takes_its_largest_values(lake, table):
+    row = "SELECT 1e25::numeric(30, 0) + 1 AS v"
+    lake.query(f"CREATE TABLE {table} AS {row}")
+    lake.query(f"DROP TABLE {table}; " + lake.value(f"SHOW CREATE TABLE {table}"))
+    lake.query(f"INSERT INTO {table} {row}")
+
+
 @pytest.mark.xfail(strict=True, reason="a few results have a neighbouring type of number, and so other last digits")
 @pytest.mark.parametrize("value, text", [("sum(0.1::real)", "0.1"), ("var_samp(x)", "2.3333333333333333"), ("max(round(x)) / 7", "0.5714285714285714")],
                          ids=["sum", "variance", "round"])
