@@ -325,6 +325,21 @@ def test_an_export_during_which_the_store_and_the_coordinator_stop_is_not_taken_
     wait_until(lambda: len(place.visible()) == int(appends), "the export's files to be deleted")
 
 
+def test_an_interrupted_export_is_not_taken_for_complete_once_its_location_is_read_only(place):
+    cluster, is_dead = place.cluster, threading.Event()
+
+    def stop(_):
+        wait_until(lambda: len(place.visible()) == 3, "the other copies")
+        cluster.query(f"DROP LOCATION place; CREATE LOCATION place '{place.url}' WITH ({KEYS}, endpoint = '{place.proxy.url}', region = '{REGION}')")
+        cluster.stores[0].kill()
+        kill_coordinator(cluster, is_dead)
+        return s3_error(500, "InternalError")
+
+    place.proxy.once(is_copy_to("k=3"), stop)
+    assert error_of(cluster, EXPORT.format(place.url)) and is_dead.wait(10)
+    assert error_of(cluster.restore(), f"SELECT count(*) FROM '{place.url}/out'")
+
+
 def test_a_complete_export_gets_its_success_mark_from_the_next_coordinator(place):
     is_dead, is_mark = threading.Event(), lambda request: request.method == "PUT" and "_SUCCESS" in request.path
 

@@ -166,12 +166,14 @@ async fn settle(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<Le
 }
 
 /// A complete export has emptied its hidden folder, if it could, and has written `_SUCCESS` after its files. That mark
-/// proves nothing if another export has added files meanwhile. Outside the writable locations, the files are kept.
+/// proves nothing if another export has added files meanwhile.
 async fn export_has_failed(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<bool> {
     let Some((folder, destination)) = record.folder.as_ref().zip(record.destination.as_ref()) else {
         return Ok(false);
     };
-    let Ok(storage) = storage_for(shared, record, folder).await else { return Ok(false) };
+    let gone = || ErrorKind::Forbidden.with(format!("{folder} is no longer in a location"));
+    let grant = shared.connections().grant_for(folder, true, false).ok_or_else(gone)?;
+    let storage = shared.files.storage.with_access(&Access::to(vec![grant]));
     let (store, path) = storage.resolve(destination)?;
     let files = store.list(path).await?;
     let latest = |is_wanted: &dyn Fn(&str) -> bool| {
