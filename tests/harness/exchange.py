@@ -61,11 +61,16 @@ def paused_in_the_first_stage(cluster, sql):
 
 
 def kill_and_resume(cluster, victims):
+    """The others go on before the victims' disks are wiped. On a busy disk that can take a second, and a worker that is
+    paused for so long counts as failed too."""
+    for worker in victims:
+        worker.peak_memory()
+        worker.process.kill()
+    for worker in cluster.workers:
+        if worker not in victims and worker.is_running():
+            worker.resume()
     for worker in victims:
         worker.kill(wipe_disk=True)
-    for worker in cluster.workers:
-        if worker.is_running():
-            worker.resume()
 
 
 def lose_the_spool_and_the_copies(cluster):
