@@ -19,14 +19,18 @@ that after every change to the optimiser. The best way to find more was to take 
 had erased the audit trail also expired tables' versions. A fix that turns an error into an answer, or that deletes something, needs the hardest look:
 resuming a result in another order doubled rows, and cleaning up after a commit in doubt lost a table, until each was attacked. Every new search so far has still found something.
 
+The last search was by testers who saw only the code and the promises, and had to show each find on the real programs. Three of them found 30 bugs in an hour, in a build that had passed
+the check of the promises on every seed. Most needed no fault, or only an operator's ordinary mistake. Those who then attacked the fixes found about 30 more, and a third of these were new with a fix.
+So expect that more remain, most likely in restores, in what other tools read from our catalog, and in the newest fixes.
+
 ## What is still open
 
 | | |
 |---|---|
-| No fix is possible | What earlier versions did not store: a view's time zone, and whether a `numeric` column's scale was declared. What no node in reach can know: that empty or old disks are not the latest, or that a coordinator which is cut off from everyone has been replaced. What other parties' systems cannot give: one moment across catalogs, an export that appears at once, and the outcome of a commit that has left no trace |
-| Tried, and only narrowed | The digits and text of plain `numeric`; `LIMIT` above a correlated recursion, and rows past one; progress beside endless queries; cancelling at the old address after a handover; tables that were dated in the future |
-| Tried and undone | `CASCADE`, which broke dbt; deleting the files of a commit in doubt, which lost data; refusing `current_time`, which failed a plain `SELECT` of it |
-| Not attempted | A late delete of a file that was restored; very late files of failed writes; the 16th place of a stored product; intervals of over 292 years of hours |
+| No fix is possible | What earlier versions did not store: a view's time zone, and whether a `numeric` column's scale was declared. What no node in reach can know: that empty or old disks are not the latest, or that a coordinator which is cut off from everyone has been replaced. What other parties' systems cannot give: one moment across catalogs, the date of a deleted object, an export that appears at once, and the outcome of a commit that has left no trace |
+| Tried, and only narrowed | The digits and text of plain `numeric`; the limits of `varchar(n)` and `smallint`; `LIMIT` above a correlated recursion, and rows past one; long tasks beside endless queries; cancelling at the old address after a handover; tables that were dated in the future; very late files; a restore that misses two stores; judging an interrupted export |
+| Tried and undone | `CASCADE`, which broke dbt; deleting the files of a commit in doubt, which lost data; refusing `current_time`, which failed a plain `SELECT` of it; refusing finer values in a table made from Parquet, which failed `SET x = x * 1.1`; waiting for half of the workers without a limit, which locked everyone out after a scale-down |
+| Not attempted | Filling `pg_depend`; PostgreSQL's types for `sum(real)`, the variances and `round` of an integer; tiny quotients in `RANGE` frames and arrays |
 
 Each bug's page has the details.
 
@@ -55,12 +59,15 @@ The ranges overlap, as they did at b67184a and c60b7657, though three runs canno
   Some queries over `unnest` or a series gain a sort, or number their rows in one task. A `numeric` quotient for each row, with PostgreSQL's digits, takes 10 to
   40 times as long, and small runs of TPC-H and TPC-DS 6 to 8% longer. A restricted user's conditions skip no files through a view that hides rows.
   To resume a result, the coordinator keeps a hash of each row that it has sent. Long tasks give way to their own user's short queries, and on a full cluster then take several times as long.
+  Turns for queries that have waited a minute changed the total time of simulated crowds of 40 to 300 s tasks by -7% to +41%, and once by +77%. A start after a restore, a move or an upgrade lists every file.
 - **Space.** On several stores, tables take twice as much. An upgrade needs room for the second copies.
-- **Availability.** A commit needs the first two stores, and all of them if it adds files. Nothing is served while a store catches up. After an unclean stop
-  a coordinator waits up to 12 s for a witness, and on empty stores for all 12, unless it is told that they are new. On one store a commit waits up to 1 s for a worker to witness it. Reads wait while a commit is in doubt. A store whose folder is a copy waits for a worker without a limit. More transactions get 40001.
+- **Availability.** A commit needs the first two stores, and all of them if it adds files. Nothing is served while a store catches up. After its stores restart,
+  a coordinator waits up to 12 s for a witness, or 45 s if under half of the workers come, and on empty stores for all 12, unless it is told that they are new.
+  Logins stop once the first store has been away for 2 minutes. `/ready` says 503 while any of several stores is away. On one store a commit waits up to 1 s for a worker to witness it. Reads wait while a commit is in doubt. A store whose folder is a copy waits for a worker without a limit. More transactions get 40001,
+  or 0A000 if one of their statements has committed by itself.
 - **Errors in place of rounding.** A value that a plain `numeric` cannot hold is refused, and so are nanoseconds in Arrow data, and a quotient below 10⁻¹² in a table, an export or a Flight result.
   On workers of 256 MiB, some plans refuse rows of 16 to 33 MB, which used to pass or to restart the worker.
-- **Formats.** The catalog's root has format 2. This build opens what 5eb2023 wrote, and **earlier builds cannot open it afterwards**. Messages between nodes
+- **Formats.** The catalog's root has format 2. This build opens what 5eb2023 wrote, and **earlier builds cannot open it afterwards**. Tables have new properties, for the limits of their columns and for their past types and schemas. Messages between nodes
   changed too, and nodes of different builds already refuse each other.
 
 ## Limits that stay
@@ -76,3 +83,7 @@ Of those in [the promises](../docs/promises.md#what-is-known-not-to-hold):
 - **These could be lifted, and have not been tried.** Interrupting one pass over one huge value, and TLS to the stores by default.
 - **These were narrowed.** The coordinator's allocator stops planning and encoding that take too much, though not its I/O. The time of a query through a view
   tells how much the view reads, and no longer what values it hides. A task whose worker is killed from outside costs 33 restarts, where it cost 1,000. Slow readers make a user's other results wait, and seldom fail them.
+- **Seen once, and not explained.** A worker ended without a word during a run of the fuzzer, on a machine that other tests shared. Nine replays passed. A fatal signal outside a task was
+  silent then, and is logged now. Two metadata files outlasted their dropped table in one run of the check of the promises.
+- **Read in the code, and not staged.** A second store that fails between a commit's probe and its copy of the root holds up reads until it is back. A coordinator that reaches the stores and no worker
+  keeps its lease. A damaged table file is not read from its second copy.

@@ -1,6 +1,6 @@
 # `SHOW CREATE TABLE` declares the scale of a computed column
 
-Lost data. Fixed.
+Lost data. Partly fixed.
 
 **How it showed.** For `CREATE TABLE t AS SELECT 10.5 AS v` it printed `numeric(3,1)`. A table made from that stored 0.25 as 0.3.
 

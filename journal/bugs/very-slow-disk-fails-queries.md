@@ -1,6 +1,6 @@
 # With several stores, a disk that takes over 15 s to answer fails queries
 
-Needless failure. Fixed.
+Broken promise. Fixed.
 
 **How it showed.** Each `open` of a table's file took 17 s. A query that used to take that long failed with 58030 after 140 s.
 
