@@ -203,12 +203,22 @@ def test_an_infinity_from_another_system_never_becomes_a_far_year(cluster, table
     infinite = pa.array([sign * (2**63 - 1)], pa.timestamp("us"))
     ingest(cluster, table, day=pa.array([sign * (2**31 - 1)], pa.date32()), at=infinite, rounded=infinite)
     for value in ["rounded", "at::date", "day::timestamp", "at + interval '1 day'", "at - interval '1 month'", "day - interval '1 hour'",
-                  "at AT TIME ZONE '+03'", "at AT TIME ZONE '-03'", "date_bin('1 hour', at, '2000-01-01')"]:
+                  "at AT TIME ZONE '+03'", "at AT TIME ZONE '-03'", "date_bin('1 hour', at, '2000-01-01')",
+                  "day + 1", "1 + day", "day - 1", "at::date - 30"]:
         assert cluster.value(f"SELECT ({value})::text FROM {table}") == text, value
     assert cluster.query(f"SELECT isfinite(day), isfinite(at), at::time, day > now() FROM {table}") == [(False, False, None, sign > 0)]
-    for value in ["day - day", "day - 1", "day + 1", "at - at", "extract(epoch FROM day)"]:
+    for value in ["day - day", "at - at", "extract(epoch FROM day)"]:
         with pytest.raises(DatetimeFieldOverflow):
             cluster.query(f"SELECT {value} FROM {table}")
+
+
+def test_days_are_added_to_the_dates_beside_an_infinite_one(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (n bigint, day date)")
+    ingest(cluster, table, n=[1, 2, 3, 4], day=pa.array([1 - 2**31, 0, 2**31 - 1, None], pa.date32()))
+    for condition, found in ("day - 30 > current_date", [3]), ("day + n < '1970-01-04'", [1, 2]), ("day + 1 = day", [1, 3]):
+        assert cluster.value(f"SELECT array_agg(n ORDER BY n) FROM {table} WHERE {condition}") == found, condition
+    with pytest.raises(DatetimeFieldOverflow):
+        cluster.query(f"SELECT day + {2**31 - 1} FROM {table}")
 
 
 def test_a_long_time_of_an_interval_reaches_each_client(cluster):
@@ -243,11 +253,35 @@ def test_a_length_counts_characters_cuts_spaces_and_can_be_widened(cluster, tabl
     cluster.query(f"CREATE TABLE {table} (v varchar(3), n smallint); INSERT INTO {table} VALUES ('äö   ', -32768)")
     assert "character varying(3)" in cluster.value(f"SHOW CREATE TABLE {table}")
     with pytest.raises(StringDataRightTruncation):
-        cluster.query(f"ALTER TABLE {table} ALTER v TYPE varchar(2)")
+        cluster.query(f"ALTER TABLE {table} ALTER v TYPE varchar(1)")
     cluster.query(f"ALTER TABLE {table} ALTER v TYPE varchar(4), ALTER n TYPE integer; UPDATE {table} SET v = v || 'x', n = n - 1")
     with pytest.raises(StringDataRightTruncation, match='column "v"'):
         cluster.query(f"UPDATE {table} SET v = v || 'x'")
     assert cluster.query(f"SELECT * FROM {table}") == [("äö x", -32769)]
+
+
+def test_the_length_of_a_char_column_can_be_changed(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (v char(3), list char(3)[]); INSERT INTO {table} VALUES ('ab', '{{ab}}')")
+    cluster.query(f"ALTER TABLE {table} ALTER v TYPE char(5), ALTER list TYPE char(5)[]; INSERT INTO {table} VALUES ('abcde', '{{abcde}}')")
+    assert cluster.query(f"SELECT * FROM {table} ORDER BY v") == [("ab   ", ["ab   "]), ("abcde", ["abcde"])]
+    assert cluster.value(f"SELECT v FROM {table} FOR VERSION AS OF 1") == "ab "
+    for statement in f"INSERT INTO {table} VALUES ('abcdef')", f"ALTER TABLE {table} ALTER v TYPE char(4)":
+        with pytest.raises(StringDataRightTruncation):
+            cluster.query(statement)
+    cluster.query(f"DELETE FROM {table} WHERE v = 'abcde'; ALTER TABLE {table} ALTER v TYPE char(2)")
+    assert cluster.value(f"SELECT v FROM {table}") == "ab"
+
+
+def test_a_shorter_varchar_cuts_off_trailing_spaces_or_changes_nothing(cluster, table):
+    rows = [("a    ", ["a ", None]), ("ab ", ["abc  "]), ("abc  ", None), (None, [])]
+    cluster.query(f"CREATE TABLE {table} (v text, list text[])")
+    for row in rows:
+        cluster.query(f"INSERT INTO {table} VALUES (%s, %s)", row)
+    with pytest.raises(StringDataRightTruncation):
+        cluster.query(f"ALTER TABLE {table} ALTER v TYPE varchar(3), ALTER list TYPE varchar(2)[]")
+    assert cluster.query(f"SELECT * FROM {table} ORDER BY v") == rows
+    cluster.query(f"ALTER TABLE {table} ALTER v TYPE varchar(3), ALTER list TYPE varchar(3)[]")
+    assert cluster.query(f"SELECT * FROM {table} ORDER BY v") == [("a  ", ["a ", None]), ("ab ", ["abc"]), ("abc", None), (None, [])]
 
 
 @pytest.mark.parametrize("wide, narrow, fitting, beyond, error", [

@@ -10,6 +10,9 @@ Wrong answer. Partly fixed.
 Rows that are only rewritten are not checked, since another program may have written them. `ALTER .. TYPE` reads the column before it adds or narrows a limit.
 At first a write that overlapped that `ALTER` could slip past it. Now whichever commits second fails with 40001, as with other changes of a column.
 
+The first fix left no way to widen a `char(n)`, and refused to narrow a column over spaces that PostgreSQL cuts off. Now `ALTER .. TYPE` changes the length, and updates such rows in its own transaction.
+For that it reads the column a second time.
+
 Two kinds of column have no limit, and give back just what was written. Earlier versions did not record a `varchar`'s length, or that a column was a `smallint`, so nothing can restore those.
 And `CREATE TABLE AS` gives none. Clients are told that such a column is `text`, so a tool that makes a table from a query, and widens its columns as its sources grow, would never widen it, and its next `INSERT` would fail.
 

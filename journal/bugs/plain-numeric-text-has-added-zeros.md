@@ -18,4 +18,4 @@ described with a scale, and [some clients misread](described-scale-is-not-that-o
 **Cost.** Results with such columns travel from the workers as text.
 
 **Test.** `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py`, and for what is left,
-`tests/known_issues/test_values.py::test_the_text_of_a_plain_numeric_keeps_written_zeros`
+`tests/known_issues/test_values.py::test_the_text_of_a_plain_numeric_keeps_written_zeros` and the test after it

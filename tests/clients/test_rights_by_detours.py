@@ -131,6 +131,13 @@ def test_a_change_of_type_does_not_tell_how_long_the_values_of_a_closed_table_ar
             scene.sql(f"ALTER TABLE {{t}} ALTER note TYPE varchar({length})")
 
 
+def test_a_change_of_type_cuts_spaces_only_for_those_who_may_update(scene):
+    scene.admin("UPDATE {t} SET note = 'a  '", "GRANT ALTER, SELECT ON {t} TO {user}")
+    with pytest.raises(errors.InsufficientPrivilege):
+        scene.sql("ALTER TABLE {t} ALTER note TYPE varchar(2)")
+    scene.sql("ALTER TABLE {t} ALTER note TYPE varchar(3)")
+
+
 def test_a_refresh_that_cannot_be_bound_tells_why_only_to_those_who_may_read_its_sources(scene):
     scene.admin("CREATE MATERIALIZED VIEW {s}.m AS SELECT count(note) FROM {t}", "GRANT ALTER ON {s}.m TO {user}", "ALTER TABLE {t} RENAME note TO note2")
     for is_told in False, True:

@@ -31,6 +31,12 @@ def test_the_text_of_a_plain_numeric_keeps_written_zeros(lake, table):
     assert lake.value(f"SELECT price::text FROM {table}") == "1.50"
 
 
+@pytest.mark.xfail(strict=True, reason="a number that is rounded to the places that a column gives keeps its own scale")
+def test_rounding_to_a_columns_places_shows_that_many(lake):
+    query = "SELECT round(amount, places)::text FROM (VALUES (10.50, 0), (10.50, 3)) AS t(amount, places) ORDER BY places"
+    assert lake.query(query) == [("11",), ("10.500",)]
+
+
 @pytest.mark.xfail(strict=True, reason="a stored quotient has 16 places, and one that is computed or shown may have more")
 @pytest.mark.parametrize("condition", ["v::text = (a / b)::text", "v * b = a / b * b", "v = 0.33333333333333333333"], ids=["text", "product", "shown"])
 def test_a_stored_quotient_is_in_every_way_like_a_new_one(lake, table, condition):

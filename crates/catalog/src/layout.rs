@@ -91,7 +91,7 @@ impl NewColumn {
             return Some((scale_property_name(id), self.has_derived_scale.to_string()));
         }
         if let Some(length) = self.char_length {
-            return Some((length_property_name(id), length.to_string()));
+            return Some(char_length_property(id, length));
         }
         if self.is_varchar {
             return Some(varchar_property(id));
@@ -106,6 +106,11 @@ impl NewColumn {
 
 pub(crate) fn varchar_property(field_id: i32) -> (String, String) {
     (type_property_name(field_id), Extension::Varchar.label())
+}
+
+/// The table property that makes a column of text a `char(length)`.
+pub fn char_length_property(field_id: i32, length: u64) -> (String, String) {
+    (length_property_name(field_id), length.to_string())
 }
 
 const SMALLINT: &str = "smallint";

@@ -83,7 +83,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join};
 pub use history::{KEEP_SECONDS, KEEP_VERSIONS, PastVersion};
 pub use interruption::commit_unless;
-pub use layout::{NewColumn, TableDefinition, limit_property};
+pub use layout::{NewColumn, TableDefinition, char_length_property, limit_property};
 pub use locks::TableLock;
 pub use outline::SUFFIX as OUTLINE_SUFFIX;
 use requester::Reliances;

@@ -44,7 +44,7 @@ pub(super) fn times_of(timestamps: &ArrayRef) -> ArrayRef {
     )
 }
 
-/// The numbers of days with which dates are added and subtracted.
+/// The numbers of days by which one date is subtracted from another.
 pub(super) fn days_of(dates: &ArrayRef) -> Result<ArrayRef> {
     let dates = dates.as_primitive::<Date32Type>();
     // The first test is quick, but also sees the values under nulls.

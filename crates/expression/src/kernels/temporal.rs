@@ -13,7 +13,7 @@ use crossdock_plan::Interval;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::{arithmetic, division_by_zero, out_of_range};
-use crate::cast::{Zone, cast, is_infinite_timestamp};
+use crate::cast::{Zone, cast, is_infinite_date, is_infinite_timestamp};
 use crate::value::{Pair, Value};
 
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
@@ -75,7 +75,11 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
         }
         (Date32, Add | Subtract, Int64) => {
             Arc::new(pair.try_map::<Date32Type, Int64Type, Date32Type>(|date, days| {
-                i32::try_from(i128::from(date) + i128::from(sign) * i128::from(days)).map_err(|_| overflow())
+                if is_infinite_date(date) {
+                    return Ok(date);
+                }
+                let moved = i32::try_from(i128::from(date) + i128::from(sign) * i128::from(days));
+                moved.ok().filter(|&moved| !is_infinite_date(moved)).ok_or_else(overflow)
             })?)
         }
         (Date32, Add | Subtract, number) if number.is_integer() => with(left, &to(right, &Int64)?)?,

@@ -1,16 +1,18 @@
-//! `ALTER TABLE`, `COMMENT ON` and indexes. None of them writes a data file.
+//! `ALTER TABLE`, `COMMENT ON` and indexes. Only a shorter `varchar(n)` may write data files, to cut off spaces.
 
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{
-    ColumnChange, Object, Privilege, TEMPORARY_SCHEMA, Table, TableChange, View, limit_property,
+    ColumnChange, Object, Privilege, TEMPORARY_SCHEMA, Table, TableChange, View, char_length_property,
+    limit_property,
 };
 use crossdock_plan::{Extension, Limit, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, ObjectType};
 use crossdock_sql::{RenameView, data_type, identifier};
 
+use super::changes::full_name;
 use super::declarations::{
     COMMENT, Key, KeyKind, default_property, default_zone_property, properties_of, quoted,
 };
@@ -59,9 +61,41 @@ impl Session {
             if changes.iter().any(|change| matches!(change, TableChange::AddColumn(_))) {
                 self.note_wider_rows(&name).await?;
             }
+            self.cut_trailing_spaces(statement, operation, &name, &table).await?;
             self.catalog.alter_table(&name, changes).await?;
         }
         Ok(())
+    }
+
+    /// If `operation` shortens a column, updates the values that are too long. They have been found to be so only
+    /// by their trailing spaces.
+    async fn cut_trailing_spaces(
+        &mut self,
+        statement: &Statement,
+        operation: &ast::AlterTableOperation,
+        name: &TableRef,
+        table: &Arc<Table>,
+    ) -> Result<()> {
+        use ast::AlterColumnOperation::SetDataType;
+        let ast::AlterTableOperation::AlterColumn { column_name, op: SetDataType { data_type, .. } } =
+            operation
+        else {
+            return Ok(());
+        };
+        let column = column_of(table, column_name)?;
+        let Some(limit @ Limit::Characters(most)) = crossdock_sql::limit(data_type) else { return Ok(()) };
+        if column.limit.is_some_and(|present| present <= limit)
+            || !self.has_value(statement, table, column, &format!("length(v::text) > {most}")).await?
+        {
+            return Ok(());
+        }
+        let (name, old) = (full_name(name), quoted(&column.name));
+        let new = format!("{old}::{data_type}");
+        let text = format!("UPDATE {name} SET {old} = {new} WHERE {old} IS DISTINCT FROM {new}");
+        let mut update = statement.clone();
+        update.parsed.kind = crossdock_sql::parse(&text)?.remove(0).kind;
+        self.require_on_target(&update)?;
+        self.modify(&update, Vec::new()).await.map(drop)
     }
 
     pub(super) async fn rename_view(&mut self, rename: &RenameView) -> Result<()> {
@@ -144,6 +178,11 @@ impl Session {
         Ok(match operation {
             SetDataType { data_type: wider, using: None, .. } => {
                 let string = crossdock_sql::string_type(wider);
+                let char_length = match string {
+                    Some(Extension::Char(length)) => length.filter(|_| column.char_length.is_some()),
+                    _ => None,
+                };
+                let string = string.filter(|_| char_length.is_none());
                 if crossdock_sql::second_digits(wider).is_some() || matches!(string, Some(Extension::Char(_)))
                 {
                     return Err(unsupported(format_args!("changing a column's type to {wider}")));
@@ -152,6 +191,10 @@ impl Session {
                 let mut changes = change(ColumnChange::Widen(
                     string.filter(|_| stored.is_string()).map_or(stored, Extension::data_type),
                 ));
+                if let Some(length) = char_length {
+                    let (key, value) = char_length_property(column.field_id, length);
+                    changes.push(TableChange::Property { key, value: Some(value) });
+                }
                 if let Some(limit) = crossdock_sql::limit(wider) {
                     if column.limit.is_none_or(|present| present > limit) {
                         self.catalog.note_read(name);
@@ -185,21 +228,32 @@ impl Session {
         limit: Limit,
     ) -> Result<()> {
         let (kind, misfit) = match limit {
-            Limit::Characters(most) => (ErrorKind::TextTooLong, format!("length(v::text) > {most}")),
+            Limit::Characters(most) => (ErrorKind::TextTooLong, format!("length(rtrim(v::text)) > {most}")),
             Limit::Smallint => (ErrorKind::OutOfRange, "v NOT BETWEEN -32768 AND 32767".to_owned()),
         };
-        let name = quoted(&column.name);
-        let values =
-            if matches!(column.data_type, DataType::List(_)) { format!("unnest({name})") } else { name };
-        let target = PrivateTable::sql_name(PrivateTable::TARGET);
-        let query =
-            format!("SELECT 1 FROM (SELECT {values} AS v FROM {target}) AS old WHERE {misfit} LIMIT 1");
-        if self.finds_rows(statement, &query, PrivateTable::target(table.clone())).await? {
+        if self.has_value(statement, table, column, &misfit).await? {
             return Err(
                 kind.with(format!("column \"{}\" has a value that its new type cannot hold", column.name))
             );
         }
         Ok(())
+    }
+
+    /// Whether any of the column's values, or of their elements, meets a `condition` on `v`.
+    async fn has_value(
+        &self,
+        statement: &Statement,
+        table: &Arc<Table>,
+        column: &TableColumn,
+        condition: &str,
+    ) -> Result<bool> {
+        let name = quoted(&column.name);
+        let values =
+            if matches!(column.data_type, DataType::List(_)) { format!("unnest({name})") } else { name };
+        let target = PrivateTable::sql_name(PrivateTable::TARGET);
+        let query =
+            format!("SELECT 1 FROM (SELECT {values} AS v FROM {target}) AS old WHERE {condition} LIMIT 1");
+        self.finds_rows(statement, &query, PrivateTable::target(table.clone())).await
     }
 
     fn added_key(&mut self, key: DeclaredKey, name: &TableRef, table: &Table) -> Result<TableChange> {

@@ -362,7 +362,7 @@ fn temporal(left: Expression, operator: BinaryOperator, right: Expression) -> Re
     let days = |value| scalar::cast(value, &Int32);
     Ok(match (left.data_type.clone(), operator, right.data_type.clone()) {
         (Date32, Add | Subtract, count) if count.is_integer() => {
-            scalar::cast(operation(days(left), operator, days(right), Int32), &Date32)
+            operation(left, operator, days(right), Date32)
         }
         (Date32, Subtract, Date32) => operation(days(left), operator, days(right), Int32),
         (Date32, Add | Subtract, Interval(_) | Time64(_)) => {
