@@ -444,10 +444,14 @@ def test_writes_wait_for_a_second_store_that_restarts_in_the_middle_of_them(star
         writer.result()
 
 
-def test_files_that_were_deleted_while_a_disk_was_away_go_when_it_catches_up(start_cluster, tmp_path):
+@pytest.mark.parametrize("neighbour", ["in place", "moved"])
+def test_files_that_were_deleted_while_a_disk_was_away_go_when_it_catches_up(start_cluster, tmp_path, neighbour):
     cluster = start_cluster(workers=1, stores=2)
     store, other = cluster.stores
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    if neighbour == "moved":
+        other.kill()
+        other.swap_disk(shutil.copytree(other.dir, tmp_path / "moved")).start()
     backup = store.copy_disk(tmp_path / "backup")
     expired = {file for file in files_of(store) if file.suffix == ".parquet"}
     cluster.query("INSERT OVERWRITE t SELECT 2")
@@ -455,7 +459,7 @@ def test_files_that_were_deleted_while_a_disk_was_away_go_when_it_catches_up(sta
     has_expiry = lambda: "expired" in (other.dir / "objects/catalog/root-copy.json").read_text()
     wait_until(lambda: not has_expiry() and not expired & files_of(store), "the expired file to be swept")
     lose_disk(cluster, store, backup)
-    assert expired and not expired & files_of(store)
+    assert expired and not expired & (files_of(store) | files_of(other))
     lose_disk(cluster, other)
     assert without_caches(cluster).query("SELECT n FROM t") == [(2,)]
 
@@ -471,6 +475,25 @@ def test_a_live_file_that_only_an_old_disk_still_has_is_not_taken_for_waste(star
     lose_disk(cluster, store, backup)
     assert data.exists() and files_of(store) == files_of(other)
     assert without_caches(cluster).value("SELECT sum(n) FROM t") == 3
+
+
+def test_an_old_disk_gives_back_all_that_its_neighbour_lost_in_a_move(start_cluster, tmp_path):
+    """No manifest names an outline, or the files of a table that may be registered again."""
+    cluster = start_cluster(workers=1, stores=2)
+    other, store = cluster.stores
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n; INSERT INTO t VALUES (2); CREATE TABLE aside AS SELECT 3 AS n")
+    cluster.query("INSERT INTO t VALUES (4)")
+    catalog_of(cluster).drop_table("public.aside")
+    backup, files = store.copy_disk(tmp_path / "backup"), files_of(store)
+    cluster.query("CREATE TABLE later AS SELECT 5 AS n")
+    cluster.coordinator.kill()
+    other.swap_disk(other.copy_disk(tmp_path / "moved"))
+    for file in files:
+        (other.dir / "objects" / file).unlink()
+    store.swap_disk(backup)
+    cluster.restore()
+    assert files <= files_of(store) == files_of(other)
+    assert without_caches(cluster).value("SELECT sum(n) FROM t") == 7
 
 
 def test_a_disk_that_has_missed_only_a_deletion_catches_up(start_cluster, tmp_path):

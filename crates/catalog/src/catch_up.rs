@@ -5,7 +5,7 @@
 //! It also loses the files that were deleted while its disk was away.
 //!
 //! If a store that is not behind has a mark that is in doubt, as after a restore, any store may lack files. Each is then
-//! given those that only its neighbours have.
+//! given those that only its neighbours have, but for the waste on a store that is behind.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -17,12 +17,13 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::expiry::unless_gone;
-use crate::files::Files;
+use crate::files::{Files, METADATA_SUFFIX};
 use crate::foreign_files::FileSet;
 use crate::root::Root;
 use crate::root_store::RootStore;
 use crate::stores::{self, Mark, Marks, Sequence};
-use crate::{Catalog, Shared, reused_names};
+use crate::sweep::Chore;
+use crate::{Catalog, Shared, outline, reused_names};
 
 /// Each holds up to about 15 MiB.
 const CONCURRENT_COPIES: usize = 16;
@@ -62,12 +63,13 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
         };
         let listings = list_each(storage, TABLES_FOLDER).await?;
         check_unchanged().await?;
-        let (needed, mut others): (Vec<_>, _) =
+        let (needed, mut others): (Vec<_>, Vec<_>) =
             missing_copies(storage, &listings, &is_behind).into_iter().partition(|copy| is_behind[copy.to]);
+        let surplus = others.extract_if(.., |copy| is_behind[copy.from]).collect();
         if !doubts_all {
-            others.retain(|copy| is_behind[copy.from]);
-            others = delete_waste(storage, root, others).await?;
+            others.clear();
         }
+        others.extend(delete_waste(storage, root, surplus).await?);
         copy_all(storage, &needed).await?;
         if !copy_if_there_is_room(storage, &others).await? {
             pending.retain(|&(position, _)| is_behind[position]);
@@ -229,19 +231,49 @@ async fn delete_waste<'a>(
     }
     let (mut needed, mut waste) = (Vec::new(), Vec::new());
     for (folder, mut copies) in by_table {
-        if let Some(pointer) = root.pointer_in(folder) {
-            let live = match FileSet::of_table(&files, &pointer.metadata).await {
-                Err(error) if error.kind == ErrorKind::StoreUnavailable => return Err(error),
-                // A table that cannot be read may need any of them.
-                live => live.ok(),
-            };
-            let is_live = |path: &str| live.as_ref().is_none_or(|live| live.contains(&storage.url_of(path)));
-            needed.extend(copies.extract_if(.., |copy| is_live(copy.path)));
-        }
+        let kept = kept_files(&files, root, folder).await?;
+        let is_kept = |path: &str| {
+            kept.as_ref().is_none_or(|kept| kept.iter().any(|set| set.contains(&storage.url_of(path))))
+        };
+        let is_needed = |path: &str| is_kept(path) || list_beside(path).is_some_and(|list| is_kept(&list));
+        needed.extend(copies.extract_if(.., |copy| is_needed(copy.path)));
         waste.extend(copies.iter().map(|copy| (storage.store(copy.from), copy.path.to_owned())));
     }
     let confirm = async { RootStore::new(storage).read_ours(root).await.map(drop) };
     reused_names::delete(waste, confirm).await.map(|_| needed)
+}
+
+/// The URLs of the files in a table's `folder` that may yet be read, or `None` if any of them may be.
+async fn kept_files(files: &Files, root: &Root, folder: &str) -> Result<Option<Vec<Arc<FileSet>>>> {
+    if matches!(root.chores.get(folder), Some(Chore::Unregistered { .. })) {
+        return Ok(None);
+    }
+    let read = async |metadata: &str| match FileSet::of_table(files, metadata).await {
+        Err(error) if error.kind == ErrorKind::StoreUnavailable => Err(error),
+        live => Ok(live.ok()),
+    };
+    let mut kept = Vec::new();
+    if let Some(pointer) = root.pointer_in(folder) {
+        let Some(live) = read(&pointer.metadata).await? else { return Ok(None) };
+        kept.push(live);
+    }
+    // The sweeper has yet to finish these expiries. If it has begun, the earlier versions cannot be read.
+    for (before, chore) in &root.chores {
+        if let Chore::Expired { table_folder, successor, .. } = chore
+            && table_folder == folder
+        {
+            let urls = [before, successor].map(|path| files.storage.url_of(path));
+            kept.push(Arc::new(FileSet::of(urls.iter().map(String::as_str))));
+            kept.extend(read(before).await?);
+        }
+    }
+    Ok(Some(kept))
+}
+
+/// The manifest list that an outline or a metadata file is named after, and that it lasts as long as.
+fn list_beside(path: &str) -> Option<String> {
+    let stem = path.strip_suffix(outline::SUFFIX).or_else(|| path.strip_suffix(METADATA_SUFFIX))?;
+    Some(format!("{stem}avro"))
 }
 
 fn table_folder_of(path: &str) -> &str {
