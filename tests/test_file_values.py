@@ -278,6 +278,19 @@ def test_a_link_whose_target_is_missing_is_not_passed_over(lake, tmp_path):
     assert lake.query(f"SELECT id FROM '{tmp_path}/in' ORDER BY id") == [(1,), (2,)]
 
 
+@pytest.mark.parametrize("url", ["", "/*/*.csv", "/k=*/a.csv", "/**/*.csv"])
+def test_a_link_to_a_folder_that_is_missing_is_not_passed_over(lake, tmp_path, url):
+    write(tmp_path / "in/k=1/a.csv", "id\n1\n")
+    (tmp_path / "in/k=2").symlink_to(tmp_path / "unmounted")
+    (tmp_path / "in/.hidden").symlink_to(tmp_path / "missing")
+    total = f"SELECT sum(id) FROM read_csv('{tmp_path}/in{url}')"
+    with pytest.raises(psycopg.Error, match="k=2"):
+        lake.query(total)
+    assert lake.value(f"SELECT sum(id) FROM read_csv('{tmp_path}/in/*1/*.csv')") == 1
+    write(tmp_path / "unmounted/a.csv", "id\n10\n")
+    assert lake.value(total) == 11
+
+
 @pytest.mark.parametrize("name, url", [("report{}.csv", "report{}.csv"), ("out{}/a.csv", "out{}/*.csv"), ("out{}/a.csv", "out{}")])
 def test_a_name_with_brackets_is_not_taken_for_the_name_that_they_match(lake, tmp_path, name, url):
     write(tmp_path / name.format("1"), "id\n1\n")

@@ -45,6 +45,42 @@ def test_names_and_strings_in_a_view_are_never_taken_for_sql(run):
     assert run(r'CREATE TABLE "t\""" AS SELECT 1 AS n', r'DESCRIBE "t\"""') == [("n", "integer", False)]
 
 
+@pytest.mark.parametrize("member", ['"zipCode"', '"Zip Code"', '"a""b"', '"x int)); CREATE TABLE planted (a struct(y"'])
+@pytest.mark.parametrize("shape", ["struct({} integer)", "struct(a struct({} integer))[]", "map(text, struct({} integer))"])
+def test_the_name_of_a_member_is_quoted_in_the_name_of_its_type(run, shape, member):
+    declared = shape.format(member)
+    [(shown,)] = run(f"CREATE TABLE t (a {declared})", "SHOW CREATE TABLE t")
+    assert declared in shown
+    assert run("DROP TABLE t", shown, "SHOW CREATE TABLE t") == [(shown,)]
+    assert run("SELECT pg_typeof((SELECT a FROM t))::text") == [(declared,)]
+
+
+@pytest.mark.parametrize("kind", ["VIEW", "MATERIALIZED VIEW"])
+def test_the_statement_that_makes_a_view_again_ends_after_its_last_comment(run, kind):
+    [(shown,)] = run(f"CREATE {kind} v AS SELECT 1 AS n -- note", "SHOW CREATE VIEW v")
+    assert run(f"{shown}\nSELECT 2".replace(".v AS", ".w AS"), "TABLE w") == [(1,)]
+
+
+def test_a_carriage_return_ends_a_comment_after_a_string_as_it_does_for_psql(run):
+    # Otherwise a view's text could hold statements that only psql sees.
+    assert run("SELECT 'a' -- note\r, 'b' ||\n'c'") == [("a", "bc")]
+
+
+def test_a_query_that_was_planted_under_an_earlier_version_is_shown_only_if_it_is_one_query(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE MATERIALIZED VIEW m AS SELECT 1 AS n")
+    cluster.coordinator.kill()
+    for path in cluster.stores[0].dir.glob("objects/**/*.metadata.json"):
+        metadata = json.loads(path.read_text())
+        metadata.pop("crossdock-crc32", None)
+        metadata["properties"] |= {"crossdock.query": "SELECT 1; DROP TABLE planted", "comment": "rewritten"}
+        path.write_text(json.dumps(metadata))
+    cluster.restore()
+    assert cluster.value("SELECT obj_description('m'::regclass, 'pg_class')") == "rewritten"
+    for sql in "SHOW CREATE TABLE m", "SELECT definition FROM pg_matviews", "SELECT pg_get_viewdef('m'::regclass)":
+        assert "planted" not in str(cluster.query(sql))
+
+
 def test_a_literal_keeps_its_authors_zone_and_a_function_follows_the_readers(run):
     run("SET timezone = 'America/New_York'", "CREATE TABLE t (id int, x timestamptz DEFAULT '2024-07-01 00:00')")
     query = "SELECT count(*) FILTER (WHERE x = '2024-07-01' AND x = TRY_CAST('2024-07-01' AS timestamptz)) = count(*) AS all_match, max(extract(hour FROM x))::int AS hour FROM t"

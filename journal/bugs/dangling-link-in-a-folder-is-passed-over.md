@@ -7,7 +7,7 @@ Wrong answer. Fixed.
 **Cause.** `object_store` does not list such links.
 
 **Fix.** They are listed with the other files that cannot be read, so one that the URL matches, and that is not hidden, fails the query.
-As in a shell, a wildcard for folders, such as the first in `*/*.csv`, does not match one.
+A link that may stand for a folder was [fixed later](dangling-link-to-a-folder-is-passed-over.md).
 
 **Test.** `tests/test_file_values.py::test_a_link_whose_target_is_missing_is_not_passed_over`
 

@@ -124,6 +124,20 @@ def test_to_add_a_column_needs_select_only_if_a_view_takes_the_whole_row(scene):
         scene.sql("ALTER TABLE {t} ADD COLUMN another int")
 
 
+@pytest.mark.parametrize("source, is_made_again", [
+    ("{s}.listed", True), ("(SELECT * FROM {s}.closed)", True), (r'{s}.U&"cl\006fsed"', False)])
+def test_an_added_column_shows_no_hidden_row_however_a_view_comes_by_the_whole_row(scene, source, is_made_again):
+    create = "CREATE OR REPLACE TABLE {s}.closed AS SELECT 2 AS n"
+    scene.admin(create, "CREATE VIEW {s}.listed AS SELECT * FROM {s}.closed" if "listed" in source else "SELECT 1",
+                "CREATE VIEW {s}.v AS SELECT note FROM {t} WHERE NOT EXISTS (SELECT FROM " + source + " c WHERE c.n = t.n AND c IS NOT NULL)")
+    if is_made_again:
+        scene.admin(create)
+    scene.admin("GRANT SELECT ON {s}.v TO {user}", "GRANT ALTER ON {s}.closed TO {user}")
+    with pytest.raises(errors.InsufficientPrivilege):
+        scene.sql("ALTER TABLE {s}.closed ADD COLUMN extra int")
+    assert scene.sql("TABLE {s}.v") == [("1",)]
+
+
 def test_a_change_of_type_does_not_tell_how_long_the_values_of_a_closed_table_are(scene):
     scene.admin("GRANT ALTER ON {t} TO {user}")
     for length in 1, 100:

@@ -46,7 +46,7 @@ fn changes_what_views_read(change: &TableChange) -> bool {
         TableChange::Column { change: Rename(_) | Drop | Widen(_), .. } => true,
         TableChange::Column { change: AllowNulls | DropWriteDefault | Comment(_), .. } => false,
         TableChange::Property { .. } | TableChange::MapNames | TableChange::AllowUnpartitioned => false,
-        // Only a view that takes the table's row as one value sees it. The caller, who can parse views, looks for one.
+        // Few views see it. The caller, who can parse views, looks for one.
         TableChange::AddColumn(_) => false,
     }
 }
@@ -140,15 +140,17 @@ impl Transaction {
         self.bind(name, Some(Entry::View(Arc::new(view))))
     }
 
-    /// The queries of all views, materialized or not, whoever may see them.
-    pub async fn queries_of_views(&self) -> Result<Vec<String>> {
+    /// All views, materialized or not, whoever may see them.
+    pub async fn all_views(&self) -> Result<Vec<Arc<View>>> {
         let lookups = self.names(|_| true).into_iter().map(|name| async move {
             if let Some(view) = self.view(&name) {
-                return Ok(Some(view.query.clone()));
+                return Ok(Some(view));
             }
             let (_, Some(pointer)) = self.locate(&name)? else { return Ok(None) };
             let metadata = unless_gone(self.catalog.shared.files.metadata(&pointer.metadata).await)?;
-            Result::<_>::Ok(metadata.and_then(|metadata| metadata.properties().get(QUERY).cloned()))
+            Result::<_>::Ok(
+                metadata.and_then(|metadata| View::materialized(metadata.properties())).map(Arc::new),
+            )
         });
         let lookups = stream::iter(lookups.collect::<Vec<_>>()).buffered(CONCURRENT_READS);
         Ok(lookups.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())

@@ -1,6 +1,6 @@
 //! Views, as the root keeps them, and the properties of materialized ones.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crossdock_protocol::UserId;
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,13 @@ impl From<StoredView> for View {
 }
 
 impl View {
+    /// `None` unless `properties` are those of a materialized view.
+    pub fn materialized(properties: &HashMap<String, String>) -> Option<Self> {
+        let query = properties.get(QUERY)?.clone();
+        let environment = properties.get(QUERY_ENVIRONMENT).and_then(|json| serde_json::from_str(json).ok());
+        Some(Self { query, environment: environment.unwrap_or_default(), ..Self::default() })
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         let columns = self.environment.columns_read.values().flat_map(BTreeMap::keys);
         let texts = self.comments.iter().flat_map(|(column, text)| [column, text]).chain(columns);

@@ -364,8 +364,9 @@ pub fn type_name(data_type: &DataType) -> String {
         _ if let Some(extension) = crate::Extension::of(data_type) => extension.name(),
         _ if crate::is_row(data_type) => "record",
         Struct(members) => {
-            let members =
-                members.iter().map(|member| format!("{} {}", member.name(), type_name(member.data_type())));
+            let members = members
+                .iter()
+                .map(|member| format!("{} {}", crate::quoted(member.name()), type_name(member.data_type())));
             return format!("struct({})", members.format(", "));
         }
         Map(entries, _) if let Struct(pair) = entries.data_type() => {

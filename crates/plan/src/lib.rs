@@ -15,6 +15,7 @@ mod format;
 mod inequality;
 mod interval;
 mod join;
+mod quoting;
 mod relation;
 mod table;
 mod task;
@@ -31,6 +32,7 @@ pub use format::{Codec, CsvDialect, FileFormat, TextFormat};
 pub use inequality::{Inequality, Margin};
 pub use interval::Interval;
 pub use join::{Join, JoinKey, JoinKind, Side};
+pub use quoting::{always_quoted, quoted};
 pub use relation::{
     Aggregate, AggregatePhase, Query, Recursion, Relation, SeriesColumns, SharedId, Shortlist, SourceId,
     Window,

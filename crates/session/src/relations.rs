@@ -8,7 +8,7 @@ use crossdock_protocol::Result;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 
-use crate::tables::declarations::{COMMENT, default_to_show, quoted};
+use crate::tables::declarations::{COMMENT, default_to_show, query_to_show, quoted};
 use crate::{Column, Description, Session, system};
 
 const CONCURRENT_LOOKUPS: usize = 16;
@@ -68,11 +68,15 @@ impl Relation {
         default_to_show(table, &table.columns()[position])
     }
 
+    pub(crate) fn is_materialized_view(&self) -> bool {
+        self.table.as_ref().is_some_and(|table| table.properties().contains_key(QUERY))
+    }
+
     /// The query of a view, materialized or not.
-    pub(crate) fn definition(&self) -> Option<&String> {
+    pub(crate) fn definition(&self) -> Option<&str> {
         match (&self.table, &self.view) {
-            (Some(table), _) => table.properties().get(QUERY),
-            (None, view) => view.as_ref().filter(|view| !view.is_external_table).map(|view| &view.query),
+            (Some(table), _) => query_to_show(table),
+            (None, view) => view.as_ref().filter(|view| !view.is_external_table).map(|view| &*view.query),
         }
     }
 }

@@ -40,7 +40,8 @@ pub(crate) fn is_within(path: &str, grant: &Grant) -> bool {
 
 /// The files in `folder`, or with `is_deep` at any depth below it, that `object_store` neither lists nor reads: symbolic
 /// links whose target is missing, and names that end in `#` and a number, which it takes for its unfinished uploads.
-pub(crate) fn unreadable_files(folder: PathBuf, is_deep: bool) -> Vec<PathBuf> {
+/// Each comes with whether it is such a link.
+pub(crate) fn unreadable_files(folder: PathBuf, is_deep: bool) -> Vec<(PathBuf, bool)> {
     let mut found = Vec::new();
     walk(
         folder,
@@ -48,8 +49,9 @@ pub(crate) fn unreadable_files(folder: PathBuf, is_deep: bool) -> Vec<PathBuf> {
         |path, is_folder| {
             let is_misnamed =
                 path.file_name().is_some_and(|name| has_unreadable_name(&name.to_string_lossy()));
-            if !is_folder && (is_misnamed || path.is_symlink() && !path.exists()) {
-                found.push(path.to_owned());
+            let is_dangling = path.is_symlink() && !path.exists();
+            if !is_folder && (is_misnamed || is_dangling) {
+                found.push((path.to_owned(), is_dangling));
             }
         },
     );

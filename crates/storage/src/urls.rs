@@ -184,10 +184,14 @@ impl Storage {
 
     /// The local files that listings leave out, such as dangling links. They cannot be read, so their sizes are
     /// made up. A query that ought to read one then fails, and does not go without its rows.
-    pub async fn unreadable_files(&self, url: &str, is_deep: bool) -> Result<Vec<ListedFile>> {
+    /// Each comes with whether it is a dangling link, and so may stand for a folder.
+    pub async fn unreadable_files(&self, url: &str, is_deep: bool) -> Result<Vec<(ListedFile, bool)>> {
         let found = self.search_locally(url, move |folder| local::unreadable_files(folder, is_deep)).await?;
-        let urls = found.iter().flatten().map(|path| format!("{}{}", local::BUCKET, path.display()));
-        Ok(urls.map(|url| ListedFile { id: FileId::unique(url, 1), modified: i64::MAX }).collect())
+        let files = found.into_iter().flatten().map(|(path, is_dangling)| {
+            let url = format!("{}{}", local::BUCKET, path.display());
+            (ListedFile { id: FileId::unique(url, 1), modified: i64::MAX }, is_dangling)
+        });
+        Ok(files.collect())
     }
 
     /// What has changed after `date_ms` at `url`, or in the folders below whose depth and name `enters` accepts.

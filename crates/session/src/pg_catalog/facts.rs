@@ -129,7 +129,7 @@ fn relations(relations: &[(u64, Relation)], session: &Session) -> Result<RecordB
         _ => (0, 0),
     };
     let kind = |relation: &Relation| match relation.kind {
-        RelationKind::Table { .. } if relation.definition().is_some() => "m",
+        RelationKind::Table { .. } if relation.is_materialized_view() => "m",
         RelationKind::Table { .. } => "r",
         _ => "v",
     };

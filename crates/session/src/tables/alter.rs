@@ -59,7 +59,7 @@ impl Session {
             let table = self.table(&name).await?;
             let changes = self.changes_for(statement, operation, &name, &table).await?;
             if changes.iter().any(|change| matches!(change, TableChange::AddColumn(_))) {
-                self.note_wider_rows(&name).await?;
+                self.note_wider_rows(&name, &table).await?;
             }
             self.cut_trailing_spaces(statement, operation, &name, &table).await?;
             self.catalog.alter_table(&name, changes).await?;

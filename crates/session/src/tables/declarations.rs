@@ -6,14 +6,15 @@
 
 use std::collections::HashMap;
 
-use crossdock_catalog::{KEEP_SECONDS, KEEP_VERSIONS, Table};
+use crossdock_catalog::{KEEP_SECONDS, KEEP_VERSIONS, QUERY, Table};
 use crossdock_plan::TableColumn;
+pub(crate) use crossdock_plan::{always_quoted, quoted};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 use serde::{Deserialize, Serialize};
 
 use super::unsupported;
-use crate::statement::parse_expression;
+use crate::statement::{parse_expression, parse_query};
 
 /// The property that Spark and Trino use too.
 pub(crate) const COMMENT: &str = "comment";
@@ -162,6 +163,11 @@ pub(crate) fn default_to_show<'a>(table: &'a Table, column: &TableColumn) -> Opt
         .filter(|text| parse_expression(text).is_ok() && parse_expression(&format!("({text})")).is_ok())
 }
 
+/// A materialized view's query, to be shown likewise. It is left out unless it is exactly one query.
+pub(crate) fn query_to_show(table: &Table) -> Option<&str> {
+    table.properties().get(QUERY).map(String::as_str).filter(|text| parse_query(text).is_ok())
+}
+
 /// The properties that the options of `WITH (...)` or `SET (...)` stand for.
 pub(super) fn properties_of(options: &[ast::SqlOption]) -> Result<HashMap<String, String>> {
     let properties = options.iter().map(|option| {
@@ -183,18 +189,6 @@ pub(super) fn properties_of(options: &[ast::SqlOption]) -> Result<HashMap<String
     properties.collect()
 }
 
-/// A name as SQL, in double quotes only if it needs them.
-pub(crate) fn quoted(name: &str) -> String {
-    let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase() || first == '_')
-        && name.chars().all(|letter| letter.is_ascii_lowercase() || letter.is_ascii_digit() || letter == '_')
-        && !RESERVED_WORDS.split(' ').any(|word| word == name);
-    if is_plain { name.to_owned() } else { always_quoted(name) }
-}
-
-pub(crate) fn always_quoted(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
-}
-
 /// The library's own `Display` does not always double a quote, so what it prints must never be parsed.
 pub(crate) fn quoted_name(name: &ast::ObjectName) -> String {
     let parts = name.0.iter().filter_map(ast::ObjectNamePart::as_ident);
@@ -208,11 +202,3 @@ pub(crate) fn quoted_list(names: impl IntoIterator<Item = impl AsRef<str>>) -> S
 pub(crate) fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
-
-const RESERVED_WORDS: &str = "all analyse analyze and any array as asc asymmetric authorization binary both case cast check \
-    collate collation column concurrently constraint create cross current_catalog current_date current_role current_schema \
-    current_time current_timestamp current_user default deferrable desc distinct do else end except false fetch for foreign \
-    freeze from full grant group having ilike in initially inner intersect into is isnull join lateral leading left like limit \
-    localtime localtimestamp natural not notnull null offset on only or order outer overlaps placing primary qualify references \
-    returning right select session_user similar some symmetric table tablesample then to trailing true union unique user using \
-    variadic verbose when where window with";

@@ -2,7 +2,7 @@
 //!
 //! A view finds its tables by name, so it may outlive them. Only `CASCADE` and `RESTRICT` look for such views.
 
-use crossdock_catalog::{Kind, QUERY, QUERY_ENVIRONMENT, Table, View};
+use crossdock_catalog::{Kind, Table, View};
 use crossdock_coordinator::Allowance;
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
@@ -76,7 +76,10 @@ impl Session {
         // Finding the materialized ones takes a look at every table, and tools send `CASCADE` with every drop.
         for name in if restrict { self.catalog.tables() } else { Vec::new() } {
             let table = self.catalog.pin(&name).await.ok().flatten();
-            if table.as_deref().and_then(as_view).is_some_and(|view| reads_it(&view)) {
+            if table
+                .and_then(|table| View::materialized(table.properties()))
+                .is_some_and(|view| reads_it(&view))
+            {
                 views.push(name);
             }
         }
@@ -95,14 +98,6 @@ impl Session {
         self.comment_on_schema(schema, None)?;
         self.catalog.drop_schema(schema, cascade)
     }
-}
-
-/// `None` unless `table` is a materialized view.
-fn as_view(table: &Table) -> Option<View> {
-    let query = table.properties().get(QUERY)?.clone();
-    let environment =
-        table.properties().get(QUERY_ENVIRONMENT).and_then(|json| serde_json::from_str(json).ok());
-    Some(View { query, environment: environment.unwrap_or_default(), ..View::default() })
 }
 
 pub(super) fn reads_a_column(view: &View, table: &Table, columns: &[Ident]) -> bool {

@@ -2,12 +2,12 @@
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
-use crossdock_catalog::{QUERY, TEMPORARY_SCHEMA, Table, View};
+use crossdock_catalog::{TEMPORARY_SCHEMA, Table, View};
 use crossdock_plan::{Limit, PLAIN_SCALE, PartitionKey, TableColumn, TableRef, Transform, type_name};
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
 
-use super::declarations::{COMMENT, Key, KeyKind, OPTIONS, default_to_show, literal, quoted};
+use super::declarations::{COMMENT, Key, KeyKind, OPTIONS, default_to_show, literal, query_to_show, quoted};
 use crate::Session;
 use crate::table_builder::TableBuilder;
 
@@ -19,8 +19,15 @@ impl Session {
             Some(view) => self.catalog.require_sight(&name).and_then(|()| view_statements(&name, &view))?,
             None => table_statements(&name, &*self.table(&name).await?),
         };
-        TableBuilder::new(&[statements.join(";\n") + ";"]).text("create_statement", String::clone).finish()
+        let statements: Vec<_> = statements.into_iter().map(with_semicolon).collect();
+        TableBuilder::new(&[statements.join("\n")]).text("create_statement", String::clone).finish()
     }
+}
+
+/// A view's query may end in a comment, which would swallow a semicolon on the same line.
+fn with_semicolon(statement: String) -> String {
+    let may_end_in_comment = statement.lines().next_back().is_some_and(|line| line.contains("--"));
+    statement + if may_end_in_comment { "\n;" } else { ";" }
 }
 
 fn full_name(name: &TableRef) -> String {
@@ -86,7 +93,7 @@ fn without_scales(name: String, data_type: &DataType) -> String {
 fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {
     let temporary = if name.schema == TEMPORARY_SCHEMA { "TEMPORARY " } else { "" };
     let name = full_name(name);
-    if let Some(query) = table.properties().get(QUERY) {
+    if let Some(query) = query_to_show(table) {
         return vec![format!("CREATE MATERIALIZED VIEW {name} AS\n{query}")];
     }
     let mut members = Vec::new();

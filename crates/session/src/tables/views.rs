@@ -157,15 +157,15 @@ impl Session {
         Ok(())
     }
 
-    /// For a column that is being added to `table`. No view sees it, unless it takes the table's row as one value.
-    pub(super) async fn note_wider_rows(&mut self, table: &TableRef) -> Result<()> {
-        let object = Object::relation(table);
+    /// For a column that is being added to `table`, which is called `name`.
+    pub(super) async fn note_wider_rows(&mut self, name: &TableRef, table: &Table) -> Result<()> {
+        let object = Object::relation(name);
         if self.catalog.controls_rows_of(&object) {
             return Ok(());
         }
         let allowance = self.allowance();
-        for query in self.catalog.queries_of_views().await? {
-            if may_name(&query, table) && takes_row_of(table, &query, &allowance)? {
+        for view in self.catalog.all_views().await? {
+            if may_name(&view.query, name) && may_see_added_column(&view, name, table, &allowance)? {
                 return self.catalog.note_changed_rows(&object);
             }
         }
@@ -247,21 +247,26 @@ impl Session {
     }
 }
 
-/// Rules out most queries without parsing them.
+/// Rules out most queries without parsing them. `U&"..."` can spell any name.
 pub(super) fn may_name(query: &str, table: &TableRef) -> bool {
-    query.to_ascii_lowercase().contains(&table.name.to_ascii_lowercase().replace('"', "\"\""))
+    let query = query.to_ascii_lowercase();
+    query.contains("u&\"") || query.contains(&table.name.to_ascii_lowercase().replace('"', "\"\""))
 }
 
-fn takes_row_of(table: &TableRef, query: &str, allowance: &Allowance) -> Result<bool> {
+/// Later columns are hidden only from a view that was written for this very table, and that does not take its row as one value.
+fn may_see_added_column(view: &View, name: &TableRef, table: &Table, allowance: &Allowance) -> Result<bool> {
     let mut charge = allowance.nothing();
-    let parsed = match crossdock_sql::parse_stored_query(query, |bytes| charge.resize(bytes)) {
+    let parsed = match crossdock_sql::parse_stored_query(&view.query, |bytes| charge.resize(bytes)) {
         // Nobody can read such a view.
         Err(error) if error.kind == ErrorKind::Syntax => return Ok(false),
         parsed => parsed?,
     };
-    let mut read = crossdock_sql::table_references(&parsed, &Default::default()).into_iter();
-    Ok(read.any(|read| TableRef { version: None, ..read } == *table)
-        && parsed.query().is_some_and(|query| may_use_whole_row(query, &table.name)))
+    let is_written_for_it = view.environment.last_field_ids.contains_key(&table.uuid());
+    let takes_row = parsed.query().is_some_and(|query| may_use_whole_row(query, &name.name));
+    Ok(crossdock_sql::table_references(&parsed, &Default::default()).into_iter().any(|read| {
+        let sees_it = takes_row || !is_written_for_it || !has_field_ids(&read);
+        sees_it && TableRef { version: None, ..read } == *name
+    }))
 }
 
 /// A position would count from the start of the view's query, not of the statement.

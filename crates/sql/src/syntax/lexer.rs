@@ -358,7 +358,9 @@ impl<'a> Lexer<'a> {
     fn eat_continuation(&mut self) -> bool {
         let mut ahead = self.rest.trim_start_matches(is_blank);
         while ahead.starts_with("--") {
-            ahead = ahead.trim_start_matches(|character| character != '\n').trim_start_matches(is_blank);
+            ahead = ahead
+                .trim_start_matches(|character| character != '\n' && character != '\r')
+                .trim_start_matches(is_blank);
         }
         let gap = &self.rest[..self.rest.len() - ahead.len()];
         let continues = ahead.starts_with('\'') && gap.contains(['\n', '\r']);

@@ -77,7 +77,7 @@ async fn files_matching(storage: &Storage, pattern: &str, is_folder: bool) -> Re
         return Ok(Vec::from_iter(named));
     }
     let wanted = pattern.get(base.len() + 1..).unwrap_or("**");
-    let mut files = candidates(storage, base, wanted).await?;
+    let (mut files, mut links) = candidates(storage, base, wanted).await?;
     if files.len() > MAX_FILES {
         return Err(too_many(pattern));
     }
@@ -89,14 +89,26 @@ async fn files_matching(storage: &Storage, pattern: &str, is_folder: bool) -> Re
         !is_hidden(name, place > 0) || hidden_parts.iter().any(|part| part.is_match(name))
     };
     files.retain(|file| path_below(base, file).rsplit('/').enumerate().all(is_shown));
+    let reaches = reach_of(pattern)?;
+    links.retain(|link| {
+        let path = path_below(base, link);
+        let name = path.rsplit('/').next().unwrap_or(path);
+        reaches(path.matches('/').count(), name) && (1..).zip(path.rsplit('/')).all(is_shown)
+    });
     files.sort_unstable_by(|left, right| left.id.url.cmp(&right.id.url));
     // A closed folder is refused whether or not its files match, or the answer would tell their names.
-    let mut folders: Vec<_> = files.iter().filter_map(|file| Some(file.id.url.rsplit_once('/')?.0)).collect();
+    let mut folders: Vec<_> =
+        files.iter().chain(&links).filter_map(|file| Some(file.id.url.rsplit_once('/')?.0)).collect();
     folders.dedup();
     if folders.iter().any(|folder| storage.check_access(folder).is_err()) {
         let error =
             ErrorKind::Forbidden.with(format!("{pattern} reaches into a folder that may not be read"));
         return Err(error.with_hint("Name the other folders, as an array of URLs."));
+    }
+    if let Some(link) = links.first() {
+        return Err(
+            ErrorKind::Corrupt.with(format!("{} is a symbolic link whose target is missing", link.id.url))
+        );
     }
     files.retain(|file| file.id.bytes > 0 && matcher.is_match(path_below(base, file)));
     Ok(if files.is_empty() { Vec::from_iter(named) } else { files })
@@ -122,7 +134,19 @@ fn path_below<'a>(base: &str, file: &'a ListedFile) -> &'a str {
 }
 
 /// Goes down one level at a time, into only the folders that match, until `**` calls for all that is below.
-async fn candidates(storage: &Storage, base: &str, wanted: &str) -> Result<Vec<ListedFile>> {
+/// Returns the files, and the dangling links that it met, any of which may stand for a folder.
+async fn candidates(
+    storage: &Storage,
+    base: &str,
+    wanted: &str,
+) -> Result<(Vec<ListedFile>, Vec<ListedFile>)> {
+    let mut links = Vec::new();
+    let mut note_link = |(file, is_dangling): (ListedFile, bool)| {
+        if is_dangling {
+            links.push(file.clone());
+        }
+        file
+    };
     let mut folders = vec![base.to_owned()];
     let mut files = Vec::new();
     for name in wanted.split('/') {
@@ -130,27 +154,27 @@ async fn candidates(storage: &Storage, base: &str, wanted: &str) -> Result<Vec<L
         let parents = stream::iter(std::mem::take(&mut folders));
         if name.contains("**") {
             let listings = parents.map(|folder| async move {
-                let mut files = storage.list_files(&folder, MAX_FILES + 1).await?;
-                files.extend(storage.unreadable_files(&folder, true).await?);
-                Ok::<_, Error>(files)
+                let files = storage.list_files(&folder, MAX_FILES + 1).await?;
+                Ok::<_, Error>((files, storage.unreadable_files(&folder, true).await?))
             });
             let mut listings = listings.buffer_unordered(CONCURRENT_READS);
             while files.len() <= MAX_FILES
-                && let Some(found) = listings.try_next().await?
+                && let Some((found, unreadable)) = listings.try_next().await?
             {
                 files.extend(found);
+                files.extend(unreadable.into_iter().map(&mut note_link));
             }
             break;
         }
         let matcher = matcher_of(name)?;
         let matches = |url: &str| url.rsplit('/').next().is_some_and(|name| matcher.is_match(name));
         let listings = parents.map(|folder| async move {
-            let mut listing = storage.list_folder(&folder).await?;
-            listing.files.extend(storage.unreadable_files(&folder, false).await?);
-            Ok::<_, Error>(listing)
+            let listing = storage.list_folder(&folder).await?;
+            Ok::<_, Error>((listing, storage.unreadable_files(&folder, false).await?))
         });
         let mut listings = listings.buffer_unordered(CONCURRENT_READS);
-        while let Some(listing) = listings.try_next().await? {
+        while let Some((mut listing, unreadable)) = listings.try_next().await? {
+            listing.files.extend(unreadable.into_iter().map(&mut note_link));
             files.extend(listing.files.into_iter().filter(|file| matches(&file.id.url)));
             folders.extend(listing.folders.into_iter().filter(|folder| matches(folder)));
             if files.len() + folders.len() > MAX_FILES {
@@ -158,7 +182,7 @@ async fn candidates(storage: &Storage, base: &str, wanted: &str) -> Result<Vec<L
             }
         }
     }
-    Ok(files)
+    Ok((files, links))
 }
 
 fn matcher_of(pattern: &str) -> Result<Regex> {
