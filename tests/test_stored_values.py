@@ -375,6 +375,34 @@ def test_a_longer_value_from_another_program_outlasts_a_change_of_another_column
     assert lake.query(f"SELECT * FROM {table} ORDER BY v") == [("abc  ", 2), ("abcde", 2)]
 
 
+@pytest.mark.parametrize("declared, old, new, stored, misfit", [
+    ("varchar(3)", "abcde", "'new  '", "new", "'abcd'"), ("varchar(3)", "abc  ", "NULL", None, "'abcd'"), ("char(3)", "abcde", "'new  '", "new", "'abcd'"),
+    ("varchar(3)[]", ["abcde"], "ARRAY['new  ']", ["new"], "ARRAY['abcd']"), ("smallint", 40000, "7", 7, "40001")])
+def test_a_merge_applies_a_limit_only_in_the_clauses_that_assign_the_column(lake, table, declared, old, new, stored, misfit):
+    lake.query(f"CREATE TABLE {table} (v {declared}, k bigint)")
+    other = catalog_of(lake).load_table(f"public.{table}")
+    other.append(pa.table({"v": [old] * 3, "k": [0, 1, 2]}, other.schema().as_arrow()))
+    merge = f"""MERGE INTO {table} USING generate_series(0, 3) s(n) ON k = n WHEN MATCHED AND k = 0 THEN UPDATE SET k = -1
+                WHEN MATCHED AND k = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET v = {{}} WHEN NOT MATCHED THEN INSERT VALUES ({{}}, n)"""
+    for values in [(misfit, new), (new, misfit)]:
+        with pytest.raises((StringDataRightTruncation, NumericValueOutOfRange), match='column "v"'):
+            lake.query(merge.format(*values))
+    lake.query(merge.format(new, new))
+    assert lake.query(f"SELECT v FROM {table} ORDER BY k") == [(old,), (stored,), (stored,)]
+
+
+def test_a_recursion_does_not_round_the_text_that_it_passes_on(cluster, table):
+    rows = """WITH RECURSIVE r(n, x) AS (SELECT 1, s::numeric FROM (VALUES ('{}'), (NULL)) AS t(s)
+              UNION SELECT n + 1, {} FROM r WHERE n < 30) SELECT max(x) FROM r"""
+    cluster.query(f"CREATE TABLE {table} (v numeric)")
+    assert cluster.value(rows.format("1.000000000000000001", "x")) == Decimal("1.000000000000000001")
+    with pytest.raises(NumericValueOutOfRange):
+        cluster.query(f"INSERT INTO {table} " + rows.format("1.000000000000000001", "x"))
+    for text, step in [("0.30000000000000004", "x"), ("1.500000000000000000", "x"), ("100", "x * 1.05"), ("1000", "x + x / 3")]:
+        cluster.query(f"INSERT INTO {table} " + rows.format(text, step))
+    assert cluster.query(f"SELECT round(v, 2)::text FROM {table} ORDER BY v LIMIT 3") == [("0.30",), ("1.50",), ("411.61",)]
+
+
 def test_a_copy_of_a_computed_column_has_its_places_and_does_not_round_in_a_map(cluster, table):
     row = "SELECT 0.123456789 * 0.123456789 AS v, map(ARRAY['a'], ARRAY[{}]) AS m"
     cluster.query(f"CREATE TABLE {table} AS {row.format(1.5)}")

@@ -10,11 +10,21 @@ Text with more places loses them too, if it is cast and then goes through a recu
 
 **Fix.** A column that is declared with 16 places now rounds the exact form, as a cast does, and is compared with a formula as that would be stored in it.
 
+A recursion that only passes on a cast of text now ends in that cast again, so it refuses to round what the cast alone would refuse. The number can still be shown whole.
+One that computes any column of 16 places is rounded as before. Nothing in its result tells the digits that were given from those that compounding or a float's noise made.
+
 A plain `numeric` cannot hold PostgreSQL's value, so only another neighbour or an error is left:
 
 - If the sum were stored as 1, `v = 1 - exp(x)` would be false for it, or else true for a 1 that somebody wrote. Both lose or add rows, which is worse than the last digit.
 - Where such products were refused, [the ninth `balance = balance * 1.05` failed](plain-numeric-refuses-computed-values.md). No rule can spare that and refuse `v * v`:
   the second day of `balance * 1.000136986` is a product of two given numbers too, and has 18 places.
 
-**Test.** `tests/test_stored_values.py::test_a_declared_scale_of_16_rounds_a_computed_number_as_postgresql_does`, and for what is left,
+**What was tried.** Two rules for products were built, and both were taken out:
+
+- A product no longer counted as a quotient, so that storing it had to be exact. From 19.99, the fifteenth `SET v = v * 1.1` failed. And `v * v` was still rounded, since it already has the column's type.
+- A product of two plain numerics was computed whole, and failed in just the rows where 16 places would lose a digit. That refused `v * v` and spared `v * 1.1`.
+  But with a rate of 0.0375, the fourth `SET v = v * (1 + rate)` failed. So did the first `INSERT ... SELECT amount * rate` where the rate was a stored quotient, as an exchange rate often is.
+
+**Test.** `tests/test_stored_values.py::test_a_recursion_does_not_round_the_text_that_it_passes_on`,
+`tests/test_stored_values.py::test_a_declared_scale_of_16_rounds_a_computed_number_as_postgresql_does`, and for what is left,
 `tests/known_issues/test_values.py::test_a_product_is_stored_whole_or_refused` and the one after it

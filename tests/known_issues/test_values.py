@@ -71,10 +71,10 @@ def test_a_product_differs_from_its_first_16_places(lake, table):
     assert not lake.value(f"SELECT x * x IN (v, 1) FROM {table}")
 
 
-@pytest.mark.xfail(strict=True, reason="a sum or a recursion is cut to 16 places when it is stored in a plain numeric")
+@pytest.mark.xfail(strict=True, reason="a sum, or a recursion that computes, is cut to 16 places when it is stored in a plain numeric")
 @pytest.mark.parametrize("query, value", [
     ("SELECT 1 - exp(x) FROM (VALUES (-50.0)) AS t(x)", "0.9999999999999999999998071250152036082"),
-    ("WITH RECURSIVE r(x) AS (SELECT s::numeric FROM (VALUES ('1.000000000000000001'), (NULL)) AS t(s) UNION SELECT x FROM r) SELECT max(x) FROM r",
+    ("WITH RECURSIVE r(x) AS (SELECT s::numeric FROM (VALUES ('1.000000000000000001'), (NULL)) AS t(s) UNION SELECT x + 1 FROM r WHERE x < 2) SELECT min(x) FROM r",
      "1.000000000000000001")], ids=["sum", "recursion"])
 def test_a_computed_number_is_stored_whole_or_refused(lake, table, query, value):
     lake.query(f"CREATE TABLE {table} (v numeric)")
@@ -94,15 +94,6 @@ def test_a_tiny_quotient_can_be_used_anywhere(lake, condition):
 def test_a_column_from_a_query_keeps_its_length(lake, table):
     lake.query(f"CREATE TABLE {table} AS SELECT 'a'::varchar(3) AS v")
     assert answer(lake, f"INSERT INTO {table} VALUES ('abcd')") == REFUSED
-
-
-@pytest.mark.xfail(strict=True, reason="a MERGE that assigns a column in one clause applies its limit in all of them")
-def test_a_merge_that_also_inserts_keeps_a_longer_value_from_another_program(lake, table):
-    lake.query(f"CREATE TABLE {table} (v varchar(3), k bigint)")
-    catalog_of(lake).load_table(f"public.{table}").append(pa.table({"v": ["abc  "], "k": [0]}))
-    lake.query(f"""MERGE INTO {table} USING (SELECT 0 AS n) s ON k = n
-                   WHEN MATCHED THEN UPDATE SET k = 1 WHEN NOT MATCHED THEN INSERT VALUES ('new', n)""")
-    assert lake.value(f"SELECT v FROM {table}") == "abc  "
 
 
 @pytest.mark.xfail(strict=True, raises=NumericValueOutOfRange, reason="SHOW CREATE TABLE prints a plain numeric, which has 22 digits before its point")

@@ -4,14 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanBufferBuilder, FixedSizeBinaryArray, ListArray, RecordBatch,
-    StringViewArray, UInt32Array, make_array,
+    Array, ArrayRef, AsArray, BooleanBufferBuilder, FixedSizeBinaryArray, RecordBatch, StringViewArray,
+    make_array,
 };
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
-use crossdock_expression::{cast, unwrapped, with_second_digits};
-use crossdock_plan::{Extension, Limit, TableColumn, batch_of, has_part};
+use crossdock_expression::{cast, unwrapped, with_second_digits, within};
+use crossdock_plan::{Extension, TableColumn, batch_of, has_part};
 use crossdock_protocol::{ErrorKind, Result};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
@@ -28,33 +27,6 @@ pub fn as_stored(values: &ArrayRef, column: &TableColumn) -> Result<ArrayRef> {
     check_required_parts(&stored, column, &BooleanBuffer::new_set(stored.len()))
         .and_then(|()| column.limit.map_or(Ok(stored.clone()), |limit| within(&stored, limit)))
         .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))
-}
-
-/// Fails for a value that breaks the limit, unless it does so only by trailing spaces, which are cut off.
-fn within(values: &ArrayRef, limit: Limit) -> Result<ArrayRef> {
-    if let Some(lists) = values.as_list_opt::<i32>() {
-        // The elements of other rows, and those under a null, are no values.
-        let present = take(lists, &UInt32Array::from_iter_values(0..lists.len() as u32), None)?;
-        let (field, offsets, elements, nulls) = present.as_list::<i32>().clone().into_parts();
-        return Ok(Arc::new(ListArray::try_new(field, offsets, within(&elements, limit)?, nulls)?));
-    }
-    let Limit::Characters(most) = limit else {
-        return cast(values, &DataType::Int16).map(|_| values.clone());
-    };
-    let texts = values.as_string_view();
-    if texts.lengths().all(|bytes| u64::from(bytes) <= most) {
-        return Ok(values.clone());
-    }
-    let cut = texts.iter().map(|text| text.map(|text| cut_to(text, most)).transpose());
-    Ok(Arc::new(cut.collect::<Result<StringViewArray>>()?))
-}
-
-fn cut_to(text: &str, characters: u64) -> Result<&str> {
-    let end = text.char_indices().nth(characters as usize).map_or(text.len(), |(place, _)| place);
-    if text[end..].bytes().any(|byte| byte != b' ') {
-        return Err(ErrorKind::TextTooLong.with(format!("value too long for a length of {characters}")));
-    }
-    Ok(&text[..end])
 }
 
 pub(crate) fn without_padding(texts: &ArrayRef) -> ArrayRef {

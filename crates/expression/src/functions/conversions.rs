@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, ListArray, StringViewArray};
-use arrow::datatypes::Int64Type;
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray, StructArray, UInt32Array};
+use arrow::compute::take;
+use arrow::datatypes::{DataType, Int64Type};
+use crossdock_plan::Limit;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::Arguments;
 use super::calendar::with_second_digits;
 use super::numeric::whole;
-use super::signature::Parameter::{Any, Integer};
+use super::signature::Parameter::{Any, Integer, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use super::strings::skip_characters;
-use crate::cast::{cast_exactly, cast_to_plain_numeric, with_padding};
+use crate::cast::{cast, cast_exactly, cast_to_plain_numeric, unwrapped, with_padding};
 
 /// `(value, length)`: a cast to `varchar(length)`, or to an array of that.
 pub const AS_VARCHAR: &str = "cast.varchar";
@@ -30,6 +32,8 @@ pub const WITH_SECOND_DIGITS: &str = "cast.second_digits";
 pub const AS_NUMERIC: &str = "cast.numeric";
 /// `(value)`: a cast that fails rather than round.
 pub const EXACT_CAST: &str = "cast.exact";
+/// `(value, column name, length)`: applies [`within`]. Without a length, the limit is that of a `smallint`.
+pub const WITHIN_LIMIT: &str = "cast.within_limit";
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -61,6 +65,13 @@ pub(super) fn all() -> Vec<Function> {
             EXACT_CAST,
             [overload(&[Any], SAME, |values| cast_exactly(&whole(values)?, &values.result, false))],
         ),
+        builtin(
+            WITHIN_LIMIT,
+            [
+                overload(&[Any, Text], SAME, within_column_limit),
+                overload(&[Any, Text, Integer], SAME, within_column_limit),
+            ],
+        ),
     ]
 }
 
@@ -82,6 +93,51 @@ pub(super) fn map_elements(
     let Some(lists) = values.as_list_opt::<i32>() else { return apply(values) };
     let (field, offsets, values, nulls) = lists.clone().into_parts();
     Ok(Arc::new(ListArray::try_new(field, offsets, map_elements(&values, apply)?, nulls)?))
+}
+
+/// Fails for a value that breaks the limit, unless it does so only by trailing spaces, which are cut off.
+pub fn within(values: &ArrayRef, limit: Limit) -> Result<ArrayRef> {
+    if let Some(lists) = values.as_list_opt::<i32>() {
+        // The elements of other rows, and those under a null, are no values.
+        let present = take(lists, &UInt32Array::from_iter_values(0..lists.len() as u32), None)?;
+        let (field, offsets, elements, nulls) = present.as_list::<i32>().clone().into_parts();
+        return Ok(Arc::new(ListArray::try_new(field, offsets, within(&elements, limit)?, nulls)?));
+    }
+    // A `char` or a `varchar` wraps its text in a struct.
+    if let Some(wrapper) = values.as_struct_opt() {
+        let texts = within(&unwrapped(values)?, limit)?;
+        return Ok(Arc::new(StructArray::try_new(
+            wrapper.fields().clone(),
+            vec![texts],
+            values.nulls().cloned(),
+        )?));
+    }
+    let Limit::Characters(most) = limit else {
+        return cast(values, &DataType::Int16).map(|_| values.clone());
+    };
+    let texts = values.as_string_view();
+    if texts.lengths().all(|bytes| u64::from(bytes) <= most) {
+        return Ok(values.clone());
+    }
+    let cut = texts.iter().map(|text| text.map(|text| cut_to(text, most)).transpose());
+    Ok(Arc::new(cut.collect::<Result<StringViewArray>>()?))
+}
+
+fn cut_to(text: &str, characters: u64) -> Result<&str> {
+    let end = text.char_indices().nth(characters as usize).map_or(text.len(), |(place, _)| place);
+    if text[end..].bytes().any(|byte| byte != b' ') {
+        return Err(ErrorKind::TextTooLong.with(format!("value too long for a length of {characters}")));
+    }
+    Ok(&text[..end])
+}
+
+fn within_column_limit(arguments: &Arguments) -> Result<ArrayRef> {
+    let limit = match arguments.values.len() {
+        2 => Limit::Smallint,
+        _ => Limit::Characters(arguments.read::<Int64Type>(2)(0) as u64),
+    };
+    within(&whole(arguments)?, limit)
+        .map_err(|error| error.context(format_args!("column \"{}\"", arguments.text(1)(0))))
 }
 
 fn names(texts: &ArrayRef) -> Result<ArrayRef> {

@@ -40,6 +40,7 @@ pub use calendar::with_second_digits;
 pub(crate) use call::Call;
 pub use conversions::{
     AS_CHAR, AS_NAME, AS_NUMERIC, AS_OID, AS_VARCHAR, EXACT_CAST, WITH_PADDING, WITH_SECOND_DIGITS,
+    WITHIN_LIMIT, within,
 };
 pub use date_format::TO_CHAR_IN_FIXED_ZONE;
 pub use draws::seed_draws;

@@ -33,8 +33,8 @@ pub(crate) struct ChangeQuery {
     pub types: Vec<Assignment>,
     /// The numbers of the clauses that make a new row, in the order of those rows.
     pub writing_clauses: Vec<i32>,
-    /// For each of the table's columns, whether any clause gives it a new value.
-    pub are_assigned: Vec<bool>,
+    /// For each of the table's columns, the numbers of the clauses that give it a new value.
+    pub assigning_clauses: Vec<Vec<i32>>,
 }
 
 /// The table that is changed, as the statement's expressions see it.
@@ -123,11 +123,13 @@ impl Session {
         let mut types = Vec::from(leading.map(|data_type| Assignment { data_type, may_round: true }));
         let mut writing_clauses = Vec::new();
         let old_row = target.row_of(&target.qualifier())?;
-        let mut are_assigned = vec![false; old_row.len()];
+        let mut assigning_clauses = vec![Vec::new(); old_row.len()];
         for (number, action) in (0..).zip(clauses) {
             let Action::Write(values) = action else { continue };
-            for ((is_assigned, value), old) in are_assigned.iter_mut().zip(&values).zip(&old_row) {
-                *is_assigned |= value != old;
+            for ((numbers, value), old) in assigning_clauses.iter_mut().zip(&values).zip(&old_row) {
+                if value != old {
+                    numbers.push(number);
+                }
             }
             select_of(&mut query)?.projection.extend(values.into_iter().map(ast::SelectItem::UnnamedExpr));
             types.extend(table.columns().iter().map(TableColumn::assignment));
@@ -146,7 +148,7 @@ impl Session {
             columns: columns.collect(),
             table: table.clone(),
         });
-        Ok(Some(ChangeQuery { name, table, statement, types, writing_clauses, are_assigned }))
+        Ok(Some(ChangeQuery { name, table, statement, types, writing_clauses, assigning_clauses }))
     }
 }
 

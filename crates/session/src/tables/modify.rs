@@ -13,9 +13,10 @@ use arrow::datatypes::DataType;
 use crossdock_catalog::{Append, Rewrite, RowsToSkip, Table};
 use crossdock_coordinator::{Pinned, QueryHandle, Tuning};
 use crossdock_datafile::WrittenFile;
+use crossdock_expression::WITHIN_LIMIT;
 use crossdock_plan::{
-    BinaryOperator, DeleteFile, Expression, ExpressionKind, Literal, PartitionKey, Query, Relation, Scan,
-    SortKey, TableColumn, TableRef, Transform, WriteTarget,
+    BinaryOperator, DeleteFile, Expression, ExpressionKind, Limit, Literal, PartitionKey, Query, Relation,
+    Scan, SortKey, TableColumn, TableRef, Transform, WriteTarget,
 };
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast;
@@ -256,14 +257,11 @@ fn scratch_columns(change: &ChangeQuery) -> Vec<TableColumn> {
         let is_taken =
             |own: &TableColumn| columns.iter().any(|column| column.name.eq_ignore_ascii_case(&own.name));
         let are_numbered = change.table.columns().iter().any(is_taken);
-        columns.extend(change.table.columns().iter().zip(&change.are_assigned).map(
-            |(column, &is_assigned)| {
-                let name = if are_numbered { format!("c{}", column.field_id) } else { column.name.clone() };
-                // An old value may be another program's, which knows of no limit.
-                let limit = column.limit.filter(|_| is_assigned);
-                TableColumn { stored_names: vec![name.clone()], name, limit, ..column.clone() }
-            },
-        ));
+        columns.extend(change.table.columns().iter().map(|column| {
+            let name = if are_numbered { format!("c{}", column.field_id) } else { column.name.clone() };
+            // `scratch_values` applies the limit.
+            TableColumn { stored_names: vec![name.clone()], name, limit: None, ..column.clone() }
+        }));
     }
     columns
 }
@@ -275,14 +273,19 @@ fn scratch_values(change: &ChangeQuery) -> Vec<Expression> {
         Expression::predicate(column(2), BinaryOperator::Equal, Expression::literal(number.into()))
     };
     let tests: Vec<_> = change.writing_clauses.iter().map(is_clause).collect();
-    let is_written =
-        tests.iter().cloned().reduce(|left, right| Expression::predicate(left, BinaryOperator::Or, right));
+    let is_any_of = |numbers: &[i32]| {
+        numbers
+            .iter()
+            .map(is_clause)
+            .reduce(|left, right| Expression::predicate(left, BinaryOperator::Or, right))
+    };
+    let is_written = is_any_of(&change.writing_clauses);
     let mut values =
         vec![column(0), column(1), is_written.unwrap_or_else(|| Expression::literal(false.into()))];
 
     let Some((_, earlier_tests)) = tests.split_last() else { return values };
     let width = change.table.columns().len();
-    for position in 0..width {
+    for (position, own) in change.table.columns().iter().enumerate() {
         let of_clause = |clause: usize| column(LEADING_COLUMNS + clause * width + position);
         let last = of_clause(earlier_tests.len());
         let mut operands: Vec<_> = earlier_tests
@@ -291,11 +294,30 @@ fn scratch_values(change: &ChangeQuery) -> Vec<Expression> {
             .flat_map(|(clause, test)| [test.clone(), of_clause(clause)])
             .collect();
         operands.push(last.clone());
-        values.push(if earlier_tests.is_empty() {
+        let value = if earlier_tests.is_empty() {
             last
         } else {
             Expression { kind: ExpressionKind::Case, operands, data_type: last.data_type }
+        };
+        // An old value may be another program's, which knows of no limit.
+        values.push(match own.limit.zip(is_any_of(&change.assigning_clauses[position])) {
+            Some((limit, is_assigned)) => Expression {
+                kind: ExpressionKind::Case,
+                data_type: value.data_type.clone(),
+                operands: vec![is_assigned, within_limit(value.clone(), &own.name, limit), value],
+            },
+            None => value,
         });
     }
     values
+}
+
+fn within_limit(value: Expression, column_name: &str, limit: Limit) -> Expression {
+    let data_type = value.data_type.clone();
+    let mut operands = vec![value, Expression::literal(ScalarValue::Utf8View(Some(column_name.to_owned())))];
+    if let Limit::Characters(most) = limit {
+        operands.push(Expression::literal((most as i64).into()));
+    }
+    let kind = ExpressionKind::Call { function: WITHIN_LIMIT.to_owned(), volatile: false };
+    Expression { kind, operands, data_type }
 }

@@ -13,10 +13,10 @@ mod values;
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
-use crossdock_expression::ROUGH_AVERAGE;
 use crossdock_expression::aggregate::{NEVER_CARRIES_DIGITS, NUMERIC_SUM};
+use crossdock_expression::{AS_NUMERIC, ROUGH_AVERAGE};
 use crossdock_plan::{
-    AggregateCall, Expression, Extension, FrameBound, FrameUnits, PLAIN_SCALE, SortKey, WindowCall,
+    AggregateCall, Expression, Extension, FrameBound, FrameUnits, NUMERIC, PLAIN_SCALE, SortKey, WindowCall,
     WindowFunction, has_plain_numeric,
 };
 use itertools::{Itertools, izip};
@@ -26,7 +26,7 @@ use values::{
 pub(super) use values::{FIXED, KEEP_TERMS, ROUGH_FIXED, TINY_OR_FIXED, ZERO_IF, alone, fold, is_strict};
 
 use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
-use crate::typing::{calls, digits};
+use crate::typing::{TEXT, calls, digits};
 
 /// The aggregates that take a decimal and give a double.
 const STATISTICS: [&str; 6] = ["median", "percentile_cont", "stddev", "stddev_pop", "var", "var_pop"];
@@ -88,7 +88,11 @@ impl Forms<'_> {
         let defined = match &mut node.operator {
             Operator::Read { source: Source::PreviousRound, columns } => {
                 let columns = columns.iter_mut().map(|(column, _)| column);
-                columns.filter_map(|column| self.carry_exactly(column, &mut fixed_forms)).collect()
+                // Whether it is computed shows in the seed and the step.
+                let difference = Difference { is_computed: false, ..Difference::ANY };
+                columns
+                    .filter_map(|column| self.carry_exactly(column, difference, false, &mut fixed_forms))
+                    .collect()
             }
             Operator::Recursion { columns, .. } => {
                 self.recursion(columns, &mut node.inputs, &mut fixed_forms, known)
@@ -424,9 +428,14 @@ impl Forms<'_> {
     ) -> Vec<(Column, Exact)> {
         let mut defined = Vec::new();
         let mut added = vec![Vec::new(); inputs.len()];
+        // A step may move a value from one column to another.
+        let mut forms =
+            columns.iter().flat_map(|(_, sources)| sources).filter_map(|source| known.get(source));
+        let is_computed = forms.any(|form| form.difference.is_rounded() && form.difference.is_computed);
         for (column, sources) in columns {
             let forms = sources.iter().map(|source| known.get(source).cloned()).collect_vec();
-            let mut carried = self.carry_exactly(column, fixed_forms);
+            let is_from_text = !is_computed && Difference::of(&forms[..1]).is_rounded();
+            let mut carried = self.carry_exactly(column, Difference::ANY, is_from_text, fixed_forms);
             if let Some((_, form)) = &mut carried {
                 form.difference.has_given_digits =
                     Difference::of_values(&self.columns.values(sources), &forms).has_given_digits;
@@ -444,9 +453,12 @@ impl Forms<'_> {
     }
 
     /// Replaces a wide decimal `column` of a recursion by its exact form, from which it is then made.
+    /// One that only passes on a cast of text is made by that cast again, which refuses to round long text.
     fn carry_exactly(
         &mut self,
         column: &mut Column,
+        difference: Difference,
+        is_from_text: bool,
         fixed_forms: &mut Vec<(Column, Expression)>,
     ) -> Option<(Column, Exact)> {
         let (fixed, data_type) = (*column, self.columns.type_of(*column).clone());
@@ -456,8 +468,13 @@ impl Forms<'_> {
         }
         *column = self.columns.add(exact_type(&data_type));
         let value = self.columns.value(*column);
-        fixed_forms.push((fixed, rounded_once(&value, Difference::ANY, &data_type)));
-        Some((fixed, Exact { value, difference: Difference::ANY }))
+        let rounded = if is_from_text && data_type == NUMERIC {
+            scalar::call(AS_NUMERIC, vec![scalar::cast(value.clone(), &TEXT)], data_type)
+        } else {
+            rounded_once(&value, difference, &data_type)
+        };
+        fixed_forms.push((fixed, rounded));
+        Some((fixed, Exact { value, difference }))
     }
 
     fn expand(

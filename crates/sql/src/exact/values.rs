@@ -74,6 +74,8 @@ pub struct Difference {
     pub has_quotient: bool,
     /// Whether it has a quotient or a power of its own, and not only such a product.
     pub has_division: bool,
+    /// Whether arithmetic or a float made any of its digits. If not, it is a stored number or a cast of text, as given.
+    pub is_computed: bool,
     /// Whether some rows have more than 16 places that somebody gave, beside those that have a quotient's.
     pub has_given_digits: bool,
     /// Whether everyday data can make it so small that the fixed form has few digits.
@@ -93,6 +95,7 @@ impl Difference {
         is_padded: false,
         has_quotient: false,
         has_division: false,
+        is_computed: false,
         has_given_digits: false,
         may_be_tiny: false,
         may_cancel: false,
@@ -100,8 +103,13 @@ impl Difference {
         is_mixed: false,
     };
     pub const PADDED: Self = Self { is_padded: true, ..Self::NONE };
-    pub const QUOTIENT: Self =
-        Self { loss: Loss::OneRounding, has_quotient: true, has_division: true, ..Self::NONE };
+    pub const QUOTIENT: Self = Self {
+        loss: Loss::OneRounding,
+        has_quotient: true,
+        has_division: true,
+        is_computed: true,
+        ..Self::NONE
+    };
     /// That of a value about which nothing is known.
     pub const ANY: Self = Self { loss: Loss::Any, may_be_tiny: true, is_mixed: true, ..Self::QUOTIENT };
 
@@ -122,6 +130,7 @@ impl Difference {
             is_padded: self.is_padded || other.is_padded,
             has_quotient: self.has_quotient || other.has_quotient,
             has_division: self.has_division || other.has_division,
+            is_computed: self.is_computed || other.is_computed,
             has_given_digits: self.has_given_digits || other.has_given_digits,
             may_be_tiny: self.may_be_tiny || other.may_be_tiny,
             may_cancel: self.may_cancel || other.may_cancel,
@@ -132,7 +141,8 @@ impl Difference {
 
     /// That of a sum of such values.
     pub fn summed(self) -> Self {
-        if self.loss == Loss::OneRounding { Self { loss: Loss::LastPlaces, ..self } } else { self }
+        let loss = if self.loss == Loss::OneRounding { Loss::LastPlaces } else { self.loss };
+        Self { loss, is_computed: true, ..self }
     }
 
     pub fn is_rounded(self) -> bool {
@@ -282,10 +292,15 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
             Difference::PADDED.without_digits(value)
         }
         _ if function == AS_NUMERIC => {
-            let loss = if value.operands[0].data_type.is_floating() { Loss::OneRounding } else { Loss::Any };
+            let is_float = value.operands[0].data_type.is_floating();
+            let loss = if is_float { Loss::OneRounding } else { Loss::Any };
             Some(Exact {
                 value: numeric("of", vec![operand(0)]),
-                difference: Difference { loss, ..Difference::PADDED },
+                difference: Difference {
+                    loss,
+                    is_computed: is_float || difference.is_computed,
+                    ..Difference::PADDED
+                },
             })
         }
         ExpressionKind::Binary(operator) if value.data_type.is_decimal() => {
@@ -308,8 +323,13 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
         _ if POWERS.contains(&function) && value.data_type.is_decimal() => {
             let loss = if difference.is_rounded() { Loss::Any } else { Loss::OneRounding };
             let difference = Difference { loss, is_padded: false, has_given_digits: false, ..difference };
-            let difference =
-                Difference { has_quotient: true, has_division: true, may_be_tiny: true, ..difference };
+            let difference = Difference {
+                has_quotient: true,
+                has_division: true,
+                is_computed: true,
+                may_be_tiny: true,
+                ..difference
+            };
             Some(Exact { value: numeric(function, (0..forms.len()).map(operand).collect()), difference })
         }
         _ if forms.iter().all(Option::is_none) => None,
@@ -421,6 +441,7 @@ fn arithmetic(value: &Expression, operator: BinaryOperator, forms: &[Option<Exac
     difference.is_padded &= operator != Divide;
     difference.has_quotient |= operator == Divide || operator == Multiply && difference.has_stored_part;
     difference.has_division |= operator == Divide;
+    difference.is_computed = true;
     difference.may_be_tiny |= operator == Divide && !is_constant(right);
     difference.may_cancel |=
         matches!(operator, Subtract | Remainder) && (left_is_rounded || right_is_rounded);
