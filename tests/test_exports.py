@@ -340,6 +340,46 @@ def test_an_interrupted_export_is_not_taken_for_complete_once_its_location_is_re
     assert error_of(cluster.restore(), f"SELECT count(*) FROM '{place.url}/out'")
 
 
+def test_an_interrupted_export_is_not_taken_for_complete_because_an_earlier_one_ends_just_then(place):
+    cluster, is_dead, may_mark = place.cluster, threading.Event(), threading.Event()
+    export = f"COPY ({{}}) TO '{place.url}/out' (PARTITION_BY (k), APPEND)"
+    place.proxy.once(lambda request: request.method == "PUT" and "_SUCCESS" in request.path, lambda _: may_mark.wait(30) and None)
+    Running(cluster, export.format("SELECT 0 AS n, 9 AS k"))
+    wait_until(place.visible, "the earlier export's file")
+
+    def stop(_):
+        wait_until(lambda: len(place.visible()) == 4, "the other copies")
+        may_mark.set()
+        wait_until(lambda: place.client.list_objects_v2(Bucket=place.bucket, Prefix="out/_SUCCESS").get("Contents"), "the mark")
+        cluster.stores[0].kill()
+        kill_coordinator(cluster, is_dead)
+        return s3_error(500, "InternalError")
+
+    place.proxy.once(is_copy_to("k=3"), stop)
+    assert error_of(cluster, export.format("SELECT n, n % 4 AS k FROM generate_series(1, 100) AS s(n)")) and is_dead.wait(10)
+    assert cluster.restore().value(f"SELECT count(*) FROM '{place.url}/out'") == 1
+
+
+def test_an_interrupted_export_whose_copies_all_land_late_is_not_taken_for_complete(place):
+    cluster, is_dead, may_land, held = place.cluster, threading.Event(), threading.Event(), []
+
+    def hold(request):
+        held.append(request)
+        may_land.wait(60)
+
+    place.proxy.always(is_copy_to("k="), hold)
+    export = Running(cluster, EXPORT.format(place.url))
+    wait_until(lambda: len(held) >= 4, "the copies")
+    cluster.stores[0].kill()
+    kill_coordinator(cluster, is_dead)
+    cluster.restore()
+    may_land.set()
+    wait_until(lambda: export.error, "the export's client to lose its connection")
+    # Whether or not a copy finds its source, the export is being cleaned up.
+    place.put(urllib.parse.unquote(held[0].path).split("/", 2)[2].split("?")[0], b"late")
+    wait_until(lambda: not place.visible(), "the late files to be deleted")
+
+
 def test_a_complete_export_gets_its_success_mark_from_the_next_coordinator(place):
     is_dead, is_mark = threading.Event(), lambda request: request.method == "PUT" and "_SUCCESS" in request.path
 

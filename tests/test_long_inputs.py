@@ -33,7 +33,8 @@ def test_conditions_reach_a_join_that_is_made_for_each_block(cluster, pairs):
     assert sorted(cluster.query(sql)) == [(n,) for n in range(1, 41) if n != 3]
 
 
-@pytest.mark.parametrize("condition", ["n / (n % 3 + 1) BETWEEN m AND m + 1", "n::text::int = m OR n = -m"])
+@pytest.mark.parametrize("condition", ["n / (n % 3 + 1) BETWEEN m AND m + 1", "n::text::int = m OR n = -m",
+                                       "sign(n) = sign(m) AND n / (n % 3 + 1) BETWEEN m AND m + 1"])
 def test_a_correlated_limit_does_not_make_a_product_of_a_condition_that_might_fail(cluster, condition):
     """The product would have 50 billion rows."""
     with cluster.connect() as connection:

@@ -217,15 +217,39 @@ def test_a_running_coordinator_goes_on_with_half_of_its_workers_after_its_store_
 
 
 @pytest.mark.parametrize("stop, kept", [("terminate", 1), ("kill", 1), ("terminate", 0)])
-def test_workers_that_left_before_the_store_restarted_are_not_waited_for(start_cluster, stop, kept):
-    cluster = start_cluster(workers=3, coordinator_options=["--witness-seconds", 600])
+def test_workers_that_left_before_the_store_restarted_are_waited_for_only_briefly(start_cluster, stop, kept):
+    cluster = start_cluster(workers=3, coordinator_options=["--witness-seconds", 1])
     for worker in cluster.workers[kept:]:
         getattr(worker, stop)()
         worker.wait()
     wait_until(lambda: cluster.coordinator.log().count("a worker left") >= 3 - kept, "the workers to leave")
     set_version(cluster, 1)
     cluster.stores[0].restart()
+    # The wait for half of the workers would outlast the login.
     assert cluster.query(VERSION) == [(1,)]
+
+
+def test_a_replaced_coordinator_asks_the_workers_that_it_saw_leave_before_it_believes_an_old_disk(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 600])
+    [store], [worker], old = cluster.stores, cluster.workers, cluster.coordinator
+    set_version(cluster, 1)
+    connection = cluster.connect(options="-c statement_timeout=3s")
+    worker.kill()
+    wait_until(lambda: "a worker left" in old.log(), "the worker to leave")
+    assert connection.execute(VERSION).fetchall() == [(1,)]
+    old.pause()
+    backup = store.copy_disk(tmp_path / "backup")
+    successor = cluster.add_silent_successor().start()
+    worker.options[1] = f"{successor.host}:{cluster.worker_port}"
+    worker.start()
+    cluster.host = successor.host
+    cluster.wait_for_workers(1)
+    set_version(cluster, 2)
+    worker.kill(), successor.kill()
+    store.restore_snapshot(backup).start()
+    old.resume()
+    with pytest.raises(psycopg.OperationalError):
+        connection.execute(VERSION)
 
 
 def test_the_wait_for_workers_that_went_with_the_store_ends_and_is_explained(start_cluster):

@@ -6,7 +6,8 @@ Hang. Fixed.
 
 **Cause.** [To put off its errors](row-past-a-correlated-limit-fails.md), the condition was wrapped in a function. That hid a range, or an `OR` of keys, from the join planner.
 
-**Fix.** A condition that reads the outer row is wrapped only if the join has a key besides, or if the rows that it searches are the outer row's own or are estimated at no more than 1,000.
+**Fix.** A condition that reads the outer row is wrapped only if the rows that it searches are the outer row's own, or are estimated at no more than 1,000 before any filter.
+At first a key beside it was enough too, and a second tester showed the same timeout with a key of three values.
 
 **Cost.** In the other cases a row past the limit can fail again.
 

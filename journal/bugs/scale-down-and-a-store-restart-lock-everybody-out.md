@@ -14,6 +14,6 @@ Taking a retired worker off the root's list at once was not done: a cluster that
 **Cost.** Old snapshots of the stores and the coordinator are believed again if most workers are over 45 s late. A coordinator that starts within a minute of a scale-down to under half, on stores that have restarted, opens its ports 45 s later.
 Each departure of a worker costs a read of the root.
 
-**Test.** `tests/test_old_disks.py::test_workers_that_left_before_the_store_restarted_are_not_waited_for`, the test after it, and `test_a_worker_that_is_gone_for_good_is_given_up`
+**Test.** `tests/test_old_disks.py::test_workers_that_left_before_the_store_restarted_are_waited_for_only_briefly`, `test_the_wait_for_workers_that_went_with_the_store_ends_and_is_explained`, and `test_a_worker_that_is_gone_for_good_is_given_up`
 
 **Found by** a tester of an earlier fix.

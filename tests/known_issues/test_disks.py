@@ -20,9 +20,10 @@ def test_emptied_stores_are_not_served_however_late_the_only_witness_is(start_cl
         wait_until(lambda: cluster.coordinator.log().count("coordinating") > 1, "a new cluster", timeout_s=30)
 
 
-@pytest.mark.xfail(strict=True, reason="old snapshots of half of the workers and all other nodes are served once the time for witnesses is up")
-def test_old_snapshots_with_half_of_the_workers_are_not_served_however_late_the_others_are(start_cluster, tmp_path):
-    cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 1])
+@pytest.mark.xfail(strict=True, reason="old snapshots of all nodes in reach are served once the time for witnesses is up")
+@pytest.mark.parametrize("workers", [2, 1], ids=["half of the workers", "no worker"])
+def test_old_snapshots_are_not_served_however_late_the_other_workers_are(start_cluster, tmp_path, workers):
+    cluster = start_cluster(workers=workers, coordinator_options=["--witness-seconds", 1])
     *put_back, witness = cluster.nodes
     cluster.query("CREATE SCHEMA kept")
     backups = [node.copy_disk(tmp_path / node.name) for node in put_back]
@@ -32,7 +33,7 @@ def test_old_snapshots_with_half_of_the_workers_are_not_served_however_late_the_
     for node, backup in zip(put_back, backups):
         node.restore_snapshot(backup).start()
     with pytest.raises(AssertionError):
-        wait_until(lambda: cluster.coordinator.log().count("coordinating") > 1, "the old state", timeout_s=30)
+        wait_until(lambda: cluster.coordinator.log().count("coordinating") > 1, "the old state", timeout_s=100)
 
 
 @pytest.mark.xfail(strict=True, reason="a worker that joined after the old disks were copied is not waited for once the earlier workers are heard")

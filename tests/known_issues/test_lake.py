@@ -1,11 +1,10 @@
 """Known issues of other parties' catalogs and buckets."""
 import threading
-import time
 from contextlib import suppress
 
 import psycopg
 import pytest
-from harness import Running, wait_until
+from harness import wait_until
 from lake.parties import admits_doubt, error_of, kill_coordinator
 from lake.proxy import is_commit, s3_error
 from lake.spark import attach_crossdock
@@ -72,25 +71,3 @@ def test_spark_can_expire_versions_after_a_coordinator_whose_clock_was_ahead(spa
     cluster = with_a_table_dated_tomorrow(start_cluster, tmp_path)
     spark.sql(f"CALL {attach_crossdock(spark, cluster)}.system.expire_snapshots('public.t', timestamp'2099-01-01', 1)").collect()
     assert cluster.value("SELECT count(*) FROM system.table_versions") == 1
-
-
-@pytest.mark.xfail(strict=False, reason="after a crash, the `_SUCCESS` of an export that had stalled is taken for that of a later one")
-def test_an_interrupted_export_is_not_taken_for_complete_because_an_earlier_one_ends_just_then(place):
-    cluster, is_dead, may_mark = place.cluster, threading.Event(), threading.Event()
-    export = f"COPY ({{}}) TO '{place.url}/out' (PARTITION_BY (k), APPEND)"
-    place.proxy.once(lambda request: request.method == "PUT" and "_SUCCESS" in request.path, lambda _: may_mark.wait(30) and None)
-    Running(cluster, export.format("SELECT 0 AS n, 9 AS k"))
-    wait_until(place.visible, "the earlier export's file")
-    time.sleep(1.1)  # The bucket dates its files in whole seconds.
-
-    def stop(_):
-        wait_until(lambda: len(place.visible()) == 4, "the other copies")
-        may_mark.set()
-        wait_until(lambda: place.client.list_objects_v2(Bucket=place.bucket, Prefix="out/_SUCCESS").get("Contents"), "the mark")
-        cluster.stores[0].kill()
-        kill_coordinator(cluster, is_dead)
-        return s3_error(500, "InternalError")
-
-    place.proxy.once(is_copy_to("k=3"), stop)
-    assert error_of(cluster, export.format("SELECT n, n % 4 AS k FROM generate_series(1, 100) AS s(n)")) and is_dead.wait(10)
-    assert cluster.restore().value(f"SELECT count(*) FROM '{place.url}/out'") == 1

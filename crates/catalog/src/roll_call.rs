@@ -22,6 +22,8 @@ const QUORUM_PATIENCE: Duration = Duration::from_secs(45);
 pub struct RollCall {
     listed: BTreeSet<String>,
     heard: BTreeSet<String>,
+    /// Those that were seen to leave. They are waited for, since they may have joined a successor later, but not counted on.
+    departed: BTreeSet<String>,
     /// When the call began, or a worker was last heard for the first time.
     last_arrival: Instant,
     /// The commit that the stores hold.
@@ -39,6 +41,7 @@ impl RollCall {
         Self {
             listed: root.workers.clone(),
             heard: BTreeSet::new(),
+            departed: BTreeSet::new(),
             last_arrival: Instant::now(),
             held: root.checkpoint(),
             incarnation,
@@ -47,9 +50,8 @@ impl RollCall {
         }
     }
 
-    pub(crate) fn without(mut self, departed: &BTreeSet<String>) -> Self {
-        self.listed.retain(|name| !departed.contains(name));
-        self
+    pub(crate) fn with_departed(self, departed: &BTreeSet<String>) -> Self {
+        Self { departed: departed.clone(), ..self }
     }
 
     pub fn incarnation(&self) -> Option<u64> {
@@ -84,7 +86,8 @@ impl RollCall {
 
     /// Whether the absent workers may be given up once `patience` has passed. Zero is an operator's word that they may.
     pub fn has_quorum(&self, patience: Duration) -> bool {
-        let has_enough = 2 * self.heard.len() >= self.listed.len() && !self.has_only_copies;
+        let expected = self.listed.difference(&self.departed).count();
+        let has_enough = 2 * self.heard.len() >= expected && !self.has_only_copies;
         has_enough || self.is_decided || patience.is_zero() || self.absent().is_empty()
     }
 

@@ -115,7 +115,7 @@ impl Witnesses {
         // A caller that gave up has left its roll call, whose time goes on counting.
         if self.roll_call.borrow().as_ref().is_none_or(|call| call.incarnation() != incarnation) {
             let call = RollCall::new(known, incarnation, Restart::between(known.incarnation, incarnation));
-            let call = call.without(&self.departed.lock());
+            let call = call.with_departed(&self.departed.lock());
             self.roll_call.send_replace(Some(call));
             // Workers answer whenever they are told of the latest commit.
             self.latest.send_modify(|_| {});
@@ -198,7 +198,7 @@ impl Catalog {
     }
 
     /// Call it for a worker that has left, once the epoch has been confirmed since. It did not leave for a successor, so
-    /// this coordinator will not wait for it.
+    /// this coordinator will wait for it only briefly.
     pub fn excuse_witness(&self, name: String) {
         let root = self.shared.ledger.root();
         let mut departed = self.shared.ledger.witnesses.departed.lock();

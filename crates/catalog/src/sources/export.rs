@@ -175,7 +175,12 @@ pub(super) fn author_of(url: &str) -> Option<Uuid> {
     Uuid::try_parse(rest.split('.').next()?).ok()
 }
 
-pub(super) fn success_marker(folder: &str) -> String {
+/// A file in an export's hidden folder. It is empty from before the first file is published until after the last.
+pub(super) fn publishing_marker(hidden_folder: &str) -> String {
+    format!("{hidden_folder}/_publishing")
+}
+
+fn success_marker(folder: &str) -> String {
     format!("{folder}/_SUCCESS")
 }
 
@@ -242,11 +247,13 @@ impl Export {
         // An export of no rows changes its folder too.
         let marker = (!self.target.is_one_file).then(|| success_marker(&self.destination));
         transaction.note_export(&self.destination, names.iter().cloned().chain(marker));
+        self.note_publishing("").await?;
         let copies: Vec<_> =
             files.iter().zip(&names).map(|(file, name)| self.storage.copy_file(&file.url, name)).collect();
         let copied = stream::iter(copies).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await;
         // One file may have replaced another, and that cannot be undone.
         copied.map_err(|error| if self.target.is_one_file { in_doubt(error) } else { error })?;
+        self.note_publishing("done").await?;
         // Local copies are links, whose ETags change when the originals go. So this comes before anyone reads
         // them. If it fails, it is tried again in the background.
         self.storage.delete_folder(&self.target.folder).await.ok();
@@ -260,6 +267,16 @@ impl Export {
         // The export is complete. If this fails, the mark is merely written once more.
         self.staging.record(&leftovers).await.ok();
         Ok(())
+    }
+
+    /// See [`publishing_marker`]. It is filled and not deleted, since a location's keys may not allow deleting.
+    async fn note_publishing(&self, state: &'static str) -> Result<()> {
+        if self.target.is_one_file {
+            return Ok(());
+        }
+        let marker = publishing_marker(&self.target.folder);
+        let (store, path) = self.storage.resolve(&marker)?;
+        store.put(path, state.into()).await
     }
 
     fn name_of(&self, number: usize, file: &WrittenFile) -> Result<String> {

@@ -165,8 +165,7 @@ async fn settle(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<Le
     commit.await
 }
 
-/// A complete export has emptied its hidden folder, if it could, and has written `_SUCCESS` after its files. That mark
-/// proves nothing if another export has added files meanwhile.
+/// An export is complete if it has begun to publish its files, and has finished that.
 async fn export_has_failed(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<bool> {
     let Some((folder, destination)) = record.folder.as_ref().zip(record.destination.as_ref()) else {
         return Ok(false);
@@ -175,15 +174,11 @@ async fn export_has_failed(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -
     let grant = shared.connections().grant_for(folder, true, false).ok_or_else(gone)?;
     let storage = shared.files.storage.with_access(&Access::to(vec![grant]));
     let (store, path) = storage.resolve(destination)?;
-    let files = store.list(path).await?;
-    let latest = |is_wanted: &dyn Fn(&str) -> bool| {
-        files.iter().filter(|file| is_wanted(&file.path)).map(|file| file.modified).max()
-    };
-    let hidden = latest(&|file| file.contains(file_name(folder)));
-    let published = latest(&|file| export::author_of(file) == Some(id));
-    let marked = latest(&|file| file == export::success_marker(path));
-    let of_others = latest(&|file| export::author_of(file).is_some_and(|author| author != id));
-    Ok(hidden.is_some() && (published > marked || of_others >= hidden))
+    // The marker is read second. It precedes every file, so an export that is still under way elsewhere cannot look complete.
+    let has_begun = store.list(path).await?.iter().any(|file| export::author_of(&file.path) == Some(id));
+    let marker = export::publishing_marker(folder);
+    let (store, path) = storage.resolve(&marker)?;
+    Ok(!has_begun || store.find(path).await?.is_some_and(|marker| marker.bytes == 0))
 }
 
 struct Watch {

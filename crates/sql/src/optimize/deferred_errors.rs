@@ -44,7 +44,7 @@ fn limit_first(limit: &Node) -> Option<Node> {
     }
     let is_shared = source.free().is_empty();
     let (mut computed, mut tests, mut later) = (HashMap::new(), Vec::new(), Vec::new());
-    let (mut has_key, mut hides_a_join) = (false, false);
+    let mut hides_a_join = false;
     for step in steps.iter().rev() {
         let written_out = step.operator.expressions().into_iter();
         let written_out = written_out
@@ -61,7 +61,6 @@ fn limit_first(limit: &Node) -> Option<Node> {
         for test in written_out {
             // Without its key, the join with the outer rows would be a product.
             let is_key = is_shared && test.as_join_key(&outer).is_some();
-            has_key |= is_key;
             if is_key || !has_risky_step(&test) {
                 tests.push(test);
             } else {
@@ -73,17 +72,19 @@ fn limit_first(limit: &Node) -> Option<Node> {
             }
         }
     }
-    // So it would be without a range, or an `OR` of keys.
-    if hides_a_join && !has_key && !is_short(source) {
+    // So it would be without a range, or an `OR` of keys. A key beside them may have few values.
+    if hides_a_join && !is_short(source) {
         return None;
     }
     let first = source.clone().filter(tests).limit(0, Some(skip.saturating_add(fetch)));
     Some(later.into_iter().fold(first, Node::under).limit(skip, None))
 }
 
+/// Every node is asked, since the estimates of filters can be far too low.
 fn is_short(source: &Node) -> bool {
     let is_shared = |node: &Node| matches!(node.operator, Operator::Read { source: Source::Shared(_), .. });
-    !source.nodes().any(is_shared) && Estimator::default().rows_from_scratch(source) <= MAX_PRODUCT_ROWS
+    let has_few_rows = |node| Estimator::default().rows_from_scratch(node) <= MAX_PRODUCT_ROWS;
+    !source.nodes().any(is_shared) && source.nodes().all(has_few_rows)
 }
 
 fn keeps_order(node: &Node) -> bool {
