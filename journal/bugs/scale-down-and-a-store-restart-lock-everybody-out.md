@@ -6,7 +6,7 @@ Hang. Fixed.
 
 **Cause.** [An earlier fix](late-worker-is-not-believed.md) waited without a limit for half of the workers that the root lists. That list keeps a worker for up to a minute after it has left, and only a commit shortens it, which the wait held up.
 
-**Fix.** The wait for half of the workers ends 45 s after the last of them came. A running coordinator confirms its epoch whenever a worker leaves. If that succeeds, the worker did not leave for a successor, and is not waited for.
+**Fix.** The wait for half of the workers ends 45 s after the last of them came. A running coordinator confirms its epoch whenever a worker leaves. If that succeeds, the worker did not leave for a successor, and [is waited for only briefly](replaced-coordinator-asks-no-worker-that-it-saw-leave.md).
 The time goes on counting if the statement that began the wait is cancelled. Meanwhile `/ready` fails, and a PostgreSQL login is told why before its time is up, as it now is when the store is away.
 
 Taking a retired worker off the root's list at once was not done: a cluster that is stopped for a backup stops its workers first, and the backup would then list none of them.
