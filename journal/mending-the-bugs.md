@@ -20,7 +20,7 @@ had erased the audit trail also expired tables' versions. A fix that turns an er
 resuming a result in another order doubled rows, and cleaning up after a commit in doubt lost a table, until each was attacked. Every new search so far has still found something.
 
 The last search was by testers who saw only the code and the promises, and had to show each find on the real programs. Three of them found 30 bugs in an hour, in a build that had passed
-the check of the promises on every seed. Most needed no fault, or only an operator's ordinary mistake. Those who then attacked the fixes found about 30 more, and a third of these were new with a fix.
+the check of the promises on every seed. Most needed no fault, or only an operator's ordinary mistake. Those who then attacked the fixes found over 35 more, and a third of these were new with a fix.
 So expect that more remain, most likely in restores, in what other tools read from our catalog, and in the newest fixes.
 
 ## What is still open
@@ -28,9 +28,9 @@ So expect that more remain, most likely in restores, in what other tools read fr
 | | |
 |---|---|
 | No fix is possible | What earlier versions did not store: a view's time zone, and whether a `numeric` column's scale was declared. What no node in reach can know: that empty or old disks are not the latest, or that a coordinator which is cut off from everyone has been replaced. What other parties' systems cannot give: one moment across catalogs, the date of a deleted object, an export that appears at once, and the outcome of a commit that has left no trace |
-| Tried, and only narrowed | The digits and text of plain `numeric`; the limits of `varchar(n)` and `smallint`; `LIMIT` above a correlated recursion, and rows past one; long tasks beside endless queries; cancelling at the old address after a handover; tables that were dated in the future; very late files; a restore that misses two stores; judging an interrupted export |
-| Tried and undone | `CASCADE`, which broke dbt; deleting the files of a commit in doubt, which lost data; refusing `current_time`, which failed a plain `SELECT` of it; refusing finer values in a table made from Parquet, which failed `SET x = x * 1.1`; waiting for half of the workers without a limit, which locked everyone out after a scale-down |
-| Not attempted | Filling `pg_depend`; PostgreSQL's types for `sum(real)`, the variances and `round` of an integer; tiny quotients in `RANGE` frames and arrays |
+| Tried, and only narrowed | The digits and text of plain `numeric`; the limits of `varchar(n)` and `smallint`; `LIMIT` above a correlated recursion, and rows past one; long tasks beside endless queries; cancelling at the old address after a handover; tables that were dated in the future; very late files; a restore that misses two stores |
+| Tried and undone | `CASCADE`, which broke dbt; deleting the files of a commit in doubt, which lost data; refusing `current_time`, which failed a plain `SELECT` of it; refusing finer values in a table made from Parquet, which failed `SET x = x * 1.1`; waiting for half of the workers without a limit, which locked everyone out after a scale-down; refusing a stored product that loses digits, which failed `SET v = v * (1 + rate)`; refusing huge literals, which failed `amount < '1e100'` |
+| Not attempted | Filling `pg_depend`; PostgreSQL's types for `sum(real)`, the variances and `round` of an integer; tiny quotients in `RANGE` frames and arrays; the digits that a recursion computes; a view that is created while `ADD COLUMN` is open; `date('now'::text)`; reflection through asyncpg |
 
 Each bug's page has the details.
 
@@ -86,4 +86,4 @@ Of those in [the promises](../docs/promises.md#what-is-known-not-to-hold):
 - **Seen once, and not explained.** A worker ended without a word during a run of the fuzzer, on a machine that other tests shared. Nine replays passed. A fatal signal outside a task was
   silent then, and is logged now. Two metadata files outlasted their dropped table in one run of the check of the promises.
 - **Read in the code, and not staged.** A second store that fails between a commit's probe and its copy of the root holds up reads until it is back. A coordinator that reaches the stores and no worker
-  keeps its lease. A damaged table file is not read from its second copy.
+  keeps its lease. A damaged table file is not read from its second copy. A spool that takes over 15 s to answer on every store can fail a query.

@@ -346,6 +346,7 @@ def test_an_interrupted_export_is_not_taken_for_complete_because_an_earlier_one_
     place.proxy.once(lambda request: request.method == "PUT" and "_SUCCESS" in request.path, lambda _: may_mark.wait(30) and None)
     Running(cluster, export.format("SELECT 0 AS n, 9 AS k"))
     wait_until(place.visible, "the earlier export's file")
+    time.sleep(1.1)  # The bucket dates its files in whole seconds.
 
     def stop(_):
         wait_until(lambda: len(place.visible()) == 4, "the other copies")

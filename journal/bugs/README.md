@@ -1,42 +1,49 @@
 # Bugs
 
-One file for each: how it showed, its cause, its fix and its test. [The account](../mending-the-bugs.md) sums them up.
+One file for each: how it showed, its cause, its fix, its test and who found it. [The account](../mending-the-bugs.md) sums them up.
 
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| Lost data | 100 | 3 | 2 |
-| Security holes | 53 | 1 | 0 |
-| Wrong answers | 130 | 3 | 3 |
-| Crashes | 28 | 0 | 0 |
-| Hangs | 34 | 1 | 3 |
-| Other broken promises | 149 | 5 | 4 |
+| Lost data | 122 | 4 | 2 |
+| Security holes | 70 | 1 | 1 |
+| Wrong answers | 155 | 10 | 1 |
+| Crashes | 30 | 0 | 0 |
+| Hangs | 47 | 2 | 0 |
+| Other broken promises | 175 | 7 | 4 |
 
 ## Open, or only partly fixed
 
 - [Every store and the coordinator come back empty, and a new cluster is served for good](emptied-cluster-is-founded-anew.md): lost data, partly fixed
-- [On S3, a late delete takes an expired file that was restored under its old name](late-delete-takes-a-file-that-was-restored.md): lost data, open
 - [Old disks are served while the only worker that remembers is late, and for good after a restart](late-worker-is-not-believed.md): lost data, partly fixed
 - [A `numeric` column that an earlier version made from a query still rounds](older-numeric-column-from-a-query-rounds.md): lost data, open
 - [A replaced coordinator believes a disk from before it was replaced](paused-coordinator-believes-a-disk-from-before-its-successor.md): lost data, partly fixed
+- [`SHOW CREATE TABLE` declares the scale of a computed column](show-create-declares-a-computed-columns-scale.md): lost data, partly fixed
+- [A table that is made from Parquet rounds to a scale that was only inferred](table-from-parquet-rounds-to-an-inferred-scale.md): lost data, open
 - [A replaced coordinator serves users who have been dropped](replaced-coordinator-serves-dropped-users.md): security hole, partly fixed
-- [A sum of over 292 years of hours counts them as days](long-sum-of-hours-becomes-days.md): wrong answer, open
+- [A view that is created while a column is being added shows rows that it hid](view-created-during-add-column-shows-hidden-rows.md): security hole, open
+- [A `varchar(n)`, `char(n)` or `smallint` column accepts more than its type](column-accepts-more-than-its-type.md): wrong answer, partly fixed
+- [A sum of over 292 years of hours counts them as days](long-sum-of-hours-becomes-days.md): wrong answer, partly fixed
 - [Views and defaults that an earlier version stored are still read in their reader's zone](old-stored-sql-has-no-time-zone.md): wrong answer, open
+- [`pg_catalog` gives false owners, memberships and privileges](pg-catalog-gives-false-owners-and-memberships.md): wrong answer, partly fixed
 - [The text of a plain `numeric` has zeros that nobody wrote](plain-numeric-text-has-added-zeros.md): wrong answer, partly fixed
+- [A product is rounded when it is compared with a plain `numeric`](product-is-rounded-beside-a-plain-numeric.md): wrong answer, partly fixed
+- [A quoted number that no `numeric` holds makes a float of a sum](quoted-huge-number-makes-a-float.md): wrong answer, partly fixed
+- [After a restore that missed a store, a table mixes the backup's rows with rows that were given up](restore-that-missed-a-store-reads-later-files.md): wrong answer, partly fixed
 - [A few values have a neighbouring type, and so another text](some-types-of-postgresql-are-missing.md): wrong answer, partly fixed
-- [A product or a sum that is stored differs in its 16th place](stored-product-is-rounded.md): wrong answer, open
+- [A product or a sum that is stored differs in its 16th place](stored-product-is-rounded.md): wrong answer, partly fixed
 - [A stored quotient minus the same quotient is not zero](stored-quotient-differs-from-the-same-quotient.md): wrong answer, partly fixed
-- [Beside endless queries, each of a query's tasks tries the broken worker first](each-task-tries-the-broken-worker-first.md): hang, open
-- [Beside endless queries, a query is left on a slow worker for over ten minutes](finite-query-is-left-on-a-slow-worker.md): hang, open
-- [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, open
+- [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, partly fixed
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
 - [After a commit by a coordinator whose clock was ahead, other tools cannot write to that table](clock-that-was-ahead-locks-other-tools-out.md): broken promise, partly fixed
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
-- [A file that reaches the store very late stays until its table is dropped](late-file-outlasts-the-watch.md): broken promise, open
+- [A default of `'now'` is refused, or fails each insert](default-of-now-is-refused-or-fails-each-insert.md): broken promise, partly fixed
+- [SQLAlchemy cannot reflect a table through asyncpg](ignored-parameter-of-a-catalog-function-is-text.md): broken promise, open
+- [A file that reaches the store very late is never deleted](late-file-outlasts-the-watch.md): broken promise, partly fixed
 - [Other programs can see a part of an export to a folder](other-programs-see-part-of-an-export.md): broken promise, open
 - [A client that was passed on in a handover cannot cancel at the old address](passed-on-client-cannot-cancel-at-the-old-address.md): broken promise, partly fixed
 - [`REPEATABLE READ` sees an attached table or a folder as it is when first read, not at the first statement](repeatable-read-pins-other-parties-tables-late.md): broken promise, partly fixed
-- [A row past a correlated `LIMIT` fails in the select list](row-past-a-correlated-limit-fails.md): broken promise, partly fixed
+- [A row past a `LIMIT` fails](row-past-a-correlated-limit-fails.md): broken promise, partly fixed
 - [One tiny quotient fails a query that does not need its digits](tiny-quotient-fails-where-its-digits-are-not-needed.md): broken promise, partly fixed
 
 ## Fixed: lost data
@@ -48,12 +55,19 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [`ALTER TABLE` erases a table's identifier fields](alter-table-erases-identifier-fields.md)
 - [A column whose type was changed still rounds, or is still `jsonb`](altered-column-keeps-its-old-type.md)
 - [An open `UPDATE` undid a rollback of its table](an-open-update-undid-a-rollback.md)
+- [A restore that cut another tool's file short is accepted, and the next lost disk loses the table](another-tools-file-that-was-cut-short-is-kept.md)
 - [In an array's text, a backslash outside quotes does not escape](array-text-ignores-backslashes.md)
 - [Loads, ingestion and Flight's parameters drop nanoseconds, and accept zero bytes in text](arrow-data-loses-nanoseconds.md)
 - [Arrow values that lie outside their own type are stored](arrow-values-outside-their-type-are-stored.md)
+- [After a backup is copied over the store, the audit trail hides new rows](audit-trail-hides-rows-of-a-reused-epoch.md)
 - [After a store goes back, the audit trail keeps only one copy](audit-trail-keeps-one-copy.md)
 - [A writer deletes a table's live file by spelling its name with a backslash](backslash-deletes-a-live-file.md)
+- [A backup that is started on new machines deletes files of another party's table, and of a finished export](backup-on-new-machines-deletes-files-of-another-party.md)
+- [A bucket that is put back still deletes another party's files, with `--standby` or an old folder](bucket-put-back-deletes-files-of-another-party.md)
+- [A calculation makes a far year of an infinite date](calculation-makes-a-far-year-of-infinity.md)
+- [The catalog reports a scale that nobody declared](catalog-declares-a-derived-scale.md)
 - [Our catalog acknowledges a change of the name mapping and drops it](catalog-drops-a-change-of-the-name-mapping.md)
+- [Catching up deletes the last copy of a live file](catching-up-deletes-the-last-copy.md)
 - [A store's clock that is far ahead for a moment erases the audit trail](clock-jump-erases-the-audit-trail.md)
 - [A clock that jumps ahead expires versions, and deletes files, before their time](clock-jump-expires-versions-early.md)
 - [A `numeric` column that an ingestion made rounds later values](column-made-by-an-ingestion-rounds.md)
@@ -65,16 +79,20 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [`COPY` takes a null marker that it cannot find, and a binary `numeric` that is too long](copy-takes-a-null-marker-that-it-cannot-find.md)
 - [The shell's CSV leaves a lone `\.` unquoted](csv-output-leaves-the-end-marker-unquoted.md)
 - [Ctrl-C does not stop a script](ctrl-c-does-not-stop-a-script.md)
+- [A commit that meets a damaged copy of the root ends in a plain error, and has landed](damaged-copy-of-the-root-hides-a-commit.md)
 - [In a table that we create in another catalog, defaults and types go to the wrong columns](defaults-go-to-other-columns-in-another-catalog.md)
+- [A `DELETE` that compares a table with its namesake in an attached catalog deletes every row](delete-confuses-a-table-with-its-attached-namesake.md)
 - [A `DELETE` that compares two tables of one name deletes every row](delete-confuses-two-tables-of-one-name.md)
 - [`demo --home DIR` deletes every folder in `DIR/demo`](demo-deletes-the-users-folders.md)
 - [The commands that `demo` prints open the real cluster](demos-commands-open-the-real-cluster.md)
+- [A disk that is put back while a coordinator starts is served without a wait for its witnesses](disk-put-back-during-a-start-is-served.md)
 - [`down` loses the last seconds of the audit trail](down-loses-the-end-of-the-audit-trail.md)
 - [`DROP TABLE t, t` dropped a temporary table, and then the table that it hid](drop-reached-the-table-behind-a-name.md)
 - [`DROP TABLE` drops a materialized view](drop-table-drops-a-materialized-view.md)
 - [A drop through the Iceberg catalog deletes the files at once, though no purge was asked for](drop-without-purge-deletes-files.md)
 - [Over Flight SQL, an empty batch of parameters repeats the last ones](empty-batch-repeats-the-last-parameters.md)
 - [`CALL expire_versions` in a transaction expired another table](expiry-in-a-transaction-hit-another-table.md)
+- [An export that is partitioned by a column whose name begins with a dot cannot be read back](export-partitioned-by-a-dotted-name-is-hidden.md)
 - [An export with `APPEND` replaces the file that it was to add to](export-with-append-replaces-a-file.md)
 - [A failed `CREATE TABLE AS` drops a table that others have since filled](failed-creation-drops-a-table-in-use.md)
 - [A file that changes during a load gives values that it never had](file-that-changes-during-a-load.md)
@@ -85,6 +103,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Tables of format version 1 lose their branches and tags](format-version-1-loses-branches-and-tags.md)
 - [An answer that is not the catalog's acknowledges a change](gateways-answer-acknowledges-a-commit.md)
 - [Digits that were given are rounded if a quotient shares their column](given-digits-are-rounded-beside-a-quotient.md)
+- [An idle cluster says that it is ready with an emptied store, so replacing disks one at a time loses tables](idle-cluster-is-ready-with-an-emptied-store.md)
 - [`CREATE OR REPLACE TABLE IF NOT EXISTS` replaced the table](if-not-exists-replaced-the-table.md)
 - [An ingested double loses digits in a `numeric` column](ingested-double-loses-digits-as-a-decimal.md)
 - [An empty list that is ingested into a JSON column becomes an object](ingested-empty-list-becomes-a-json-object.md)
@@ -95,7 +114,9 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [An `INSERT` lands twice if its answer is lost and its snapshot expires](insert-lands-twice-in-another-catalog.md)
 - [After `INSERT ... VALUES` in a transaction, later inserts used the table as it had been](inserts-after-gathered-rows-used-the-old-table.md)
 - [A single store goes back by a moment as its coordinator dies, and the standby serves it](last-commit-has-no-witness.md)
+- [On S3, a late delete takes an expired file that was restored under its old name](late-delete-takes-a-file-that-was-restored.md)
 - [A replaced coordinator's late delete takes a new file of the same name](late-delete-takes-a-new-file-of-the-same-name.md)
+- [A file that a commit names by another spelling of its URL can be deleted while it is live](live-file-under-another-spelling-is-deleted.md)
 - [A load drops some of the columns and rows that folders hold](load-drops-what-folders-hold.md)
 - [A load into a `uuid`, `jsonb` or `timestamp(0)` column ignores that type](load-ignores-uuid-jsonb-and-precision.md)
 - [To a load and an ingestion, a bare name means another table than to SQL](load-reaches-another-table-than-sql.md)
@@ -104,17 +125,21 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [An export to a local folder is acknowledged before it is synced](local-export-is-not-synced.md)
 - [Fractions with more digits than a double keeps are rounded](long-fractions-inferred-as-doubles.md)
 - [Timestamps in a map ignore the session's zone](map-ignores-the-sessions-zone.md)
+- [A coordinator or a worker writes over a file called `cluster-id` in its folder](node-writes-over-a-users-file.md)
 - [`now()` moved within a transaction](now-moved-within-a-transaction.md)
 - [The null rows of a CSV file of one column are dropped](null-rows-of-one-column-csv-dropped.md)
 - [A second store with an old disk acknowledges writes before anyone has checked it](old-second-store-takes-writes.md)
 - [An open `UPDATE` brings back rows that a published branch deleted](open-update-undoes-a-published-branch.md)
 - [Parameters and binary `COPY` values are not checked](parameters-not-checked.md)
+- [Piped JSON that begins with four blanks is loaded as CSV](piped-json-after-blanks-is-loaded-as-csv.md)
 - [Rebuilding a table from itself dropped writes that were acknowledged meanwhile](rebuilding-a-table-dropped-concurrent-writes.md)
 - [Refilling a table from its copy removed rows that were inserted meanwhile](refilling-a-table-from-its-copy-removed-newer-rows.md)
+- [A replaced coordinator believes an old disk without asking the workers that it saw leave](replaced-coordinator-asks-no-worker-that-it-saw-leave.md)
 - [Replacing a table destroys a materialized view of that name](replacing-a-table-destroys-a-materialized-view.md)
 - [Restoring a backup deletes files that were committed to another party's table](restore-deletes-files-of-another-party.md)
 - [The refusal of an old second store offers an option that leaves tables unreadable](restore-hint-for-lost-files.md)
 - [`--restore-revision` that is left in place gives up writes a second time](restore-option-excuses-a-later-accident.md)
+- [A restore that missed a store, or was cut short on one, leaves files with one copy for good](restore-that-missed-a-store-leaves-one-copy.md)
 - [A commit that gives a removed snapshot's id to a new one lets a reader's files be deleted](reused-snapshot-id-hides-an-expiry.md)
 - [Rewriting a manifest erases partition values whose field's name is not an Avro name](rewritten-manifest-loses-partition-values.md)
 - [A version that was current a moment ago expires in spite of `keep_seconds`](rolled-back-version-expires-early.md)
@@ -128,7 +153,9 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [On a disk that keeps times in whole seconds, a stale conditional write succeeds](stale-conditional-write-on-a-coarse-clock.md)
 - [The standby serves the old disk that made the coordinator stop](standby-serves-an-old-disk.md)
 - [A statement is changed if it is not UTF-8, and cut off at a zero byte](statement-bytes-replaced-or-cut.md)
+- [`ALTER VIEW` renames a table, and `ALTER TABLE` drops a materialized view's column](statement-ignores-the-kind-of-relation.md)
 - [What followed `COPY FROM STDIN` in one string ran before its rows arrived](statements-ran-before-the-rows-of-a-copy.md)
+- [With `CROSSDOCK_URL` set, a command for a home whose cluster is down opens another cluster](stopped-homes-commands-open-another-cluster.md)
 - [A store deletes the user's files under `incoming` and `uploads` in its folder](store-deletes-the-users-folders.md)
 - [A second store that lacks only the last write is accepted, and its right disk is then refused](store-that-lacks-the-last-write-is-accepted.md)
 - [A store's disk is the only copy, and a store that comes back empty does not catch up](stores-disk-is-the-only-copy.md)
@@ -137,7 +164,9 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Text is read as another time](text-read-as-another-time.md)
 - [The console accepted `BEGIN` and `ROLLBACK`, and had no transaction](the-console-pretended-to-keep-a-transaction.md)
 - [A `numeric` column without a declared scale rounds what is written](undeclared-numeric-scale-rounds.md)
+- [An `UPDATE` cuts a value that another program wrote in another column](update-cuts-another-programs-value.md)
 - [`UPDATE` and `DELETE` lose rows of a file that the table names twice](update-loses-rows-of-a-file-named-twice.md)
+- [With `CROSSDOCK_URL` set, the commands that `up` prints open another cluster](ups-commands-open-another-cluster.md)
 - [`WITH ... INSERT ... VALUES` gives the rows a common type first](values-after-with-get-a-common-type.md)
 - [A worker that serves another coordinator is not heard, and then forgets what it witnessed](worker-of-another-coordinator-forgets-what-it-witnessed.md)
 - [Workers with the same `--host` count as one witness](workers-on-one-host-count-as-one-witness.md)
@@ -145,21 +174,31 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 ## Fixed: security holes
 
 - [An open transaction went by its own old copy of an object's rights](a-transaction-kept-an-old-copy-of-rights.md)
+- [An added column opens hidden rows once its table has been made again](added-column-opens-hidden-rows-of-a-table-made-again.md)
+- [Another user's `CREATE TABLE` covers up who replaced an attached list](attached-list-placement-is-erased.md)
+- [Owning an attached table opens an earlier one of its name](attached-successor-opens-a-pinned-table.md)
 - [A new attached table inherits the grants of one that was dropped](attached-table-inherits-the-grants-of-a-dropped-one.md)
+- [The maker of an attached table without a UUID owns the next of its name](attached-tables-without-uuids-look-alike.md)
 - [The audit trail can be got round](audit-trail-can-be-got-round.md)
 - [The audit trail keeps the key in a URL, and misses some attached tables](audit-trail-keeps-a-urls-key-and-misses-attached-tables.md)
 - [A backslash in an S3 URL opens a closed folder, and the cluster's own files](backslash-opens-a-closed-folder.md)
 - [A change that is in flight outlasts a new password, a demotion or a `REVOKE`](change-in-flight-undoes-a-revocation.md)
+- [Changing a column's type, or adding a column, opens the rows that a view hides](changing-a-columns-type-opens-hidden-rows.md)
+- [Changing a list's columns opens the rows that a view hides](changing-a-lists-columns-opens-hidden-rows.md)
 - [`administrators_only` means nothing inside a wider location](closed-location-is-open-inside-another.md)
 - [A user with no rights writes to the catalog with `COMMENT ON SCHEMA pg_temp`](comment-on-the-temporary-schema-is-committed.md)
 - [A commit does not check the rights on a table that it renamed, or on an attached catalog](commit-forgets-rights-on-renamed-and-attached-objects.md)
+- [A commit names a file by a path that leads out of its table](commit-names-a-file-outside-its-table.md)
+- [The maker of an attached table gets rights on one that has just replaced it](creator-owns-an-attached-table-that-replaced-theirs.md)
 - [A demoted administrator's export lands in a closed location, and their portal ends sessions](demoted-administrator-finishes-an-export-or-a-signal.md)
 - [An empty attached table in the place of a list opens what a view hides](empty-attached-table-opens-what-a-view-hides.md)
+- [A refresh that fails quotes others' queries, and closed files, to a writer](failed-refresh-quotes-closed-files-to-a-writer.md)
 - [Flight SQL sends the values that a view turned into nulls](flight-sends-what-lies-under-nulls.md)
 - [A schema's former owner opens a view's hidden rows by making the schema again](former-owner-makes-a-schema-again.md)
 - [A list's former owner can still replace it, and so open what a view hides](former-owner-of-a-list-replaces-it.md)
 - [Having once made or renamed a table lets a user open what a view hides](former-placer-of-a-list-stays-trusted.md)
 - [A handover lends a stranger a node's proof](handover-lends-a-stranger-a-nodes-proof.md)
+- [An Iceberg client can replace the outline by which a version is pruned](iceberg-client-forges-an-outline.md)
 - [An Iceberg client rewrites the query of an administrator's materialized view](iceberg-client-rewrites-a-materialized-view.md)
 - [An error from inspecting a view's files quotes a hidden line](inspecting-a-views-files-quotes-them.md)
 - [A load adds rows to a renamed table on which its user has no right](load-follows-a-rename-without-the-right.md)
@@ -167,14 +206,19 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A long `LIKE` pattern tells what a view hides](long-pattern-fails-on-hidden-rows.md)
 - [Whoever made an attached schema owns any later one of its name](maker-of-an-attached-schema-owns-its-successor.md)
 - [A manifest can name any table's files](manifest-names-another-tables-files.md)
+- [A member of an administrator's role borrows their sight](member-of-an-administrators-role-borrows-their-sight.md)
+- [The name of a struct's member runs as SQL in SHOW CREATE TABLE](name-of-a-member-runs-as-sql.md)
 - [An `ALTER TABLE` makes an old view trust whoever replaced its table](old-view-comes-to-trust-an-intruder.md)
 - [Going back one version erases every `REVOKE`](older-version-erases-revocations.md)
 - [The order of a join's rows tells the greatest value that a view masks](order-of-rows-tells-a-masked-value.md)
 - [A password in a query's text enters the history, the log and the audit trail](password-in-a-query-enters-the-history.md)
 - [Plans and counts give away what a view hides](plans-and-counts-give-hidden-values-away.md)
+- [A table's properties from another tool run as an administrator's SQL](properties-from-other-tools-run-as-sql.md)
 - [A reader of all tables opens the audit trail by replacing a list](reader-opens-the-audit-trail-by-replacing-a-list.md)
 - [An administrator's `REFRESH` lends the view's owner more than grants](refresh-reads-as-its-caller.md)
 - [A refresh stores its owner's rows of a view that goes by `current_user`](refresh-stores-the-owners-rows-of-a-personal-view.md)
+- [A refresh that cannot be bound names the columns of closed tables](refresh-that-cannot-be-bound-names-closed-columns.md)
+- [A writer renames a view that goes by `current_user` into the way of an administrator's job](renaming-a-view-that-goes-by-its-reader.md)
 - [`ALTER` is enough to point another's view at what it hides](renaming-opens-what-a-view-hides.md)
 - [A list of permitted rows can still be replaced by a detour](replacing-a-list-by-a-detour.md)
 - [Replacing a table opens the rows that another's view hides](replacing-a-table-opens-what-a-view-hides.md)
@@ -187,6 +231,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Defaults and views were printed and parsed again, and changed](stored-sql-was-printed-and-parsed-again.md)
 - [A stranger keeps a connection to a store or to port 8080 open for ever](stranger-keeps-a-connection-for-ever.md)
 - [A stranger makes a node hold gigabytes, and fills its log](stranger-makes-a-node-hold-gigabytes.md)
+- [The statement that SHOW CREATE VIEW prints does not end where it should](text-of-a-view-does-not-end-where-it-should.md)
 - [A token buys a new one for a full day](token-buys-another-day.md)
 - [A grant that is never committed outlasts a revocation](uncommitted-grant-outlasts-a-revocation.md)
 - [A statement that is not supported leaves its password in the audit trail](unsupported-statement-leaves-its-password-in-the-trail.md)
@@ -197,11 +242,13 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A view's own expression meets the rows that it hides, and the error quotes them](views-own-cast-meets-hidden-rows.md)
 - [A view's own error quotes a row that it hides](views-own-error-quotes-a-hidden-row.md)
 - [A writer opens the audit trail by replacing a list through the Iceberg catalog](writer-opens-the-audit-trail-through-the-iceberg-catalog.md)
+- [A writer steers an administrator's refresh to everyone's queries, or to closed files](writer-steers-a-refresh-to-what-administrators-see.md)
 
 ## Fixed: wrong answers
 
 - [A prepared statement cast a changed result to its old types](a-prepared-statement-cast-a-changed-result.md)
 - [A rollback left cursors, portals and modes behind](a-rollback-left-part-of-the-transaction-behind.md)
+- [`age` compares an instant with a local time](age-compares-an-instant-with-a-local-time.md)
 - [`age` takes the later instant for the earlier in an hour that clocks repeat](age-in-a-repeated-hour.md)
 - [A column of `timestamp(0)[]` does not round](array-column-ignores-its-digits-of-a-second.md)
 - [Arrays of several dimensions are taken for lists of lists](arrays-of-arrays-differ.md)
@@ -209,6 +256,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [`ASOF` before `RIGHT JOIN` or `FULL JOIN` is taken for an alias](asof-is-taken-for-an-alias.md)
 - [An attached table that was dropped and made again gives the old one's rows](attached-table-made-again-gives-old-rows.md)
 - [`system.attached_tables` repeats tables, or leaves them out](attached-tables-listed-twice-or-not-at-all.md)
+- [The average of intervals rounds half a microsecond up](average-interval-rounds-a-half-up.md)
 - [Calls over one window with `random()` in its keys each get another order](calls-over-a-random-window-disagree.md)
 - [`CASE` of a row does not match a row with the same nulls](case-of-a-row-misses-equal-nulls.md)
 - [Rewriting for the catalog changes what it should not](catalog-rewriting-reaches-too-far.md)
@@ -218,18 +266,30 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A column of `USING` is not grouped with what it stands for](column-of-using-is-not-its-expression.md)
 - [`RANGE` offsets, `ntile` and percentiles differ from PostgreSQL in corners](corners-of-frames-and-percentiles.md)
 - [A correlated subquery does not always draw anew for each outer row](correlated-subquery-shares-draws.md)
+- [`count_if` of no rows is 0](count-if-of-no-rows-is-zero.md)
 - [CSV confuses null with text](csv-confuses-null-with-text.md)
 - [With `escape`, `read_csv` drops the escape before any letter](csv-escape-dropped-before-any-letter.md)
 - [Damage that other programs' files themselves reveal gives wrong answers](damage-that-files-reveal-changes-answers.md)
+- [A symbolic link whose target is missing is passed over](dangling-link-in-a-folder-is-passed-over.md)
+- [A dangling link to a folder is passed over under a pattern](dangling-link-to-a-folder-is-passed-over.md)
 - [Templates of `to_char` and `to_date` differ from PostgreSQL](date-templates-differ.md)
+- [A declared column is null although a folder above the files gives it](declared-column-ignores-a-higher-folder.md)
 - [Declared columns read as null when a file spells them in another case](declared-columns-null-in-another-case.md)
+- [Declared columns of a CSV file ignore its header](declared-csv-columns-ignore-the-header.md)
 - [A default that another engine has put into the schema survives `DROP DEFAULT`, and ends the session when its column is widened](defaults-of-other-engines-are-not-altered.md)
 - [A load cuts a `.tsv` file at commas, and an empty first line hides the delimiter](delimiter-is-guessed-from-the-wrong-text.md)
+- [The delimiter is guessed without the `quote` and `escape` that were given](delimiter-is-guessed-with-the-wrong-quote.md)
+- [A column is described with a scale that its values do not have](described-scale-is-not-that-of-the-values.md)
+- [`REPEATABLE READ` sees later changes outside the cluster if its second statement is described first](described-statement-escapes-repeatable-read.md)
+- [`FOR TIMESTAMP AS OF` misses changes of columns](earlier-time-misses-changes-of-columns.md)
+- [`FOR TIMESTAMP AS OF` shows half of a transaction](earlier-time-shows-half-of-a-transaction.md)
+- [An earlier version of a table is read with today's types](earlier-version-has-todays-types.md)
 - [`FOR VERSION AS OF` on a view gives the present rows](earlier-version-of-a-view-is-the-present-one.md)
 - [An array's elements and a sorted subquery's rows lose their order](elements-and-sorted-subqueries-lose-their-order.md)
 - [An empty or null `numeric` gives 16 zeros to the values beside it](empty-numeric-array-pads-its-neighbours.md)
 - [Two equal window calls share their random numbers](equal-window-calls-share-their-draws.md)
 - [An expression is taken for a key of grouping sets that it only resembles](equivalent-expression-is-taken-for-a-key.md)
+- [An external table is listed as a materialized view, and shown as a view](external-table-is-listed-as-a-materialized-view.md)
 - [A `timestamptz` without an offset in a CSV or JSON file is read as UTC in any session](file-times-ignore-the-sessions-zone.md)
 - [Files that are read in place lose their nanoseconds](files-in-place-lose-nanoseconds.md)
 - [A filter skips a file outside the sample that contradicts its folder](filter-skips-a-file-that-contradicts-its-folder.md)
@@ -238,6 +298,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A time of day that Flight SQL's JDBC driver sends is stored as another](flight-jdbc-stores-another-time-of-day.md)
 - [A folder's name replaces the values that its files hold](folder-name-replaces-stored-values.md)
 - [`sin` of infinity is NaN, and a few other functions differ from PostgreSQL at their edges](functions-answer-outside-their-domain.md)
+- [`regexp_match` ignores the flag `g`](global-flag-is-ignored.md)
 - [Grouping turns a month into 30 days, and -0 into 0](grouping-changes-equal-values.md)
 - [Half a surrogate pair in `json` hides later members](half-a-surrogate-pair-hides-json-members.md)
 - [The hour in `2024-01-01-05` is read as a zone](hour-after-a-date-is-read-as-a-zone.md)
@@ -247,12 +308,16 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A listing that is not complete is taken for the whole folder](incomplete-listing-taken-for-the-whole.md)
 - [An infinite date from another system is shown as a far year](infinite-date-is-shown-as-a-far-year.md)
 - [An inner `WITH` does not hide the name of the recursive query around it](inner-with-does-not-hide-a-recursive-name.md)
+- [After a crash, a part of an export is taken for the whole](interrupted-export-is-taken-for-complete.md)
+- [`acosh`, `atanh` and `acosd` lose digits near 1](inverse-functions-lose-digits-near-one.md)
 - [JDBC rounds a quotient to the scale of its description](jdbc-rounds-a-quotient-to-its-described-scale.md)
 - [`json_agg(DISTINCT x)` sorts and compares the text of `x`](json-agg-distinct-compares-text.md)
 - [A JSON export changes values](json-export-changes-values.md)
 - [The shell's JSON repeats a key, so a parser loses a column](json-output-repeats-a-key.md)
 - [`jsonb` is grouped, partitioned and sorted inside arrays and rows as text](jsonb-is-compared-as-text.md)
+- [The later parts of a large CSV file misread its header](later-parts-of-a-csv-file-misread-its-header.md)
 - [Listings take or leave the wrong files](listings-take-the-wrong-files.md)
+- [Beside a `date`, a function of timestamps cuts the time off a literal](literal-beside-a-date-loses-its-time.md)
 - [`crossdock load` appends to a materialized view](load-appends-to-a-materialized-view.md)
 - [A loaded JSON key fills another column that differs only in case](loaded-key-fills-another-column.md)
 - [A map that is read from JSON can have a key twice](loaded-map-repeats-a-key.md)
@@ -262,6 +327,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A load gives one field the name of another](made-up-name-takes-another-fields.md)
 - [A map is stored with a key twice](map-is-stored-with-a-key-twice.md)
 - [A clause of `MERGE` saw the side that has no row](merge-clause-saw-the-side-without-a-row.md)
+- [A file's name with brackets in it reads another file](name-with-brackets-reads-another-file.md)
 - [Files that spell a name in different cases give two columns, each half null](names-in-two-cases-give-two-columns.md)
 - [A cast to `numeric[]`, and `TRY_CAST` to `numeric`, round a tiny number to zero](nested-cast-to-numeric-rounds.md)
 - [A null inside an array or a row is not the greatest in descending aggregates](null-inside-a-value-moves-with-the-key.md)
@@ -283,6 +349,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [What follows `set_config` in one query sees the old value](query-misses-its-own-set-config.md)
 - [A query that names a file in two ways can read two versions of it](query-reads-two-versions-of-a-file.md)
 - [Over Flight SQL, `?` beside `$1` is the same parameter](question-mark-repeats-a-numbered-parameter.md)
+- [`radians` of a tiny double is 0](radians-underflows-to-zero.md)
 - [`LEFT JOIN .. ON random() BETWEEN ..` draws once for each left row](random-join-condition-is-drawn-for-each-left-row.md)
 - [A random value that is both shown and sorted by is drawn twice](random-key-is-drawn-twice.md)
 - [Partial states of random values count as the same when they are computed again](random-partial-states-count-as-the-same.md)
@@ -308,12 +375,16 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A coordinator whose machine slept gives stale reads](stale-read-after-the-machine-slept.md)
 - [A literal in a default or a view was read in the zone of whoever used it](stored-literals-were-read-in-the-readers-zone.md)
 - [Views read other columns, and `REFRESH` shifted and rounded values](stored-queries-followed-names-and-positions.md)
+- [A stored quotient is missed by `IN` beside a column with more places](stored-quotient-is-missed-in-a-list.md)
 - [A row that an earlier version stored becomes a struct](stored-row-becomes-a-struct.md)
+- [`'today'::date` in a view or a default is another day at each use](stored-word-for-now-moves.md)
 - [A struct whose first member is called `c0` loses its names](struct-with-c0-is-taken-for-a-row.md)
 - [A correlated subquery gives the answer for another, equal value](subquery-answers-for-an-equal-value.md)
 - [A subquery reads a key that its grouping set lacks](subquery-reads-a-key-that-its-set-lacks.md)
 - [Templates, patterns and the text of floats differ from PostgreSQL on odd input](templates-and-patterns-differ-on-odd-input.md)
 - [A temporary table hides another although the search path puts `pg_temp` last](temporary-schema-always-comes-first.md)
+- [A text parameter in `VALUES`, a set operation or an aggregate loses its zeros to a later cast](text-parameter-in-values-is-read-as-a-number.md)
+- [A parameter that is first used as text loses its zeros to a later cast](text-parameter-is-read-as-a-number.md)
 - [Values in CSV and JSON that do not fit their column are cut or rounded](text-values-cut-to-fit-their-column.md)
 - [A line of three zero bytes ends the scan of a CSV file](three-zero-bytes-end-a-csv-scan.md)
 - [A `timestamptz` in a folder's name is read as UTC](time-in-a-folders-name-is-read-as-utc.md)
@@ -345,6 +416,8 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Any user aborts or stalls the coordinator with a `SET`](library-parser-has-no-bounds.md)
 - [A long chain of operators in `OPTIMIZE` or an export aborts the coordinator](long-chain-in-optimize-or-export-overflows-the-stack.md)
 - [Exact numbers with hundreds of digits restart a worker](long-exact-numbers-restart-a-worker.md)
+- [Long strings in one Parquet page make a worker restart](long-strings-in-one-page-restart-a-worker.md)
+- [A manifest that is too large to decode costs the coordinator its memory](manifest-is-abandoned-half-decoded.md)
 - [A manifest list whose Avro schema holds itself aborts every coordinator](manifest-list-overflows-the-stack.md)
 - [An expression with tens of thousands of constants restarts a worker](many-constants-restart-a-worker.md)
 - [Hundreds of expressions that give one long value restart a worker, or the coordinator](many-expressions-give-one-long-value.md)
@@ -365,15 +438,22 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 ## Fixed: hangs
 
 - [A change that waits for a store ignores a cancel, and commits when the store is back](cancelled-truncate-commits-later.md)
+- [`CALL` and changes to users and locations ignore a cancel while they wait for a store](change-that-commits-by-itself-ignores-a-cancel.md)
 - [A task that waits to run alone closes its worker for as long as any task there runs](claim-closes-a-worker-for-good.md)
 - [Crossdock's own clients can miss that the coordinator's machine is gone](clients-miss-a-lost-coordinator.md)
+- [Every commit hangs with the coordinator's own disk](commits-hang-with-the-coordinators-own-disk.md)
+- [A coordinator that is cut off from the second store keeps its lease, and nothing can be written](coordinator-without-the-second-store-keeps-its-lease.md)
+- [A correlated limit whose condition divides becomes a product](correlated-limit-becomes-a-product.md)
 - [A correlated `LIMIT 0` runs its subquery](correlated-limit-of-zero-runs-its-subquery.md)
 - [A correlated recursion runs for rows that the query never asks about](correlated-recursion-runs-for-other-rows.md)
 - [An attempt that crashes while it measures memory is not blamed, and its worker dies](crash-while-memory-is-measured-goes-unreported.md)
 - [A lock that a crashed thread holds stops the worker's heartbeats](crashed-thread-blocks-the-heartbeat.md)
 - [Cutting a wide plan into stages stalls every client, and cannot be cancelled](cutting-a-plan-stalls-the-coordinator.md)
+- [With `--standby`, a damaged root keeps the lease's former holder from starting](damaged-root-keeps-the-former-holder-from-starting.md)
 - [`down` waits for ever if `up` was suspended](down-waits-for-a-suspended-up.md)
+- [Beside endless queries, each of a query's tasks tries the broken worker first](each-task-tries-the-broken-worker-first.md)
 - [A user's endless queries hold up that user's other heavy ones](endless-queries-hold-up-their-own-user.md)
+- [Beside endless queries, a query is left on a slow worker for over ten minutes](finite-query-is-left-on-a-slow-worker.md)
 - [A query computes its inputs again for each output that the store has lost](finite-query-starves-beside-endless-ones.md)
 - [A task that hangs on one worker is started there again for ever](hanging-task-is-preempted-before-it-is-late.md)
 - [Healthy workers are called `cut off` when the other half has lost the store](healthy-workers-called-cut-off.md)
@@ -385,11 +465,17 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A lateral recursion runs for rows that `IN` or `EXISTS` drops](lateral-recursion-runs-for-rows-that-in-drops.md)
 - [A `LIMIT` does not end a long series that a subquery filters](limit-does-not-end-a-filtered-series.md)
 - [Beside endless queries, a query that needs a lost store waits for over ten minutes](lost-store-is-noticed-late-beside-endless-queries.md)
+- [`max` over a long recursion takes quadratic time](maximum-over-a-long-recursion-takes-quadratic-time.md)
 - [One user's long queries of one task each take the cluster from everyone else](one-users-long-queries-take-the-cluster.md)
 - [A query stands still because the one worker that was asked to upload an output cannot](only-the-producer-is-asked-to-upload.md)
+- [Queries wait for minutes on one of several stores whose disk hangs](queries-wait-for-a-store-whose-disk-hangs.md)
+- [A query whose client has rows waits two minutes for each input on a lost store](query-waits-for-a-lost-store-once-for-each-input.md)
+- [A commit that is tried while the second store is read-only holds up every read](read-only-second-store-holds-up-every-read.md)
 - [A result waits two minutes for each of its outputs on a lost store](result-waits-for-a-lost-store-again-and-again.md)
 - [A Rust test that hangs uses up all of CI's time, and leaves no evidence](rust-tests-have-no-time-limit.md)
+- [After a scale-down, a restart of the stores locks everybody out](scale-down-and-a-store-restart-lock-everybody-out.md)
 - [A standby does not take over while S3 fails a few requests](standby-never-takes-over-while-s3-fails.md)
+- [A standby whose own disk fails never takes over](standby-whose-disk-fails-never-takes-over.md)
 - [A store can spin for ever while its runtime shuts down](store-spins-while-its-runtime-shuts-down.md)
 - [A task on a disk that hangs is never run elsewhere](task-on-a-hung-disk-is-never-run-elsewhere.md)
 - [Beside endless queries, a task that has had trouble waits for over ten minutes](task-waits-anew-for-every-try.md)
@@ -408,6 +494,8 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A catalog that is away holds up the cleaning after every other write outside the cluster](absent-catalog-holds-up-all-cleaning.md)
 - [Some aggregates with one small result do not spill](aggregates-that-do-not-spill.md)
 - [A query's last attempt is preempted an instant too soon](attempt-is-preempted-at-exactly-two-seconds.md)
+- [The audit trail shows refused requests for files as done](audit-trail-shows-refused-file-requests-as-done.md)
+- [A binary `COPY` refuses an array of `smallint`](binary-copy-refuses-an-array-of-smallint.md)
 - [Brackets within a grouping set make a row of its keys](brackets-within-a-grouping-set-make-a-row.md)
 - [`pg_cancel_backend` over `pg_stat_activity` waits for a store that is away](cancel-by-activity-waits-for-the-store.md)
 - [A cancel does not reach the ordering of `WITH RECURSIVE`](cancel-does-not-reach-the-ordering-of-recursive-queries.md)
@@ -420,6 +508,8 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A commit that another catalog keeps turning away cannot be cancelled](commit-to-another-catalog-cannot-be-cancelled.md)
 - [A commit to several tables through the Iceberg catalog is refused](commit-to-several-tables-is-refused.md)
 - [A condition has 8 MiB, however large the worker](condition-has-only-eight-mebibytes.md)
+- [A conflict in a description invites a retry after an export has landed](conflict-in-a-description-invites-a-retry.md)
+- [A conflict invites the client to repeat an export or an attached insert that has landed](conflict-invites-a-retry-of-what-has-committed.md)
 - [A worker whose attempt crashes inside the allocator may end instead of restarting](crash-in-the-allocator-ends-the-worker.md)
 - [`CREATE TABLE` in another catalog ends in a plain error, and the table is there](creation-in-another-catalog-fails-and-stays.md)
 - [Whoever creates a table in an attached catalog cannot read it](creator-does-not-own-an-attached-table.md)
@@ -428,18 +518,24 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A wide argument of `lead` is refused memory if it fails for a row that nobody reads](deferred-window-argument-is-refused-memory.md)
 - [A difference of quotients cannot be stored or sent by Flight](difference-of-quotients-cannot-be-stored.md)
 - [`DISTINCT ON` refuses an element that it is sorted by](distinct-on-refuses-a-sorted-element.md)
+- [`DROP INDEX IF EXISTS` succeeds and keeps an index that is later on the search path](drop-index-looks-in-one-schema.md)
+- [An error under a savepoint closes the portals that were opened before it](error-under-a-savepoint-closes-earlier-portals.md)
 - [A failed `executemany` over Flight SQL leaves its first rows in another catalog](executemany-commits-a-part-to-another-catalog.md)
 - [A statement gets XX000 from a coordinator that is restarting](exiting-coordinator-reports-an-internal-error.md)
+- [Appends make a transaction's `MERGE` or `TRUNCATE` fail, once their versions have expired](expired-appends-conflict-with-a-merge.md)
 - [`COPY TO` one Parquet file is refused although there is room](export-as-one-file-is-refused.md)
+- [A table with a `uuid` column cannot be loaded from its own Parquet export](export-of-uuids-cannot-be-loaded.md)
 - [An export that fails leaves files, and queries read them as the whole](failed-export-leaves-files.md)
 - [A filter that keeps only the long rows restarts a worker](filtered-scan-gathers-long-rows-by-count.md)
 - [The README's first command does not start](first-command-names-no-program.md)
 - [A Flight connection that is opened during a handover times out](flight-connection-times-out-in-a-handover.md)
 - [Flight SQL ignores parameters that the statement has no place for](flight-ignores-surplus-parameters.md)
 - [A user's floor stays in the scheduler after `RESET`](floor-outlasts-its-reset.md)
+- [`format` refuses a field that is wider than 127](format-refuses-a-wide-field.md)
 - [The fourth broken disk ends a query, and so does one worker with a wrong key](fourth-broken-disk-ends-a-query.md)
 - [A function that copies a large constant for each row restarts a worker](function-copies-a-large-constant-for-each-row.md)
 - [Generated rows must fit in memory](generated-rows-must-fit-in-memory.md)
+- [Behind a load balancer, a handover kills the loads that are under way](handover-behind-a-load-balancer-kills-loads.md)
 - [A handover fails a Flight result that is sent in parts](handover-loses-the-parts-of-a-result.md)
 - [A load that begins as a handover does stalls, and fails](handover-strands-a-load-that-has-just-begun.md)
 - [A test of the cache's hit rate fails on a busy machine](hit-rate-test-depends-on-how-busy-workers-are.md)
@@ -447,10 +543,12 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [Other Iceberg tools cannot read files while the coordinator's clock is far off](iceberg-tools-fail-when-the-coordinators-clock-is-wrong.md)
 - [PyIceberg reports an error for each file that it deletes](iceberg-tools-get-an-error-for-a-deletion.md)
 - [A correlated `IN` fails on rows that no outer row matches](in-computes-its-select-list-for-unmatched-rows.md)
+- [SQLAlchemy cannot reflect an index through pg8000](index-options-are-sent-as-text.md)
 - [Tasks that carry their inputs take a worker past `--memory`](inline-inputs-pass-the-ceiling.md)
 - [An `INSERT` fails if another writer commits to another branch at that moment](insert-fails-beside-another-branch.md)
 - [`INSERT ... SELECT` fails once its table has gained a column](insert-of-a-query-needs-every-column.md)
 - [A demo that is stopped before its verdict exits with 0](interrupted-demo-exits-with-success.md)
+- [An upgrade without room keeps the second copies of a try that was stopped](interrupted-upgrade-keeps-its-second-copies.md)
 - [A coordinator that has lost both its store and its workers cannot be told `CANCEL QUERY`](isolated-coordinator-takes-no-cancel-by-statement.md)
 - [JSON lines that begin with a long line are called malformed](json-lines-that-begin-with-a-long-line.md)
 - [JSON lines with many different keys restart a worker](json-with-many-keys-restarts-a-worker.md)
@@ -459,6 +557,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A large `COPY` does not outlast a store's outage of 50 s](large-copy-does-not-outlast-a-stores-outage.md)
 - [Large footers pass a worker's budget, and fail other queries](large-footers-pass-the-budget.md)
 - [An aggregation whose large groups lie together restarts a worker](large-groups-that-lie-together.md)
+- [A request to the files' endpoint that outgrows its user's memory gets 500](large-request-for-files-gets-an-internal-error.md)
 - [Rows of tens of megabytes restart a small worker](large-row-is-copied-without-room.md)
 - [A task with a large plan passes its worker's budget](large-tasks-pass-the-budget.md)
 - [A late multipart upload stays in the bucket](late-upload-outlasts-the-last-sweep.md)
@@ -471,6 +570,7 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [A load that begins during a handover fails with "Connection refused"](load-that-was-passed-on-is-refused.md)
 - [A full or failing local folder is reported as an error of configuration](local-folders-errors-are-called-configuration.md)
 - [An array of over 48 MiB in a result is refused](long-array-in-a-result-is-refused.md)
+- [A coordinator that was paused for two minutes blames the store](long-pause-is-held-against-the-store.md)
 - [A table whose long values lie together cannot be read or written again](long-values-that-lie-together.md)
 - [A change outside the cluster whose answer was lost ends in a plain error, and has happened](lost-answer-ends-in-a-plain-error.md)
 - [A query fails if the spool loses the answer of its scout](lost-answer-of-a-scout-fails-its-query.md)
@@ -483,12 +583,17 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [During a handover, no query can be cancelled](no-cancel-during-a-handover.md)
 - [No table can be dropped while another program keeps the disk full](no-drop-while-the-disk-is-kept-full.md)
 - [`OFFSET 0` is dropped, and so keeps no condition out](offset-zero-is-dropped.md)
+- [An old disk beside a store that was moved brings deleted files back for good](old-disk-beside-a-moved-store-brings-back-deleted-files.md)
 - [Files that were deleted while a disk was away stay on it](old-disk-keeps-deleted-files.md)
 - [A reader of a dropped attached table ends the rights on its successor](old-snapshot-ends-the-rights-on-an-attached-table.md)
 - [`string_agg` over a large union of sorted branches is refused memory](ordered-string-agg-is-refused-memory.md)
 - [Our own clients refuse the certificate that our documents make](our-clients-refuse-the-documents-certificate.md)
+- [A drain never ends while short loads overlap, and then fails the last of them](overlapping-loads-keep-a-drain-from-ending.md)
+- [`OVERLAPS` reads a quoted start as an interval](overlaps-reads-a-start-as-an-interval.md)
+- [`REPEATABLE READ` cannot read a local folder after its own export of no rows](own-empty-export-is-a-conflict.md)
 - [A Parquet page that inflates restarts workers](pages-that-inflate-restart-workers.md)
 - [`UPDATE t SET due = $1` fails unless the client gives the parameter's type](parameter-does-not-take-its-columns-type.md)
+- [A Parquet page's zstd window is reserved only after it has been filled](parquet-zstd-window-is-reserved-late.md)
 - [A table stops taking writes if its partition column is called `"Order Date"`](partition-name-stops-writes.md)
 - [A partly sent task fails its query if it is computed again with other memory](partly-sent-task-gets-other-memory.md)
 - [During a store's outage, a second's pause of the workers fails every waiting query](pause-during-an-outage-fails-queries.md)
@@ -496,12 +601,14 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [`pg_cancel_backend` says true and stops nothing](pg-cancel-backend-stops-nothing.md)
 - [A plain `numeric` column refuses everyday computed values](plain-numeric-refuses-computed-values.md)
 - [A query fails for fear of contradicting rows that it has not sent](query-fails-for-rows-it-never-sent.md)
+- [A query that ends just as one of several stores is found empty tells its client to mend that store](query-that-ends-as-a-store-is-lost-blames-the-operator.md)
 - [A template with `fx` in quoted text is refused](quoted-fx-is-refused.md)
 - [Loads that race to create a table conflict, unless an administrator sends them](racing-loads-of-a-writer-conflict.md)
 - [`RANGE interval '7 days' PRECEDING` fails in a zone with summer time](range-of-days-fails-at-a-change-of-clocks.md)
 - [`FOR UPDATE` is accepted in a read-only transaction, and `DISCARD ALL` in any](read-only-block-takes-locks.md)
 - [A full store ends a query that only uploaded as a precaution](refused-precaution-ends-a-query.md)
 - [A refused token or S3 signature leaves no row in the audit trail](refused-token-leaves-no-row.md)
+- [A name with blanks around its dot is no `regclass`](regclass-keeps-the-blanks-around-a-dot.md)
 - [`register_table` ignores `search_path`](register-table-ignores-search-path.md)
 - [A cursor or an old snapshot escapes a revocation by a rename](renaming-a-table-escapes-a-revocation.md)
 - [A column that is selected many times, and a member's long name, are counted once](repeated-columns-and-names-are-counted-once.md)
@@ -536,10 +643,15 @@ One file for each: how it showed, its cause, its fix and its test. [The account]
 - [The sweeper deletes files that a cursor is reading](sweeper-deletes-a-cursors-files.md)
 - [`CREATE TABLE` accepts any number of columns](table-of-any-number-of-columns.md)
 - [A task that has its worker killed from outside costs 1,000 restarts](task-kills-a-thousand-workers.md)
+- [The test of a lost machine can pause the survivors long enough to lose them too](test-of-a-lost-machine-pauses-the-survivors-too-long.md)
+- [A time of day cannot be added to a timestamp](time-cannot-be-added-to-a-timestamp.md)
+- [A time between a rollback and its undoing is refused](time-within-an-undone-rollback-is-refused.md)
 - [Another tool can delete the metadata that an open transaction needs](tool-deletes-metadata-of-an-open-transaction.md)
 - [After `ALTER USER admin PASSWORD`, `up` never starts again](up-cannot-start-after-a-new-password.md)
 - [`up` cannot start on a full disk](up-cannot-start-on-a-full-disk.md)
+- [An upgrade of stores that are over half full leaves a cluster that no version can start](upgrade-without-room-leaves-no-way-back.md)
 - [`MOVE`, `FETCH` without `FROM` and other valid statements are called syntax errors](valid-statement-is-called-a-syntax-error.md)
+- [With several stores, a disk that takes over 15 s to answer fails queries](very-slow-disk-fails-queries.md)
 - [A view of `system.history` cannot be shared](view-of-the-history-cannot-be-shared.md)
 - [Ten rows of a very wide file cannot be read on a small worker](wide-file-needs-a-page-of-every-column.md)
 - [One column of a wide table cannot be summed](wide-table-cannot-be-summed.md)

@@ -13,3 +13,5 @@ also in a successor. Whoever writes it takes it out of the record, so that it do
 **Cost.** One more commit to the root for each export to a folder, and a new member, `unmarked`, in the root's `leftovers`.
 
 **Test.** `tests/test_exports.py::test_a_complete_export_gets_its_success_mark_from_the_next_coordinator`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

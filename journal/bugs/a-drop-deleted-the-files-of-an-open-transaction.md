@@ -11,3 +11,5 @@ alive.
 **Fix.** The sweeper leaves a folder alone while it has a writer, as it does for a cursor's.
 
 **Test.** `tests/test_transactions.py::test_a_transaction_can_read_its_own_rows_in_a_table_that_another_has_dropped`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** It is given in every block. The console shows the warnings of all its statements, also with an error.
 
 **Test.** `tests/test_transactions.py::test_a_statement_that_commits_by_itself_says_so_in_a_string_that_fails`
+
+**Found by** the outside review of 5eb2023.

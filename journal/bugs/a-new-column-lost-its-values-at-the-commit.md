@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** A draft that adds columns conflicts unless the table's last field id is the same too.
 
 **Test.** `tests/test_transactions.py::test_the_second_of_two_transactions_that_conflict_changes_nothing`
+
+**Found by** the outside review of 5eb2023.

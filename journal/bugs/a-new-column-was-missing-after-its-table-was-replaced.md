@@ -10,3 +10,5 @@ transaction only after 40001.
 **Fix.** Before each statement, every table that the transaction has altered must still have its name in that statement's snapshot.
 
 **Test.** `tests/test_transactions.py::test_a_new_column_is_not_reported_missing_when_its_table_has_lost_its_name`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -10,3 +10,5 @@ Wrong answer. Fixed.
 0A000.
 
 **Test.** `tests/clients/test_postgres_wire.py::test_a_prepared_statement_fails_rather_than_force_a_new_result_into_its_old_columns`
+
+**Found by** the outside review of 5eb2023.

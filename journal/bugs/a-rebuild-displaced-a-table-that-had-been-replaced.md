@@ -16,3 +16,5 @@ prevents the same histories with the lock that a read takes.
 
 **Test.** `tests/test_transactions.py::test_a_copy_does_not_displace_a_table_that_has_taken_the_name_of_its_source`,
 `tests/test_transactions.py::test_a_copy_of_a_view_does_not_displace_a_table_that_has_taken_its_name`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -13,3 +13,5 @@ is a change of the transaction, by folder. A query's portal starts at `Bind`. `F
 
 **Test.** `tests/test_transactions.py::test_a_rollback_takes_back_cursors_modes_and_on_commit_drop`,
 `tests/clients/test_postgres_wire.py::test_a_portal_reads_from_its_bind_and_ends_with_its_savepoint_or_transaction`
+
+**Found by** the outside review of 5eb2023.

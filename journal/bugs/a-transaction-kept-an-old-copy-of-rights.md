@@ -11,3 +11,5 @@ outlasted a revocation. A replaced view could commit under a later owner, and re
 statement fails with 40001. A grant is tied to the object that had the name, and replacing a view records its list.
 
 **Test.** `tests/clients/test_rights.py::test_a_transaction_cannot_go_by_its_own_old_copy_of_an_objects_rights`
+
+**Found by** the outside review of 5eb2023.

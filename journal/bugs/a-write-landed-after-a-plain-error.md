@@ -10,3 +10,5 @@ first then landed.
 **Fix.** Any failure after a try without an answer is reported as unknown, and so says that the change may have been saved.
 
 **Test.** `tests/test_commits_in_doubt.py::test_a_write_whose_first_try_may_still_land_says_so`
+
+**Found by** the outside review of 5eb2023.

@@ -16,3 +16,5 @@ the commit at `Sync` and after `COPY` too.
 `system` can still be read.
 
 **Test.** `tests/test_commits_in_doubt.py::test_a_look_after_a_hang_up_waits_for_the_commit`
+
+**Found by** the outside review of 5eb2023.

@@ -10,3 +10,5 @@ Broken promise. Fixed.
 The exports of a restored backup are likewise settled all at once.
 
 **Test.** `tests/test_attached_faults.py::test_a_catalog_that_is_away_holds_up_no_other_cleaning`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** The instants are compared.
 
 **Test.** `crates/sql/tests/logic/time_zones.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -15,3 +15,5 @@ and the aggregate is given only those whose number lies near a fraction. A disti
 
 **Test.** `tests/test_wide_and_uneven.py::test_an_aggregate_with_a_small_result_spills`,
 `test_a_computed_list_of_fractions_gives_what_each_does_alone`, `test_distinct_pairs_are_counted_beside_other_calls`.
+
+**Found by** the outside review of 5eb2023.

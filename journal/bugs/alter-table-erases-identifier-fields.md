@@ -10,3 +10,5 @@ Lost data. Fixed.
 order.
 
 **Test.** `tests/test_iceberg_metadata.py::test_altering_a_table_keeps_its_identifier_fields_and_its_sort_order`
+
+**Found by** the outside review of 5eb2023.

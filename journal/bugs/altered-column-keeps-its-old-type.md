@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** The change removes it. `uuid` to `bytea`, which changed nothing, is refused.
 
 **Test.** `tests/test_stored_values.py::test_a_column_whose_type_is_changed_no_longer_acts_as_the_old_type`
+
+**Found by** the outside review of 5eb2023.

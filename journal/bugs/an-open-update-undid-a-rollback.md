@@ -14,3 +14,5 @@ tell once the versions in between have expired.
 **Cost.** A table that has been rolled back has that property.
 
 **Test.** `tests/test_iceberg_commits.py::test_an_open_change_conflicts_with_a_rollback_even_after_the_versions_between_have_expired`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** They are read from the elements' type, and applied to the elements. Columns that exist already have no record of them, and keep every digit.
 
 **Test.** `tests/test_stored_values.py::test_an_array_column_rounds_to_its_digits_of_a_second`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** One function reads both kinds of element, by PostgreSQL's rules.
 
 **Test.** `tests/expressions.txt`
+
+**Found by** the outside review of 5eb2023.

@@ -14,3 +14,5 @@ for that, and missed windows, `least`, `greatest` and arrays inside rows. Now `k
 **Cost.** `a[1]` of a nested list must be written `element_at(a, 1)`. As a key, an array of two dimensions takes twice its size.
 
 **Test.** `crates/sql/tests/logic/syntax.slt`
+
+**Found by** the outside review of 5eb2023.

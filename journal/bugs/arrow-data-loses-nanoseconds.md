@@ -17,3 +17,5 @@ sends them. Text with a zero byte cannot be loaded. A load reads 96-bit timestam
 **Test.** `tests/test_stored_values.py::test_arrow_data_that_no_column_can_hold_is_refused`,
 `tests/test_loading_values.py::test_a_load_drops_nanoseconds_only_when_told_to`,
 `tests/test_loading_values.py::test_a_load_refuses_a_zero_byte_in_text`
+
+**Found by** the outside review of 5eb2023.

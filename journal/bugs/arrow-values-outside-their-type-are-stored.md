@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** Loads, ingestion and Flight's parameters refuse a time outside the day, and a decimal with more digits than its type has.
 
 **Test.** `tests/test_stored_values.py::test_arrow_data_that_no_column_can_hold_is_refused`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

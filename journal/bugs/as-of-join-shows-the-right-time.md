@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** An `ASOF JOIN` always takes the left.
 
 **Test.** `crates/sql/tests/logic/extensions.slt`
+
+**Found by** the outside review of 5eb2023.

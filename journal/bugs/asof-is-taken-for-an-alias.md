@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** The other two kinds are refused by name.
 
 **Test.** `crates/sql/tests/logic/extensions.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

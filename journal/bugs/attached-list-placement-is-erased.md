@@ -16,3 +16,5 @@ together.
 **Test.** `tests/test_attached_rights.py::test_a_trusted_user_who_loses_the_race_for_a_name_does_not_vouch_for_the_winner`,
 `test_an_administrator_does_not_vouch_for_a_table_that_has_just_replaced_theirs` and
 `test_an_old_snapshot_does_not_keep_a_list_that_an_administrator_has_since_replaced`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -13,3 +13,5 @@ who may read the whole catalog are spared this.
 **Cost.** One more request for each attached table that such a user reads, and a 40001 where they would have read a table that has just been dropped.
 
 **Test.** `tests/test_attached_rights.py::test_owning_a_tables_successor_does_not_open_it_in_an_old_snapshot`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ Security hole. Fixed.
 [created here](creator-does-not-own-an-attached-table.md).
 
 **Test.** `tests/test_attached_faults.py::test_a_new_table_does_not_inherit_the_grants_of_one_that_was_dropped`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** They are cached by a hash of the metadata.
 
 **Test.** `tests/test_attached_faults.py::test_a_table_that_was_dropped_and_made_again_is_read_anew`
+
+**Found by** the outside review of 5eb2023.

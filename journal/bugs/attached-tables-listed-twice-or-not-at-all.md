@@ -15,3 +15,5 @@ that.
 **Test.** `tests/test_attached_faults.py::test_a_table_of_a_nested_namespace_is_listed_once`,
 `tests/test_attached_faults.py::test_a_listing_that_fails_does_not_hide_tables`,
 `tests/test_attached_faults.py::test_a_namespace_of_one_level_may_have_a_dot_in_its_name`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ Security hole. Fixed.
 **Cost.** In such a catalog, a table's maker has only the rights that they have on its schema, or are granted by name.
 
 **Test.** `tests/test_attached_rights.py::test_the_maker_of_a_table_without_a_uuid_has_no_right_on_the_next`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

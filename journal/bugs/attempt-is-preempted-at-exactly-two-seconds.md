@@ -10,3 +10,5 @@ seconds. It only cost that work.
 **Fix.** It uses the same comparison.
 
 **Test.** `crates/scheduler/tests/scheduler/simulation/mod.rs`, `a_querys_last_attempt_is_not_preempted_before_it_is_long`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

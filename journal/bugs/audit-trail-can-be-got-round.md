@@ -16,3 +16,5 @@ its objects.
 **Test.** `tests/test_watching.py::test_the_trail_has_what_is_refused_before_it_runs`,
 `test_nobody_crowds_a_statement_or_a_table_out_of_the_trail`,
 `tests/clients/test_rights.py::test_files_that_are_looked_up_or_listed_enter_the_audit_trail`
+
+**Found by** the outside review of 5eb2023.

@@ -12,3 +12,5 @@ in `error`. Reads of an attached schema whose name begins with `pg_` named no ob
 **Test.** `tests/clients/test_rights.py::test_a_key_in_a_url_enters_the_audit_trail_neither_as_an_object_nor_in_an_error`,
 `test_the_audit_trail_names_the_table_for_which_a_view_was_refused`,
 `tests/test_attached_faults.py::test_the_audit_trail_names_an_attached_table_whatever_its_schema_is_called`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ not copied to it until the next takeover, so the loss of the other disk would ha
 **Fix.** The copies of the trail are compared whenever a store is seen to have restarted.
 
 **Test.** `tests/test_catching_up.py::test_the_audit_trail_is_copied_back_to_a_store_that_lacks_no_table_file`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

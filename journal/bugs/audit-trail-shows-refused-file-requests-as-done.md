@@ -10,3 +10,5 @@ refused, and all recorded as successes. Opening a missing table left no row.
 **Fix.** It stays open until those are checked too. The same goes for a load into a materialized view.
 
 **Test.** `tests/clients/test_rights_by_detours.py::test_the_audit_trail_has_each_refusal_of_the_iceberg_catalog`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

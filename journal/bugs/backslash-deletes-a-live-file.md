@@ -10,3 +10,5 @@ current metadata, `metadata/NAME`, was gone. The same request with the true name
 **Fix.** The coordinator's bucket refuses every key that has a backslash.
 
 **Test.** `tests/clients/test_intruders.py::test_a_backslash_gives_a_live_file_no_second_name_to_delete_it_by`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ over the cluster's own bucket, `crossdock\catalog/root.json` gave the catalog wi
 **Fix.** What is closed is compared name by name, as the most lenient service would read the URL. What is open is still compared exactly.
 
 **Test.** `tests/test_files.py::test_a_backslash_leads_into_no_closed_folder_of_a_bucket`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

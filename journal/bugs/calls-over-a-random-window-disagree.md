@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** Equal keys of the windows of one `SELECT` are one column, as in PostgreSQL.
 
 **Test.** `crates/sql/tests/logic/order.slt`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** The list of sessions and `pg_backend_pid()` count as the cluster's state, like `system.queries`.
 
 **Test.** `tests/test_cancel.py::test_every_statement_that_cancels_is_served_while_the_store_is_away`
+
+**Found by** the outside review of 5eb2023.

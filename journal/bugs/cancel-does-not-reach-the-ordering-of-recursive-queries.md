@@ -12,3 +12,5 @@ every step into a nested part of a statement.
 A window with 60,000 keys was as slow to stop, so a clause may sort or group by 1,664, as in PostgreSQL.
 
 **Test.** `recursive_queries_are_put_in_order_between_checks_for_a_stop` in `crates/sql/tests/sql/errors.rs`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

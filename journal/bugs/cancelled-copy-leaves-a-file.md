@@ -16,3 +16,5 @@ load takes seconds. And a watch ended without a last look, so a file that had co
 
 **Test.** `tests/test_store_faults.py::test_a_cancelled_copy_stops_sending_its_file`, and in the catalog's tests
 `many_commits_do_not_end_the_watch_over_an_abandoned_write` and `a_folder_is_swept_once_more_when_newer_ones_crowd_it_out`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -13,3 +13,5 @@ At first so were the waits just before it, for the second store and behind other
 **Cost.** `statement_timeout` now also counts the time in which a commit writes its files.
 
 **Test.** `tests/test_cancel.py::test_a_change_that_waits_for_a_store_outside_any_query_can_be_stopped_and_changes_nothing`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -17,3 +17,5 @@ Dropping the views at the commit, unless the transaction has given the name to a
 in two transactions has always kept its views, and would lose their text for good on the first night after an upgrade. So that was not built.
 
 **Test.** `tests/known_issues/test_views.py::test_cascade_drops_the_views_that_read_a_table`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

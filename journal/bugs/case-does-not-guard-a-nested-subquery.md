@@ -12,3 +12,5 @@ percentile rejects, and a cast inside an uncorrelated `IN`.
 **Cost.** Such a subquery of `NOT IN` is computed twice.
 
 **Test.** `crates/sql/tests/logic/subqueries.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** `CASE` binds its operand as one value, so that `ROW(k)` and a table's row are treated alike. `IN` compares rows of any length, and a row may be compared with `NULL`.
 
 **Test.** `crates/sql/tests/logic/syntax.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

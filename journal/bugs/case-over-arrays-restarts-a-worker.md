@@ -14,3 +14,5 @@ Maps are now measured too.
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_case_that_picks_one_long_array`, `test_a_constant_array_in_a_case`.
 `tests/test_coordinator_memory.py::test_a_query_that_reads_no_table_cannot_fill_the_coordinator`.
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ its indentation too. The test of the ceiling's last
 resort had used such a cast. It now gives the worker a library that hoards memory, and asserts the same.
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_conversion_that_grows_is_answered_or_refused_without_a_restart`.
+
+**Found by** the outside review of 5eb2023.

@@ -10,3 +10,5 @@ with that name read as null.
 **Fix.** The client's names are added too, and refused if they belong to another column. No name is ever taken out.
 
 **Test.** `tests/test_iceberg_metadata.py::test_a_name_that_another_tool_adds_to_the_mapping_finds_its_column`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

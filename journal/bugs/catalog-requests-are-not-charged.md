@@ -9,3 +9,5 @@ Crash. Fixed.
 **Fix.** They are charged as they arrive.
 
 **Test.** `tests/clients/test_intruders.py::test_the_bodies_of_requests_to_the_catalog_count_towards_their_users_memory`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

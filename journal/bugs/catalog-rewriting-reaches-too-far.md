@@ -14,3 +14,5 @@ primary key lost its first column. All now count from 0.
 Refusing questions about functions broke pgcli's completion. It compares `prorettype`, which is null here, and so is told of none again.
 
 **Test.** `tests/clients/test_catalog_views.py::test_rewriting_for_the_catalog_changes_no_answer` and `test_a_question_about_functions_that_cannot_be_planned_is_refused_unless_it_is_about_none`
+
+**Found by** the outside review of 5eb2023.

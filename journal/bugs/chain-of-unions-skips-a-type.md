@@ -12,3 +12,5 @@ Wrong answer. Fixed.
 Two literals at the start of a chain still took the type of a `char(n)` after them, so `'a ' UNION NULL UNION 'a'::char(3)` lost a row. They now become text first.
 
 **Test.** `crates/sql/tests/logic/numbers.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

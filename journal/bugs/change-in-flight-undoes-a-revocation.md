@@ -21,3 +21,5 @@ Exports and writes to attached catalogs have no commit in our root. They check t
 **Test.** `tests/clients/test_access.py::test_a_revocation_holds_against_a_user_who_keeps_changing_their_account`,
 `test_a_request_that_was_held_open_changes_nothing_after_a_new_password`,
 `tests/clients/test_rights.py::test_a_change_does_not_commit_after_its_right_was_revoked`
+
+**Found by** the outside review of 5eb2023.

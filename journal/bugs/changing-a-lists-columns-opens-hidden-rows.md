@@ -15,3 +15,5 @@ schema for a materialized view from an Iceberg client.
 
 **Test.** `tests/clients/test_rights_by_detours.py::test_changing_the_columns_of_a_list_that_was_made_again_shows_no_hidden_row` and
 `test_a_writer_gains_no_row_of_the_audit_trail_by_giving_a_materialized_view_other_columns`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -14,3 +14,5 @@ Such a parameter is a `bpchar`.
 
 **Test.** `tests/test_files.py::test_padding_does_not_count_in_a_column_of_files_that_is_declared_as_char`,
 `tests/test_types.py::test_a_copy_keeps_the_chars_in_arrays_and_rows` and the two after it
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -13,3 +13,5 @@ again for 10 s. A task that has waited much longer takes over a claim.
 **Cost.** Attempts of over 10 s may be preempted for a task that needs their memory.
 
 **Test.** The script `claim_has_a_deadline`, and the simulation with partial faults.
+
+**Found by** the outside review of 5eb2023.

@@ -14,3 +14,5 @@ breaks.
 **Cost.** The shell also gives up if a paused coordinator takes none of a very large statement for 40 s.
 
 **Test.** `tests/test_partial_faults.py::test_our_clients_notice_a_coordinator_whose_machine_went_while_they_were_sending`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ trail.
 time since. Files expire only in the order in which they were written, so one that was dated too early stays too.
 
 **Test.** `tests/test_clocks.py::test_a_stores_clock_that_was_wrong_for_a_moment_deletes_no_audit_trail`
+
+**Found by** the outside review of 5eb2023.

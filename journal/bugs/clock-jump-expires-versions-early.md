@@ -19,3 +19,5 @@ restarts. What is dated by a coordinator that started with its clock ahead is ke
 A snapshot's summary may have `crossdock.store-time`.
 
 **Test.** `tests/test_clocks.py::test_a_clock_that_is_ahead_expires_no_version_early`, and the tests after it
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -12,3 +12,5 @@ another tool wrote it. A query by time then fails, if the answer depends on a ve
 
 **Test.** `tests/test_clocks.py::test_a_jump_of_the_coordinators_clock_misdates_no_version`,
 `tests/test_clocks.py::test_a_time_is_refused_rather_than_judged_by_a_date_in_the_future`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -12,3 +12,5 @@ none did in CI is not known.
 **Fix.** The worker with the wrong clock is started first, so the first insert goes to it. The assertions and limits are the same.
 
 **Test.** `tests/test_clocks.py::test_a_worker_whose_clock_s3_refuses_leaves_its_work_to_the_others`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

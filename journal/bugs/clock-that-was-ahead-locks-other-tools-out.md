@@ -20,3 +20,5 @@ snapshot. It refuses that entry's stored date, and any other would be a guess: i
 **Test.** `tests/test_clocks.py::test_another_tool_can_write_after_a_coordinator_whose_clock_was_ahead`, `tests/test_spark.py::test_spark_can_write_after_a_coordinator_whose_clock_was_ahead`,
 `tests/test_iceberg_commits.py::test_a_tool_whose_clock_is_ahead_dates_no_version_in_the_future`, and for what is open
 `tests/known_issues/test_lake.py::test_spark_can_expire_versions_after_a_coordinator_whose_clock_was_ahead`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

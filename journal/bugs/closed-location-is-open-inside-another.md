@@ -14,3 +14,5 @@ compares local ones after following links. A pattern that reaches into one is re
 **Cost.** Tasks carry the list, so workers and coordinators must be of one version.
 
 **Test.** `tests/test_files.py::test_the_most_specific_location_decides`
+
+**Found by** the outside review of 5eb2023.

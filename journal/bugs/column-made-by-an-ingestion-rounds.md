@@ -12,3 +12,5 @@ and [cannot be told from declared ones](older-numeric-column-from-a-query-rounds
 **Cost.** `SET price = price * 1.1` on such a table needs a `round`.
 
 **Test.** `tests/test_stored_values.py::test_a_column_that_an_ingestion_made_does_not_round_later_values`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ column at once, which hid its sources.
 **Fix.** Such a key is the first item with its value, and the merged column stays an expression.
 
 **Test.** `crates/sql/tests/logic/grouping.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Security hole. Fixed.
 **Fix.** It is refused.
 
 **Test.** `tests/clients/test_rights.py::test_a_path_is_opened_by_its_rights_and_by_no_others`
+
+**Found by** the outside review of 5eb2023.

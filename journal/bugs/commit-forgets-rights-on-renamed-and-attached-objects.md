@@ -13,3 +13,5 @@ its own list names, the schema or catalog above it, or being an administrator.
 
 **Test.** `tests/clients/test_rights.py::test_renaming_a_table_first_does_not_let_a_change_outlast_its_right`,
 `tests/test_attached_faults.py::test_a_grant_on_an_attached_catalog_does_not_commit_after_a_demotion`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

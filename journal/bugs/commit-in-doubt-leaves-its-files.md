@@ -18,3 +18,5 @@ became of it. Files that nobody reads are the lesser harm, and the owner's remov
 
 **Test.** `tests/known_issues/test_lake.py::test_a_commit_in_doubt_that_did_not_land_leaves_no_file`. The table that was destroyed is
 `tests/test_attached_faults.py::test_a_commit_keeps_its_files_if_it_lands_after_its_coordinator_died`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -11,3 +11,5 @@ have deleted the audit trail's file.
 **Fix.** A commit is refused if a file's URL begins as the cluster's own do and cannot be resolved.
 
 **Test.** `tests/test_iceberg_commits.py::test_a_commit_cannot_name_a_file_by_a_path_that_leads_out_of_its_table`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -14,3 +14,5 @@ again.
 **Cost.** One `HEAD` for each copy of each new file. A single S3 bucket is not checked. The root gains `incarnation`.
 
 **Test.** `tests/test_old_disks.py::test_a_commit_is_refused_if_a_store_went_back_to_before_its_files_were_written`
+
+**Found by** the outside review of 5eb2023.

@@ -10,3 +10,5 @@ name any file in that folder.
 **Fix.** A commit that names a file in the folder of parts is refused.
 
 **Test.** `tests/test_iceberg_commits.py::test_a_commit_cannot_take_in_a_part_of_an_unfinished_upload`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -11,3 +11,5 @@ succeeded.
 change may have been saved. `Upload::complete` needed no change: a store drops an upload's parts only after it has synced the object.
 
 **Test.** `tests/test_old_disks.py::test_a_commit_that_the_store_could_not_sync_is_not_acknowledged`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ Broken promise. Fixed.
 **Cost.** Such a statement has two rows in `system.queries`.
 
 **Test.** `tests/test_attached_faults.py::test_a_commit_that_is_turned_away_can_be_cancelled_and_shows_as_failed`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

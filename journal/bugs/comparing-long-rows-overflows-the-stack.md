@@ -12,3 +12,5 @@ that height.
 
 **Test.** `statements_that_are_too_deep_or_would_explode_are_refused` and `the_longest_rows_can_be_compared` in
 `crates/sql/tests/sql/errors.rs`
+
+**Found by** the outside review of 5eb2023.

@@ -10,3 +10,5 @@ worked in a select list.
 **Fix.** A row that needs more may use what is free of the share, as in a select list.
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_condition_has_as_much_memory_as_the_select_list`.
+
+**Found by** the outside review of 5eb2023.

@@ -27,3 +27,5 @@ be unsound, since some of it may be shared by then, as in a cache. So each state
 [long values](many-expressions-give-one-long-value.md) and [manifests](manifest-is-abandoned-half-decoded.md). None is known now.
 
 **Test.** `crates/worker/tests/gate.rs`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -11,3 +11,5 @@ ignored.
 trailer, or after `\.` in CSV. A header whose quote is never closed is an error too: at first this fix took all the data for it.
 
 **Test.** `tests/test_stored_values.py::test_copy_reads_every_line_or_none`
+
+**Found by** the outside review of 5eb2023.

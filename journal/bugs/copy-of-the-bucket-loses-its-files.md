@@ -12,3 +12,5 @@ tables' own locations are compared.
 **Cost.** The root gains `location`.
 
 **Test.** `tests/test_old_disks.py::test_a_copy_of_the_bucket_under_another_prefix_is_refused_and_left_alone`
+
+**Found by** the outside review of 5eb2023.

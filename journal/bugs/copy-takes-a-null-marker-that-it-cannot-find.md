@@ -10,3 +10,5 @@ A binary `numeric` with more digits than its count said lost the others. Postgre
 **Fix.** They are errors.
 
 **Test.** `tests/test_stored_values.py::test_copy_refuses_a_null_marker_that_it_could_not_find` and `test_a_binary_parameter_that_would_become_another_value_is_refused`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

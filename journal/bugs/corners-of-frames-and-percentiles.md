@@ -11,3 +11,5 @@ gave `{}`. A fraction that was a key of `ROLLUP` was not null in the total.
 **Fix.** Each follows PostgreSQL, except the last, which is refused.
 
 **Test.** `crates/sql/tests/logic/frames.slt`
+
+**Found by** the outside review of 5eb2023.

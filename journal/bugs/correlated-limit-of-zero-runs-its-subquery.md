@@ -9,3 +9,5 @@ Hang. Fixed.
 **Fix.** Such a subquery is replaced by no rows, as an uncorrelated one is.
 
 **Test.** `crates/sql/tests/logic/first_rows.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

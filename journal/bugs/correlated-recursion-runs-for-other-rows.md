@@ -10,3 +10,5 @@ Hang. Fixed.
 empties its seed.
 
 **Test.** `crates/sql/tests/logic/subqueries.slt`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ with the same key got the same pick.
 recursion the rows of a round are numbered.
 
 **Test.** `crates/sql/tests/logic/subqueries.slt`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ Broken promise. Fixed.
 that itself, since the new process would inherit the attempt's low priority.
 
 **Test.** `tests/test_worker_faults.py::test_a_worker_restarts_after_a_crash_though_its_control_thread_is_stuck`. The test before it aborts at random moments.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -13,3 +13,5 @@ moment that is left before the restart. Which lock it was is inferred: the log o
 Of 8,231 aborts since, every one was reported.
 
 **Test.** `a_crash_while_memory_is_measured_holds_up_neither_the_watchdog_nor_the_report` in `crates/worker/src/memory/ceiling.rs`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ request to stage, and then refused our drop.
 **Fix.** A table that is complete when it is made has no later steps. A failed drop says that the change may have been saved.
 
 **Test.** `tests/test_attached_faults.py::test_a_creation_that_ends_in_a_plain_error_leaves_no_table`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

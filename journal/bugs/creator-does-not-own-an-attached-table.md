@@ -14,3 +14,5 @@ name. So a table's UUID is recorded too, and its rights end when a read, an inse
 warns that there is no owner. An insert or a drop that rests on the table's own rights takes one more request.
 
 **Test.** `tests/test_attached_faults.py::test_whoever_creates_something_owns_it_until_another_engine_replaces_it` and `test_an_old_snapshot_can_create_a_table_and_grant_it`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

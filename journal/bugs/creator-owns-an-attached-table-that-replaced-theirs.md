@@ -11,3 +11,5 @@ landed in a table that had replaced theirs since the check.
 
 **Test.** `tests/test_attached_rights.py::test_a_user_does_not_own_a_table_that_has_just_replaced_theirs` and
 `test_an_owners_insert_does_not_land_in_a_table_that_has_just_replaced_theirs`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -11,3 +11,5 @@ null.
 
 **Test.** `tests/test_file_values.py::test_a_csv_export_of_one_column_keeps_null_apart_from_an_empty_string`,
 `tests/test_file_values.py::test_a_csv_export_is_read_back_with_the_same_word_for_null`
+
+**Found by** the outside review of 5eb2023.

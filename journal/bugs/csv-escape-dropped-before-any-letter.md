@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** Our own reader takes it for an escape only before a quote or itself, as PostgreSQL does.
 
 **Test.** `tests/test_file_values.py::test_an_escape_before_an_ordinary_letter_is_kept`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** It quotes the value, as `COPY TO` does.
 
 **Test.** `tests/test_shell.py::test_csv_output_quotes_what_would_end_a_copy`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ one. If the server does not take it within 10 s, as when it is frozen, the shell
 
 **Test.** `tests/test_shell.py::test_ctrl_c_stops_a_script_of_statements_too_quick_to_cancel`,
 `test_ctrl_c_stops_a_script_whose_server_does_not_answer`
+
+**Found by** the outside review of 5eb2023.

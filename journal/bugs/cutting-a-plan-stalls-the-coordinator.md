@@ -12,3 +12,5 @@ statement ends. The estimator checks at every node, and so does a worker as it o
 **Cost.** Each step of planning changes threads twice.
 
 **Test.** `tests/test_coordinator_memory.py::test_others_are_served_while_a_plan_is_cut_into_stages_and_a_cancel_stops_that`.
+
+**Found by** the outside review of 5eb2023.

@@ -16,3 +16,5 @@ pages with their chunk's count. Crossed bounds count as unknown.
 `tests/test_damaged_files.py::test_a_least_value_above_the_greatest_hides_no_row_group`,
 `tests/test_damaged_files.py::test_a_flipped_bit_in_a_columns_name_does_not_make_it_null`,
 `tests/test_damaged_files.py::test_a_flipped_bit_in_a_page_header_does_not_shorten_a_list`
+
+**Found by** the outside review of 5eb2023.

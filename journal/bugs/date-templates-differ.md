@@ -10,3 +10,5 @@ Wrong answer. Fixed.
 **Fix.** Each follows PostgreSQL.
 
 **Test.** `crates/sql/tests/logic/text.slt`
+
+**Found by** the outside review of 5eb2023.

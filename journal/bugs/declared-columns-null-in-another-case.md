@@ -13,3 +13,5 @@ differ only in case stay apart.
 **Test.** `tests/test_file_values.py::test_a_declared_column_finds_its_folders_whatever_their_case`,
 `tests/test_file_values.py::test_a_declared_column_is_found_in_every_file_whatever_its_case`,
 `tests/test_file_values.py::test_a_declared_member_of_a_struct_is_found_whatever_its_case`
+
+**Found by** the outside review of 5eb2023.

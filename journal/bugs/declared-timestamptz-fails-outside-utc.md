@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** They are always in UTC, as a stored table's are.
 
 **Test.** `tests/test_files.py::test_a_declared_timestamptz_is_read_in_any_time_zone`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ without a word.
 are refused there.
 
 **Test.** `tests/test_attached_faults.py::test_defaults_and_types_stay_with_their_columns_when_the_catalog_numbers_them_anew`
+
+**Found by** the outside review of 5eb2023.

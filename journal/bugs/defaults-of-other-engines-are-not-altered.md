@@ -11,3 +11,5 @@ field's type. The UUID was spelled as bytes.
 **Fix.** The schema's defaults are dropped and widened with their column, and a UUID is spelled as one.
 
 **Test.** `tests/test_iceberg_metadata.py::test_the_defaults_in_a_schema_are_widened_and_dropped_with_their_columns`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

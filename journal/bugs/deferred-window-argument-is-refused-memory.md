@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** It then answers one row, and goes on with as many as the last answers show to fit in a batch.
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_wide_argument_of_lead_that_fails_for_a_row_which_nobody_reads`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

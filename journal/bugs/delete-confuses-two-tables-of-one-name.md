@@ -12,3 +12,5 @@ name.
 source of a `MERGE` keeps its schema too.
 
 **Test.** `tests/test_changes.py::test_a_change_tells_its_table_from_one_of_the_same_name_in_another_schema`
+
+**Found by** the outside review of 5eb2023.

@@ -13,3 +13,5 @@ later lines into the guess. A `.tsv` file whose first record has tabs is cut at 
 
 **Test.** `tests/test_file_values.py::test_the_delimiter_is_that_of_the_first_record` and its neighbours,
 `tests/test_loading_text.py::test_a_tsv_file_is_cut_at_tabs_though_its_header_has_more_commas`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -15,3 +15,5 @@ The folder must now also have the file in which `demo` names its process.
 
 **Test.** `tests/test_local_cluster.py::test_the_demo_deletes_no_file_of_the_users`,
 `test_the_demo_leaves_the_folders_of_nodes_that_were_started_by_hand`
+
+**Found by** the outside review of 5eb2023.

@@ -13,3 +13,5 @@ commands with that option, and with paths quoted for a shell.
 **Cost.** `crossdock sql` no longer finds a demo unasked.
 
 **Test.** `tests/test_local_cluster.py::test_a_demo_is_reached_by_the_commands_that_it_prints_and_by_no_others`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ pg_terminate_backend(...)` that was bound before a demotion ended another user's
 
 **Test.** `tests/clients/test_rights.py::test_an_export_does_not_land_after_a_demotion`,
 `tests/clients/test_access.py::test_an_open_portal_ends_no_session_after_a_demotion`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ a Flight result. PostgreSQL's clients got their rows.
 **Fix.** What comes from subtracting a rounded value may be rounded to zero.
 
 **Test.** `crates/sql/tests/logic/scales.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** Those of `ORDER BY` count too.
 
 **Test.** `crates/sql/tests/logic/grouping.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -12,3 +12,5 @@ Closing the terminal of `up` lost it too, since SIGHUP ended the process at once
 
 **Test.** `tests/test_local_cluster.py::test_down_keeps_the_audit_trail_and_stops_an_up_that_was_suspended`,
 `tests/test_local_cluster.py::test_closing_the_terminal_keeps_the_audit_trail_and_spares_an_up_under_nohup`
+
+**Found by** the outside review of 5eb2023.

@@ -10,3 +10,5 @@ Hang. Fixed.
 `up` say "already running", so `up` now tries for half a second.
 
 **Test.** `tests/test_local_cluster.py::test_down_keeps_the_audit_trail_and_stops_an_up_that_was_suspended`
+
+**Found by** the outside review of 5eb2023.

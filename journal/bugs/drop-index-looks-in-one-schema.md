@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** The temporary schema and each schema of the path are searched for the index.
 
 **Test.** `tests/test_transactions.py::test_an_index_is_found_anywhere_on_the_search_path`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

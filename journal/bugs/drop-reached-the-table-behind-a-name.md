@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** All are resolved first, as in PostgreSQL.
 
 **Test.** `tests/test_transactions.py::test_a_drop_that_names_a_temporary_table_twice_leaves_the_table_that_it_hid`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -11,3 +11,5 @@ Lost data. Fixed.
 **Cost.** `DROP TABLE` reads the table's metadata first, unless that is in memory.
 
 **Test.** `tests/test_transactions.py::test_a_mode_or_a_clause_is_obeyed_or_refused`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

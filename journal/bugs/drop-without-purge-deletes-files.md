@@ -14,3 +14,5 @@ table is promised to leave no file, and nothing could list or free those folders
 
 **Test.** `tests/test_iceberg_commits.py::test_a_drop_deletes_the_files_at_once_only_if_it_asks_for_a_purge`,
 `tests/test_iceberg_commits.py::test_a_table_that_is_dropped_without_a_purge_leaves_no_file_after_an_hour`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -11,3 +11,5 @@ only after 10 s. What one task learns of a worker is not passed on to the next, 
 in which each of its tasks hands the slot to the next.
 
 **Test.** The simulation's `a_query_ends_in_time_beside_endless_ones_and_a_worker_that_fails_every_task`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** It is refused with 42809. A view keeps no history of its query, and its tables number their versions separately.
 
 **Test.** `tests/test_stored_sql.py::test_a_view_has_no_earlier_versions`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

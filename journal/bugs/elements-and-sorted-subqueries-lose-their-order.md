@@ -20,3 +20,5 @@ numbers the table's rows.
 
 **Test.** `crates/sql/tests/logic/order.slt`, and
 `tests/test_one_meaning.py::test_elements_keep_their_order_through_subqueries_and_windows`
+
+**Found by** the outside review of 5eb2023.

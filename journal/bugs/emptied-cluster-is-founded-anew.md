@@ -27,3 +27,5 @@ new member during a cluster's first day. In that day, a worker of an accidental 
 
 **Test.** `tests/test_old_disks.py::test_empty_stores_are_not_taken_for_new_before_a_worker_that_remembers_is_heard`, and the five tests after it.
 What is left is in `tests/known_issues/test_disks.py`.
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ needed no commit was never noted as placed.
 **Fix.** The lists of attached objects are always read from the latest root. An empty table's maker is noted before it is made.
 
 **Test.** `tests/test_attached_faults.py::test_an_empty_table_in_the_place_of_a_list_shows_no_hidden_row`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

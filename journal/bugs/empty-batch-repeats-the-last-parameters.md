@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** A schema with columns replaces the handle's parameters, even if no row follows.
 
 **Test.** `tests/clients/test_flight.py::test_an_empty_batch_of_parameters_does_not_repeat_the_last_ones`
+
+**Found by** the outside review of 5eb2023.

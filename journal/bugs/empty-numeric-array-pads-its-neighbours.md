@@ -11,3 +11,5 @@ the exact form remember what it was before.
 **Fix.** So it does for arrays, and through unions.
 
 **Test.** `crates/sql/tests/logic/scales.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -26,3 +26,5 @@ kept sending heavy queries, and sixty took six times as long. Before, those quer
 `own_runaways_make_room`, `runaways_give_up_their_places` and `large_tasks_take_ever_longer_turns`,
 `long_tasks_end_while_their_user_keeps_sending_heavy_queries`, and the simulation's
 `queries_end_beside_their_users_endless_ones_and_without_the_large_worker`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

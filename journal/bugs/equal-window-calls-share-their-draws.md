@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** Such calls are kept apart.
 
 **Test.** `crates/sql/tests/logic/frames.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

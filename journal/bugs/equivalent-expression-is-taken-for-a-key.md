@@ -25,3 +25,5 @@ although its parser rejects that same item when the key stands alone. So the ite
 **Cost.** Some forms that agreed with PostgreSQL by chance are refused too, such as `k + 1.5` beside the keys `k` and `k::numeric`, or `BETWEEN` beside `k` and `k >= 1`.
 
 **Test.** `crates/sql/tests/logic/grouping.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -11,3 +11,5 @@ Broken promise. Fixed.
 **Cost.** Those rows must go in one `INSERT`.
 
 **Test.** `tests/test_attached.py::test_executemany_over_flight_leaves_no_part_of_its_rows_there`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -11,3 +11,5 @@ waiting for such work.
 **Fix.** The runtime is left to end with the process.
 
 **Test.** `tests/test_catching_up.py::test_disks_that_go_back_at_random_under_writes_and_failovers_lose_nothing`, which met the race by chance
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

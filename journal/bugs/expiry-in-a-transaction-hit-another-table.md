@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** The transaction finds the table's folder, and the expiry checks that it has that table.
 
 **Test.** `tests/test_transactions.py::test_expiry_acts_on_the_table_that_a_name_means_in_the_transaction`
+
+**Found by** the outside review of 5eb2023.

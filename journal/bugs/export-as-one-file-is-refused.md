@@ -12,3 +12,5 @@ more memory, and the export failed at its end.
 again with more.
 
 **Test.** `tests/test_random_shapes.py`, with seed 13.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -10,3 +10,5 @@ read back: with the quote as delimiter, with no quote, with a delimiter in the t
 **Fix.** These are refused before anything is written. PostgreSQL refuses those dialects too.
 
 **Test.** `tests/test_file_values.py::test_an_export_that_would_lose_rows_or_could_not_be_read_back_is_refused`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -14,3 +14,5 @@ name.
 
 **Test.** `tests/test_attached_faults.py::test_a_table_that_is_created_after_a_failed_attempt_stays`,
 `tests/test_attached_faults.py::test_a_creation_that_was_cut_short_is_not_taken_for_a_finished_one`
+
+**Found by** the outside review of 5eb2023.

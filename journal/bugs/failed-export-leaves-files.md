@@ -18,3 +18,5 @@ programs can see a part meanwhile, and should wait for `_SUCCESS`.
 `tests/test_exports.py::test_an_export_whose_coordinator_dies_is_read_whole_or_not_at_all`,
 `tests/test_exports.py::test_an_export_to_a_local_folder_leaves_nothing_when_its_coordinator_dies`,
 `tests/test_attached_faults.py::test_the_files_of_an_insert_whose_coordinator_dies_are_deleted`
+
+**Found by** the outside review of 5eb2023.

@@ -15,3 +15,5 @@ gives only its SQLSTATE.
 
 **Test.** `tests/clients/test_rights_by_detours.py::test_a_refresh_that_fails_quotes_nothing_to_a_writer_that_only_administrators_see` and
 `test_a_refresh_quotes_no_line_of_a_closed_file_to_a_writer_while_it_is_inspected`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

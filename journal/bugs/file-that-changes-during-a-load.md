@@ -10,3 +10,5 @@ Lost data. Fixed.
 would not have been enough, since it can be rewritten in place.
 
 **Test.** `tests/test_loading.py::test_a_file_that_changes_during_a_load_is_not_loaded`
+
+**Found by** the outside review of 5eb2023.

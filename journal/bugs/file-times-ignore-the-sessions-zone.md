@@ -12,3 +12,5 @@ and DuckDB read it in the session's zone.
 **Cost.** `TextFormat` has a new field between nodes.
 
 **Test.** `tests/test_files.py::test_a_declared_timestamptz_without_an_offset_is_in_the_sessions_time_zone`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

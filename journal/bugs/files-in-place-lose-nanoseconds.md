@@ -12,3 +12,5 @@ The 96-bit timestamps of Hive and Impala are checked in their pages, since the l
 **Cost.** Such files need `columns`.
 
 **Test.** `tests/test_file_values.py::test_nanoseconds_are_dropped_only_from_a_column_whose_type_is_declared`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -12,3 +12,5 @@ list, and nobody could read it.
 **Cost.** A commit that stays in doubt leaves its files, for the owner's removal of orphans.
 
 **Test.** `tests/test_attached_faults.py::test_the_files_of_a_commit_that_a_proxy_sent_twice_are_not_deleted`
+
+**Found by** the outside review of 5eb2023.

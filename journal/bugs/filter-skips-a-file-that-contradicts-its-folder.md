@@ -24,3 +24,5 @@ of a JSON file may have the key.
 
 **Test.** `tests/test_file_values.py::test_a_filter_finds_a_file_outside_the_sample_that_contradicts_its_folder` and
 `::test_a_file_outside_the_sample_may_not_contradict_a_folder_that_filters_believe`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

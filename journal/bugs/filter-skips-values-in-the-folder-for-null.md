@@ -12,3 +12,5 @@ day = 7` did not find it.
 **Cost.** A filter for a value also opens the files in the folder for null.
 
 **Test.** `tests/test_file_values.py::test_a_filter_finds_a_file_outside_the_sample_that_has_values_in_the_folder_for_null`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** It also stops at a batch's bytes.
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_filter_that_keeps_only_the_long_rows_gives_them_a_few_at_a_time`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -25,3 +25,5 @@ worker that only seems to lag may get a needless duplicate. Each tick looks at e
 
 **Test.** The simulation's `a_query_ends_in_time_beside_endless_ones_and_a_worker_that_is_slow`, `an_overdue_query_gets_a_worker_that_lags_if_no_other_is_large_enough`
 and `overdue_queries_take_no_turn_on_a_worker_that_keeps_dying_nor_each_others`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -14,3 +14,5 @@ then began tasks on a kept output that had been outside the store for too long, 
 **Cost.** After such damage, the inputs stay in the spool or on the workers for longer.
 
 **Test.** The script `damaged_result_keeps_its_input`, and both seeds in `inputs_are_not_computed_again_for_each_lost_output`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -18,3 +18,5 @@ so a scheduler that lets one of them run on for good has in some other run chose
 
 **Test.** The script `overdue_query_cuts_a_protected_turn_short`, and the simulation's `a_query_ends_in_time_though_endless_ones_have_had_long_turns`.
 For what is open, `tests/known_issues/test_scheduling.py::test_a_long_task_ends_in_time_beside_endless_ones`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

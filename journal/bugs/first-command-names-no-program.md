@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** The command line's crate names its program as the default.
 
 **Test.** `tests/test_local_cluster.py::test_cargo_run_knows_which_program_to_start`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ Wrong answer. Fixed.
 
 **Test.** `tests/test_file_values.py::test_a_file_that_is_not_laid_out_as_the_first_is_read_rightly_or_refused`,
 `tests/test_file_values.py::test_a_tsv_file_is_cut_at_its_tabs`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** The old coordinator ends the connection's TLS and sends an empty `SETTINGS` at once. When it passes the connection on, it leaves out the client's acknowledgement of that.
 
 **Test.** `tests/test_handover.py::test_a_flight_connection_is_greeted_while_it_waits_for_the_successor`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

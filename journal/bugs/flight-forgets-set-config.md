@@ -11,3 +11,5 @@ Lost data. Fixed.
 So it was, in the console too, with a table that is temporary only by its schema. After `CREATE TABLE pg_temp.t`, `DELETE FROM t` emptied `public.t`.
 
 **Test.** `tests/clients/test_flight.py::test_a_setting_that_would_be_forgotten_is_refused`
+
+**Found by** the outside review of 5eb2023.

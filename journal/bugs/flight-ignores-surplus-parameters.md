@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** The number of values is compared with the statement's before it runs.
 
 **Test.** `tests/clients/test_flight.py::test_a_parameter_that_the_statement_has_no_place_for_is_refused`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** A prepared statement asks for times in milliseconds too. Other drivers send the types that they have.
 
 **Test.** `tests/clients/test_flight.py::test_times_are_asked_for_in_the_milliseconds_that_the_jdbc_driver_sends`. The driver itself, 18.3.0, was tried by hand.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** The real lexer does it.
 
 **Test.** `tests/test_stored_values.py::test_flight_leaves_a_question_mark_in_a_string_alone`
+
+**Found by** the outside review of 5eb2023.

@@ -13,3 +13,5 @@ from lists and structs.
 **Cost.** One more copy of each nested column that has nulls.
 
 **Test.** `tests/clients/test_rights.py::test_a_flight_result_holds_nothing_under_its_nulls`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ Broken promise. Fixed.
 
 **Test.** The script `more_users_than_slots` holds the scheduler's half, and
 `a_users_floor_goes_with_their_first_query_that_has_none` the coordinator's.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

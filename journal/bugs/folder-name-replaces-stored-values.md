@@ -17,3 +17,5 @@ for which a filter would skip it. So once the folders are believed, reading a va
 `tests/test_file_values.py::test_a_folder_above_the_named_file_does_not_replace_its_column`,
 `tests/test_file_values.py::test_the_folders_of_an_export_still_rule_out_its_files`,
 `tests/test_file_values.py::test_a_file_outside_the_sample_may_not_contradict_a_folder_that_filters_believe`
+
+**Found by** the outside review of 5eb2023.

@@ -13,3 +13,5 @@ The estimate also left out histograms, whose items grow from one byte to eight, 
 **Cost.** A footer is refused from two thirds of that limit on, which is some 700,000 column chunks on the smallest coordinator.
 
 **Test.** `tests/test_coordinator_memory.py::test_a_footer_that_is_too_large_to_decode_is_refused_before_that_begins`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

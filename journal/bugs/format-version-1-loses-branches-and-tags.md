@@ -11,3 +11,5 @@ tags.
 
 **Test.** `tests/test_iceberg_metadata.py::test_a_branch_of_a_table_of_format_version_1_keeps_its_rows`,
 `tests/test_attached_faults.py::test_a_tag_is_found_in_any_format_version_and_whatever_its_name`
+
+**Found by** the outside review of 5eb2023.

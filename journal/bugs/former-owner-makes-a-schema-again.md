@@ -10,3 +10,5 @@ it and `CREATE` on the catalog. They dropped it, made it again with a list of th
 **Fix.** A view knows a schema [by a number that is drawn when it is made](former-placer-of-a-list-stays-trusted.md), and not by its maker.
 
 **Test.** `tests/clients/test_rights.py::test_a_schemas_former_owner_shows_no_hidden_row_by_making_it_again`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

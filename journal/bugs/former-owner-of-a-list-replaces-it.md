@@ -22,3 +22,5 @@ and a user made the next; or a member of the owning role replaces a list that an
 
 **Test.** `tests/clients/test_rights.py::test_a_list_that_was_taken_from_its_owner_is_no_longer_theirs_to_replace` and the five after it;
 `tests/test_attached_faults.py::test_having_once_owned_a_name_gives_no_say_in_another_engines_list`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -15,3 +15,5 @@ same user. And whatever a user had placed was taken for their own to read.
 reads an untrusted replacement, until the view that names the replaced source is created again.
 
 **Test.** `tests/clients/test_rights.py::test_having_once_placed_a_list_gives_no_say_in_it` and `test_having_once_renamed_a_table_does_not_make_it_the_users_own_to_open`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

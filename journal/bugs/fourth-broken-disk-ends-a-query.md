@@ -15,3 +15,5 @@ for 30 s. Errors of configuration count the same way.
 takes 3 s longer on one worker.
 
 **Test.** The script `half_the_disks_broken`, and the simulation with partial faults.
+
+**Found by** the outside review of 5eb2023.

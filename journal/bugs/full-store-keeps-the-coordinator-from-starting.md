@@ -10,3 +10,5 @@ file, so no table could be dropped to make room.
 **Fix.** A full disk is logged there, and the start goes on. The copy is made after the next restart of a store or the coordinator.
 
 **Test.** `tests/test_store_faults.py::test_a_coordinator_starts_though_a_full_store_lacks_a_file_of_the_audit_trail`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -13,3 +13,5 @@ It took a constant to exist once, though each row's result may be a copy of it.
 **Cost.** Such calls work on smaller batches if their constant has more than about 500 bytes.
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_function_copies_a_large_constant_for_each_row`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

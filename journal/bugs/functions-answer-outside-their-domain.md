@@ -11,3 +11,5 @@ printed an `FM` that came before no code. `#-` and `jsonb_set` refused a path th
 **Fix.** Each gives PostgreSQL's answer or error, and the functions of angles are our own.
 
 **Test.** `tests/expressions.txt`, and the last case of `crates/sql/tests/logic/arguments.slt`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

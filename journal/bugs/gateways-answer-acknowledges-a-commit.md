@@ -10,3 +10,5 @@ Lost data. Fixed.
 
 **Test.** `tests/test_attached_faults.py::test_an_answer_that_is_not_the_catalogs_does_not_acknowledge_a_commit`,
 `tests/test_attached_faults.py::test_a_gateway_without_a_route_does_not_acknowledge_a_drop`
+
+**Found by** the outside review of 5eb2023.

@@ -13,3 +13,5 @@ a huge series, and one of hundreds of billions of values still got 53200.
 
 **Test.** `tests/test_wide_and_uneven.py::test_generated_rows_need_not_fit_in_memory` and `test_a_long_series_keeps_step_with_the_lists_beside_it`,
 and `tests/test_long_inputs.py`.
+
+**Found by** the outside review of 5eb2023.

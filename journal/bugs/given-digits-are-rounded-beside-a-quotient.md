@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** An exact form also notes whether some part of it has more than 16 places that are not a quotient's. Such a value is refused rather than rounded.
 
 **Test.** `crates/sql/tests/logic/scales.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

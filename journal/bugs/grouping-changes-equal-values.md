@@ -13,3 +13,5 @@ Aggregates that collect rows keep the key beside the value.
 **Cost.** Memory for a second copy of such keys, floats among them.
 
 **Test.** `crates/sql/tests/logic/variants.slt`
+
+**Found by** the outside review of 5eb2023.

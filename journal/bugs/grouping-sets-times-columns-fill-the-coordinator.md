@@ -9,3 +9,5 @@ Crash. Fixed.
 **Fix.** Sets times keys may be at most 300,000 (54001). The rest is charged set by set.
 
 **Test.** `tests/test_coordinator_memory.py::test_grouping_sets_times_their_columns_cannot_fill_the_coordinator`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ place at which the rest could begin. Both can be every byte of the text.
 **Fix.** The places take a bit each, and only the last is kept where no other is needed.
 
 **Test.** `tests/test_wide_and_uneven.py::test_the_groups_of_a_long_match_are_found_in_little_memory`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

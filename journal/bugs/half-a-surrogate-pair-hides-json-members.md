@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** As in PostgreSQL, taking such a value apart is an error.
 
 **Test.** `crates/sql/tests/logic/json.slt`
+
+**Found by** the outside review of 5eb2023.

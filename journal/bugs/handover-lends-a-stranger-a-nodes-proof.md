@@ -10,3 +10,5 @@ The store took the connection for a node's, and answered the stranger's request.
 **Fix.** Each client port passes its latecomers on under a key of its own, which nothing else accepts.
 
 **Test.** `tests/test_handover.py::test_whoever_listens_at_the_successors_address_cannot_lead_a_latecomer_to_another_node`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ Broken promise. Fixed.
 meanwhile are sent whole, so that the wait ends.
 
 **Test.** `tests/test_standby.py::test_a_handover_waits_for_the_parts_of_a_result_that_have_not_been_asked_for`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** New connections are served whenever a load is under way, also one that began after the drain.
 
 **Test.** `tests/test_standby.py::test_a_handover_waits_for_a_load_that_was_still_being_opened`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

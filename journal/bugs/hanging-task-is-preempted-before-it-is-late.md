@@ -11,3 +11,5 @@ no protection from that either.
 **Fix.** An attempt that is preempted while it is stalled counts against its worker, so its task prefers another.
 
 **Test.** The simulation's `a_task_that_is_preempted_while_it_hangs_goes_to_another_worker`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -11,3 +11,5 @@ they are isolated.
 **Fix.** Only workers that could work are counted, and half of them is enough.
 
 **Test.** The script `useless_workers_do_not_outvote`, and the simulation with partial faults.
+
+**Found by** the outside review of 5eb2023.

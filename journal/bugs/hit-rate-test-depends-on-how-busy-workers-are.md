@@ -13,3 +13,5 @@ clusters on one core. The figure must also agree
 with `system.queries`. The scheduler's own tests, whose clock is simulated, check where tasks go.
 
 **Test.** `tests/test_local_cluster.py::test_most_of_what_the_heavier_mix_reads_comes_from_the_cache`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -13,3 +13,5 @@ Wrong answer. Fixed.
 After a date with slashes it is still a zone, as in PostgreSQL.
 
 **Test.** `crates/sql/tests/logic/time_zones.slt`, `crates/sql/tests/logic/text.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -13,3 +13,5 @@ task with 54001 for the same reason.
 
 **Test.** `tests/test_worker_faults.py::test_a_huge_error_message_fails_only_its_own_query`, and
 `a_manifest_that_is_too_large_to_send_fails_only_its_attempt` in the worker's tests.
+
+**Found by** the outside review of 5eb2023.

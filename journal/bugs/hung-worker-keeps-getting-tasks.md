@@ -16,3 +16,5 @@ Nor does a disk that hangs only where the attempt can be stopped: there each tas
 **Cost.** A machine that has been mended meanwhile stays idle for up to five minutes. `system.workers` has a new state, `hanging`.
 
 **Test.** The script `machine_that_keeps_hanging_sits_out`, and the simulation's `queries_end_in_time_beside_endless_ones_and_a_worker_that_hangs`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ manifests by an outline's bounds, so a forged one would hide rows of a committed
 **Fix.** No client may upload a file whose name ends in `.outline`. Deleting one stays allowed, since it is made again.
 
 **Test.** `tests/clients/test_rights_by_detours.py::test_no_client_writes_the_outline_by_which_a_table_is_pruned`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -12,3 +12,5 @@ belongs to its creator.
 
 **Test.** `tests/test_iceberg.py::test_a_client_cannot_rewrite_the_query_of_a_materialized_view`,
 `test_whoever_creates_a_table_through_the_catalog_owns_it`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -14,3 +14,5 @@ any of the table's expired versions awaited the sweeper, which can be an hour. N
 
 **Test.** `tests/test_attached_faults.py::test_a_failed_write_to_another_clusters_table_leaves_no_file`, and in `tests/test_iceberg_commits.py`,
 `test_a_listing_gives_each_file_its_etag` and the two tests after it
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

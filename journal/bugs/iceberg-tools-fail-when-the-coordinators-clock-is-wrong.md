@@ -10,3 +10,5 @@ Broken promise. Fixed.
 out, and without TLS the key itself is overheard when the catalog hands it out. Keys still end after a day.
 
 **Test.** `tests/test_clocks.py::test_other_iceberg_tools_read_through_a_coordinator_whose_clock_is_wrong`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** It accepts such a marker, and stores nothing.
 
 **Test.** `tests/test_catching_up.py::test_a_disk_that_has_missed_only_a_deletion_catches_up`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** The two together are refused, for views and connections too.
 
 **Test.** `tests/test_changes.py::test_a_change_that_fails_changes_nothing`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** After a closing bracket they are read only if `OVER` follows. Every call that does not obey them refuses them.
 
 **Test.** `crates/sql/tests/logic/extensions.slt`
+
+**Found by** the outside review of 5eb2023.

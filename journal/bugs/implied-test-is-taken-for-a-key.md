@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** The combination is refused by name, as a cast that hides a key is. `CASE WHEN k = 1` says which is meant.
 
 **Test.** `crates/sql/tests/logic/grouping.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

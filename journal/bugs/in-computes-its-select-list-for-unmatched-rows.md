@@ -11,3 +11,5 @@ Broken promise. Fixed.
 **Cost.** Such a subquery joins on its correlation alone, so each outer value meets every row that has its key.
 
 **Test.** `crates/sql/tests/logic/subqueries.slt`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

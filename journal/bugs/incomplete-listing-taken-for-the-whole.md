@@ -11,3 +11,5 @@ folder.
 
 **Test.** `tests/test_exports.py::test_a_listing_that_says_it_was_cut_short_is_not_taken_for_the_whole`,
 `tests/test_exports.py::test_an_error_that_comes_with_the_status_200_is_not_an_empty_listing`
+
+**Found by** the outside review of 5eb2023.

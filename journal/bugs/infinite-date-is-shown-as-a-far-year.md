@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** The functions that write dates and timestamps know them, for casts and for both formats of PostgreSQL's protocol. SQL still cannot spell such a value.
 
 **Test.** `tests/test_stored_values.py::test_an_infinity_from_another_system_is_sent_as_one`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

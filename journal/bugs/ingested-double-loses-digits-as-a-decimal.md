@@ -10,3 +10,5 @@ Lost data. Fixed.
 At first a plain `numeric` then refused 0.30000000000000004: see [what it takes now](plain-numeric-refuses-computed-values.md).
 
 **Test.** `tests/test_stored_values.py::test_an_ingested_float_keeps_all_its_digits_as_a_decimal`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

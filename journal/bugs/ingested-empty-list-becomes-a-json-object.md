@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** A list is converted as by `to_json`.
 
 **Test.** `tests/test_stored_values.py::test_an_ingested_list_is_an_array_in_a_json_column`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

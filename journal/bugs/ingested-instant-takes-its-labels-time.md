@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** Ingested instants are given the session's zone before they are converted, as in PostgreSQL's assignment.
 
 **Test.** `tests/test_stored_values.py::test_an_ingested_instant_has_the_local_time_that_an_insert_gives_it`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -15,3 +15,5 @@ and integers into `timestamp[]`.
 **Test.** `tests/test_stored_values.py::test_the_members_of_a_struct_are_matched_by_name`,
 `tests/test_stored_values.py::test_an_ingested_struct_of_one_string_becomes_a_json_object`,
 `tests/test_stored_values.py::test_an_ingestion_refuses_what_its_column_would_change`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ Broken promise. Fixed.
 **Cost.** In a query of very many stages, some small outputs go to workers instead.
 
 **Test.** `tests/test_exchange.py::test_tasks_that_carry_their_input_keep_a_worker_within_its_memory`
+
+**Found by** the outside review of 5eb2023.

@@ -10,3 +10,5 @@ Wrong answer. Fixed.
 visible inside its own query. So a later query of the outer `WITH RECURSIVE` was missed, and a table of its name read instead.
 
 **Test.** `crates/sql/tests/logic/names.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

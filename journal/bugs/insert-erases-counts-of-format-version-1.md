@@ -11,3 +11,5 @@ at the next commit, which mends harmed tables.
 
 **Test.** `tests/test_attached_faults.py::test_an_insert_keeps_the_counts_in_a_version_1_manifest_list`,
 `tests/test_iceberg_metadata.py::test_a_list_whose_counts_were_erased_is_read_and_then_mended`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** After any refusal, the insert tries again if its number has been taken.
 
 **Test.** `tests/test_attached_faults.py::test_an_insert_that_meets_a_writer_of_another_branch_tries_again`
+
+**Found by** the outside review of 5eb2023.

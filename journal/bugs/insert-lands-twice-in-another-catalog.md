@@ -15,3 +15,5 @@ parent that expires. Our manifest in the current list proves that it landed. Oth
 **Test.** `tests/test_attached_faults.py::test_a_commit_whose_answer_was_lost_lands_once_though_its_snapshot_has_expired`,
 `tests/test_attached_faults.py::test_the_first_commit_to_a_version_1_table_lands_once_though_its_child_has_lost_its_parent`,
 `tests/test_attached_faults.py::test_random_writes_through_a_faulty_proxy_land_once_or_say_that_they_did_not`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** The binder accepts a shorter result where no columns are listed, whatever the query is.
 
 **Test.** `tests/test_changes.py::test_a_query_may_leave_the_last_columns_to_their_defaults_unless_they_are_listed`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -14,3 +14,5 @@ layout. Defaults are bound for each statement.
 
 **Test.** `tests/test_transactions.py::test_an_insert_after_gathered_rows_sees_that_the_columns_have_changed`,
 `tests/test_transactions.py::test_no_insert_goes_to_a_table_whose_name_has_passed_to_another`
+
+**Found by** the outside review of 5eb2023.

@@ -15,3 +15,5 @@ no constant, count as able to fail.
 
 **Test.** `tests/clients/test_rights.py::test_what_is_met_while_a_views_files_are_inspected_is_not_quoted`,
 `test_a_percentiles_error_quotes_no_hidden_fraction`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

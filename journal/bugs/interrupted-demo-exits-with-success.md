@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** They fail unless they got that far.
 
 **Test.** `tests/test_local_cluster.py::test_a_demo_that_is_stopped_before_its_verdict_fails`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -9,6 +9,7 @@ at the restart or its location no longer writable, if the copies landed late, or
 
 **Fix.** The cleaner tries until it can read the folder, and until then a query that meets the export's files fails. An export puts an empty marker in its hidden folder before it publishes
 its first file, and fills that after the last. It has failed if it has published nothing, or the marker is empty. A first fix compared more dates, and a tester found four ways round it.
+An export that an earlier version had begun has no marker, so let exports end before an upgrade.
 
 **Cost.** Two more small writes for each export to a folder. After the bucket is back, queries of such a folder may fail for half as long as it was away.
 

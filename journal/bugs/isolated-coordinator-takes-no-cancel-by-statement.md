@@ -13,3 +13,5 @@ its list of users is right, and if it has, none of its queries can end well. Suc
 Failing the queries instead would break the promise that they outlast a cut.
 
 **Test.** `tests/test_replaced_coordinator.py::test_a_query_can_be_cancelled_while_the_store_and_every_worker_are_away`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -11,3 +11,5 @@ Wrong answer. Fixed.
 **Cost.** So is a column that was declared that way, such as `numeric(38, 18)`. The catalog still tells its precision.
 
 **Test.** `tests/clients/test_tools.py::test_jdbc`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

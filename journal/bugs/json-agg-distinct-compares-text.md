@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** The values go along as further arguments, and those are compared.
 
 **Test.** `crates/sql/tests/logic/variants.slt`
+
+**Found by** the outside review of 5eb2023.

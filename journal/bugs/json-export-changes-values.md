@@ -12,3 +12,5 @@ Wrong answer. Fixed.
 
 **Test.** `tests/test_file_values.py::test_a_json_export_holds_the_values_of_its_query`,
 `tests/test_file_values.py::test_a_json_export_holds_uuids_in_an_array_as_text`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** In that case 4 MiB are read. A file whose first line is longer needs `columns`, which used to fail in the same way.
 
 **Test.** `tests/test_wide_and_uneven.py::test_json_lines_that_begin_with_a_long_line_can_be_read`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

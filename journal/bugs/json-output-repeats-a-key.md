@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** A repeat gets the first number that makes it new, as in `n_2`.
 
 **Test.** `tests/test_shell.py::test_json_output_keeps_every_column_of_one_name`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Hang. Fixed.
 **Fix.** Each step checks.
 
 **Test.** `tests/test_coordinator_memory.py::test_a_cancel_reaches_a_long_path_into_deep_json`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -10,3 +10,5 @@ Broken promise. Fixed.
 decoded.
 
 **Test.** `tests/test_wide_and_uneven.py::test_json_lines_with_many_different_keys_can_be_read`.
+
+**Found by** the outside review of 5eb2023.

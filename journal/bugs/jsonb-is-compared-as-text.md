@@ -11,3 +11,5 @@ Wrong answer. Fixed.
 **Cost.** Grouping or joining by `jsonb` computes that key for each row.
 
 **Test.** `crates/sql/tests/logic/variants.slt`
+
+**Found by** the outside review of 5eb2023.

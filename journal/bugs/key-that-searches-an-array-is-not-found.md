@@ -10,3 +10,5 @@ Nor did a subquery in `DISTINCT ON` match the same one in `ORDER BY`, unless it 
 **Fix.** Keys with `ANY` or `ALL` are bound once too, and so is a sort key that is written twice.
 
 **Test.** `crates/sql/tests/logic/grouping.slt` and `subqueries.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -17,3 +17,5 @@ order, so a sort now restores it after any subquery above a single window withou
 **Cost.** That sort, unless the query has an order of its own.
 
 **Test.** `crates/sql/tests/logic/frames.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -16,3 +16,5 @@ of a table's file is kept for 15 minutes. A dead writer's parts still go at once
 **Cost.** The sweeper makes one more request of each store in a pass that looks at a folder. An upload's folder holds its key.
 
 **Test.** `crates/store/tests/store/uploads.rs`, `an_upload_is_not_taken_for_abandoned_by_the_time_of_day`, and the last three tests of `tests/test_store.py`
+
+**Found by** the outside review of 5eb2023.

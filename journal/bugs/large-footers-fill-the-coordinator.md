@@ -13,3 +13,5 @@ the first 32 MiB of footers.
 **Cost.** Very large footers are read one at a time.
 
 **Test.** `tests/test_coordinator_memory.py::test_large_footers_cannot_fill_the_coordinator`.
+
+**Found by** the outside review of 5eb2023.

@@ -13,3 +13,5 @@ take decoded, and that is reserved before the scan's own thread decodes it. The 
 fails for good only once it has run alone on its worker.
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_large_footer_keeps_to_the_budget_and_fails_no_other_query`.
+
+**Found by** the outside review of 5eb2023.

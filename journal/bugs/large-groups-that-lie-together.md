@@ -10,3 +10,5 @@ kB.
 **Fix.** Each function that holds strings or lists says what a range of its groups takes, and the batch is halved until it fits.
 
 **Test.** `tests/test_random_shapes.py`, with seed 30.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

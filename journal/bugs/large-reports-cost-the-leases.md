@@ -16,3 +16,5 @@ acknowledged within 200 ms.
 
 **Test.** `tests/test_partial_faults.py::test_large_reports_do_not_cost_the_workers_their_leases`, the same `_on_a_very_slow_link`,
 `test_large_messages_do_not_fill_the_queues_of_a_link_of_two_megabits`, and `test_a_draining_worker_keeps_its_lease_while_it_sends_large_reports`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -13,3 +13,5 @@ again with more memory, as usual. Reserving the copies instead would fail just w
 **Cost.** The limit goes by the worst case. On a worker of 256 MiB, rows of 13 to 33 MB are refused by some plans that used to get through.
 
 **Test.** `tests/test_wide_and_uneven.py::test_rows_of_many_megabytes_are_worked_on_or_refused_before_they_are_copied`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

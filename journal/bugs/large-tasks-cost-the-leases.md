@@ -12,3 +12,5 @@ renew a lease was not chosen: a worker could then run on without having heard a 
 **Cost.** A new message, `TaskPart`.
 
 **Test.** `tests/test_partial_faults.py::test_large_tasks_do_not_cost_the_workers_their_leases`
+
+**Found by** the outside review of 5eb2023.

@@ -12,3 +12,5 @@ the task is not sent, and is tried again with more like any that runs out of mem
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_large_parameter_keeps_to_the_budget`,
 `test_a_plan_that_is_too_large_for_a_task_restarts_no_worker`.
+
+**Found by** the outside review of 5eb2023.

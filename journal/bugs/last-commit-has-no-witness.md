@@ -16,3 +16,5 @@ such a commit, and it no longer waits.
 
 **Test.** `tests/test_old_disks.py::test_a_worker_knows_of_each_commit_on_a_single_store_before_it_is_acknowledged`, `test_the_start_of_a_write_waits_for_no_witness`, and
 `tests/test_catching_up.py::test_a_single_disk_that_goes_back_at_random_under_writes_and_failovers_is_never_served`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -14,3 +14,5 @@ A file of our own that is restored must be copied to the table's `data/` folder 
 
 **Test.** `tests/test_replaced_coordinator.py::test_a_name_is_not_used_again_while_a_delete_of_it_may_be_on_its_way` and
 `tests/test_iceberg_commits.py::test_a_commit_cannot_bring_back_a_file_of_an_earlier_write_that_was_restored`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

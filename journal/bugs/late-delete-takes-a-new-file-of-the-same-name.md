@@ -18,3 +18,5 @@ The root then has a new member.
 
 **Test.** `tests/test_replaced_coordinator.py::test_a_delete_that_arrives_late_spares_a_new_file_of_the_same_name` and the test after it, and
 `a_late_delete_spares_a_new_file_of_the_same_name` in `crates/store/tests/store/conditions.rs`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

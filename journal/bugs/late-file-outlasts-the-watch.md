@@ -16,3 +16,5 @@ set of live files, would delete committed rows unasked. That is a worse risk tha
 **Cost.** Up to 32 more listings a second, for an hour after a burst of writes, and about 10 MB of the coordinator's memory.
 
 **Test.** `tests/test_store_faults.py::test_late_files_are_deleted_after_many_other_writes`. What is left is in `tests/known_issues/test_disks.py`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -10,3 +10,5 @@ folder is never aborted, and S3 charges for its parts.
 **Fix.** The last one does too.
 
 **Test.** `tests/test_s3.py::test_a_late_upload_is_aborted_when_newer_writes_crowd_its_folder_out`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

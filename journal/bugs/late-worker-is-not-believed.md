@@ -33,3 +33,5 @@ A worker's `.crossdock` holds its own inode and time of creation, and its regist
 
 **Test.** `tests/test_old_disks.py::test_a_store_that_has_restarted_is_not_served_before_its_witnesses_are_heard` and those after it, among them `test_a_snapshot_is_not_served_while_most_workers_are_away` and
 `test_a_witness_that_comes_late_is_still_believed`. For moves, `test_stores_that_were_moved_to_another_disk_are_served_though_a_worker_is_gone` and the test after it. What is left is in `tests/known_issues/test_disks.py`.
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Hang. Fixed.
 **Fix.** The join that answers the `IN` or `EXISTS` moves with its condition.
 
 **Test.** `crates/sql/tests/logic/subqueries.slt`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

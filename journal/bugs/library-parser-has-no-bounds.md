@@ -13,3 +13,5 @@ keywords was tried in 14 nested forms and 4 repeated ones, and no other did eith
 
 **Test.** `statements_that_are_too_deep_or_would_explode_are_refused` and `the_time_to_parse_does_not_double_with_each_level` in
 `crates/sql/tests/sql/errors.rs`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

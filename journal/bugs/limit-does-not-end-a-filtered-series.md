@@ -18,3 +18,5 @@ made the whole product and never ended. Now only the parts that could differ bet
 millions of rows, or that joins a recursion to a large table and a subquery, is slower than it was. Plans have a new operator.
 
 **Test.** `tests/test_long_inputs.py`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -46,3 +46,5 @@ Below a correlated limit or `EXISTS`, the joins and subqueries that filter a rec
 A recursion that becomes `UNION` remembers its rows [while they fit in memory](maximum-over-a-long-recursion-takes-quadratic-time.md).
 
 **Test.** `crates/sql/tests/logic/subqueries.slt` and `first_rows.slt`, and for what is left, `tests/known_issues/test_queries.py`
+
+**Found by** the outside review of 5eb2023.

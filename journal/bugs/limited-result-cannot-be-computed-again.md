@@ -10,3 +10,5 @@ timing, so a second run had another output, and that might have contradicted the
 **Fix.** The stage keeps the fewest leading tasks that have enough rows.
 
 **Test.** `tests/test_spool_faults.py::test_a_limited_result_that_is_lost_while_it_is_read_is_computed_again`, and the script `enough_rows`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -16,3 +16,5 @@ and alike for files and folders.
 **Test.** `tests/test_file_values.py::test_a_local_file_whose_name_ends_in_a_hash_and_a_number_is_not_passed_over`,
 `tests/test_file_values.py::test_a_pattern_that_names_one_hidden_folder_does_not_open_all_others`,
 `tests/test_file_values.py::test_a_hidden_file_with_an_equals_sign_is_passed_over`
+
+**Found by** the outside review of 5eb2023.

@@ -12,3 +12,5 @@ and the slices of its large batch each kept all of that batch's elements.
 **Cost.** Batches of such lists are smaller, and they spill sooner.
 
 **Test.** `tests/test_random_shapes.py`, seeds 1000 and 1010.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -12,3 +12,5 @@ good.
 **Cost.** One more round trip for a commit that was tried again.
 
 **Test.** `tests/test_attached_faults.py::test_a_commit_that_was_sent_again_has_deleted_its_first_manifest_list_when_it_ends`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

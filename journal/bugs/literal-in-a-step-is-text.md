@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** A step does too.
 
 **Test.** `crates/sql/tests/logic/syntax.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

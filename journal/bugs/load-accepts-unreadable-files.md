@@ -11,3 +11,5 @@ failed. More than 38 places were rounded.
 
 **Test.** `tests/test_loading_values.py::test_a_file_that_was_loaded_can_be_read`,
 `tests/test_loading_values.py::test_a_decimal_of_more_than_38_places_is_never_rounded`
+
+**Found by** the outside review of 5eb2023.

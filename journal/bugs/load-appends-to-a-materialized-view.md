@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** It asks the same check.
 
 **Test.** `tests/test_loading.py::test_a_load_does_not_change_a_materialized_view`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ over.
 
 **Test.** `tests/test_loading_values.py::test_a_load_takes_the_folder_columns_of_every_file`,
 `tests/test_loading_values.py::test_a_load_does_not_pass_over_the_folders_of_a_column_that_begins_with_an_underscore`
+
+**Found by** the outside review of 5eb2023.

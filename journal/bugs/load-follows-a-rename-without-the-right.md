@@ -9,3 +9,5 @@ Security hole. Fixed.
 **Fix.** The right is checked on the table that has that folder.
 
 **Test.** `tests/clients/test_rights.py::test_a_load_needs_its_right_on_the_table_that_gets_the_rows_whatever_that_is_called`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

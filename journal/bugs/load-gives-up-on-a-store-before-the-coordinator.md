@@ -12,3 +12,5 @@ away for a minute, the load failed. Writes are promised two minutes.
 **Cost.** The rest of such a load passes through the coordinator.
 
 **Test.** `tests/test_store_faults.py::test_a_load_goes_through_the_coordinator_if_it_cannot_reach_a_store`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

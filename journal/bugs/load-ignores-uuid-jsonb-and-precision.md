@@ -22,3 +22,5 @@ read, until its file is rewritten, since nothing shows which version loaded it.
 `tests/test_loading_values.py::test_a_parquet_file_is_checked_against_the_full_type_of_its_column`,
 `tests/test_loading_values.py::test_a_uuid_that_an_earlier_load_stored_as_text_is_read_as_that_uuid`,
 `tests/test_loading_values.py::test_json_that_an_earlier_load_did_not_check_is_checked_when_it_is_read`
+
+**Found by** the outside review of 5eb2023.

@@ -12,3 +12,5 @@ name was dropped.
 
 **Test.** `tests/test_loading.py::test_a_name_means_the_same_table_to_a_load_and_an_ingestion_as_to_sql`,
 `test_all_of_the_name_that_a_load_is_given_counts`
+
+**Found by** the outside review of 5eb2023.

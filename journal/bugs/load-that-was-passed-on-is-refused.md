@@ -11,3 +11,5 @@ had closed. Nothing was saved, and the command said so.
 Naming the successor in the load's first answer would not help a client that can reach only one address.
 
 **Test.** `tests/test_handover.py::test_a_load_that_was_passed_on_can_go_on`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** It no longer is.
 
 **Test.** `tests/test_loading_values.py::test_a_loaded_key_does_not_fill_the_column_of_another_that_differs_in_case`
+
+**Found by** the outside review of 5eb2023.

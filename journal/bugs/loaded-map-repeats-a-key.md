@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** They are compared once they have their type, and a repeated one is an error.
 
 **Test.** `tests/test_loading_values.py::test_a_loaded_map_may_not_have_a_key_twice`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** An object that lacks the key takes the folder's value.
 
 **Test.** `tests/test_loading_text.py::test_an_object_that_lacks_a_key_takes_it_from_its_folder`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -16,3 +16,5 @@ Files that were loaded before stay as they are until `OPTIMIZE ... ORDER BY` rew
 **Test.** `tests/test_spark.py::test_spark_reads_a_loaded_file_as_we_do_whatever_its_types`,
 `tests/test_loading_values.py::test_pyiceberg_reads_what_was_loaded`,
 `tests/test_spark.py::test_spark_reads_a_folders_column_of_a_loaded_file_that_has_field_ids`
+
+**Found by** the outside review of 5eb2023.

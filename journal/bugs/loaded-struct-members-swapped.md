@@ -14,3 +14,5 @@ A file that an earlier version loaded with such ids has to be loaded again. It i
 replaced or renamed since, and Iceberg requires every reader to go by its ids.
 
 **Test.** `tests/test_loading_values.py::test_a_loaded_struct_keeps_its_members_whatever_their_field_ids`
+
+**Found by** the outside review of 5eb2023.

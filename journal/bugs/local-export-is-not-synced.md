@@ -11,3 +11,5 @@ Lost data. Fixed.
 **Cost.** A local export waits for the disk.
 
 **Test.** `tests/test_exports.py::test_a_local_export_syncs_its_files_and_their_folder`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** The system's error decides: 53100 for a full disk or quota, F0000 for a path or a permission that is wrong, and 58030 for the rest.
 
 **Test.** `tests/test_exports.py::test_a_local_folder_that_is_full_or_fails_is_not_called_misconfigured`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -13,3 +13,5 @@ root. With a colon in `--home`, `up` left its own secrets open.
 **Cost.** One more `stat` for each folder above each local file.
 
 **Test.** `tests/test_files.py::test_a_location_over_the_nodes_folders_does_not_open_them`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ Wrong answer. Fixed.
 **Cost.** Outside UTC, a filter on such a column skips no row group.
 
 **Test.** `tests/test_file_values.py::test_a_local_time_in_parquet_is_in_the_sessions_time_zone`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -12,3 +12,5 @@ back past midnight.
 **Cost.** A filter on a day next to a change of clocks skips no files.
 
 **Test.** `crates/sql/tests/logic/time_zones.slt`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** Its buffers have a size of their own, and one row may take an eighth of `--client-memory`.
 
 **Test.** `tests/test_coordinator_memory.py::test_a_result_may_hold_a_very_long_array`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -10,3 +10,5 @@ Crash. Fixed.
 
 **Test.** `statements_that_are_too_deep_or_would_explode_are_refused` in `crates/sql/tests/sql/errors.rs`,
 `tests/clients/test_hostile_input.py::test_deep_sql`
+
+**Found by** the outside review of 5eb2023.

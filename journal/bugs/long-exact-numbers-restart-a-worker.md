@@ -11,3 +11,5 @@ Two hundred columns of such quotients were stopped only by the watchdog.
 
 **Test.** `tests/test_wide_and_uneven.py::test_numbers_with_hundreds_of_digits_are_counted_at_their_size`, and
 `long_exact_totals_are_counted_at_their_size` in `crates/expression/tests/expression/sums.rs`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

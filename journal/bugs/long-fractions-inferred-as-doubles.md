@@ -10,3 +10,5 @@ Lost data. Fixed.
 time finer than a microsecond makes its column text too.
 
 **Test.** `tests/test_loading_values.py::test_an_amount_that_is_too_long_for_a_double_keeps_its_cents`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ expression that is too complex.
 **Fix.** That holds only for patterns of up to 1,000 bytes.
 
 **Test.** `tests/clients/test_rights.py::test_a_pattern_that_is_too_complex_meets_no_hidden_row`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -16,3 +16,5 @@ Flight SQL still sends the days, since Arrow has no type for PostgreSQL's value.
 
 **Test.** `crates/sql/tests/logic/intervals.slt`, `tests/test_stored_values.py::test_a_long_time_of_an_interval_reaches_each_client`, and for what is left,
 `tests/known_issues/test_values.py::test_flight_sends_a_long_sum_of_hours_in_hours`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -16,3 +16,5 @@ pages that a batch keeps alive are reserved. Large batches are split before a wr
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_table_whose_long_lists_lie_together_can_be_read`,
 `test_a_file_of_long_strings_can_be_read`, `test_a_table_whose_long_strings_lie_together_can_be_written_again`.
+
+**Found by** the outside review of 5eb2023.

@@ -16,3 +16,5 @@ A drop looks after a refusal too, which may be the answer to a second copy of th
 **Test.** `tests/test_attached_faults.py::test_a_drop_whose_second_copy_is_turned_away_does_not_end_in_a_plain_error`,
 `tests/test_attached_faults.py::test_a_change_whose_answer_was_lost_does_not_end_in_a_plain_error`,
 `tests/test_exports.py::test_an_export_that_replaced_a_file_does_not_end_in_a_plain_error`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** It reports the output to the scheduler, and reads the stage again once that is complete.
 
 **Test.** `a_scouts_answer_that_has_gone_from_the_spool_is_computed_again` in the coordinator's tests.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

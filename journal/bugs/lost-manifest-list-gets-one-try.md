@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** Lists that it cannot delete go into the write's record, and are deleted with its other waste.
 
 **Test.** `tests/test_attached_faults.py::test_a_manifest_list_that_could_not_be_deleted_at_once_is_deleted_later`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -11,3 +11,5 @@ Nothing that had been saved was lost, and the documents promise 58030.
 **Fix.** If one of those reads fails, the same look is taken.
 
 **Test.** `tests/test_old_disks.py::test_a_write_that_finds_its_own_new_file_gone_reports_no_damage`. `test_a_write_that_misses_a_file_of_its_own_reports_no_damage` also covers the manifest.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -12,3 +12,5 @@ must be the same byte for byte. On a store that is lost, this happens after the 
 Whether it is the same [depends on the task's memory](partly-sent-task-gets-other-memory.md).
 
 **Test.** `tests/test_spool_faults.py::test_a_result_that_is_lost_while_it_is_read_is_computed_again`, and the test after it.
+
+**Found by** the outside review of 5eb2023.

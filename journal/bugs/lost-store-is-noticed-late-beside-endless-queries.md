@@ -14,3 +14,5 @@ long query at its second short one, which was a bug of its own.
 
 **Test.** The script `one_outage_with_tries_far_apart`, and the simulation's `a_query_that_needs_a_lost_store_fails_in_time_beside_endless_ones`
 and `what_a_lost_store_held_is_computed_again_though_its_readers_seldom_get_a_slot`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

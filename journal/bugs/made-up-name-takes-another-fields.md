@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** It is compared with the whole header.
 
 **Test.** `tests/test_loading_text.py::test_a_name_that_is_made_up_for_one_field_is_not_that_of_another`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -12,3 +12,5 @@ read, fill and drop the tables in that one.
 **Cost.** One more request for each table that a statement uses in such a schema. In a catalog that does not keep the property, the schema gets no owner, and the statement warns of that.
 
 **Test.** `tests/test_attached_faults.py::test_a_schema_that_another_engine_makes_again_is_not_its_first_makers`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

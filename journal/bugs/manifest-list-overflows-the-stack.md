@@ -11,3 +11,5 @@ did.
 whose list cannot be read is refused.
 
 **Test.** `tests/test_iceberg_commits.py::test_a_manifest_list_whose_schema_holds_itself_stops_no_coordinator`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ Security hole. Fixed.
 **Cost.** A table to which another tool has added another table's files cannot be read until they are taken out. Tasks name the folder.
 
 **Test.** `tests/test_iceberg.py::test_a_manifest_opens_no_other_tables_files`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ Exact quotients are compared as bytes, and a list of bytes was compared item by 
 **Fix.** A constant's buffers are cut to their size, in plans and in compiled expressions. Sets hold bytes as they do text.
 
 **Test.** `tests/test_wide_and_uneven.py::test_tens_of_thousands_of_constants_take_no_more_than_their_size`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

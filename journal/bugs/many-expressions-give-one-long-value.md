@@ -12,3 +12,5 @@ A window bounded how many rows it answered at once, but not the answers for one 
 **Fix.** All of a projection's computed results but the largest must fit in its room, whatever they share. A window reserves answers that are large together.
 
 **Test.** `tests/test_coordinator_memory.py::test_one_long_value_that_hundreds_of_expressions_give_is_counted_for_each`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

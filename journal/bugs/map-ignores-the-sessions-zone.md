@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** It looks into maps too.
 
 **Test.** `tests/test_stored_values.py::test_a_map_reads_a_timestamp_in_the_sessions_zone_as_an_array_does`
+
+**Found by** the outside review of 5eb2023.

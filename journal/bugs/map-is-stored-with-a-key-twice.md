@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** One check serves those two, Arrow data, and casts that change the type of the keys.
 
 **Test.** `tests/test_stored_values.py::test_no_map_is_stored_with_a_key_twice`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** It checks that some of the stage's tasks have not started, and otherwise sets the scene again. Its assertions are unchanged, and run once.
 
 **Test.** `tests/test_exchange.py::test_after_a_mass_failure_requests_to_s3_grow_with_the_segments_and_not_with_their_readers`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -11,3 +11,5 @@ failed as ambiguous if a name that both sides have stood in a subquery, or if th
 
 **Test.** `tests/test_changes.py::test_a_clause_with_one_row_sees_only_that_side_in_subqueries_members_and_joins_too`,
 `tests/test_changes.py::test_a_change_that_fails_changes_nothing`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

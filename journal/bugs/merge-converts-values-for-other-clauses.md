@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** Only constants, and columns that keep their value, are exempt.
 
 **Test.** `tests/test_changes.py::test_a_value_of_a_merge_need_fit_its_column_only_in_the_rows_of_its_own_clause`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

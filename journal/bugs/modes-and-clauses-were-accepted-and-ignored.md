@@ -13,3 +13,5 @@ statements, such as `CREATE OR ALTER VIEW`.
 built, when a key would be checked, or which details PostgreSQL's plans show is still accepted, since tools send it unasked.
 
 **Test.** `tests/test_transactions.py::test_a_mode_or_a_clause_is_obeyed_or_refused`
+
+**Found by** the outside review of 5eb2023.

@@ -12,3 +12,5 @@ made two such columns.
 feeds do use `p` and `P` for different things.
 
 **Test.** `tests/test_file_values.py::test_files_that_spell_a_name_in_different_cases_give_one_column`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -11,3 +11,5 @@ a cast to a struct or a map, and `TRY_CAST`. `to_char` showed zeros past the 16t
 for every value that is a number. `to_char` reads the exact form if its template has that many places.
 
 **Test.** `crates/sql/tests/logic/scales.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -19,3 +19,5 @@ Once the handover is over, cancels are [passed on](passed-on-client-cannot-cance
 A latecomer's `SET` is twice in the audit trail. A latecomer that has watched or cancelled gets 57P01 for anything else.
 
 **Test.** `tests/test_handover.py`
+
+**Found by** the outside review of 5eb2023.

@@ -10,3 +10,5 @@ TABLE` failed with 53100.
 **Fix.** It gives up only what one object needs, which is allocated at once, and takes back what the replaced object frees.
 
 **Test.** `tests/test_store_faults.py::test_a_table_can_be_dropped_while_another_program_keeps_the_disk_full`
+
+**Found by** the outside review of 5eb2023.

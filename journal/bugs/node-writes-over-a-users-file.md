@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** In a folder that no node has marked yet, such a file makes the node refuse to start, and name it.
 
 **Test.** `tests/test_local_cluster.py::test_a_node_writes_over_no_file_of_another_program`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ Lost data. Fixed.
 **Fix.** A block keeps the time of its first statement, and a statement keeps its own for `statement_timestamp()`.
 
 **Test.** `tests/test_transactions.py::test_now_is_the_time_of_the_transaction`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** The key encoder applies it to the outermost value alone, and the binder's own remedy is gone.
 
 **Test.** `crates/sql/tests/logic/order.slt`
+
+**Found by** the outside review of 5eb2023.

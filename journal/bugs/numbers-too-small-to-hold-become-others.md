@@ -34,3 +34,5 @@ One difference is deliberate. PostgreSQL rounds an average beyond 10¹⁶ to a w
 A quotient below 10⁻¹² must be rounded before it is stored, exported or sent by Flight, or given to `unnest`, a `RANGE` frame or another function without an exact form. A number is rounded at 400 places.
 
 **Test.** `crates/sql/tests/logic/numbers.slt`, `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py`
+
+**Found by** the outside review of 5eb2023.

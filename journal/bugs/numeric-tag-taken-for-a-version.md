@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** A quoted name is a branch or a tag first.
 
 **Test.** `tests/test_attached_faults.py::test_a_tag_is_found_in_any_format_version_and_whatever_its_name`
+
+**Found by** the outside review of 5eb2023.

@@ -10,3 +10,5 @@ Wrong answer. Fixed.
 
 **Test.** `tests/test_exports.py::test_a_url_that_ends_in_a_slash_is_the_folder`,
 `tests/test_exports.py::test_an_empty_object_does_not_hide_the_folder_of_its_name`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ Broken promise. Fixed.
 **Cost.** As in PostgreSQL, an enclosing query's conditions skip no files in such a subquery.
 
 **Test.** `crates/sql/tests/logic/first_rows.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -13,3 +13,5 @@ before it deletes, as the sweeper does, and raises the stores' marks after files
 **Cost.** With several stores, each file that another tool deletes takes a commit.
 
 **Test.** `tests/test_catching_up.py::test_files_that_were_deleted_while_a_disk_was_away_go_when_it_catches_up`, and the test after it
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -12,3 +12,5 @@ disk, which lost 10 of 12 of them.
 **Cost.** With several stores, such a commit reads and writes a small object on each, and so needs all of them.
 
 **Test.** `tests/test_catching_up.py::test_disks_that_go_back_at_random_under_writes_and_failovers_lose_nothing`
+
+**Found by** the outside review of 5eb2023.

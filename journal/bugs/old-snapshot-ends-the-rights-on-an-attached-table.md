@@ -10,3 +10,5 @@ the new table lost its owner and all its grants.
 **Fix.** The other catalog is asked which table it has now, before any right is ended.
 
 **Test.** `tests/test_attached_faults.py::test_a_reader_of_a_dropped_table_does_not_end_the_rights_on_its_successor`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

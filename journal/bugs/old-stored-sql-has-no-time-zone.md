@@ -13,3 +13,5 @@ But that is every `WHERE created_at >= '2024-01-01'`, so an upgrade would stop s
 share a zone and the answer is right. Sparing readers in UTC leaves the wrong answer for them, and still stops the other teams. To settle the zone, create the view again or set the default again.
 
 **Test.** `tests/known_issues/test_views.py::test_a_literal_in_an_old_view_is_one_moment_for_all_readers`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -11,3 +11,5 @@ field ids.
 **Fix.** They are decoded by the schema that is read.
 
 **Test.** `tests/test_iceberg_metadata.py::test_a_version_from_before_a_table_was_replaced_is_pruned_by_its_own_types`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -21,3 +21,5 @@ and for which `SET price = price * 1.1` must round.
 Making the table again, with `CREATE OR REPLACE TABLE t AS SELECT v::numeric AS v, ... FROM t`, gives a column that does not round.
 
 **Test.** `tests/known_issues/test_values.py::test_a_numeric_column_that_an_earlier_version_made_from_a_query_does_not_round`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

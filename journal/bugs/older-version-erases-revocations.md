@@ -14,3 +14,5 @@ not know.
 **Cost.** The first start of this version closes the catalog to all earlier ones.
 
 **Test.** `no_version_rewrites_a_root_that_it_does_not_wholly_understand` in `crates/catalog/tests/catalog/fencing.rs`
+
+**Found by** the outside review of 5eb2023.

@@ -10,3 +10,5 @@ Wrong answer. Fixed.
 **Fix.** Each statistic asks only for the sums that it needs.
 
 **Test.** `tests/expressions.txt`, under Aggregates.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

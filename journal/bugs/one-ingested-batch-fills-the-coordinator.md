@@ -16,3 +16,5 @@ of parameters, may take 64 MiB.
 
 **Test.** `tests/test_coordinator_memory.py::test_a_batch_of_few_of_a_tables_columns_is_ingested_in_slices`,
 `test_a_batch_whose_rows_share_a_long_string_is_ingested_in_slices`, `test_a_small_message_that_decodes_to_gigabytes_is_refused`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

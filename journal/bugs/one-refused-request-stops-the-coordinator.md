@@ -10,3 +10,5 @@ Crash. Fixed.
 refuses is tried for about a second more.
 
 **Test.** `tests/test_takeover.py::test_refused_requests_do_not_stop_the_coordinator`
+
+**Found by** the outside review of 5eb2023.

@@ -16,3 +16,5 @@ one, which is then safe for twice as long as it had run. A user's own runaways c
 **Cost.** A preempted attempt's work is lost.
 
 **Test.** The scripts `one_users_runaways_make_room` and `more_users_than_slots`, and the simulation with partial faults.
+
+**Found by** the outside review of 5eb2023.

@@ -17,3 +17,5 @@ again. No time limit was added as a net: the simulation asserts progress instead
 **Test.** `tests/test_partial_faults.py::test_one_healthy_worker_of_two_goes_on_when_the_other_loses_its_peer_and_the_store`,
 `tests/test_partial_faults.py::test_an_output_is_uploaded_by_another_worker_if_its_producer_cannot`, the scripts `isolated_replica_uploads`
 and `upload_hangs_or_fails`, and the simulation with partial faults.
+
+**Found by** the outside review of 5eb2023.

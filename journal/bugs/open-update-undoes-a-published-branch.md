@@ -12,3 +12,5 @@ committed.
 **Cost.** Our summaries now have `total-delete-files`.
 
 **Test.** `tests/test_iceberg_commits.py::test_an_open_update_does_not_undo_a_move_of_the_main_branch`
+
+**Found by** the outside review of 5eb2023.

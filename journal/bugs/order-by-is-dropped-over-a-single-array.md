@@ -10,3 +10,5 @@ the key was an element, which that row does not have.
 **Fix.** Only keys that the input has are asked of it.
 
 **Test.** `crates/sql/tests/logic/subqueries.slt`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

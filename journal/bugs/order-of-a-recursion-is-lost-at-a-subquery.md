@@ -17,3 +17,5 @@ Our documents have never promised that order.
 branches, and so needs more memory. The plan of a task has a new field, so all nodes must be upgraded together.
 
 **Test.** `crates/sql/tests/logic/first_rows.slt`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -15,3 +15,5 @@ hints at those anyway. Files are skipped as before.
 **Cost.** For such users, joins through such views are planned from rougher estimates.
 
 **Test.** `tests/clients/test_rights.py::test_the_order_of_rows_tells_nothing_of_hidden_values`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

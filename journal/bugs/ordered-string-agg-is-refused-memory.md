@@ -12,3 +12,5 @@ Finishing also took more than it had to: 48 bytes to point at each row, and all 
 as they are joined. So `string_agg` also takes larger groups than it ever did, with or without an order.
 
 **Test.** `tests/test_aggregates.py::test_texts_are_joined_in_the_order_of_a_large_union_of_sorted_branches`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

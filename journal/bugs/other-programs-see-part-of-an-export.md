@@ -14,3 +14,5 @@ would only shorten that time. Readers should wait for
 cluster left could be broken only by trusting clocks.
 
 **Test.** `tests/known_issues/test_lake.py::test_other_programs_never_see_a_part_of_an_export`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

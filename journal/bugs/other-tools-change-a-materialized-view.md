@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** A commit that moves its main branch is refused, unless it is a compaction.
 
 **Test.** `tests/test_iceberg_commits.py::test_another_tool_cannot_change_the_rows_of_a_materialized_view`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

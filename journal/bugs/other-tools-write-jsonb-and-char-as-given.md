@@ -15,3 +15,5 @@ bounds of a `char(n)` are cut so that they hold without padding.
 
 **Test.** `tests/test_iceberg_commits.py::test_jsonb_that_another_tool_writes_is_compared_by_its_value`,
 `tests/test_iceberg_commits.py::test_padding_that_another_tool_writes_does_not_count_in_a_char_column`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

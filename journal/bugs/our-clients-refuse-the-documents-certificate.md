@@ -10,3 +10,5 @@ Broken promise. Fixed.
 for `require`, since the shell always checks in full.
 
 **Test.** `tests/test_shell.py::test_our_own_clients_accept_the_certificate_that_the_documents_make`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ check.
 **Fix.** No read trusts an earlier check any more, so the next one finds the successor and fails with 57P01.
 
 **Test.** `tests/test_replaced_coordinator.py::test_a_commit_that_is_found_in_the_successors_root_is_not_followed_by_a_stale_read`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** They are used only if the stored type fits, as those of row groups are.
 
 **Test.** `tests/test_file_values.py::test_a_page_index_of_another_type_hides_no_row`
+
+**Found by** the outside review of 5eb2023.

@@ -17,3 +17,5 @@ leaves the prefixes out.
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_page_that_inflates_beyond_its_stated_size_is_refused_without_a_restart`,
 `test_a_gigabyte_of_strings_that_share_one_prefix_can_be_read`, `test_no_codec_and_no_header_makes_a_page_larger_than_was_reserved`.
+
+**Found by** the outside review of 5eb2023.

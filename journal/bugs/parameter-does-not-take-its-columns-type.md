@@ -13,3 +13,5 @@ A parameter that is sent as text was read like a quoted literal unless it was nu
 
 **Test.** `tests/test_changes.py::test_a_parameter_or_a_quoted_literal_takes_the_type_of_the_column_that_it_is_stored_in`,
 `tests/clients/test_flight.py::test_a_null_is_stored_wherever_the_text_beside_it_would_be`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

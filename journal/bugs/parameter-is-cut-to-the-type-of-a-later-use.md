@@ -15,3 +15,5 @@ A `MERGE` with untyped parameters is now described with one clause, then with tw
 
 **Test.** `tests/clients/test_postgres_wire.py::test_a_parameter_takes_the_type_of_the_use_that_postgresql_reads_first`,
 `test_a_parameter_that_is_stored_in_two_columns_is_not_cut_to_the_narrower`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -13,3 +13,5 @@ from 1. Elements go through our own cast.
 **Test.** `tests/test_stored_values.py::test_a_date_parameter_is_read_to_its_end`,
 `tests/test_stored_values.py::test_a_binary_parameter_that_would_become_another_value_is_refused`,
 `tests/test_stored_values.py::test_binary_copy_reads_an_array_of_uuids`
+
+**Found by** the outside review of 5eb2023.

@@ -10,3 +10,5 @@ gave two names in place of an error.
 **Fix.** It is a function that reads identifiers by PostgreSQL's rules.
 
 **Test.** `tests/expressions.txt`, under Strings.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -12,3 +12,5 @@ value whose truncation outgrows its type is refused.
 
 **Test.** `tests/test_iceberg_metadata.py::test_a_table_takes_writes_whatever_its_partition_columns_are_called`,
 `tests/test_iceberg_metadata.py::test_a_table_that_another_engine_partitioned_by_a_uuid_takes_writes`
+
+**Found by** the outside review of 5eb2023.

@@ -27,3 +27,5 @@ the user 9 bytes for each row that was sent. Rows whose 64-bit hashes are equal 
 `every_attempt_at_a_lost_result_has_the_memory_that_it_won_with_until_one_runs_out` and
 `a_partly_sent_task_goes_on_only_if_all_the_rows_that_were_sent_come_again` in the coordinator's tests, and the scripts
 `recomputation_keeps_its_larger_grant` and `partly_sent_task_gets_the_same_memory`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

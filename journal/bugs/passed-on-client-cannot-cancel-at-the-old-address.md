@@ -25,3 +25,5 @@ coordinator never exited, and `test_an_upgrade_to_another_build_fails_no_stateme
 running for as long as their sessions overlap. A predecessor has two new messages for its successor.
 
 **Test.** `tests/test_handover.py::test_a_client_that_was_passed_on_can_cancel_at_the_old_address`, and the three after it. For what is open, `tests/known_issues/test_outages.py::test_a_session_whose_login_waited_while_the_old_port_closed_can_cancel`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ back empty. A standby exited if its first request got `ExpiredToken`.
 **Fix.** A 404 whose body is not S3's, and a 410 from another service, are refusals, and are tried again. A standby gives up after 20 refusals.
 
 **Test.** `tests/test_takeover.py::test_a_proxys_answer_is_not_taken_for_a_lost_bucket`, and the test after it
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -15,3 +15,5 @@ A string that nothing marks cannot be told from data, and is kept.
 **Cost.** The history does not show what `WHERE token = '...'` looked for.
 
 **Test.** `tests/test_watching.py::test_a_password_in_a_query_enters_no_history_and_no_log`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

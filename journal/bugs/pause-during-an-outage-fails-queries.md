@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** Each has a clock of its own.
 
 **Test.** The script `silence_during_an_outage`.
+
+**Found by** the outside review of 5eb2023.

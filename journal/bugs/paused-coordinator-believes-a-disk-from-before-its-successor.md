@@ -17,3 +17,5 @@ It must serve the first, since queries finish with half of the workers. Nor coul
 **Cost.** After such a restart, statements wait for a round trip to every worker, and for up to 12 s if one is paused or left while the store was away. If most did, they wait for up to 45 s.
 
 **Test.** `tests/test_old_disks.py::test_a_replaced_coordinator_does_not_believe_a_disk_from_before_that`. What is left is in `tests/known_issues/test_disks.py`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

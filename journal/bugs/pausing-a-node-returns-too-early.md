@@ -10,3 +10,5 @@ committed.
 **Fix.** It waits until the kernel reports the process as stopped.
 
 **Test.** `tests/test_harness.py::test_no_thread_of_a_node_runs_once_it_has_been_paused`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

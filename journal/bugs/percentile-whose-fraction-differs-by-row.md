@@ -10,3 +10,5 @@ Wrong answer. Fixed.
 value of `rank(..) WITHIN GROUP` and its kin, which is refused if it is random.
 
 **Test.** `crates/sql/tests/logic/frames.slt` and `arguments.slt`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

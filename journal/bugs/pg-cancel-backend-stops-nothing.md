@@ -11,3 +11,5 @@ Broken promise. Fixed.
 one.
 
 **Test.** `tests/test_cancel.py::test_pg_cancel_backend_stops_a_fetch_from_a_cursor_that_is_not_the_latest_query`
+
+**Found by** the outside review of 5eb2023.

@@ -12,3 +12,5 @@ name.
 as by a shell's wildcards, that path is the part that they share.
 
 **Test.** `tests/test_file_values.py::test_a_folder_gives_its_column_to_the_files_at_any_depth_below_it` and the one after it
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

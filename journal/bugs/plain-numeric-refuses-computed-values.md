@@ -11,3 +11,5 @@ an inserted double such as 0.00123456789012345, and an ingested 0.30000000000000
 A float is rounded as by a cast to `numeric`. Each is still an error if few digits would be left.
 
 **Test.** `crates/sql/tests/logic/scales.slt`, `tests/test_stored_values.py::test_a_plain_numeric_rounds_the_last_digits_of_an_ingested_float`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

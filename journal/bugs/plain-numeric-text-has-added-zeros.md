@@ -19,3 +19,5 @@ described with a scale, and [some clients misread](described-scale-is-not-that-o
 
 **Test.** `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py`, and for what is left,
 `tests/known_issues/test_values.py::test_the_text_of_a_plain_numeric_keeps_written_zeros` and the test after it
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -14,3 +14,5 @@ counts of zero, in `/metrics` too. How long it takes is still seen.
 **Cost.** Such users cannot tune their queries, and a scraper that is no administrator misses those queries' work.
 
 **Test.** `tests/clients/test_rights.py::test_no_plan_and_no_count_tells_what_a_view_hides`
+
+**Found by** the outside review of 5eb2023.

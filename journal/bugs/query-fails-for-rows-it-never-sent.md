@@ -11,3 +11,5 @@ complete.
 
 **Test.** `tests/test_spool_faults.py::test_a_query_whose_client_has_no_row_yet_outlasts_a_loss_in_the_spool`, and the script
 `damage_before_the_first_row`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -13,3 +13,5 @@ all in the statement's one snapshot, and the row is put together from those. Onl
 **Cost.** Such a statement shows in `system.queries` once for each part.
 
 **Test.** `tests/test_transactions.py::test_only_what_follows_set_config_in_its_query_sees_the_new_value`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** A snapshot that lists one URL with two ETags fails with XX001.
 
 **Test.** `tests/test_exports.py::test_a_query_that_names_a_file_twice_reads_one_version_of_it`
+
+**Found by** the outside review of 5eb2023.

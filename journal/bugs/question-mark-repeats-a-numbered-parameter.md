@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** In a statement that has a numbered parameter, a question mark is no placeholder, and so a syntax error.
 
 **Test.** `tests/clients/test_flight.py::test_question_marks_cannot_be_mixed_with_numbered_parameters`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** `FX` is a token.
 
 **Test.** `crates/sql/tests/logic/text.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

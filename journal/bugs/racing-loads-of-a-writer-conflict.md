@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** Two lists for a new table are the same if they differ only in that record.
 
 **Test.** `tests/test_loading.py::test_a_writers_loads_that_race_to_create_a_table_all_land`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** Such a condition makes the right side lateral, so each pair draws. In a `FULL JOIN` it is refused.
 
 **Test.** `crates/sql/tests/logic/subqueries.slt`
+
+**Found by** the outside review of 5eb2023.

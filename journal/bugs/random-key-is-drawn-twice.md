@@ -11,3 +11,5 @@ wrong. In `SELECT random(), rank() OVER (ORDER BY random())`, the rank was not t
 hand it the key's value under `ORDER BY 1`, but not under `ORDER BY 1, 2` or `DISTINCT`.
 
 **Test.** `crates/sql/tests/logic/arguments.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ drawn again, the tasks that had run were kept, and the others compared with anot
 **Fix.** They must not be volatile either. Otherwise its readers start over.
 
 **Test.** The planner's `the_readers_of_partial_states_start_over_if_those_were_drawn_at_random`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -11,3 +11,5 @@ ever advances them. The sign of an interval was taken from its first field.
 **Fix.** A bound never moves back within its partition. The sign is that of the whole length.
 
 **Test.** `crates/sql/tests/logic/arguments.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** They use the kernel behind `+`.
 
 **Test.** `crates/sql/tests/logic/time_zones.slt`
+
+**Found by** the outside review of 5eb2023.

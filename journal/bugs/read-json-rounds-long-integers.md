@@ -13,3 +13,5 @@ Values of different kinds make a column of text.
 
 **Test.** `tests/test_file_values.py::test_long_integers_in_json_lines_are_never_rounded`,
 `tests/test_file_values.py::test_a_json_value_past_the_sample_must_be_of_the_kind_that_was_inferred`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ Broken promise. Fixed.
 At first that also refused `EXPLAIN` of such a query, and one of a temporary table. Neither takes a lock now.
 
 **Test.** `tests/test_transactions.py::test_a_mode_or_a_clause_is_obeyed_or_refused` and `test_a_read_only_transaction_may_explain_a_lock_and_lock_its_own_temporary_table`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -12,3 +12,5 @@ but not change its rows, replaced it and read everyone's.
 **Cost.** `placed_by` is now a list, has a second form, and is kept for writers' objects too. Making a table in an attached catalog takes a commit of our own more often.
 
 **Test.** `tests/clients/test_rights.py::test_a_reader_of_all_tables_gains_no_row_of_the_audit_trail_by_replacing_a_list`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -15,3 +15,5 @@ order, the numbering is pruned.
 filters stay above it.
 
 **Test.** `tests/test_one_meaning.py::test_readers_of_a_sorted_with_agree_on_the_order_of_its_ties`
+
+**Found by** the outside review of 5eb2023.

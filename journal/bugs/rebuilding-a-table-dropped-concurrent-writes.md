@@ -16,3 +16,5 @@ The other way round, a write conflicts if the name that it was sent to has passe
 
 **Test.** `tests/test_transactions.py::test_the_second_of_two_transactions_that_conflict_changes_nothing`,
 `tests/test_transactions.py::test_interleaved_transactions_lose_no_write`
+
+**Found by** the outside review of 5eb2023.

@@ -13,3 +13,5 @@ only the direct readers with a `LIMIT` would not do: a filter may stand between,
 **Cost.** More is computed again after both copies of a shared relation are lost.
 
 **Test.** `crates/planner/tests/planner/strategies.rs`, `the_readers_of_a_shared_relation_start_over_if_its_order_changes`
+
+**Found by** the outside review of 5eb2023.

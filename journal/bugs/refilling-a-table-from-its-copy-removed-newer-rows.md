@@ -14,3 +14,5 @@ read. Rows that are appended after that snapshot stay, as before. A `DELETE` sti
 **Cost.** Such a transaction has to be repeated even if it made no use of what it read.
 
 **Test.** `tests/test_transactions.py::test_refilling_a_table_from_its_copy_removes_no_row_that_came_after_the_copy`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -11,3 +11,5 @@ administrators.
 `ALTER` on the view, and no longer `SELECT` on what it reads.
 
 **Test.** `tests/clients/test_rights.py::test_a_refresh_sees_only_what_the_views_owner_would`
+
+**Found by** the outside review of 5eb2023.

@@ -12,3 +12,5 @@ and in an administrator's statement that stores rows. Other users may store thei
 At first the view's syntax was searched for such calls, which missed `FROM "user"()`. Now the binder refuses, at the one place where it gives the user's name.
 
 **Test.** `tests/clients/test_rights.py::test_nobodys_view_has_an_administrator_store_their_own_rows_of_another_view`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

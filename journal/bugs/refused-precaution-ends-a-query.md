@@ -11,3 +11,5 @@ room.
 reader or a client needs the upload.
 
 **Test.** The script `store_too_full_for_a_precaution`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** Each is recorded as a login that failed.
 
 **Test.** `tests/clients/test_intruders.py::test_a_void_token_or_key_is_recorded_as_a_failed_login`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ if a subquery was the argument of a catalog function such as `format_type`.
 **Fix.** The literal gets its schema too, and each name only one.
 
 **Test.** `tests/test_stored_sql.py::test_a_view_means_its_authors_tables_in_regclass_literals_and_in_arguments_of_catalog_functions`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

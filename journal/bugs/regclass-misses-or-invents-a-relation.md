@@ -11,3 +11,5 @@ index without its schema.
 Numbers and the names of PostgreSQL's own relations are exempt, since tools cast many that have no number here.
 
 **Test.** `tests/clients/test_catalog_views.py::test_a_name_that_is_cast_to_regclass_is_read_as_sql_reads_it_and_must_exist`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** It is now.
 
 **Test.** `tests/test_attached_faults.py::test_a_tag_is_found_in_any_format_version_and_whatever_its_name`
+
+**Found by** the outside review of 5eb2023.

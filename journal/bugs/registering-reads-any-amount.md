@@ -11,3 +11,5 @@ times that.
 table's metadata or manifest is refused unread beyond 256 MiB.
 
 **Test.** `tests/test_iceberg.py::test_metadata_that_is_being_registered_counts_towards_its_users_memory`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -11,3 +11,5 @@ newline. `(?m)` and `\x41B` had Perl's meanings.
 pattern's start, are read in turn by one function. Numeric escapes are decoded here.
 
 **Test.** `crates/sql/tests/logic/text.slt`
+
+**Found by** the outside review of 5eb2023.

@@ -12,3 +12,5 @@ was refused to its rightful reader.
 
 **Test.** `tests/clients/test_rights.py::test_a_revocation_reaches_a_cursor_whatever_its_user_drops_or_renames`,
 `test_an_old_snapshot_goes_by_the_present_rights_of_a_table_that_was_renamed`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

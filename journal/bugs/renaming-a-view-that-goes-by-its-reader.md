@@ -12,3 +12,5 @@ copies into an open table, and the job would store the administrator's rows.
 **Cost.** If a view hides something from a user, and no longer binds, that user cannot rename it.
 
 **Test.** `tests/clients/test_rights_by_detours.py::test_a_writer_does_not_rename_a_view_that_goes_by_its_reader_into_a_jobs_way`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

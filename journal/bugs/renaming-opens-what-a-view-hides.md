@@ -11,3 +11,5 @@ their own schema, and so owned it.
 
 **Test.** `tests/clients/test_rights.py::test_a_path_is_opened_by_its_rights_and_by_no_others`,
 `test_only_its_owner_moves_a_table_to_another_schema`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

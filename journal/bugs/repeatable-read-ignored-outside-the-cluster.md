@@ -11,3 +11,5 @@ writer's commit came in between. `FOR UPDATE` is refused.
 
 **Test.** `tests/test_attached_faults.py::test_repeatable_read_holds_for_an_attached_table_and_shows_its_own_inserts`,
 `tests/test_exports.py::test_repeatable_read_lists_a_folder_once_and_shows_its_own_exports`
+
+**Found by** the outside review of 5eb2023.

@@ -36,3 +36,5 @@ Each such first read asks the store for one or two dates.
 **Test.** `tests/test_attached_faults.py::test_repeatable_read_sees_attached_tables_as_they_were_at_the_first_statement` and the four after
 it, the tests of `REPEATABLE READ` in `tests/test_exports.py` and `tests/test_file_values.py`, and for what is left,
 `tests/known_issues/test_lake.py::test_repeatable_read_notices_a_file_that_was_deleted_after_the_first_statement`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

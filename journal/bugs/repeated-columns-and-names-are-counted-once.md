@@ -12,3 +12,5 @@ Writing structs as JSON takes room for names of over 64 bytes. An expression the
 works on fewer rows at a time. An export or a result whose batch would need over 16 MiB for such names gets 53200.
 
 **Test.** `tests/test_wide_and_uneven.py::test_what_is_stored_once_and_written_out_many_times_is_counted_each_time`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -12,3 +12,5 @@ so a repeat can be checked when the parts are gone. If the first request reached
 **Cost.** Uploads are hashed. An upload to a name that is taken is received whole before it is refused.
 
 **Test.** `tests/test_iceberg_commits.py::test_another_tool_can_send_an_upload_again_if_it_missed_the_answer`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** Equal calls share a column, and may be written in `GROUP BY` itself.
 
 **Test.** `crates/sql/tests/logic/grouping.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** Repeated keys are dropped, and such a distance is a decimal.
 
 **Test.** `crates/sql/tests/logic/frames.slt` and `numbers.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ Wrong answer. Fixed.
 before Flight's metadata calls. Statements are exempt only if they are known to need nothing but the cluster's state.
 
 **Test.** `tests/test_replaced_coordinator.py::test_one_that_is_cut_off_answers_nothing_from_its_catalog`
+
+**Found by** the outside review of 5eb2023.

@@ -12,3 +12,5 @@ is already on its way cannot be recalled.
 **Cost.** A read of the root for each try. Such writes wait while our own store is away.
 
 **Test.** `tests/test_attached_faults.py::test_a_coordinator_that_was_replaced_commits_nothing_to_another_catalog`
+
+**Found by** the outside review of 5eb2023.

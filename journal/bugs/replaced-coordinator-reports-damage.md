@@ -13,3 +13,5 @@ statement's queries as failed. One layer does the same for HTTP requests.
 
 **Test.** `tests/test_replaced_coordinator.py::test_a_statement_whose_files_the_successor_swept_reports_no_damage`, and the two tests
 after it.
+
+**Found by** the outside review of 5eb2023.

@@ -33,3 +33,5 @@ see others' SQL, and each login or token takes 0.3 s. After 2 minutes of it, or 
 
 **Test.** `tests/test_replaced_coordinator.py::test_one_that_is_cut_off_answers_nothing_from_its_catalog`, and the tests after it.
 What is left is in `tests/known_issues/test_disks.py`.
+
+**Found by** the outside review of 5eb2023.

@@ -18,3 +18,5 @@ query.
 `tests/test_iceberg_metadata.py::test_a_registered_table_is_not_read_from_the_cache_of_one_that_was_dropped`,
 `tests/test_iceberg_commits.py::test_a_name_that_is_used_again_after_expiry_gives_the_new_rows`,
 `tests/test_exports.py::test_two_services_with_the_same_bucket_key_and_etag_do_not_share_a_cache`
+
+**Found by** the outside review of 5eb2023.

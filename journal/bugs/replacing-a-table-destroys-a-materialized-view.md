@@ -13,3 +13,5 @@ gone. `DROP TABLE ... RESTRICT` and `DROP COLUMN ... RESTRICT` dropped what such
 
 **Test.** `tests/clients/test_flight.py::test_an_ingestion_does_not_replace_a_materialized_view`,
 `tests/test_transactions.py::test_a_mode_or_a_clause_is_obeyed_or_refused`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -15,3 +15,5 @@ owner to replace it until the view is created again.
 
 **Test.** `tests/clients/test_rights.py::test_replacing_what_a_view_reads_shows_no_hidden_row`,
 `test_a_view_goes_on_over_a_replacement_that_gains_its_maker_nothing`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -15,3 +15,5 @@ folder. It has failed if its hidden folder is not empty and it has a file that i
 
 **Test.** `tests/test_attached_faults.py::test_restoring_a_backup_from_during_an_insert_deletes_none_of_its_files` and the test after it, and
 `tests/test_exports.py::test_an_export_that_was_under_way_in_a_backup_is_read_whole_or_not_at_all`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ gone.
 **Fix.** One old store now catches up. If both holders of some files are old, the refusal offers no option, and none overrides it.
 
 **Test.** `tests/test_old_disks.py::test_no_option_excuses_stores_that_have_lost_both_copies_of_some_files`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -12,3 +12,5 @@ again.
 **Cost.** The option's number has another meaning. The refusal's hint still gives it.
 
 **Test.** `tests/test_old_disks.py::test_a_backup_is_restored_only_by_naming_its_revision`
+
+**Found by** the outside review of 5eb2023.

@@ -15,3 +15,5 @@ gets the seed that it won with. Nothing rests on that: its output is still compa
 **Test.** In `tests/test_spool_faults.py`, `test_a_partly_sent_result_whose_order_is_random_is_computed_again` and
 `test_a_partly_sent_task_draws_the_same_again`. That other rows still end in XX001 is held by
 `a_partly_sent_task_goes_on_only_if_it_begins_with_the_rows_that_were_sent` in the coordinator's tests.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

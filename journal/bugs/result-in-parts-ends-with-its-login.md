@@ -10,3 +10,5 @@ Both got 28P01 in the middle. A connection that turns a day old during such a re
 **Fix.** A token that is refused only for its age still fetches parts, while its user has a result under way that began before the token ended. It opens nothing else.
 
 **Test.** `tests/clients/test_flight_parts.py::test_a_result_in_parts_outlasts_the_login_that_asked_for_it_and_nothing_else_does`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ had been there, and the coordinator began a new wait of two minutes for each bef
 **Fix.** For reading results it is counted from when the store was lost.
 
 **Test.** `tests/test_spool_faults.py::test_a_result_waits_for_a_store_that_is_gone_only_once`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -11,3 +11,5 @@ Broken promise. Fixed.
 **Cost.** A client that leaves results unread on some connections while it waits on another now waits for ever, not 30 s.
 
 **Test.** `a_result_waits_for_other_sessions_however_long_but_not_for_its_own` in `crates/coordinator/src/allowance.rs`
+
+**Found by** the outside review of 5eb2023.

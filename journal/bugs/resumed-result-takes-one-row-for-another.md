@@ -12,3 +12,5 @@ columns before it has just their hash, so all rows had the same one. It also has
 **Cost.** If a group's key is 0 in one run and -0 in the next, and the client has it, the query fails with XX001.
 
 **Test.** `rows_are_told_apart_though_a_struct_repeats_their_columns` and `values_that_are_equal_but_look_different_are_told_apart` in `crates/coordinator/src/sent_rows.rs`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

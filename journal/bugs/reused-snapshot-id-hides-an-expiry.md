@@ -10,3 +10,5 @@ An open `REPEATABLE READ` transaction that held the old snapshot failed with XX0
 **Fix.** A snapshot has also expired if its id now stands for another manifest list.
 
 **Test.** `tests/test_iceberg_commits.py::test_a_version_whose_id_is_given_to_another_keeps_its_files_for_its_readers`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ Security hole. Fixed.
 that was begun with the old password fails.
 
 **Test.** `tests/clients/test_access.py::test_an_open_portal_gives_no_row_to_a_user_who_was_dropped`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ Wrong answer. Fixed.
 filter past a grouping or derives one across a join asks it.
 
 **Test.** `crates/sql/tests/logic/variants.slt`
+
+**Found by** the outside review of 5eb2023.

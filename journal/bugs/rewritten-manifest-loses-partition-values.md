@@ -21,3 +21,5 @@ and an equality delete might apply to it, the query fails with XX001. Other engi
 `tests/test_spark.py::test_what_we_do_not_mean_to_change_comes_out_as_spark_wrote_it`,
 `tests/test_iceberg_metadata.py::test_a_delete_brings_back_no_row_that_was_deleted_in_a_partition_with_an_awkward_name`,
 `tests/test_iceberg_metadata.py::test_a_file_whose_partition_was_erased_is_not_skipped_and_keeps_its_deletes`
+
+**Found by** the outside review of 5eb2023.

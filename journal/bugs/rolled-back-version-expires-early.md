@@ -10,3 +10,5 @@ other branches.
 **Fix.** The table's log says which versions were current when. The parent of each recent version is kept too.
 
 **Test.** `tests/test_clocks.py::test_a_version_that_a_table_was_rolled_back_to_is_kept_for_its_time`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -20,3 +20,5 @@ at a row of its own. A volatile expression is not tried again, since it would be
 **Cost.** A row that fails is computed a few dozen times before its error is reported. A condition whose errors are put off is tested twice on the rows that are kept, and its failing rows are found one by one.
 
 **Test.** `crates/sql/tests/logic/first_rows.slt`, and for what is left, `tests/known_issues/test_queries.py`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** It is bound with the table's types, as an `INSERT` is.
 
 **Test.** `tests/test_changes.py::test_rows_that_have_a_timestamptz_can_be_changed_in_any_time_zone`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** A kept row is taken to be as large as the tape's largest value.
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_running_string_agg_over_small_partitions`.
+
+**Found by** the outside review of 5eb2023.

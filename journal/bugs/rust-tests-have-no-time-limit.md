@@ -10,3 +10,5 @@ Hang. Fixed.
 `cargo-nextest` does the same, but takes minutes to build on a new machine.
 
 **Test.** `tests/test_harness.py::test_a_rust_test_that_hangs_fails_by_name_and_shows_its_stack`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

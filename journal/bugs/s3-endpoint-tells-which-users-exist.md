@@ -9,3 +9,5 @@ Security hole. Fixed.
 **Fix.** It gets a random one.
 
 **Test.** `tests/clients/test_intruders.py::test_the_tables_bucket_does_not_tell_which_users_exist`
+
+**Found by** the outside review of 5eb2023.

@@ -12,3 +12,5 @@ The shell panicked in the same way, after a commit, if it could not print a warn
 
 **Test.** `tests/test_loading.py::test_a_load_that_was_saved_succeeds_even_if_it_cannot_say_so`,
 `tests/test_shell.py::test_a_script_runs_to_its_end_even_if_it_cannot_show_a_warning`
+
+**Found by** the outside review of 5eb2023.

@@ -10,3 +10,5 @@ dictionary's string for each row.
 **Fix.** The filter hashes such keys in parts.
 
 **Test.** `tests/test_random_shapes.py`, seed 1027.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -11,3 +11,5 @@ members. Binary values of 100 kB each, stored once in a dictionary, got 53200.
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_line_with_millions_of_elements_is_counted_before_it_is_converted`,
 `test_members_that_a_file_lacks_are_filled_in_a_few_rows_at_a_time`, `test_long_values_of_fixed_length_can_be_read_from_a_dictionary`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

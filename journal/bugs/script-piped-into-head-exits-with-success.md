@@ -10,3 +10,5 @@ Lost data. Fixed.
 that all of it was done.
 
 **Test.** `tests/test_shell.py::test_a_script_fails_if_its_reader_leaves_before_its_last_statement`
+
+**Found by** the outside review of 5eb2023.

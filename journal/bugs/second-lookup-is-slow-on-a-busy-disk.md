@@ -14,3 +14,5 @@ kept for them.
 
 **Test.** `tests/test_table_cache.py::test_lookups_by_unsorted_ids_get_cheap_and_the_heavier_mix_is_exact`, which now runs on a
 slow disk
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

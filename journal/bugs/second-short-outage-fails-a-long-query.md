@@ -10,3 +10,5 @@ Broken promise. Fixed.
 ends it.
 
 **Test.** The script `two_outages_far_apart`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -9,3 +9,5 @@ Security hole. Fixed.
 **Fix.** Every option is refused but `security_barrier` and `security_invoker = false`, which describe what every view does.
 
 **Test.** `tests/clients/test_rights.py::test_a_view_that_asks_for_its_readers_rights_is_refused`
+
+**Found by** the outside review of 5eb2023.

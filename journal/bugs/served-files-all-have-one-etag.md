@@ -12,3 +12,5 @@ folder in place still gave the old rows.
 **Cost.** A file's tag changes if its first copy is lost or made again, so a query that reads it in place just then fails with XX001.
 
 **Test.** `tests/test_iceberg.py::test_a_file_that_takes_the_name_of_a_deleted_one_is_not_answered_from_a_readers_cache`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

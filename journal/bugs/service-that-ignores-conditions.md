@@ -12,3 +12,5 @@ overwritten its successor's root.
 **Cost.** Three requests at each start on S3, and the object `catalog/conditions`.
 
 **Test.** `tests/test_takeover.py::test_a_service_that_ignores_a_condition_is_refused`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -11,3 +11,5 @@ Lost data. Fixed.
 **Cost.** `PST`, `IST` and their like are refused as the setting, as in PostgreSQL.
 
 **Test.** `tests/test_stored_values.py::test_a_session_in_cet_has_summer_time`
+
+**Found by** the outside review of 5eb2023.

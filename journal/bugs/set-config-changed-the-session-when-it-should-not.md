@@ -10,3 +10,5 @@ Wrong answer. Fixed.
 started.
 
 **Test.** `tests/clients/test_postgres_wire.py::test_set_config_changes_the_session_only_if_it_is_run_for_the_session`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ needs far more.
 **Fix.** A scan's batches are cut up if they would take over 4 MiB with nothing shared.
 
 **Test.** `tests/test_random_shapes.py`, with seed 5.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -10,3 +10,5 @@ Security hole. Fixed.
 words, since a mistyped statement holds the key too.
 
 **Test.** `tests/test_shell.py::test_the_history_holds_no_key_and_replaces_nobodys_file`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** They come from the result's own description.
 
 **Test.** `tests/test_shell.py::test_each_value_is_under_its_own_name_while_the_table_is_replaced`
+
+**Found by** the outside review of 5eb2023.

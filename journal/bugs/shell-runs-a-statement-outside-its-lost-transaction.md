@@ -11,3 +11,5 @@ transaction answered "Done".
 statement is refused until the user ends it, so the rest of a pasted script cannot run either.
 
 **Test.** `tests/test_shell.py::test_nothing_that_was_typed_for_a_lost_connection_runs_on_the_next`
+
+**Found by** the outside review of 5eb2023.

@@ -12,3 +12,5 @@ state in its prompt, and prints warnings. Inside a transaction, leaving the page
 reads the catalog for completion there.
 
 **Test.** `tests/test_shell.py::test_a_commit_that_was_a_rollback_says_so` and `test_leaving_the_pager_keeps_the_transaction`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** It uses the server's.
 
 **Test.** `tests/test_shell.py::test_a_script_is_split_as_the_server_would`
+
+**Found by** the outside review of 5eb2023.

@@ -14,3 +14,5 @@ loss.
 
 **Test.** `crates/scheduler/tests/scheduler/scripts/upload_misses_a_silent_replica.txt`,
 `tests/test_exchange.py::test_losing_a_machine_of_several_workers_recomputes_nothing_and_uploads_what_has_one_copy`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

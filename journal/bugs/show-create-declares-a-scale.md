@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** It prints `numeric`.
 
 **Test.** `tests/test_transactions.py::test_a_table_made_from_show_create_rounds_what_the_first_did_and_nothing_else`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

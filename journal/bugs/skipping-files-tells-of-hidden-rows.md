@@ -20,3 +20,5 @@ A query's time still hints at how much the view reads.
 
 **Test.** `tests/clients/test_rights.py::test_what_a_query_scans_tells_nothing_of_hidden_rows`,
 `::test_files_are_skipped_by_a_views_own_conditions_and_through_a_view_that_hides_only_columns`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -15,3 +15,5 @@ choices among plain words. Now they only find the match, and `functions/dissecti
 Taking the host from a URL in that way was seven times as slow as with a pattern that needs none.
 
 **Test.** `crates/sql/tests/logic/text.slt` and `numbers.slt`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -12,3 +12,5 @@ of millions of commas. So did padding a thousand values to `char(400000)`.
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_small_input_that_grows_without_bound_is_refused_in_advance`,
 `test_the_padding_of_char_is_counted_before_it_is_made`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

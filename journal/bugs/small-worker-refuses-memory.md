@@ -11,3 +11,5 @@ Broken promise. Fixed.
 **Cost.** For 30 s after the largest worker has gone for good, such a refusal waits.
 
 **Test.** The script `only_the_largest_refuses_memory`, and the simulation with partial faults.
+
+**Found by** the outside review of 5eb2023.

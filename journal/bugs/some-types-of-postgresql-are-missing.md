@@ -32,3 +32,5 @@ This was examined, and is no difference:
 
 **Test.** `tests/test_types.py::test_a_fixed_zone_keeps_its_name` and the one after it, `crates/sql/tests/logic/text.slt`, `crates/sql/tests/logic/time_zones.slt`, and for what is left,
 `tests/known_issues/test_values.py::test_current_time_shows_its_offset` and the one before it
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

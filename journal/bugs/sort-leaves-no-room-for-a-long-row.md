@@ -14,3 +14,5 @@ other operators' floors, as everything else may that cannot wait. First attempts
 **Cost.** Such attempts spill sooner. `Assignment` has a new member.
 
 **Test.** `tests/test_wide_and_uneven.py::test_an_operator_that_could_spill_leaves_room_for_a_long_row`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ A plain `ORDER BY k`, and one inside `array_agg`, also mixed the ties.
 **Fix.** An order that is a prefix of the input's is the input's. `DISTINCT ON` always settles its ties by the input's order.
 
 **Test.** `crates/sql/tests/logic/first_rows.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -12,3 +12,5 @@ Broken promise. Fixed.
 worker.
 
 **Test.** `tests/test_store.py::test_a_result_that_is_being_read_outlasts_a_stores_loss_of_power`
+
+**Found by** the outside review of 5eb2023.

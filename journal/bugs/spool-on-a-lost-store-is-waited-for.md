@@ -12,3 +12,5 @@ client has rows, which new output might contradict, that happens only after two 
 **Cost.** A long query may redo much for an outage that would have ended soon after.
 
 **Test.** `tests/test_spool_faults.py::test_spooled_data_on_a_store_that_is_gone_is_computed_again`, and the script `spool_on_a_lost_store`.
+
+**Found by** the outside review of 5eb2023.

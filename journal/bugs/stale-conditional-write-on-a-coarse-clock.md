@@ -11,3 +11,5 @@ Lost data. Fixed.
 **Cost.** A store no longer runs on such a file system.
 
 **Test.** `tests/test_store.py::test_a_store_refuses_a_disk_on_which_two_versions_could_get_one_tag`
+
+**Found by** the outside review of 5eb2023.

@@ -14,3 +14,5 @@ description of a prepared statement, and further `INSERT ... VALUES` of a batch,
 Such a statement now waits from the first moment of that store's outage.
 
 **Test.** `tests/test_replaced_coordinator.py::test_a_coordinator_whose_machine_slept_gives_no_stale_read`
+
+**Found by** the outside review of 5eb2023.

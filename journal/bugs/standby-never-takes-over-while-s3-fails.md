@@ -10,3 +10,5 @@ Hang. Fixed.
 and only the first of those allows the holder 10 s.
 
 **Test.** `tests/test_takeover.py::test_a_standby_takes_over_though_every_tenth_request_fails`
+
+**Found by** the outside review of 5eb2023.

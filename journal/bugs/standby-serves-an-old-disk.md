@@ -14,3 +14,5 @@ writes the lease once more. A standby that remembers a commit which the root lac
 
 **Test.** `tests/test_old_disks.py::test_a_standby_is_a_witness`, and
 `test_a_standby_that_remembers_more_than_the_store_stops_the_holder`
+
+**Found by** the outside review of 5eb2023.

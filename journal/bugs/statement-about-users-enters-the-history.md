@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** A statement about users is listed only while it is in flight.
 
 **Test.** `tests/test_watching.py::test_a_statement_about_users_enters_no_history_and_no_log_though_it_has_waited`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

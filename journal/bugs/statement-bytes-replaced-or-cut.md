@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** The bytes of `Query` and `Parse` are checked first. Such a message gets an error, and the connection goes on.
 
 **Test.** `tests/test_stored_values.py::test_a_statement_that_is_not_utf8_or_holds_a_zero_byte_is_refused`
+
+**Found by** the outside review of 5eb2023.

@@ -13,3 +13,5 @@ The parser turned `ALTER VIEW` into `ALTER TABLE`.
 a materialized view's columns. `ALTER VIEW` now has its own command tag.
 
 **Test.** `tests/test_stored_sql.py::test_a_statement_works_only_on_its_own_kinds_of_relation`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

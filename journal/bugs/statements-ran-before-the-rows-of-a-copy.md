@@ -12,3 +12,5 @@ fire.
 sent.
 
 **Test.** `tests/clients/test_copy_in.py::test_the_statements_after_a_copy_in_one_string_wait_for_its_rows`
+
+**Found by** the outside review of 5eb2023.

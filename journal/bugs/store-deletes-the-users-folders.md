@@ -13,3 +13,5 @@ history had the same mistake, and the cache did not.
 
 **Test.** `tests/test_store.py::test_a_store_refuses_a_new_folder_that_has_other_files_under_its_names` and
 `test_a_store_deletes_only_files_of_its_own_naming`
+
+**Found by** the outside review of 5eb2023.

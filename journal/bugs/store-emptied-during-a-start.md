@@ -12,3 +12,5 @@ file is there or its source has gone, and starts over if any store restarted mea
 
 **Test.** `tests/test_catching_up.py::test_a_store_that_is_emptied_while_the_coordinator_starts_catches_up`, and the relapses of the
 randomised test in that file.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -10,3 +10,5 @@ Broken promise. Fixed.
 **Fix.** Only uploads that took too long lengthen the wait, and only missing parts use up the excuses.
 
 **Test.** The scheduler's `uploads_that_failed_in_an_outage_do_not_turn_a_moments_silence_into_a_loss`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

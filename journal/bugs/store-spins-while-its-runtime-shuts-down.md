@@ -12,3 +12,5 @@ task.
 awaited in that way.
 
 **Test.** `crates/store/tests/store/shutdown.rs`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -12,3 +12,5 @@ store whose mark is lower catches up from the others.
 **Cost.** The root and the marks gain `sequence`.
 
 **Test.** `tests/test_catching_up.py::test_a_store_that_lacks_only_the_last_write_catches_up_whichever_disk_comes_next`
+
+**Found by** the outside review of 5eb2023.

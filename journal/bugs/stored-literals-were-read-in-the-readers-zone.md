@@ -12,3 +12,5 @@ Wrong answer. Fixed.
 `crossdock.query-environment`. What was stored before has none, and behaves as it did until it is made again.
 
 **Test.** `tests/test_stored_sql.py::test_a_literal_keeps_its_authors_zone_and_a_function_follows_the_readers`
+
+**Found by** the outside review of 5eb2023.

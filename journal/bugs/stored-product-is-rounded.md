@@ -28,3 +28,5 @@ A plain `numeric` cannot hold PostgreSQL's value, so only another neighbour or a
 **Test.** `tests/test_stored_values.py::test_a_recursion_does_not_round_the_text_that_it_passes_on`,
 `tests/test_stored_values.py::test_a_declared_scale_of_16_rounds_a_computed_number_as_postgresql_does`, and for what is left,
 `tests/known_issues/test_values.py::test_a_product_is_stored_whole_or_refused` and the one after it
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

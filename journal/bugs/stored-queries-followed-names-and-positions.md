@@ -27,3 +27,5 @@ any table's columns reads the metadata of every table, to find the old materiali
 `tests/test_stored_sql.py::test_a_view_fails_rather_than_take_a_name_or_a_position_for_another_column`,
 `tests/test_stored_sql.py::test_a_view_that_an_earlier_version_stored_reads_no_column_that_takes_the_name_of_another`,
 `tests/test_stored_sql.py::test_a_materialized_view_of_an_earlier_version_reads_no_column_that_takes_the_name_of_another`
+
+**Found by** the outside review of 5eb2023.

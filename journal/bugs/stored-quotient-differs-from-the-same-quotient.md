@@ -26,3 +26,5 @@ Only a stored type with a scale for each value would do, and Iceberg has none.
 
 **Test.** `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py::test_an_arrow_client_finds_a_row_by_the_value_that_it_was_given`, and for what is left,
 `tests/known_issues/test_values.py::test_a_stored_quotient_is_in_every_way_like_a_new_one` and `test_a_quotient_that_was_shown_can_be_stored`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

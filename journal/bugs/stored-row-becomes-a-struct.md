@@ -12,3 +12,5 @@ has no mark, such a struct is read as a row, as it always was. Flight gets the o
 **Cost.** The property `crossdock.numbered-struct.ID`. Files and other catalogs have no marks, so a row that an earlier version wrote there is the struct that others see too.
 
 **Test.** `tests/test_types.py::test_a_row_that_an_earlier_version_stored_is_still_a_row`, and the tests on either side of it
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

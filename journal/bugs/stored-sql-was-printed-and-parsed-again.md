@@ -12,3 +12,5 @@ Names are quoted by our own code. Stored text must be exactly one query or expre
 
 **Test.** `tests/test_stored_sql.py::test_a_default_is_kept_as_it_was_written`,
 `tests/test_stored_sql.py::test_names_and_strings_in_a_view_are_never_taken_for_sql`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ these are literals, and keep the moment when they were written. `$$orders$$::reg
 What earlier versions stored has no such moment, and goes on following the clock.
 
 **Test.** `tests/test_stored_sql.py::test_a_word_for_the_present_in_stored_sql_means_when_it_was_written`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -19,3 +19,5 @@ behind, and nothing is served until it has caught up. The first start of an exis
 On two stores, with debug builds on one overloaded machine, the median `INSERT` of one row went from 55 ms to 134 ms.
 
 **Test.** `tests/test_catching_up.py::test_every_store_in_turn_may_lose_its_disk`, and the rest of that file.
+
+**Found by** the outside review of 5eb2023.

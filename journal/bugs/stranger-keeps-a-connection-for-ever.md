@@ -9,3 +9,5 @@ Security hole. Fixed.
 **Fix.** Such a request is refused by its header.
 
 **Test.** `tests/clients/test_intruders.py::test_a_strangers_request_is_small_and_soon_ends`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

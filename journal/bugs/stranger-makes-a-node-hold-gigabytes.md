@@ -15,3 +15,5 @@ and Flight reads 64 kB of a connection until it has. Names are cut to 63 bytes.
 
 **Test.** `tests/clients/test_intruders.py::test_a_strangers_request_is_small_and_soon_ends`,
 `test_flight_reads_little_of_a_connection_that_has_not_logged_in`
+
+**Found by** the outside review of 5eb2023.

@@ -12,3 +12,5 @@ places was not enough, since files have such structs.
 **Cost.** Tables and exported files have the new names. [Rows that earlier versions stored](stored-row-becomes-a-struct.md) keep the old ones.
 
 **Test.** `tests/test_types.py::test_a_stored_struct_whose_members_are_numbered_is_not_taken_for_a_row`, and `crates/sql/tests/logic/extensions.slt`
+
+**Found by** the outside review of 5eb2023.

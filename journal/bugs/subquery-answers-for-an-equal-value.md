@@ -13,3 +13,5 @@ intervals and floats, and the digest of an array was lost in nested joins.
 join. If the outer value is a group's, the outer rows are computed once, since two runs might keep different variants.
 
 **Test.** `crates/sql/tests/logic/variants.slt`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

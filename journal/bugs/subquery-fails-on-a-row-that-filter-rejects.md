@@ -10,3 +10,5 @@ that no outer row matches.
 **Fix.** `FILTER` guards it as a `CASE` does. Logarithms, roots and the functions that read dates and numbers count too.
 
 **Test.** `crates/sql/tests/logic/arguments.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -11,3 +11,5 @@ Broken promise. Fixed.
 **Cost.** Such a subquery is joined after the others, even where they multiply the rows. No plan of TPC-H or TPC-DS changed.
 
 **Test.** `crates/sql/tests/logic/subqueries.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -12,3 +12,5 @@ table is first joined to the outer values.
 **Cost.** One more join and grouping for such a subquery.
 
 **Test.** `crates/sql/tests/logic/subqueries.slt`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** Inside a subquery, columns are tried first.
 
 **Test.** `crates/sql/tests/logic/grouping.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

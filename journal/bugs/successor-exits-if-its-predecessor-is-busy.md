@@ -13,3 +13,5 @@ mark. That one sees it within a second, and stops.
 **Cost.** The mark gains `replaced`.
 
 **Test.** `tests/test_takeover.py::test_a_successor_takes_over_from_one_that_commits_before_each_of_its_tries`
+
+**Found by** the outside review of 5eb2023.

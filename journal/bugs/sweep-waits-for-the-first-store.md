@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** Each store is swept by itself, and the coordinator's own epoch needs no confirmation.
 
 **Test.** `tests/test_spool_faults.py::test_a_cancelled_querys_data_leaves_a_healthy_store_while_the_first_is_away`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** It leaves a folder, a dropped table and expired versions alone while such a writer lives.
 
 **Test.** `tests/test_iceberg_commits.py::test_a_cursor_over_a_transactions_own_rows_keeps_its_files`
+
+**Found by** the outside review of 5eb2023.

@@ -16,3 +16,5 @@ exist.
 **Test.** `tests/test_iceberg_commits.py::test_a_commit_cannot_take_in_a_file_of_another_table`,
 `tests/test_iceberg_commits.py::test_a_commit_can_add_a_file_again_only_while_some_version_keeps_it`,
 `tests/test_iceberg_commits.py::test_a_commit_that_names_a_missing_file_is_refused`
+
+**Found by** the outside review of 5eb2023.

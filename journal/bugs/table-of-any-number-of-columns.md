@@ -10,3 +10,5 @@ Broken promise. Fixed.
 open.
 
 **Test.** `tests/test_coordinator_memory.py::test_a_table_has_at_most_as_many_columns_as_a_query_can_select`.
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

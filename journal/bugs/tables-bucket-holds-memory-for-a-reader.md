@@ -12,3 +12,5 @@ Each download that was not read held up to 3 MiB more.
 **Cost.** A user with very many downloads at once gets `SlowDown`, which S3 clients retry.
 
 **Test.** `tests/clients/test_intruders.py::test_requests_to_the_tables_bucket_count_towards_their_users_memory`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

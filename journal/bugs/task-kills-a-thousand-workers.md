@@ -15,3 +15,5 @@ after 3 deaths a task avoids the hosts where it died, and goes to the worker tha
 
 **Test.** `a_task_whose_workers_die_without_a_word_is_given_up_soon_unless_others_die_too` in `crates/scheduler/tests/scheduler/script.rs`,
 and the script `suspect_is_not_duplicated`.
+
+**Found by** the outside review of 5eb2023.

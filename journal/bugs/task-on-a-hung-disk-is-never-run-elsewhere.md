@@ -16,3 +16,5 @@ worker.
 
 **Test.** `tests/test_partial_faults.py::test_a_task_whose_duplicate_hangs_on_a_bad_disk_too_is_run_by_a_healthy_worker`, the script
 `stalled_attempts`, and the simulation with partial faults.
+
+**Found by** the outside review of 5eb2023.

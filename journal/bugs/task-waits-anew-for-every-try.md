@@ -14,3 +14,5 @@ in doubt for a moment. Beside a worker that kept restarting, it never reached th
 
 **Test.** The simulation's `a_task_that_fails_keeps_its_place_before_endless_ones` and
 `a_claim_reaches_its_deadline_on_a_worker_that_goes_in_and_out_of_doubt`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -13,3 +13,5 @@ At first that refused a query whose store had only throttled it for that long. S
 gets over it, the earlier stalls are forgotten.
 
 **Test.** The scripts `only_large_worker_hangs` and `only_large_worker_waits_for_a_slow_store`, and the simulation's `queries_end_beside_their_users_endless_ones_and_without_the_large_worker`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -20,3 +20,5 @@ right after the point, are refused. From an `FX` on, wherever it stands, each ch
 **Cost.** A search for a word boundary is slower in a text that has combining marks.
 
 **Test.** `crates/sql/tests/logic/text.slt` and `json.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

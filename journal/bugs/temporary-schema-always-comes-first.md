@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** It is first only if the path does not name it.
 
 **Test.** `tests/test_stored_sql.py::test_a_temporary_table_hides_another_unless_the_search_path_puts_it_later`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

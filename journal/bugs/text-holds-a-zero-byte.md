@@ -10,3 +10,5 @@ Lost data. Fixed.
 A file that is read in place gives its text as it is.
 
 **Test.** `tests/test_stored_values.py::test_text_is_never_given_a_zero_byte`
+
+**Found by** the outside review of 5eb2023.

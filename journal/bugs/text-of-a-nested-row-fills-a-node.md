@@ -12,3 +12,5 @@ may take 4 MiB, and eight times what the values take. Beyond that the statement 
 **Cost.** One more pass over the strings of nested values that become text.
 
 **Test.** `tests/clients/test_hostile_input.py::test_the_text_of_a_nested_row_is_bounded`
+
+**Found by** the outside review of 5eb2023.

@@ -12,3 +12,5 @@ Making it text as soon as that use was bound refused `n = ANY (ARRAY[$1, $2])`, 
 
 **Test.** `tests/clients/test_postgres_wire.py::test_a_parameter_that_is_first_used_as_text_is_not_read_as_a_number`,
 `test_a_parameter_in_an_array_or_a_subquery_takes_the_type_that_is_wanted_there`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

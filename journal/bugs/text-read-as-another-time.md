@@ -11,3 +11,5 @@ interval could give a unit twice.
 **Fix.** Each follows PostgreSQL's rule, and so does the rounding of half a microsecond.
 
 **Test.** `tests/expressions.txt`
+
+**Found by** the outside review of 5eb2023.

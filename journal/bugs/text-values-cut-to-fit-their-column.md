@@ -16,3 +16,5 @@ scale.
 **Test.** `tests/test_file_values.py::test_a_value_past_the_sample_is_read_whole_or_is_an_error`,
 `tests/test_file_values.py::test_a_value_that_does_not_fit_its_declared_column_is_never_rounded`,
 `tests/test_loading_values.py::test_a_load_refuses_text_that_its_column_would_cut`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ Lost data. Fixed.
 That holds also if a `COMMIT` follows the statement, and, over Flight SQL too, for a table that is temporary only by its name, `pg_temp.t`.
 
 **Test.** `tests/test_transactions.py::test_the_console_refuses_what_it_would_forget_before_the_next_run`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** Our own reader of records knows whether it ends inside quotes, so there is no marker.
 
 **Test.** `tests/test_file_values.py::test_a_line_of_three_zero_bytes_does_not_end_a_csv_file`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ Wrong answer. Fixed.
 **Cost.** A `REPEATABLE READ` transaction that changes its zone between two reads of such a folder fails, since it keeps its first listing.
 
 **Test.** `tests/test_file_values.py::test_a_time_in_a_folders_name_is_in_the_sessions_time_zone`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

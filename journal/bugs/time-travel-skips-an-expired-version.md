@@ -10,3 +10,5 @@ Wrong answer. Fixed.
 time between them is refused as expired.
 
 **Test.** `tests/test_iceberg_metadata.py::test_a_time_whose_version_has_expired_does_not_give_an_earlier_one`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

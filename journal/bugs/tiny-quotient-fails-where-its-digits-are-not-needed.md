@@ -19,3 +19,5 @@ To round by default would bring back the wrong digits.
 **Cost.** A statistic of quotients computes each one exactly, which is 7 to 20 times slower. So does grouping them beside a plain `numeric`, and storing them in a column declared with 16 places.
 
 **Test.** `crates/sql/tests/logic/scales.slt`, and for what is left, `tests/known_issues/test_values.py::test_a_tiny_quotient_can_be_used_anywhere`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Security hole. Fixed.
 **Fix.** A token or a key that is bought with a token ends when that one does.
 
 **Test.** `tests/clients/test_access.py::test_a_token_ends_after_a_day_or_with_its_coordinator`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** Such a file is left to the sweeper, which waits for the snapshot.
 
 **Test.** `tests/test_iceberg_commits.py::test_a_writer_deletes_no_metadata_that_an_open_transaction_needs`
+
+**Found by** the outside review of 5eb2023.

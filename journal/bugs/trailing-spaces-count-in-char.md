@@ -20,3 +20,5 @@ Columns that earlier versions made are text, since nothing recorded how they wer
 or `bpchar` (`crossdock.type.ID`). A statement that has both a `char` and a `varchar` is bound twice. A `bpchar` is slower to group than text.
 
 **Test.** `tests/test_types.py::test_trailing_spaces_do_not_count_in_a_char_column` and the five after it, and `crates/sql/tests/logic/text.slt`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** Made-up names avoid the header's. A Parquet file with two columns or members of one name is refused.
 
 **Test.** `tests/test_file_values.py::test_two_columns_of_one_name_do_not_become_one`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ empty.
 each other's claims.
 
 **Test.** `tests/test_exports.py::test_of_two_exports_into_one_empty_folder_only_one_succeeds`
+
+**Found by** the outside review of 5eb2023.

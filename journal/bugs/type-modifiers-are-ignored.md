@@ -11,3 +11,5 @@ and rounded nothing.
 after `bpchar`, the cast is refused.
 
 **Test.** `crates/sql/tests/logic/text.slt`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ deep failed as a damaged block.
 stops at the limit.
 
 **Test.** `statements_that_are_too_deep_or_would_explode_are_refused` in `crates/sql/tests/sql/errors.rs`
+
+**Found by** the outside review of 5eb2023.

@@ -11,3 +11,5 @@ a grant.
 **Fix.** A transaction that has changed a list asks before each statement what its commit would ask.
 
 **Test.** `tests/clients/test_rights.py::test_a_grant_that_is_never_committed_does_not_outlast_a_revocation`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -20,3 +20,5 @@ the property `crossdock.derived-scale.ID`. [Older tables](older-numeric-column-f
 **Test.** `tests/test_stored_values.py::test_a_plain_numeric_column_refuses_a_value_that_it_would_round`,
 `tests/test_stored_values.py::test_a_column_that_a_query_made_rounds_only_to_a_scale_that_was_declared`,
 `tests/test_stored_values.py::test_a_column_that_a_query_made_rounds_where_postgresql_would`
+
+**Found by** the outside review of 5eb2023.

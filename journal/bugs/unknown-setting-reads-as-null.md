@@ -10,3 +10,5 @@ argument allows a missing setting.
 **Fix.** A lookup that finds nothing raises PostgreSQL's error, unless that argument is true.
 
 **Test.** `tests/clients/test_postgres_wire.py::test_settings`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

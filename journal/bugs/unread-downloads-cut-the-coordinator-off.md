@@ -9,3 +9,5 @@ Hang. Fixed.
 **Fix.** Each read is a task, which ends by itself.
 
 **Test.** `tests/clients/test_intruders.py::test_downloads_that_are_not_read_hold_up_nobody`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

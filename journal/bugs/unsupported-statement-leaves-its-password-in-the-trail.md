@@ -13,3 +13,5 @@ A statement that had to wait for the catalog was still listed as a query with al
 first words (`tests/test_watching.py::test_a_statement_that_waits_for_the_catalog_shows_no_secret`).
 
 **Test.** `tests/test_watching.py::test_a_statement_that_was_not_understood_leaves_no_secret_in_the_trail`
+
+**Found by** the outside review of 5eb2023.

@@ -10,3 +10,5 @@ Broken promise. Fixed.
 password from the environment.
 
 **Test.** `tests/test_local_cluster.py::test_up_starts_again_after_admin_has_a_new_password`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** The id is written in place, and the access file only if it has changed.
 
 **Test.** `tests/test_local_cluster.py::test_up_starts_on_a_full_disk`
+
+**Found by** the outside review of 5eb2023.

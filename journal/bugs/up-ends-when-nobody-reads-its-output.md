@@ -9,3 +9,5 @@ Crash. Fixed.
 **Fix.** `up` prints by `process::say`.
 
 **Test.** `tests/test_local_cluster.py::test_up_replaces_a_worker_when_nobody_reads_its_output`
+
+**Found by** the outside review of 5eb2023.

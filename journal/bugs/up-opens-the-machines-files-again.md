@@ -10,3 +10,5 @@ Security hole. Fixed.
 finished by the next.
 
 **Test.** `tests/test_local_cluster.py::test_files_on_this_machine_need_no_loading_and_the_clusters_own_stay_closed`
+
+**Found by** the outside review of 5eb2023.

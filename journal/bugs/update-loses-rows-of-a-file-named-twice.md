@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** Such a change is refused by name. `OPTIMIZE` or a rewrite of the table keeps both copies, and makes it changeable again.
 
 **Test.** `tests/test_iceberg_metadata.py::test_an_update_loses_no_row_of_a_file_that_the_table_names_twice`
+
+**Found by** the outside review of 5eb2023.

@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** If a home is given, a cluster is running there, and the environment has an address, the command refuses to choose. The commands that `up` prints unset those variables.
 
 **Test.** `tests/test_local_cluster.py::test_a_command_for_a_local_cluster_never_follows_the_environment_to_another`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

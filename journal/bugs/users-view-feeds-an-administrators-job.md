@@ -19,3 +19,5 @@ could rename an administrator's own view of `system.queries` into place. Only it
 
 **Test.** `tests/clients/test_rights.py::test_nobodys_view_has_an_administrator_store_everyones_queries`,
 `test_a_refresh_sees_only_what_the_views_owner_would`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -15,3 +15,5 @@ read all that it reads gets only its error's code, in `system.queries` too.
 
 **Test.** `tests/clients/test_rights.py::test_a_users_view_meets_no_hidden_row_in_an_administrators_query`,
 `test_a_refresh_that_fails_quotes_no_row_that_is_closed_to_whoever_asked`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

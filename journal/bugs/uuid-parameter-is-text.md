@@ -12,3 +12,5 @@ failed to match it with a `uuid` column.
 **Cost.** As in PostgreSQL, a function of text now needs a cast for such a parameter.
 
 **Test.** `tests/clients/test_postgres_wire.py::test_a_uuid_parameter_is_a_uuid_and_can_still_be_compared_with_text`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

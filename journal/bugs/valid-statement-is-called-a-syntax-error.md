@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** `FETCH` has a rule of our own, with all its forward forms. The others are listed by their words, and refused by name.
 
 **Test.** `tests/test_transactions.py::test_fetch_needs_neither_a_direction_nor_from`, `test_a_mode_or_a_clause_is_obeyed_or_refused`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Lost data. Fixed.
 **Fix.** A `WITH` clause or brackets no longer matter.
 
 **Test.** `tests/test_stored_values.py::test_each_inserted_value_takes_its_columns_type_by_itself`
+
+**Found by** the outside review of 5eb2023.

@@ -15,3 +15,5 @@ and a load halves a slice that proves too wide.
 
 **Test.** `tests/test_coordinator_memory.py::test_long_arrays_that_a_client_sends_are_charged_before_they_are_decoded`,
 `test_rows_that_grow_as_they_are_loaded_are_converted_a_few_at_a_time`.
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -10,3 +10,5 @@ throttle.
 **Fix.** A new verifier must have 4,096. Stored ones still work.
 
 **Test.** `tests/clients/test_access.py::test_nobody_makes_the_check_of_their_password_costly`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -18,3 +18,5 @@ One that was stored as bare text keeps the columns that it has when its table is
 
 **Test.** `tests/test_stored_sql.py::test_a_view_does_not_see_a_column_that_is_added_later`, `test_a_whole_row_in_a_view_has_the_columns_that_are_added_later`,
 `test_a_view_does_not_see_a_column_that_is_appended_to_a_view_that_it_reads`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

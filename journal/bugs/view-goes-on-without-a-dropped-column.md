@@ -14,3 +14,5 @@ Noting the columns' names instead would make it fail after a mere rename.
 **Cost.** The notes are stored among a view's `resolutions`. A view that was stored as bare text gets them when its table is next altered.
 
 **Test.** `tests/test_stored_sql.py::test_a_view_fails_once_a_column_that_it_compares_through_a_star_is_dropped`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** Whoever may read one of the system's views may read what is behind it.
 
 **Test.** `tests/clients/test_rights.py::test_an_administrator_can_share_the_history_through_a_view`
+
+**Found by** the outside review of 5eb2023.

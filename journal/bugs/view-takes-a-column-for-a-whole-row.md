@@ -10,3 +10,5 @@ Wrong answer. Fixed.
 **Fix.** They are noted too, so the view fails. One that was stored without these notes is not held to them.
 
 **Test.** `tests/test_stored_sql.py::test_a_view_fails_rather_than_take_a_name_or_a_position_for_another_column`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

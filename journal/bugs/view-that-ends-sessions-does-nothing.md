@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** Such a view is refused with 0A000. Were it obeyed, anyone's view could end sessions with the rights of whoever reads it.
 
 **Test.** `tests/clients/test_catalog_views.py::test_a_view_cannot_pretend_to_end_sessions`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -13,3 +13,5 @@ The number of tables and schemas has no limit, but each adds only a few hundred 
 **Cost.** Two new limits.
 
 **Test.** `tests/test_stored_sql.py::test_views_cannot_grow_the_catalog_without_bound`, `test_comments_on_schemas_cannot_grow_the_catalog_without_bound`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -13,3 +13,5 @@ below the join.
 **Cost.** A condition on a computed column of a view that reads what its user may not no longer prunes files.
 
 **Test.** `tests/clients/test_rights.py::test_a_views_own_expression_meets_no_hidden_row`
+
+**Found by** the outside review of 5eb2023.

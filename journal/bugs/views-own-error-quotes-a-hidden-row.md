@@ -17,3 +17,5 @@ An error about memory keeps only its hint, since `repeat needs 2000 MiB` told a 
 **Cost.** In such a query the reader's own errors about values lose their message too, also in the history. The SQLSTATE stays.
 
 **Test.** `tests/clients/test_rights.py::test_a_views_own_error_quotes_no_hidden_row`, and the three tests after it
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

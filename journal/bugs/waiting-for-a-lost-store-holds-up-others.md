@@ -13,3 +13,5 @@ failing so begins no more, tries again every 2 s, and gives up its place.
 
 **Test.** `tests/test_spool_faults.py::test_queries_that_wait_for_a_lost_store_hold_up_none_that_does_not_need_it`, and the script
 `waiting_for_a_store_gives_up_the_place`.
+
+**Found by** the outside review of 5eb2023.

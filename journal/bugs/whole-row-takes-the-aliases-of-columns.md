@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** A column of a table or a view remembers its name there.
 
 **Test.** `tests/test_stored_sql.py::test_the_whole_row_of_a_table_keeps_its_names_and_that_of_a_subquery_takes_the_aliases`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

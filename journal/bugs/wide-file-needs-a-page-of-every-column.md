@@ -13,3 +13,5 @@ that is much faster.
 **Cost.** Only in that last resort: each column's dictionary is read again for every run.
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_file_whose_dictionaries_do_not_all_fit_can_be_read`.
+
+**Found by** the outside review of 5eb2023.

@@ -15,3 +15,5 @@ own footers stay small.
 
 **Test.** `tests/test_wide_and_uneven.py::test_one_column_of_a_wide_table_can_be_summed`,
 `test_one_column_of_a_file_with_many_row_groups_can_be_summed`.
+
+**Found by** the outside review of 5eb2023.

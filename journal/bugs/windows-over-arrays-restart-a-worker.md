@@ -11,3 +11,5 @@ gathers for its frames.
 
 **Test.** `tests/test_wide_and_uneven.py::test_an_as_of_join_carries_arrays`, `test_a_window_repeats_a_long_array`,
 `test_sliding_frames_read_a_long_array_many_times`.
+
+**Found by** the outside review of 5eb2023.

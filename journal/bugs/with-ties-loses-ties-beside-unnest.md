@@ -9,3 +9,5 @@ Wrong answer. Fixed.
 **Fix.** They are judged by the keys that were written.
 
 **Test.** `crates/sql/tests/logic/first_rows.slt`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -13,3 +13,5 @@ coordinator's checkpoint in place of its own, unchecked.
 **Cost.** The workers' protocol has changed.
 
 **Test.** `tests/test_old_disks.py::test_a_worker_that_serves_another_coordinator_is_a_witness`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

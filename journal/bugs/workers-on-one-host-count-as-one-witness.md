@@ -11,3 +11,5 @@ Lost data. Fixed.
 **Cost.** The root's list is longer, and a worker's registration has a new member. A worker whose folder has moved counts as absent at the next start.
 
 **Test.** `tests/test_old_disks.py::test_one_worker_does_not_stand_in_for_another_that_was_given_its_host`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

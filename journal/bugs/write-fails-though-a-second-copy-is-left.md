@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** It makes the missing copy again from the other, raises the stores' marks once more, and looks again.
 
 **Test.** `tests/test_catching_up.py::test_a_write_outlasts_a_store_that_went_back_to_before_its_files_were_written`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

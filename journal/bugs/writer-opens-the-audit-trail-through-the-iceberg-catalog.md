@@ -13,3 +13,5 @@ its place through the Iceberg catalog, or committed other rows to it and called 
 created again.
 
 **Test.** `tests/clients/test_rights.py::test_a_writer_gains_no_row_of_the_audit_trail_through_the_iceberg_catalog`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

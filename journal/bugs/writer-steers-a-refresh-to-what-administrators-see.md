@@ -12,3 +12,5 @@ them than the view's owner.
 such reads.
 
 **Test.** `tests/clients/test_rights_by_detours.py::test_a_writer_does_not_steer_a_refresh_to_what_only_administrators_see`
+
+**Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -14,3 +14,5 @@ lands, and are deleted for an hour. Uploads in the folder are aborted. The other
 
 **Test.** `tests/test_attached_faults.py::test_an_insert_that_succeeds_leaves_no_file_of_a_losing_attempt_or_a_lost_race`,
 `tests/test_exports.py::test_an_export_leaves_no_unfinished_upload`
+
+**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

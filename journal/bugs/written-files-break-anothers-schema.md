@@ -12,3 +12,5 @@ with a `fixed` or a nested `uuid`.
 **Test.** `tests/test_loading_values.py::test_a_null_is_not_written_into_a_required_member`,
 `tests/test_loading_values.py::test_a_null_is_not_written_into_a_required_element`,
 `tests/test_loading_values.py::test_a_table_that_we_changed_can_still_be_read_by_pyiceberg`
+
+**Found by** the outside review of 5eb2023.

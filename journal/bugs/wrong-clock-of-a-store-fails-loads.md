@@ -9,3 +9,5 @@ Broken promise. Fixed.
 **Fix.** After a 403, that file and the later ones go through the coordinator.
 
 **Test.** `tests/test_clocks.py::test_a_load_works_while_the_clock_of_one_store_is_wrong`
+
+**Found by** the outside review of 5eb2023.

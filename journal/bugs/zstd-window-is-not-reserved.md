@@ -10,3 +10,5 @@ Broken promise. Fixed.
 at 541 MiB: zstd allocates past the ceiling, which so went on keeping freed pages while the window filled. The reader now takes a block of that size through the ceiling first.
 
 **Test.** `tests/test_wide_and_uneven.py::test_a_zstd_file_with_a_long_window_keeps_to_the_budget`.
+
+**Found by** the outside review of 5eb2023.

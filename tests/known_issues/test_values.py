@@ -115,3 +115,18 @@ def test_a_number_has_the_digits_of_postgresqls_type(lake, value, text):
 @pytest.mark.xfail(strict=True, reason="current_time is a time without a zone")
 def test_current_time_shows_its_offset(lake):
     assert lake.value("SELECT current_time::text").endswith("+00")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="outside arithmetic, a literal that no numeric holds makes doubles of the numbers beside it")
+@pytest.mark.parametrize("huge", ["1e38", "'1e38'"])
+def test_a_huge_literal_takes_no_digits_from_the_number_beside_it(lake, table, huge):
+    lake.query(f"CREATE TABLE {table} (v numeric(20, 2)); INSERT INTO {table} VALUES (123456789012345678.91)")
+    answer(lake, f"UPDATE {table} SET v = least(v, {huge})")
+    assert lake.value(f"SELECT v FROM {table}") == Decimal("123456789012345678.91")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SHOW CREATE TABLE declares the scale of a computed column that has over 16 places")
+def test_a_copy_of_a_computed_column_of_many_places_does_not_round(lake, table):
+    lake.query(f"CREATE TABLE {table} AS SELECT x / 3 * 1.11 AS v FROM (VALUES (1.5::numeric)) given(x)")
+    lake.query(f"DROP TABLE {table}; " + lake.value(f"SHOW CREATE TABLE {table}"))
+    assert answer(lake, f"INSERT INTO {table} VALUES (0.1234567890123456789012)") == REFUSED

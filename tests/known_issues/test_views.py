@@ -46,3 +46,15 @@ def test_a_column_that_is_being_added_while_a_view_is_created_shows_no_hidden_ro
         with suppress(errors.InsufficientPrivilege, errors.SerializationFailure):
             connection.execute("COMMIT")
             assert connection.execute("TABLE v").fetchall() == []
+
+
+@pytest.mark.xfail(strict=True, raises=errors.FeatureNotSupported, reason="a cast that is spelled as a function does not know the word 'now'")
+def test_a_default_that_casts_now_by_a_function_can_be_used(run):
+    run("CREATE TABLE t (n int, day date DEFAULT date('now'::text))", "INSERT INTO t (n) VALUES (1)")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a parameter that a function of pg_catalog ignores is described as text")
+def test_a_parameter_that_a_catalog_function_ignores_has_the_type_of_its_cast(cluster):
+    with cluster.connect() as connection:
+        connection.pgconn.prepare(b"", b"SELECT pg_get_indexdef(1, 1, $1::boolean)")
+        assert connection.pgconn.describe_prepared(b"").param_type(0) == connection.adapters.types["bool"].oid
