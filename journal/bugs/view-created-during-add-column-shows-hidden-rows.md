@@ -1,15 +1,16 @@
 # A view that is created while a column is being added shows rows that it hid
 
-Security hole. Open.
+Security hole. Fixed.
 
-**How it shows.** A user with only `ALTER` adds a column to `t`, and keeps the transaction open. An administrator creates a view with the condition `NOT t IS NOT NULL`.
+**How it showed.** A user with only `ALTER` adds a column to `t`, and keeps the transaction open. An administrator creates a view with the condition `NOT t IS NOT NULL`.
 Once the user commits, every row has a null, and the view hides none.
 
 **Cause.** `ADD COLUMN` [looks for views that would see the column](changing-a-columns-type-opens-hidden-rows.md) only when it runs.
 
-**What was tried.** No fix was written. To look again at the commit leaves a gap before the root is written, unless the two transactions conflict there.
-To count every added column would close ordinary views after an ordinary migration. A view that names the columns in its condition is safe.
+**Fix.** That search notes which relations existed, and the commit conflicts if there is another. Tables count too, since the root does not say which are materialized views.
 
-**Test.** `tests/known_issues/test_views.py::test_a_column_that_is_being_added_while_a_view_is_created_shows_no_hidden_row`
+**Cost.** A transaction in which a user adds a column to a table whose rows they do not control gets 40001 if anyone creates or renames a relation meanwhile.
+
+**Test.** `tests/clients/test_rights_by_detours.py::test_a_column_that_is_being_added_while_a_view_is_created_shows_no_hidden_row`
 
 **Found by** a developer, reading the code.

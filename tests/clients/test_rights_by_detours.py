@@ -246,3 +246,18 @@ def test_the_audit_trail_has_each_refusal_of_the_iceberg_catalog(scene, shared_t
     assert http(f"{scene.rest}/missing", scene.login)[0] == 404
     refused = scene.admin("SELECT action FROM system.audit WHERE user_name = '{user}' AND sqlstate IS NOT NULL ORDER BY 1")
     assert refused == [("delete file",), ("download",), ("open table",), ("upload",), ("upload",)]
+
+
+@pytest.mark.parametrize("kind", ["VIEW", "MATERIALIZED VIEW"])
+def test_a_column_that_is_being_added_while_a_view_is_created_shows_no_hidden_row(start_cluster, kind):
+    cluster = start_cluster(workers=1)
+    login = new_user(cluster, "none")
+    cluster.query(f"CREATE TABLE t AS SELECT 1 AS n; GRANT ALTER ON t TO {login[0]}")
+    with cluster.connect(*login) as connection:
+        connection.execute("BEGIN; ALTER TABLE t ADD COLUMN harmless int")
+        cluster.query("INSERT INTO t VALUES (2)")
+        connection.execute("COMMIT")
+        connection.execute("BEGIN; ALTER TABLE t ADD COLUMN extra int")
+        cluster.query(f"CREATE {kind} v AS SELECT n FROM t WHERE NOT t IS NOT NULL")
+        with pytest.raises(errors.SerializationFailure):
+            connection.execute("COMMIT")

@@ -1,8 +1,5 @@
 """Stored SQL and clauses that do not yet do what they do in PostgreSQL."""
-from contextlib import suppress
-
 import pytest
-from harness.clients import new_user
 from psycopg import errors
 from test_stored_sql import run, store_as_an_earlier_version_did  # noqa: F401
 
@@ -31,21 +28,6 @@ def test_the_catalog_tells_which_views_read_a_table(start_cluster):
     cluster.query("CREATE TABLE t (n int); CREATE VIEW v AS TABLE t")
     assert cluster.query("""SELECT DISTINCT relname FROM pg_depend JOIN pg_rewrite r ON r.oid = objid JOIN pg_class c ON c.oid = ev_class
                             WHERE refobjid = 't'::regclass""") == [("v",)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADD COLUMN looks only at the views that exist when it runs")
-def test_a_column_that_is_being_added_while_a_view_is_created_shows_no_hidden_row(start_cluster):
-    cluster = start_cluster(workers=1)
-    login = new_user(cluster, "none")
-    cluster.query(f"CREATE TABLE t AS SELECT 1 AS n; GRANT ALTER ON t TO {login[0]}")
-    with cluster.connect(*login) as connection:
-        connection.execute("BEGIN; ALTER TABLE t ADD COLUMN extra int")
-        cluster.query("CREATE VIEW v AS SELECT n FROM t WHERE NOT t IS NOT NULL; GRANT SELECT ON v TO public")
-        if cluster.query("TABLE v"):
-            pytest.fail("the view hides nothing")
-        with suppress(errors.InsufficientPrivilege, errors.SerializationFailure):
-            connection.execute("COMMIT")
-            assert connection.execute("TABLE v").fetchall() == []
 
 
 @pytest.mark.xfail(strict=True, raises=errors.FeatureNotSupported, reason="a cast that is spelled as a function does not know the word 'now'")

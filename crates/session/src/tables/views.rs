@@ -164,6 +164,7 @@ impl Session {
             return Ok(());
         }
         let allowance = self.allowance();
+        self.catalog.note_search_of_views()?;
         for view in self.catalog.all_views().await? {
             if may_name(&view.query, name) && may_see_added_column(&view, name, table, &allowance)? {
                 return self.catalog.note_changed_rows(&object);
