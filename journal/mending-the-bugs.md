@@ -20,7 +20,7 @@ had erased the audit trail also expired tables' versions. A fix that turns an er
 resuming a result in another order doubled rows, and cleaning up after a commit in doubt lost a table, until each was attacked. Every new search so far has still found something.
 
 The last search was by testers who saw only the code and the promises, and had to show each find on the real programs. Three of them found 30 bugs in an hour, in a build that had passed
-the check of the promises on every seed. Most needed no fault, or only an operator's ordinary mistake. Those who then attacked the fixes found over 35 more, and a third of these were new with a fix.
+the check of the promises on every seed. Most needed no fault, or only an operator's ordinary mistake. Those who then attacked the fixes found over 40 more, and over a third of these were new with a fix.
 So expect that more remain, most likely in restores, in what other tools read from our catalog, and in the newest fixes.
 
 ## What is still open
@@ -53,6 +53,15 @@ The ranges overlap, as they did at b67184a and c60b7657, though three runs canno
 | A one-row `INSERT` | 17.9, 15.7, 18.1 ms | 21.7, 22.3, 21.2 ms |
 | Fetching 40 million rows by Flight SQL | 509, 446, 450 ms | 663, 688, 677 ms |
 | `COPY` of 10 million rows to the client | 282, 276, 292 ms | 326, 309, 307 ms |
+
+The last fixes were timed only on a noisy machine, where DuckDB's own time varied by 40%. Every answer was exact, and every pair of ranges overlaps, but these runs cannot rule out 10%.
+
+| The main job, three runs each | 5eb2023 | e7231f99 |
+|---|---|---|
+| Our own store, no faults | 7.11, 4.62, 5.93 s | 5.92, 5.96, 5.37 s |
+| Our own store, a worker killed | 5.31, 5.13, 5.56 s | 5.61, 5.75, 5.52 s |
+| S3, caches empty, no faults | 10.70, 9.05, 9.94 s | 9.21, 10.49, 9.79 s |
+| Likewise, a worker killed | 11.48, 9.61, 10.44 s | 11.41, 11.33, 10.16 s |
 
 - **Time.** Every statement that uses the catalog first reads its root, which is one more round trip to the store. On several stores a one-row insert took
   134 ms where it had taken 55, in debug builds on a busy machine. The spool is synced. A load encodes again any Parquet that is not Iceberg's own.

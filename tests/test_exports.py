@@ -381,6 +381,41 @@ def test_an_interrupted_export_whose_copies_all_land_late_is_not_taken_for_compl
     wait_until(lambda: not place.visible(), "the late files to be deleted")
 
 
+@pytest.mark.parametrize("event", ["its empty marker lands late", "an earlier version wrote no marker", "it has not begun"])
+def test_an_interrupted_export_is_judged_by_more_than_its_marker(place, event):
+    cluster, is_dead, markers = place.cluster, threading.Event(), []
+    key_of = lambda request: urllib.parse.unquote(request.path).split("/", 2)[2].split("?")[0]
+    is_marker = lambda request: request.method == "PUT" and "_publishing" in request.path
+
+    def stop(request):
+        cluster.stores[0].kill()
+        kill_coordinator(cluster, is_dead)
+        markers.append(request)
+        return s3_error(500, "InternalError")
+
+    if event == "it has not begun":
+        place.proxy.once(is_marker, stop)
+    else:
+        place.proxy.once(is_marker, markers.append)
+        place.proxy.once(lambda request: is_marker(request) and request.body, stop)
+    assert error_of(cluster, EXPORT.format(place.url)) and is_dead.wait(10)
+    wait_until(lambda: len(markers) == 1 + (event != "it has not begun"), "the marker's request")
+    [first, *_] = hidden = [key for key in place.keys() if "_temporary" in key]
+    marker, body = key_of(markers[0]), place.get(first)
+    for key in {"its empty marker lands late": hidden, "an earlier version wrote no marker": [marker]}.get(event, []):
+        place.client.delete_object(Bucket=place.bucket, Key=key)
+    cluster.restore()
+    if event == "its empty marker lands late":
+        assert cluster.value(f"SELECT count(*) FROM '{place.url}/out'") == 100
+    elif event == "an earlier version wrote no marker":
+        wait_until(lambda: not place.keys(), "the export's files to be deleted")
+    else:
+        # As the cluster that a backup was taken from would.
+        [write] = re.findall("[0-9a-f-]{32,36}", marker)
+        place.put(f"out/part-00000-{write}.parquet", body)
+        assert cluster.value(f"SELECT count(*) FROM '{place.url}/out'") > 0
+
+
 def test_a_complete_export_gets_its_success_mark_from_the_next_coordinator(place):
     is_dead, is_mark = threading.Event(), lambda request: request.method == "PUT" and "_SUCCESS" in request.path
 

@@ -8,11 +8,12 @@ at the restart or its location no longer writable, if the copies landed late, or
 **Cause.** [Such an export is judged by its folder](backup-on-new-machines-deletes-files-of-another-party.md). That was tried once, and an error counted as completion. It went by the dates of the files and of `_SUCCESS`.
 
 **Fix.** The cleaner tries until it can read the folder, and until then a query that meets the export's files fails. An export puts an empty marker in its hidden folder before it publishes
-its first file, and fills that after the last. It has failed if it has published nothing, or the marker is empty. A first fix compared more dates, and a tester found four ways round it.
-An export that an earlier version had begun has no marker, so let exports end before an upgrade.
+its first file, and fills that after the last. It has failed if the marker is empty and its hidden files are still there. One that an earlier version began has no marker, and goes by whether there is any `_SUCCESS`.
+A first fix compared more dates, and a tester found four ways round it. A second took an export that had published nothing for failed, and a tester had a restore drill delete it once the live cluster had finished it.
+A drill that starts just while the live cluster is publishing still looks like a crash, so back up with the coordinator stopped, as the documents say.
 
 **Cost.** Two more small writes for each export to a folder. After the bucket is back, queries of such a folder may fail for half as long as it was away.
 
-**Test.** `tests/test_exports.py::test_an_export_during_which_the_store_and_the_coordinator_stop_is_not_taken_for_complete` and the three tests after it
+**Test.** `tests/test_exports.py::test_an_export_during_which_the_store_and_the_coordinator_stop_is_not_taken_for_complete` and the four tests after it
 
 **Found by** a tester of an earlier fix.

@@ -130,3 +130,16 @@ def test_a_copy_of_a_computed_column_of_many_places_does_not_round(lake, table):
     lake.query(f"CREATE TABLE {table} AS SELECT x / 3 * 1.11 AS v FROM (VALUES (1.5::numeric)) given(x)")
     lake.query(f"DROP TABLE {table}; " + lake.value(f"SHOW CREATE TABLE {table}"))
     assert answer(lake, f"INSERT INTO {table} VALUES (0.1234567890123456789012)") == REFUSED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SHOW CREATE TABLE drops a member's declared scale if another member is a plain numeric")
+def test_show_create_keeps_the_declared_scale_of_a_member(lake, table):
+    lake.query(f"CREATE TABLE {table} (a struct(price numeric(5, 2), other numeric))")
+    assert "numeric(5,2)" in lake.value(f"SHOW CREATE TABLE {table}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recursion's numbers that differ only after 16 places are taken for one")
+def test_a_recursion_keeps_numbers_apart_that_differ_after_sixteen_places(lake, table):
+    lake.query(f"CREATE TABLE {table} AS SELECT unnest(ARRAY['0', '1e-20']) AS given")
+    assert answer(lake, f"""WITH RECURSIVE r(n, x) AS (SELECT 1, given::numeric FROM {table} UNION ALL SELECT n + 1, x + 1 FROM r WHERE n < 3)
+                            SELECT count(DISTINCT x) FROM r""") in (REFUSED, [(6,)])

@@ -180,7 +180,7 @@ pub(super) fn publishing_marker(hidden_folder: &str) -> String {
     format!("{hidden_folder}/_publishing")
 }
 
-fn success_marker(folder: &str) -> String {
+pub(super) fn success_marker(folder: &str) -> String {
     format!("{folder}/_SUCCESS")
 }
 
@@ -243,11 +243,12 @@ impl Export {
         }
         let names = files.iter().enumerate().map(|(number, file)| self.name_of(number, file));
         let names = names.collect::<Result<Vec<_>>>()?;
+        // In this order, any successor finds the marker.
+        self.note_publishing("").await?;
         transaction.catalog.confirm_epoch().await?;
         // An export of no rows changes its folder too.
         let marker = (!self.target.is_one_file).then(|| success_marker(&self.destination));
         transaction.note_export(&self.destination, names.iter().cloned().chain(marker));
-        self.note_publishing("").await?;
         let copies: Vec<_> =
             files.iter().zip(&names).map(|(file, name)| self.storage.copy_file(&file.url, name)).collect();
         let copied = stream::iter(copies).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await;

@@ -165,7 +165,8 @@ async fn settle(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<Le
     commit.await
 }
 
-/// An export is complete if it has begun to publish its files, and has finished that.
+/// Whether an export stopped while it was publishing its files. One that has not begun may go on in the cluster that
+/// the backup was taken from.
 async fn export_has_failed(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<bool> {
     let Some((folder, destination)) = record.folder.as_ref().zip(record.destination.as_ref()) else {
         return Ok(false);
@@ -174,11 +175,20 @@ async fn export_has_failed(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -
     let grant = shared.connections().grant_for(folder, true, false).ok_or_else(gone)?;
     let storage = shared.files.storage.with_access(&Access::to(vec![grant]));
     let (store, path) = storage.resolve(destination)?;
-    // The marker is read second. It precedes every file, so an export that is still under way elsewhere cannot look complete.
-    let has_begun = store.list(path).await?.iter().any(|file| export::author_of(&file.path) == Some(id));
-    let marker = export::publishing_marker(folder);
-    let (store, path) = storage.resolve(&marker)?;
-    Ok(!has_begun || store.find(path).await?.is_some_and(|marker| marker.bytes == 0))
+    let files = store.list(path).await?;
+    let marker_url = export::publishing_marker(folder);
+    let (_, marker_path) = storage.resolve(&marker_url)?;
+    let has = |is_wanted: &dyn Fn(&str) -> bool| files.iter().any(|file| is_wanted(&file.path));
+    let is_unfinished = match files.iter().find(|file| file.path == marker_path) {
+        Some(marker) => marker.bytes == 0,
+        // Earlier versions wrote none.
+        None => {
+            has(&|file| export::author_of(file) == Some(id))
+                && !has(&|file| file == export::success_marker(path))
+        }
+    };
+    // A marker that is alone has landed late, after a complete export had emptied its hidden folder.
+    Ok(is_unfinished && has(&|file| file.contains(file_name(folder)) && file != marker_path))
 }
 
 struct Watch {
