@@ -411,7 +411,7 @@ def test_an_interrupted_export_is_judged_by_more_than_its_marker(place, event):
         wait_until(lambda: not place.keys(), "the export's files to be deleted")
     else:
         # As the cluster that a backup was taken from would.
-        [write] = re.findall("[0-9a-f-]{32,36}", marker)
+        [write] = re.findall("_temporary-([^/]+)", marker)
         place.put(f"out/part-00000-{write}.parquet", body)
         assert cluster.value(f"SELECT count(*) FROM '{place.url}/out'") > 0
 
