@@ -28,7 +28,7 @@ So expect that more remain, most likely in restores, in what other tools read fr
 | | |
 |---|---|
 | No fix is possible | What earlier versions did not store: a view's time zone, and whether a `numeric` column's scale was declared. What no node in reach can know: that empty or old disks are not the latest, or that a coordinator which is cut off from everyone has been replaced. What other parties' systems cannot give: one moment across catalogs, the date of a deleted object, an export that appears at once, and the outcome of a commit that has left no trace |
-| Tried, and only narrowed | The digits and text of plain `numeric`; the limits of `varchar(n)` and `smallint`; `LIMIT` above a correlated recursion, and rows past one; long tasks beside endless queries; cancelling at the old address after a handover; tables that were dated in the future; very late files; a restore that misses two stores |
+| Tried, and only narrowed | The digits and text of plain `numeric`; the limits of `varchar(n)` and `smallint`; `LIMIT` above a correlated recursion, and rows past one; long tasks beside endless queries; cancelling at the old address after a handover; tables that were dated in the future; very late files; a restore that misses two stores; judging an interrupted export; a view that is created while a column is added |
 | Tried and undone | `CASCADE`, which broke dbt; deleting the files of a commit in doubt, which lost data; refusing `current_time`, which failed a plain `SELECT` of it; refusing finer values in a table made from Parquet, which failed `SET x = x * 1.1`; waiting for half of the workers without a limit, which locked everyone out after a scale-down; refusing a stored product that loses digits, which failed `SET v = v * (1 + rate)`; refusing huge literals, which failed `amount < '1e100'` |
 | Not attempted | Filling `pg_depend`; PostgreSQL's types for `sum(real)`, the variances and `round` of an integer; tiny quotients in `RANGE` frames and arrays; the digits that a recursion computes; `date('now'::text)`; reflection through asyncpg |
 

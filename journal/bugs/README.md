@@ -5,8 +5,8 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
 | Lost data | 122 | 4 | 2 |
-| Security holes | 71 | 1 | 0 |
-| Wrong answers | 155 | 10 | 1 |
+| Security holes | 70 | 2 | 0 |
+| Wrong answers | 154 | 11 | 1 |
 | Crashes | 30 | 0 | 0 |
 | Hangs | 47 | 2 | 0 |
 | Other broken promises | 175 | 7 | 4 |
@@ -20,7 +20,9 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`SHOW CREATE TABLE` declares the scale of a computed column](show-create-declares-a-computed-columns-scale.md): lost data, partly fixed
 - [A table that is made from Parquet rounds to a scale that was only inferred](table-from-parquet-rounds-to-an-inferred-scale.md): lost data, open
 - [A replaced coordinator serves users who have been dropped](replaced-coordinator-serves-dropped-users.md): security hole, partly fixed
+- [A view that is created while a column is being added shows rows that it hid](view-created-during-add-column-shows-hidden-rows.md): security hole, partly fixed
 - [A `varchar(n)`, `char(n)` or `smallint` column accepts more than its type](column-accepts-more-than-its-type.md): wrong answer, partly fixed
+- [After a crash, a part of an export is taken for the whole](interrupted-export-is-taken-for-complete.md): wrong answer, partly fixed
 - [A sum of over 292 years of hours counts them as days](long-sum-of-hours-becomes-days.md): wrong answer, partly fixed
 - [Views and defaults that an earlier version stored are still read in their reader's zone](old-stored-sql-has-no-time-zone.md): wrong answer, open
 - [`pg_catalog` gives false owners, memberships and privileges](pg-catalog-gives-false-owners-and-memberships.md): wrong answer, partly fixed
@@ -238,7 +240,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A user's view makes an administrator's job store what only administrators see](users-view-feeds-an-administrators-job.md)
 - [A user's view meets hidden rows when an administrator's query runs it](users-view-meets-hidden-rows-in-a-refresh.md)
 - [A user can make every check of their password 250 times as costly](verifier-with-a-million-iterations.md)
-- [A view that is created while a column is being added shows rows that it hid](view-created-during-add-column-shows-hidden-rows.md)
 - [A view's own expression meets the rows that it hides, and the error quotes them](views-own-cast-meets-hidden-rows.md)
 - [A view's own error quotes a row that it hides](views-own-error-quotes-a-hidden-row.md)
 - [A writer opens the audit trail by replacing a list through the Iceberg catalog](writer-opens-the-audit-trail-through-the-iceberg-catalog.md)
@@ -308,7 +309,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A listing that is not complete is taken for the whole folder](incomplete-listing-taken-for-the-whole.md)
 - [An infinite date from another system is shown as a far year](infinite-date-is-shown-as-a-far-year.md)
 - [An inner `WITH` does not hide the name of the recursive query around it](inner-with-does-not-hide-a-recursive-name.md)
-- [After a crash, a part of an export is taken for the whole](interrupted-export-is-taken-for-complete.md)
 - [`acosh`, `atanh` and `acosd` lose digits near 1](inverse-functions-lose-digits-near-one.md)
 - [JDBC rounds a quotient to the scale of its description](jdbc-rounds-a-quotient-to-its-described-scale.md)
 - [`json_agg(DISTINCT x)` sorts and compares the text of `x`](json-agg-distinct-compares-text.md)

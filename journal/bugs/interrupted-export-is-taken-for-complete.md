@@ -1,6 +1,6 @@
 # After a crash, a part of an export is taken for the whole
 
-Wrong answer. Fixed.
+Wrong answer. Partly fixed.
 
 **How it showed.** Three of an export's four files had been published when store and coordinator stopped, or on S3 the coordinator alone. Queries then read 75 of 100 rows for good: if the export's bucket was away
 at the restart or its location no longer writable, if the copies landed late, or if another export wrote `_SUCCESS` at about that time.
@@ -11,6 +11,9 @@ at the restart or its location no longer writable, if the copies landed late, or
 its first file, and fills that after the last. It has failed if the marker is empty and its hidden files are still there. One that an earlier version began has no marker, and goes by whether there is any `_SUCCESS`.
 A first fix compared more dates, and a tester found four ways round it. A second took an export that had published nothing for failed, and a tester had a restore drill delete it once the live cluster had finished it.
 A drill that starts just while the live cluster is publishing still looks like a crash, so back up with the coordinator stopped, as the documents say.
+
+**What is left.** A third tester found two more, and nothing was tried for them. An append that an earlier version began is taken for complete if the folder has an older `_SUCCESS`. And if the empty marker lands late
+while the bucket refuses deletes, the restore of a backup from during that export deletes it. A separate name for the finished marker should close that. Both are in `tests/known_issues/test_lake.py`.
 
 **Cost.** Two more small writes for each export to a folder. After the bucket is back, queries of such a folder may fail for half as long as it was away.
 

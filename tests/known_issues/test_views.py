@@ -1,4 +1,6 @@
 """Stored SQL and clauses that do not yet do what they do in PostgreSQL."""
+from contextlib import suppress
+
 import pytest
 from harness.clients import new_user
 from psycopg import errors
@@ -53,3 +55,16 @@ def test_a_view_that_names_its_columns_stays_open_when_a_table_that_was_made_aga
     with cluster.connect(*loader) as loading, cluster.connect(*analyst) as reading:
         loading.execute("ALTER TABLE f ADD COLUMN z int")
         assert reading.execute("TABLE v").fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commit of a view does not notice that its table has gained a column")
+def test_a_column_that_is_added_while_a_view_is_being_created_shows_no_hidden_row(start_cluster):
+    cluster = start_cluster(workers=1)
+    login = new_user(cluster, "none")
+    cluster.query(f"CREATE TABLE t AS SELECT 1 AS n; GRANT ALTER ON t TO {login[0]}")
+    with cluster.connect() as administrator, cluster.connect(*login) as user:
+        administrator.execute("BEGIN; CREATE VIEW v AS SELECT n FROM t WHERE NOT t IS NOT NULL; GRANT SELECT ON v TO public")
+        user.execute("ALTER TABLE t ADD COLUMN extra int")
+        with suppress(errors.InsufficientPrivilege, errors.SerializationFailure):
+            administrator.execute("COMMIT")
+            assert user.execute("TABLE v").fetchall() == []
