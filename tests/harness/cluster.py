@@ -142,6 +142,8 @@ class Node:
 
     def peak_memory(self):
         """The kernel's high-water mark of resident bytes, over every life of this node."""
+        if self.process is not None and self.process.returncode is not None:
+            return self.peak_bytes  # It has been reaped, so its id may be another process's by now.
         with suppress(OSError):
             for line in Path(f"/proc/{self.process.pid}/status").read_text().splitlines():
                 if line.startswith("VmHWM"):
