@@ -132,7 +132,7 @@ def a_query_that_failed_when_another_coordinator_died(history):
 @caught_by("handovers_interrupt_nothing")
 def a_query_that_a_handover_gave_no_time(history):
     read = history.completed("read")[0]
-    vars(read).update(complete=False, sqlstate="57P01", error="shutting down")
+    vars(read).update(complete=False, sqlstate="57P01", error="shutting down", gave_up=False)
     history.events["query"].append(Event(query="q1_1", number=read.number, at=read.sent, spilled=False))
     history.faults.append(Event(kind="handover", nodes=["coordinator0"], at=(read.sent + read.at) / 2, until=read.at))
 
@@ -140,7 +140,7 @@ def a_query_that_a_handover_gave_no_time(history):
 @caught_by("handovers_interrupt_nothing")
 def a_load_that_began_during_a_handover_and_was_refused(history):
     load = next(write for write in history.completed("append") if write.protocol == "load")
-    vars(load).update(complete=False, error="Connection refused", at=load.sent + 1)
+    vars(load).update(complete=False, error="Connection refused", at=load.sent + 1, gave_up=False)
     history.faults.append(Event(kind="handover", nodes=["coordinator0"], at=load.sent - 1, until=load.at))
 
 

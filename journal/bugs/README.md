@@ -9,7 +9,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 | Wrong answers | 154 | 11 | 1 |
 | Crashes | 30 | 0 | 0 |
 | Hangs | 47 | 2 | 0 |
-| Other broken promises | 177 | 7 | 4 |
+| Other broken promises | 178 | 7 | 4 |
 
 ## Open, or only partly fixed
 
@@ -600,6 +600,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [The tests' `pause` returns before the node has stopped](pausing-a-node-returns-too-early.md)
 - [`pg_cancel_backend` says true and stops nothing](pg-cancel-backend-stops-nothing.md)
 - [A plain `numeric` column refuses everyday computed values](plain-numeric-refuses-computed-values.md)
+- [A planted lie falls on a query that its client had cancelled](planted-lie-falls-on-a-cancelled-query.md)
 - [A query fails for fear of contradicting rows that it has not sent](query-fails-for-rows-it-never-sent.md)
 - [A query that ends just as one of several stores is found empty tells its client to mend that store](query-that-ends-as-a-store-is-lost-blames-the-operator.md)
 - [A template with `fx` in quoted text is refused](quoted-fx-is-refused.md)
