@@ -1,11 +1,13 @@
 """Disks that fail, on nodes that still answer."""
 import errno
+import re
 import time
 from contextlib import suppress
 
 import pytest
 from harness import Reading, wait_until
 from harness.cluster import preloading
+from test_old_disks import remembered_by
 from test_standby import Pair
 
 # Once the file FAIL_FROM exists, opening a file under FAIL_UNDER fails with FAIL_WITH. For EROFS, only if that is to write it.
@@ -109,6 +111,11 @@ def test_a_standby_whose_own_disk_fails_takes_over(start_cluster, tmp_path, faul
         assert connection.execute("SELECT n FROM t").fetchall() == [(7,)]
 
 
+def unrecorded_revision(node):
+    """The latest revision that the node has heard of and failed to write to its disk."""
+    return max(map(int, re.findall(r"cannot record .* revision=(\d+)", node.log())), default=0)
+
+
 def test_a_standby_whose_own_disk_has_failed_still_notices_a_store_that_goes_back(start_cluster, tmp_path):
     pair = Pair(start_cluster)
     cluster, (serving, standby) = pair.cluster, pair.coordinators
@@ -116,7 +123,8 @@ def test_a_standby_whose_own_disk_has_failed_still_notices_a_store_that_goes_bac
     backup = cluster.stores[0].copy_disk(tmp_path / "backup")
     fail.touch()
     cluster.query("CREATE VIEW v AS SELECT 7 AS n")
-    wait_until(lambda: "cannot record" in standby.log(), "the standby to hear of a commit")
+    committed = int(remembered_by(serving).split()[2])
+    wait_until(lambda: unrecorded_revision(standby) >= committed, "the standby to hear of that commit")
     for node in serving, *cluster.workers:
         node.kill(wipe_disk=True)
     cluster.stores[0].swap_disk(backup).start()

@@ -9,7 +9,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 | Wrong answers | 154 | 11 | 1 |
 | Crashes | 30 | 0 | 0 |
 | Hangs | 47 | 2 | 0 |
-| Other broken promises | 178 | 7 | 4 |
+| Other broken promises | 179 | 7 | 4 |
 
 ## Open, or only partly fixed
 
@@ -645,6 +645,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`CREATE TABLE` accepts any number of columns](table-of-any-number-of-columns.md)
 - [A task that has its worker killed from outside costs 1,000 restarts](task-kills-a-thousand-workers.md)
 - [The test of a lost machine can pause the survivors long enough to lose them too](test-of-a-lost-machine-pauses-the-survivors-too-long.md)
+- [The test of a standby's memory may kill every node before the standby has heard of the commit](test-of-a-standbys-memory-waits-for-the-wrong-commit.md)
 - [The tests read the memory of whichever process has a dead worker's id](tests-read-the-memory-of-a-dead-workers-id.md)
 - [A store that throttles writes again and again causes a failover](throttled-holder-loses-its-lease.md)
 - [A time of day cannot be added to a timestamp](time-cannot-be-added-to-a-timestamp.md)

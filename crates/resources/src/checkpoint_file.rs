@@ -61,7 +61,8 @@ impl CheckpointFile {
             let file = File::options().write(true).create(true).truncate(false).open(&path);
             if let Err(error) = file.and_then(|mut file| file.write_all(format!("{checkpoint}\n").as_bytes()))
             {
-                tracing::warn!(%error, path = %path.display(), "cannot record the catalog's revision");
+                let revision = checkpoint.revision;
+                tracing::warn!(%error, path = %path.display(), revision, "cannot record the catalog's revision");
             }
             drop(turn);
         };
