@@ -12,7 +12,7 @@ The search for views also went by their raw text.
 A text that has `U&"` is always parsed, which also holds for `DROP ... RESTRICT`.
 
 **Cost.** To add a column to such a table needs `SELECT`. If its user neither owns the table nor may insert and delete, it counts as a replacement.
-That also closes a join view that names all its columns, which is more than the hole needs. `tests/known_issues/test_views.py` shows it.
+That was [more than the hole needs](added-column-closes-views-that-do-not-read-it.md), and now holds only if a view would read the column.
 
 **Test.** `tests/clients/test_rights_by_detours.py::test_an_added_column_shows_no_hidden_row_however_a_view_comes_by_the_whole_row`
 

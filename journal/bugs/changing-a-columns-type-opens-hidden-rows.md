@@ -12,7 +12,7 @@ how long the values were.
 is classified, so a new kind does not compile until it is. An added column shows only in a whole row, so it counts only if some view's text may take one of that table.
 To count every added column would have closed ordinary views after an ordinary migration.
 
-That missed [tables that were made again](added-column-opens-hidden-rows-of-a-table-made-again.md), and still misses [a view that is created meanwhile](view-created-during-add-column-shows-hidden-rows.md).
+That missed [tables that were made again](added-column-opens-hidden-rows-of-a-table-made-again.md), and [a view that is created meanwhile](view-created-during-add-column-shows-hidden-rows.md).
 
 **Cost.** To change a type needs `SELECT`. If its user neither owns the table nor may insert and delete, a view that combines the table with data that is
 closed to them must be created again. When such a user adds a column, every table's metadata is read, to find the materialized views.

@@ -261,3 +261,104 @@ def test_a_column_that_is_being_added_while_a_view_is_created_shows_no_hidden_ro
         cluster.query(f"CREATE {kind} v AS SELECT n FROM t WHERE NOT t IS NOT NULL")
         with pytest.raises(errors.SerializationFailure):
             connection.execute("COMMIT")
+
+
+WHOLE_ROW = "SELECT n FROM {t} WHERE NOT t IS NOT NULL"
+ADD_COLUMN = "ALTER TABLE {t} ADD COLUMN extra int"
+
+
+@pytest.mark.parametrize("kind", ["VIEW", "MATERIALIZED VIEW"])
+def test_a_column_that_is_added_while_a_view_is_being_created_shows_no_hidden_row(scene, kind):
+    scene.admin("GRANT ALTER ON {t} TO {user}")
+    create = scene.fill(f"BEGIN; CREATE {kind} {{s}}.v AS {WHOLE_ROW}")
+    with scene.cluster.connect() as administrator:
+        administrator.execute(create)
+        scene.sql(ADD_COLUMN)
+        with pytest.raises(errors.SerializationFailure, match="has gained a column"):
+            administrator.execute("COMMIT")
+        administrator.execute(create)
+        scene.admin("INSERT INTO {t} VALUES (3); ALTER TABLE {t} ADD COLUMN trusted int")
+        administrator.execute("COMMIT")
+
+
+def test_a_column_that_is_added_to_a_table_made_again_conflicts_with_a_view_that_is_being_created(scene):
+    with scene.cluster.connect() as administrator:
+        administrator.execute(scene.fill("BEGIN; CREATE VIEW {s}.v AS SELECT n FROM (TABLE {t}) AS r WHERE NOT r IS NOT NULL"))
+        scene.admin("CREATE OR REPLACE TABLE {t} AS TABLE {t}", "GRANT ALTER ON {t} TO {user}")
+        scene.sql(ADD_COLUMN)
+        with pytest.raises(errors.SerializationFailure, match="has gained a column"):
+            administrator.execute("COMMIT")
+
+
+@pytest.mark.parametrize("is_column_first", [False, True])
+def test_a_column_conflicts_with_a_rename_that_brings_its_table_before_a_view(scene, is_column_first):
+    scene.admin("CREATE TABLE {s}.shown (n int)", "CREATE VIEW {s}.v AS SELECT n FROM {s}.shown WHERE NOT shown IS NOT NULL",
+                "DROP TABLE {s}.shown", "GRANT ALTER ON {t} TO {user}")
+    with scene.cluster.connect() as administrator, scene.cluster.connect(*scene.login) as user:
+        administrator.execute(scene.fill("BEGIN; ALTER TABLE {t} RENAME TO shown"))
+        user.execute(scene.fill("BEGIN; " + ADD_COLUMN))
+        first, second = (user, administrator) if is_column_first else (administrator, user)
+        first.execute("COMMIT")
+        with pytest.raises(errors.SerializationFailure):
+            second.execute("COMMIT")
+
+
+@pytest.mark.parametrize("is_column_first", [False, True])
+def test_an_added_column_does_not_conflict_with_relations_that_do_not_see_it(scene, is_column_first):
+    scene.admin("GRANT ALTER ON {t} TO {user}", "CREATE TABLE {s}.other (n int)")
+    with scene.cluster.connect() as administrator, scene.cluster.connect(*scene.login) as user:
+        user.execute(scene.fill("BEGIN; " + ADD_COLUMN))
+        administrator.execute(scene.fill("""BEGIN; CREATE VIEW {s}.v AS TABLE {t}; CREATE MATERIALIZED VIEW {s}.m AS TABLE {t};
+            ALTER TABLE {s}.other RENAME TO u; CREATE VIEW {s}.w AS SELECT u FROM {s}.u; CREATE TABLE {s}.new (n int)"""))
+        for connection in (user, administrator) if is_column_first else (administrator, user):
+            connection.execute("COMMIT")
+    assert scene.admin("TABLE {s}.v ORDER BY n") == [(1, "1"), (2, SECRET)]
+
+
+@pytest.mark.parametrize("change, right", [(ADD_COLUMN, "SELECT"), (ADD_COLUMN, "DELETE"), ("ALTER TABLE {t} DROP COLUMN note", "INSERT")])
+def test_a_change_of_columns_does_not_outlast_its_users_control_of_the_rows(scene, change, right):
+    scene.admin("CREATE VIEW {s}.v AS " + WHOLE_ROW, "GRANT ALTER, SELECT, INSERT, DELETE ON {t} TO {user}")
+    with scene.cluster.connect(*scene.login) as user:
+        user.execute(scene.fill("BEGIN; " + change))
+        scene.admin(f"REVOKE {right} ON {{t}} FROM {{user}}")
+        with pytest.raises(errors.InsufficientPrivilege):
+            user.execute("COMMIT")
+
+
+def make_again_below_a_view(scene, query):
+    """The view is written for a table `f (n, z)`, whose successor lacks `z`."""
+    scene.admin("CREATE TABLE {s}.f AS SELECT 1 AS n, 1 AS z; CREATE TABLE {s}.d AS SELECT 1 AS n, 1 AS z", "CREATE VIEW {s}.v AS " + query,
+                "CREATE OR REPLACE TABLE {s}.f AS SELECT 1 AS n", "GRANT SELECT ON {s}.v TO {user}", "GRANT ALTER ON {s}.f TO {user}")
+
+
+@pytest.mark.parametrize("query", [
+    "SELECT f.n FROM {s}.f JOIN {s}.d ON f.n = d.n",
+    "SELECT d.z FROM ({s}.f JOIN {s}.d USING (n))",
+    "SELECT count(*) AS z FROM {s}.f, {s}.d",
+    "SELECT d.* FROM {s}.f, {s}.d",
+    "WITH ids AS (SELECT n FROM {s}.f) SELECT * FROM ids NATURAL JOIN {s}.d",
+])
+def test_a_view_that_names_its_columns_stays_open_when_a_table_that_was_made_again_gains_one(scene, query):
+    make_again_below_a_view(scene, query)
+    before = scene.sql("TABLE {s}.v")
+    scene.sql("ALTER TABLE {s}.f ADD COLUMN z int")
+    assert scene.sql("TABLE {s}.v") == before != []
+
+
+@pytest.mark.parametrize("query", [
+    "SELECT n FROM {s}.f WHERE z IS NULL",
+    "SELECT d.z AS z FROM {s}.f AS a, {s}.d WHERE a.z IS NULL",
+    "SELECT n FROM {s}.f WHERE {s}.f.z IS NULL",
+    "SELECT d.n FROM {s}.d LEFT JOIN {s}.f USING (z)",
+    "SELECT d.n FROM {s}.d NATURAL LEFT JOIN {s}.f",
+    "SELECT 1 AS one FROM ({s}.d NATURAL LEFT JOIN {s}.f), (SELECT) AS nothing",
+    "SELECT a FROM {s}.f AS g (a, b) WHERE b IS NULL",
+    "SELECT 1 AS one FROM ({s}.f CROSS JOIN (SELECT 1 AS m) AS r) AS j WHERE j IS NOT NULL",
+    "SELECT n FROM (SELECT g.* FROM {s}.f AS g) AS r WHERE r IS NOT NULL",
+    "SELECT n FROM (SELECT * FROM ({s}.f CROSS JOIN (SELECT 1 AS m) AS one)) AS r WHERE r IS NOT NULL",
+    "SELECT 1 AS one FROM {s}.f PIVOT (count(*) FOR n IN (1)) AS r WHERE r IS NOT NULL",
+])
+def test_to_add_a_column_to_a_table_that_was_made_again_needs_select_if_a_view_would_read_it(scene, query):
+    make_again_below_a_view(scene, query)
+    with pytest.raises(errors.InsufficientPrivilege):
+        scene.sql("ALTER TABLE {s}.f ADD COLUMN z int")

@@ -1,8 +1,5 @@
 """Stored SQL and clauses that do not yet do what they do in PostgreSQL."""
-from contextlib import suppress
-
 import pytest
-from harness.clients import new_user
 from psycopg import errors
 from test_stored_sql import run, store_as_an_earlier_version_did  # noqa: F401
 
@@ -43,28 +40,3 @@ def test_a_parameter_that_a_catalog_function_ignores_has_the_type_of_its_cast(cl
     with cluster.connect() as connection:
         connection.pgconn.prepare(b"", b"SELECT pg_get_indexdef(1, 1, $1::boolean)")
         assert connection.pgconn.describe_prepared(b"").param_type(0) == connection.adapters.types["bool"].oid
-
-
-@pytest.mark.xfail(strict=True, raises=errors.InsufficientPrivilege, reason="a column that is added to a table which was made again counts as a replacement for every view")
-def test_a_view_that_names_its_columns_stays_open_when_a_table_that_was_made_again_gains_one(start_cluster):
-    cluster = start_cluster(workers=1)
-    loader, analyst = new_user(cluster, "none"), new_user(cluster, "none")
-    cluster.query("CREATE TABLE f AS SELECT 1 AS id; CREATE TABLE d AS SELECT 1 AS id")
-    cluster.query("CREATE VIEW v AS SELECT f.id FROM f JOIN d ON f.id = d.id; GRANT SELECT ON v TO public")
-    cluster.query(f"CREATE OR REPLACE TABLE f AS SELECT 1 AS id; GRANT ALTER, SELECT, INSERT ON f TO {loader[0]}")
-    with cluster.connect(*loader) as loading, cluster.connect(*analyst) as reading:
-        loading.execute("ALTER TABLE f ADD COLUMN z int")
-        assert reading.execute("TABLE v").fetchall() == [(1,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commit of a view does not notice that its table has gained a column")
-def test_a_column_that_is_added_while_a_view_is_being_created_shows_no_hidden_row(start_cluster):
-    cluster = start_cluster(workers=1)
-    login = new_user(cluster, "none")
-    cluster.query(f"CREATE TABLE t AS SELECT 1 AS n; GRANT ALTER ON t TO {login[0]}")
-    with cluster.connect() as administrator, cluster.connect(*login) as user:
-        administrator.execute("BEGIN; CREATE VIEW v AS SELECT n FROM t WHERE NOT t IS NOT NULL; GRANT SELECT ON v TO public")
-        user.execute("ALTER TABLE t ADD COLUMN extra int")
-        with suppress(errors.InsufficientPrivilege, errors.SerializationFailure):
-            administrator.execute("COMMIT")
-            assert user.execute("TABLE v").fetchall() == []

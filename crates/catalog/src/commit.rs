@@ -113,7 +113,8 @@ impl Catalog {
             changes.apply_to(root, &tables)?;
             root.apply_acls(&changes.acls)?;
             root.apply_vacancies(&changes.vacancies);
-            permission
+            permission?;
+            self.shared.column_races.settle(root, &changes.column_races)
         });
         commit.await?;
         for table in tables {
@@ -206,18 +207,6 @@ impl Changes {
         }
     }
 
-    /// See [`Transaction::note_search_of_views`]. The error names nothing, since the relation may be hidden from its user.
-    fn check_searched(&self, root: &Root) -> Result<()> {
-        let Some(searched) = &self.searched else { return Ok(()) };
-        let were_all_searched = root.schemas.iter().all(|(schema, entries)| {
-            entries.iter().all(|(name, entry)| {
-                searched.get(&(schema.clone(), name.clone())).is_some_and(|then| then.is_same_object(entry))
-            })
-        });
-        let message = "a view that may read the altered table has been created meanwhile";
-        were_all_searched.then_some(()).ok_or_else(|| ErrorKind::Conflict.with(message))
-    }
-
     pub(crate) fn check_altered_tables(&self, root: &Root) -> Result<()> {
         for ((schema, name), folder) in &self.written_as {
             let name = TableRef::current(schema, name);
@@ -254,7 +243,6 @@ impl Changes {
 
     fn apply_to(&self, root: &mut Root, tables: &[Prepared]) -> Result<()> {
         self.check_watched(root)?;
-        self.check_searched(root)?;
         for ((schema, name), folder) in &self.written_as {
             let name = TableRef::current(schema, name);
             if root.entry(&name).is_some_and(|entry| !entry.is_in(folder)) {

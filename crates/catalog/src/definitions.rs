@@ -236,6 +236,7 @@ impl Transaction {
             return Err(already_exists(to));
         }
         self.move_acl(&Object::relation(from), &Object::relation(to))?;
+        self.note_exposure(to, false)?;
         self.bind(to, Some(entry))?;
         self.bind(from, None)
     }

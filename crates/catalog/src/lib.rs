@@ -12,6 +12,7 @@
 //! is what was last written. `takeover` opens the catalog, `root_store` and `stores` watch over the stores' disks, and
 //! `catch_up` refills one that has lost files. `sources` reads the tables that are defined elsewhere, in the same way.
 
+mod added_columns;
 mod alter;
 mod append;
 mod avro;
@@ -139,6 +140,7 @@ struct Shared {
     crowded_out: late_files::CrowdedOut,
     stagings: sources::staging::Stagings,
     rewrites: locks::TableLocks,
+    column_races: added_columns::ColumnRaces,
 }
 
 impl Catalog {
@@ -172,6 +174,7 @@ impl Catalog {
             crowded_out: late_files::CrowdedOut::default(),
             stagings: Default::default(),
             rewrites: locks::TableLocks::default(),
+            column_races: Default::default(),
         });
         // No write that an earlier coordinator began can commit any more.
         sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;

@@ -17,6 +17,7 @@ use crossdock_protocol::{Result, UserId};
 use serde::{Deserialize, Deserializer, Serialize};
 use uuid::Uuid;
 
+use crate::requester::Right;
 use crate::root::{Entry, Root};
 use crate::{Acl, Object, Principal, Privilege, Transaction};
 
@@ -261,22 +262,27 @@ impl Transaction {
     }
 
     /// Whether the actor may read `table` and choose its rows, so that no change to its columns gives them more.
+    /// If so, they must still have those rights at the commit.
     pub fn controls_rows_of(&self, table: &Object) -> bool {
-        let Some((user, _)) = self.placer() else { return true };
         let acl = self.acl(table);
         let rights = [Privilege::Select, Privilege::Insert, Privilege::Delete];
-        acl.is_owned_by(user)
-            || !acl.is_materialized_view && rights.into_iter().all(|right| self.may(right, table))
+        let is_in_control = self.placer().is_none_or(|(user, _)| acl.is_owned_by(user))
+            || !acl.is_materialized_view && rights.into_iter().all(|right| self.may(right, table));
+        if is_in_control {
+            rights.into_iter().for_each(|right| self.rely_on(Right::OneOf(vec![right]), table));
+        }
+        is_in_control
     }
 
     /// For a change to the columns of `table` after which its rows look different to a view. That may show the table's
     /// own hidden rows, so it needs `SELECT`. It may show another table's, so it counts as a replacement.
     pub fn note_changed_rows(&mut self, table: &Object) -> Result<()> {
         self.require(Privilege::Select, table)?;
-        match self.placer().filter(|_| !self.controls_rows_of(table)) {
-            Some((_, placer)) => self.set_acl(table, self.acl(table).with_placers([placer])),
-            None => Ok(()),
+        if self.controls_rows_of(table) {
+            return Ok(());
         }
+        let placer = self.placer().map(|(_, placer)| placer);
+        self.set_acl(table, self.acl(table).with_placers(placer))
     }
 
     /// The list of `object` once the actor has made themselves its owner. What others put there stays.

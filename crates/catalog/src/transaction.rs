@@ -16,6 +16,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
+use crate::added_columns::ColumnRace;
 use crate::draft::Draft;
 use crate::foreign::FOREIGN_GRACE;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
@@ -68,8 +69,7 @@ pub(crate) struct Changes {
     pub watched: BTreeMap<String, Watch>,
     /// Each committed name under which a table was written to or altered, with the folder of the table that had it.
     pub written_as: BTreeSet<((String, String), String)>,
-    /// If all views were searched: every relation that existed then. Any other may be a view that the search has missed.
-    pub searched: Option<Arc<BTreeMap<(String, String), Entry>>>,
+    pub column_races: Vec<ColumnRace>,
     /// The folders of temporary tables that were created `ON COMMIT DROP`.
     pub dropped_at_commit: BTreeSet<String>,
     /// How long the files of the tables that are dropped stay.
@@ -355,21 +355,6 @@ impl Transaction {
         if before.is_some() || after.is_some() {
             names.insert(key_of(name), Change { before, after });
         }
-        Ok(())
-    }
-
-    /// Call it before a search of [`Self::all_views`]. The commit then fails if anyone has made a relation since.
-    pub fn note_search_of_views(&mut self) -> Result<()> {
-        let mut relations = BTreeMap::new();
-        for (schema, entries) in &self.root().schemas {
-            for (name, entry) in entries {
-                // The table's own pointer would keep its files from being swept.
-                let identity =
-                    entry.pointer().map(|table| Entry::Table(Pointer::unsaved(&table.folder).into()));
-                relations.insert((schema.clone(), name.clone()), identity.unwrap_or_else(|| entry.clone()));
-            }
-        }
-        self.changes_mut()?.searched.get_or_insert(Arc::new(relations));
         Ok(())
     }
 

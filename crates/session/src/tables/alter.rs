@@ -58,8 +58,10 @@ impl Session {
         for operation in &alter.operations {
             let table = self.table(&name).await?;
             let changes = self.changes_for(statement, operation, &name, &table).await?;
-            if changes.iter().any(|change| matches!(change, TableChange::AddColumn(_))) {
-                self.note_wider_rows(&name, &table).await?;
+            for change in &changes {
+                if let TableChange::AddColumn(column) = change {
+                    self.note_wider_rows(&name, &table, &column.name).await?;
+                }
             }
             self.cut_trailing_spaces(statement, operation, &name, &table).await?;
             self.catalog.alter_table(&name, changes).await?;

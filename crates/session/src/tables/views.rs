@@ -13,7 +13,9 @@ use crossdock_catalog::{
 use crossdock_coordinator::{Allowance, Pinned, planning};
 use crossdock_plan::{Origin, Relation, TableColumn, TableRef, has_part, is_row, with_strings_as};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_sql::{ast, check_resolutions, identifier, may_use_whole_row, meaning_has_changed};
+use crossdock_sql::{
+    ast, check_resolutions, identifier, may_use_column, may_use_whole_row, meaning_has_changed,
+};
 
 use super::declarations::quoted;
 use super::definition::new_column;
@@ -53,6 +55,9 @@ impl Session {
         if let Some(name) = environment.column_names.iter().find(|name| !names.insert(*name)) {
             return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
         }
+        if name.schema != TEMPORARY_SCHEMA {
+            self.note_tables_exposed_by(statement)?;
+        }
         if create.materialized {
             return self.create_materialized_view(statement, &name, query, &environment).await.map(drop);
         }
@@ -66,6 +71,15 @@ impl Session {
             View { query, environment, comments, ..View::default() },
             create.or_replace,
         )
+    }
+
+    /// The commit of a view fails if a column that it would see has been added meanwhile, unknown to its author.
+    fn note_tables_exposed_by(&mut self, create: &Statement) -> Result<()> {
+        for read in crossdock_sql::table_references(&create.parsed, &Default::default()) {
+            let hides_later_columns = hides_later_columns(&create.parsed, &read);
+            self.catalog.note_exposure(&TableRef { version: None, ..read }, hides_later_columns)?;
+        }
+        Ok(())
     }
 
     /// Binds a view's query, and notes what its meaning depends on.
@@ -157,20 +171,24 @@ impl Session {
         Ok(())
     }
 
-    /// For a column that is being added to `table`, which is called `name`.
-    pub(super) async fn note_wider_rows(&mut self, name: &TableRef, table: &Table) -> Result<()> {
+    /// For a `column` that is being added to `table`, which is called `name`.
+    pub(super) async fn note_wider_rows(
+        &mut self,
+        name: &TableRef,
+        table: &Table,
+        column: &str,
+    ) -> Result<()> {
         let object = Object::relation(name);
         if self.catalog.controls_rows_of(&object) {
             return Ok(());
         }
         let allowance = self.allowance();
-        self.catalog.note_search_of_views()?;
         for view in self.catalog.all_views().await? {
-            if may_name(&view.query, name) && may_see_added_column(&view, name, table, &allowance)? {
+            if may_name(&view.query, name) && may_see_added_column(&view, name, table, column, &allowance)? {
                 return self.catalog.note_changed_rows(&object);
             }
         }
-        Ok(())
+        self.catalog.note_unseen_column(name)
     }
 
     /// A materialized view is a table that remembers its query. Returns the number of its rows.
@@ -254,8 +272,18 @@ pub(super) fn may_name(query: &str, table: &TableRef) -> bool {
     query.contains("u&\"") || query.contains(&table.name.to_ascii_lowercase().replace('"', "\"\""))
 }
 
-/// Later columns are hidden only from a view that was written for this very table, and that does not take its row as one value.
-fn may_see_added_column(view: &View, name: &TableRef, table: &Table, allowance: &Allowance) -> Result<bool> {
+/// Whether a view's query sees no column that is added to `read`, provided that it was written for that very table.
+fn hides_later_columns(view: &crossdock_sql::Statement, read: &TableRef) -> bool {
+    has_field_ids(read) && view.query().is_some_and(|query| !may_use_whole_row(query, &read.name))
+}
+
+fn may_see_added_column(
+    view: &View,
+    name: &TableRef,
+    table: &Table,
+    column: &str,
+    allowance: &Allowance,
+) -> Result<bool> {
     let mut charge = allowance.nothing();
     let parsed = match crossdock_sql::parse_stored_query(&view.query, |bytes| charge.resize(bytes)) {
         // Nobody can read such a view.
@@ -263,11 +291,11 @@ fn may_see_added_column(view: &View, name: &TableRef, table: &Table, allowance: 
         parsed => parsed?,
     };
     let is_written_for_it = view.environment.last_field_ids.contains_key(&table.uuid());
-    let takes_row = parsed.query().is_some_and(|query| may_use_whole_row(query, &name.name));
-    Ok(crossdock_sql::table_references(&parsed, &Default::default()).into_iter().any(|read| {
-        let sees_it = takes_row || !is_written_for_it || !has_field_ids(&read);
-        sees_it && TableRef { version: None, ..read } == *name
-    }))
+    let is_shown = crossdock_sql::table_references(&parsed, &Default::default()).into_iter().any(|read| {
+        let is_hidden = is_written_for_it && hides_later_columns(&parsed, &read);
+        !is_hidden && TableRef { version: None, ..read } == *name
+    });
+    Ok(is_shown && parsed.query().is_none_or(|query| may_use_column(query, &name.name, column)))
 }
 
 /// A position would count from the start of the view's query, not of the statement.

@@ -78,7 +78,7 @@ impl Binder<'_> {
 }
 
 /// The kind of a join, its constraint, and for an `ASOF JOIN` its `MATCH_CONDITION`.
-fn parts_of(operator: &JoinOperator) -> Result<(JoinKind, &JoinConstraint, Option<&ast::Expr>)> {
+pub(super) fn parts_of(operator: &JoinOperator) -> Result<(JoinKind, &JoinConstraint, Option<&ast::Expr>)> {
     Ok(match operator {
         JoinOperator::Join(on) | JoinOperator::Inner(on) | JoinOperator::CrossJoin(on) => {
             (JoinKind::Inner, on, None)

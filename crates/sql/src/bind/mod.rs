@@ -3,6 +3,7 @@
 //! Each `SELECT` being read has a [`Level`] on a stack. A name is looked up from the innermost
 //! level outwards, so a subquery simply reads the columns of the queries around it.
 
+mod added_columns;
 mod aggregates;
 mod calls;
 mod casts;
@@ -43,11 +44,11 @@ use crate::sugar::sets::literal_behind;
 use crate::tree::{Column, ColumnSet, Output, Tree, scalar};
 use crate::typing::{self, TEXT};
 use crate::{Context, Description, Statement, StatementKind, limits, syntax};
+pub use added_columns::{may_use_column, may_use_whole_row};
 use parameters::FirstCasts;
 pub use resolutions::{Resolutions, check_resolutions, meaning_has_changed};
 pub use scales::declares_scale;
 use scope::Level;
-pub use whole_rows::may_use_whole_row;
 
 /// As in PostgreSQL's protocol.
 const MAX_PARAMETERS: usize = u16::MAX as usize;

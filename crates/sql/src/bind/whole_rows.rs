@@ -3,14 +3,12 @@
 //! It is null where an outer join found no row. All the columns of a real row may be null too, so a
 //! table that is used in this way gets one more column, which is true.
 
-use std::collections::HashSet;
-use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{Expression, row_member_name};
 use crossdock_protocol::Result;
-use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Visit, Visitor};
+use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
 
 use super::calls::Call;
 use super::scope::{Field, FromItem};
@@ -124,48 +122,6 @@ impl Binder<'_> {
                 }
             })
             .transpose()
-    }
-}
-
-/// Whether `query` may take the row of a table that is called `table` as one value. It goes by the text alone, so a
-/// column that is named like the table or its alias counts too.
-pub fn may_use_whole_row(query: &ast::Query, table: &str) -> bool {
-    let mut search = RowSearch { table, labels: HashSet::new(), values: HashSet::new() };
-    let ControlFlow::Continue(()) = query.visit(&mut search);
-    !search.labels.is_disjoint(&search.values)
-}
-
-struct RowSearch<'a> {
-    table: &'a str,
-    /// What the query calls the table.
-    labels: HashSet<String>,
-    /// The names that may stand for a row.
-    values: HashSet<String>,
-}
-
-impl Visitor for RowSearch<'_> {
-    type Break = Infallible;
-
-    fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Infallible> {
-        if let ast::TableFactor::Table { name, alias, .. } = factor
-            && name_parts(name).last().is_some_and(|name| name == self.table)
-        {
-            self.labels.insert(alias.as_ref().map_or(self.table.to_owned(), |alias| identifier(&alias.name)));
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, value: &Expr) -> ControlFlow<Infallible> {
-        match value {
-            Expr::Identifier(name) => _ = self.values.insert(identifier(name)),
-            Expr::QualifiedWildcard(table, _) => self.values.extend(name_parts(table).pop()),
-            Expr::Function(ast::Function { args: FunctionArguments::List(list), .. }) => {
-                let starred = list.args.chunks(1).filter_map(starred_table);
-                self.values.extend(starred.filter_map(|mut table| table.pop()))
-            }
-            _ => {}
-        }
-        ControlFlow::Continue(())
     }
 }
 
