@@ -427,6 +427,12 @@ def test_a_bare_word_for_the_present_in_a_default_is_settled_and_one_that_is_cas
     assert run("SELECT count(DISTINCT at), count(DISTINCT day), count(DISTINCT moving), max(word) FROM t") == [(1, 1, 2, "now")]
 
 
+def test_a_default_that_casts_now_by_a_function_follows_the_clock(run):
+    run("CREATE TABLE t (n int, day date DEFAULT date('now'::text))", "SET timezone = 'Pacific/Kiritimati'", "INSERT INTO t (n) VALUES (1)")
+    run("SET timezone = 'Pacific/Pago_Pago'", "INSERT INTO t (n, day) VALUES (2, DEFAULT), (2, current_date)")
+    assert run("SELECT count(day), count(DISTINCT day) FROM t WHERE n = 2") == [(2, 1)]
+
+
 def test_a_temporary_table_hides_another_unless_the_search_path_puts_it_later(run):
     [(schema,)] = run("CREATE TABLE t AS SELECT 1 AS n", "CREATE TEMP TABLE t AS SELECT 2 AS n", "SELECT current_schema()")
     assert run("TABLE t") == [(2,)]

@@ -403,12 +403,43 @@ def test_a_recursion_does_not_round_the_text_that_it_passes_on(cluster, table):
     assert cluster.query(f"SELECT round(v, 2)::text FROM {table} ORDER BY v LIMIT 3") == [("0.30",), ("1.50",), ("411.61",)]
 
 
+@pytest.mark.parametrize("seed, step", [("given::numeric", "x + 1"), ("1::numeric", "x + 1e-20"), ("0::numeric", "x - given::numeric")])
+def test_a_recursion_that_only_adds_is_stored_whole_or_refused(cluster, table, seed, step):
+    cluster.query(f"CREATE TABLE {table} (given text, v numeric); INSERT INTO {table} VALUES ('1.000000000000000001', NULL)")
+    with pytest.raises(NumericValueOutOfRange):
+        cluster.query(f"""INSERT INTO {table} (v) WITH RECURSIVE r(n, x) AS (SELECT 1, {seed} FROM {table}
+                          UNION ALL SELECT n + 1, {step} FROM r, {table} WHERE n < 3) SELECT x FROM r""")
+
+
 def test_a_copy_of_a_computed_column_has_its_places_and_does_not_round_in_a_map(cluster, table):
     row = "SELECT 0.123456789 * 0.123456789 AS v, map(ARRAY['a'], ARRAY[{}]) AS m"
     cluster.query(f"CREATE TABLE {table} AS {row.format(1.5)}")
     cluster.query(f"DROP TABLE {table}; " + cluster.value(f"SHOW CREATE TABLE {table}"))
     cluster.query(f"INSERT INTO {table} {row.format(0.25)}")
     assert cluster.query(f"SELECT v, m['a'] FROM {table}") == [(Decimal("0.015241578750190521"), Decimal("0.25"))]
+
+
+@pytest.mark.parametrize("value, too_fine", [
+    ("1e25::numeric(30, 0) + 1", "0.5"), ("1.5::numeric / 3 * 1.11", "0.1234567890123456789012"), ("ARRAY[1e25::numeric(30, 0) + 1]", "ARRAY[0.5]")],
+    ids=["large", "fine", "array"])
+def test_a_copy_of_a_computed_column_takes_its_values_and_does_not_round(cluster, table, value, too_fine):
+    cluster.query(f"""CREATE TABLE {table} WITH (keep_versions = 5) AS SELECT {value} AS "it's", {value} AS other""")
+    shown, rows = cluster.value(f"SHOW CREATE TABLE {table}"), cluster.query(f"TABLE {table}")
+    cluster.query(f"DROP TABLE {table}; {shown} INSERT INTO {table} SELECT {value}, {value}")
+    with pytest.raises(NumericValueOutOfRange):
+        cluster.query(f"INSERT INTO {table} VALUES ({too_fine})")
+    assert (cluster.value(f"SHOW CREATE TABLE {table}"), cluster.query(f"TABLE {table}")) == (shown, rows)
+
+
+@pytest.mark.parametrize("definition", ["(n int) {}", "(v numeric(5, 2)) {}", "{} AS SELECT 1.5::numeric(5, 2) AS n"])
+def test_only_a_declared_numeric_column_can_be_told_to_refuse_rounding(cluster, table, definition):
+    with pytest.raises(psycopg.Error, match='refuse_rounding names "n"'):
+        cluster.query(f"CREATE TABLE {table} " + definition.format("WITH (refuse_rounding = 'n')"))
+
+
+def test_show_create_keeps_the_declared_scale_of_a_member(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (a struct(price numeric(5, 2), other numeric))")
+    assert "price numeric(5,2), other numeric)" in cluster.value(f"SHOW CREATE TABLE {table}")
 
 
 def test_no_map_is_stored_with_a_key_twice(cluster, table, tmp_path):

@@ -10,9 +10,9 @@ Text with more places loses them too, if it is cast and then goes through a recu
 
 **Fix.** A column that is declared with 16 places now rounds the exact form, as a cast does, and is compared with a formula as that would be stored in it.
 
-A recursion that only passes on a cast of text now ends in that cast again, so it refuses to round what the cast alone would refuse. The number can still be shown whole,
-but comparing it with a plain `numeric` now fails, as it does without a recursion. In one that computes, `DISTINCT` takes numbers that differ only after 16 places for one, which a tester found.
-One that computes any column of 16 places is rounded as before. Nothing in its result tells the digits that were given from those that compounding or a float's noise made.
+A recursion that only passes on, adds or subtracts given numbers now ends in a cast of text, so it refuses to round what the cast alone would refuse. The number can still be shown whole,
+but comparing it with a plain `numeric` now fails, as it does without a recursion. [Telling its numbers apart](recursion-merges-close-numbers.md) has a page of its own.
+One that multiplies or divides in any column of 16 places is rounded as before. Nothing in its result tells the digits that were given from those that compounding or a float's noise made.
 
 A plain `numeric` cannot hold PostgreSQL's value, so only another neighbour or an error is left:
 

@@ -59,6 +59,20 @@ def test_the_options_of_an_index_are_an_int2vector(cluster):
         connection.execute("ROLLBACK")
 
 
+@pytest.mark.parametrize("call", ["pg_get_indexdef(1, 1, $1::boolean)", "pg_get_constraintdef(1, $1::boolean)", "pg_get_expr('1', 1, $1::boolean)"])
+def test_a_parameter_that_a_catalog_function_ignores_has_the_type_of_its_cast(cluster, call):
+    with cluster.connect() as connection:
+        connection.pgconn.prepare(b"", f"SELECT {call}".encode())
+        assert connection.pgconn.describe_prepared(b"").param_type(0) == connection.adapters.types["bool"].oid
+
+
+def test_a_name_that_is_cast_to_regclass_twice_is_compared_as_its_number(cluster):
+    """SQLAlchemy writes this for asyncpg."""
+    with cluster.connect() as connection:
+        found = connection.execute("SELECT relname FROM pg_class WHERE oid = CAST(%s::regclass AS regclass)", ["orders"])
+        assert found.fetchall() == [("orders",)]
+
+
 def test_a_name_that_is_cast_to_regclass_is_read_as_sql_reads_it_and_must_exist(cluster):
     with cluster.connect() as connection:
         connection.execute('BEGIN; CREATE TABLE "Capital" (n int); CREATE INDEX of_capital ON "Capital" (n)')

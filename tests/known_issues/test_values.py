@@ -71,10 +71,10 @@ def test_a_product_differs_from_its_first_16_places(lake, table):
     assert not lake.value(f"SELECT x * x IN (v, 1) FROM {table}")
 
 
-@pytest.mark.xfail(strict=True, reason="a sum, or a recursion that computes, is cut to 16 places when it is stored in a plain numeric")
+@pytest.mark.xfail(strict=True, reason="a sum, or a recursion that multiplies, is cut to 16 places when it is stored in a plain numeric")
 @pytest.mark.parametrize("query, value", [
     ("SELECT 1 - exp(x) FROM (VALUES (-50.0)) AS t(x)", "0.9999999999999999999998071250152036082"),
-    ("WITH RECURSIVE r(x) AS (SELECT s::numeric FROM (VALUES ('1.000000000000000001'), (NULL)) AS t(s) UNION SELECT x + 1 FROM r WHERE x < 2) SELECT min(x) FROM r",
+    ("WITH RECURSIVE r(x) AS (SELECT s::numeric FROM (VALUES ('1.000000000000000001'), (NULL)) AS t(s) UNION SELECT x * 2 FROM r WHERE x < 2) SELECT min(x) FROM r",
      "1.000000000000000001")], ids=["sum", "recursion"])
 def test_a_computed_number_is_stored_whole_or_refused(lake, table, query, value):
     lake.query(f"CREATE TABLE {table} (v numeric)")
@@ -94,14 +94,6 @@ def test_a_tiny_quotient_can_be_used_anywhere(lake, condition):
 def test_a_column_from_a_query_keeps_its_length(lake, table):
     lake.query(f"CREATE TABLE {table} AS SELECT 'a'::varchar(3) AS v")
     assert answer(lake, f"INSERT INTO {table} VALUES ('abcd')") == REFUSED
-
-
-@pytest.mark.xfail(strict=True, raises=NumericValueOutOfRange, reason="SHOW CREATE TABLE prints a plain numeric, which has 22 digits before its point")
-def test_a_copy_of_a_computed_column_takes_its_largest_values(lake, table):
-    row = "SELECT 1e25::numeric(30, 0) + 1 AS v"
-    lake.query(f"CREATE TABLE {table} AS {row}")
-    lake.query(f"DROP TABLE {table}; " + lake.value(f"SHOW CREATE TABLE {table}"))
-    lake.query(f"INSERT INTO {table} {row}")
 
 
 @pytest.mark.xfail(strict=True, reason="a few results have a neighbouring type of number, and so other last digits")
@@ -125,21 +117,8 @@ def test_a_huge_literal_takes_no_digits_from_the_number_beside_it(lake, table, h
     assert lake.value(f"SELECT v FROM {table}") == Decimal("123456789012345678.91")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SHOW CREATE TABLE declares the scale of a computed column that has over 16 places")
-def test_a_copy_of_a_computed_column_of_many_places_does_not_round(lake, table):
-    lake.query(f"CREATE TABLE {table} AS SELECT x / 3 * 1.11 AS v FROM (VALUES (1.5::numeric)) given(x)")
-    lake.query(f"DROP TABLE {table}; " + lake.value(f"SHOW CREATE TABLE {table}"))
-    assert answer(lake, f"INSERT INTO {table} VALUES (0.1234567890123456789012)") == REFUSED
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SHOW CREATE TABLE drops a member's declared scale if another member is a plain numeric")
-def test_show_create_keeps_the_declared_scale_of_a_member(lake, table):
-    lake.query(f"CREATE TABLE {table} (a struct(price numeric(5, 2), other numeric))")
-    assert "numeric(5,2)" in lake.value(f"SHOW CREATE TABLE {table}")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recursion's numbers that differ only after 16 places are taken for one")
-def test_a_recursion_keeps_numbers_apart_that_differ_after_sixteen_places(lake, table):
-    lake.query(f"CREATE TABLE {table} AS SELECT unnest(ARRAY['0', '1e-20']) AS given")
-    assert answer(lake, f"""WITH RECURSIVE r(n, x) AS (SELECT 1, given::numeric FROM {table} UNION ALL SELECT n + 1, x + 1 FROM r WHERE n < 3)
-                            SELECT count(DISTINCT x) FROM r""") in (REFUSED, [(6,)])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recursion that reads a plain numeric is compared in 16 places, as a stored quotient is")
+def test_a_recursion_from_a_plain_numeric_is_compared_in_all_its_places(lake, table):
+    lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (1)")
+    assert answer(lake, f"""WITH RECURSIVE r(n, x) AS (SELECT 1, v FROM {table} UNION ALL SELECT n + 1, x * 0.1 + 1 FROM r WHERE n < 30)
+                            SELECT count(*) FROM r one JOIN r other USING (x)""") in (REFUSED, [(30,)])

@@ -1,6 +1,5 @@
 """Stored SQL and clauses that do not yet do what they do in PostgreSQL."""
 import pytest
-from psycopg import errors
 from test_stored_sql import run, store_as_an_earlier_version_did  # noqa: F401
 
 
@@ -28,15 +27,3 @@ def test_the_catalog_tells_which_views_read_a_table(start_cluster):
     cluster.query("CREATE TABLE t (n int); CREATE VIEW v AS TABLE t")
     assert cluster.query("""SELECT DISTINCT relname FROM pg_depend JOIN pg_rewrite r ON r.oid = objid JOIN pg_class c ON c.oid = ev_class
                             WHERE refobjid = 't'::regclass""") == [("v",)]
-
-
-@pytest.mark.xfail(strict=True, raises=errors.FeatureNotSupported, reason="a cast that is spelled as a function does not know the word 'now'")
-def test_a_default_that_casts_now_by_a_function_can_be_used(run):
-    run("CREATE TABLE t (n int, day date DEFAULT date('now'::text))", "INSERT INTO t (n) VALUES (1)")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a parameter that a function of pg_catalog ignores is described as text")
-def test_a_parameter_that_a_catalog_function_ignores_has_the_type_of_its_cast(cluster):
-    with cluster.connect() as connection:
-        connection.pgconn.prepare(b"", b"SELECT pg_get_indexdef(1, 1, $1::boolean)")
-        assert connection.pgconn.describe_prepared(b"").param_type(0) == connection.adapters.types["bool"].oid

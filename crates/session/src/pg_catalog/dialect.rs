@@ -74,6 +74,12 @@ pub(super) fn expand(syntax: &mut impl VisitMut) -> Result<()> {
         .map_or(Ok(()), Err)
 }
 
+fn has_parameter(expression: &Expr, is_wanted: impl Fn(usize) -> bool) -> bool {
+    let look =
+        |part: &Expr| if parameter_number(part).is_some_and(&is_wanted) { Break(()) } else { Continue(()) };
+    ast::visit_expressions(expression, look).is_break()
+}
+
 /// Whether this is a call or a cast that [`Expander`] may have to restate.
 fn uses_catalog_syntax(expression: &Expr) -> bool {
     match expression {
@@ -276,7 +282,16 @@ impl Expander {
     }
 
     fn call(&mut self, name: &str, arguments: &[&Expr]) -> Result<Option<Expr>> {
-        functions::body(name, arguments.len()).map(|body| self.substitute(body, arguments)).transpose()
+        let Some(body) = functions::body(name, arguments.len()) else { return Ok(None) };
+        let mut value = self.substitute(body, arguments)?;
+        // An argument that the body ignores is still bound, so that a cast in it gives a parameter its type.
+        for (&argument, number) in arguments.iter().zip(1..) {
+            if has_parameter(argument, |_| true) && !has_parameter(body, |used| used == number) {
+                let beside = functions::expression("CASE WHEN true OR $1 IS NULL THEN $2 END");
+                value = self.substitute(&beside, &[argument, &value])?;
+            }
+        }
+        Ok(Some(value))
     }
 
     fn substitute(&mut self, body: &Expr, arguments: &[&Expr]) -> Result<Expr> {
@@ -333,6 +348,8 @@ impl VisitorMut for Expander {
     /// A name that is cast to `regtype` or its kin becomes a number, whose text is the name again.
     fn pre_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Error> {
         if let Expr::BinaryOp { left, op: BinaryOperator::Eq | BinaryOperator::NotEq, right } = expression {
+            drop_second_cast(left);
+            drop_second_cast(right);
             compare_by_number(left, right);
             compare_by_number(right, left);
         }
@@ -399,6 +416,15 @@ fn compare_by_name(column: &Expr, other: &mut Expr) {
             names[1] = "proname".into()
         }
         _ => {}
+    }
+}
+
+/// In `'name'::regclass::regclass`, the second cast must not turn the number into a name again.
+fn drop_second_cast(value: &mut Expr) {
+    if let Some(first) = reference_to(value).map(unbracketed)
+        && reference_to(first).is_some_and(is_text)
+    {
+        *value = first.clone();
     }
 }
 

@@ -28,6 +28,8 @@ const DEFAULT_ZONE: &str = "crossdock.default-zone.";
 /// Each option of `WITH (...)`, and its property.
 pub(super) const OPTIONS: [(&str, &str); 2] =
     [("keep_versions", KEEP_VERSIONS), ("keep_seconds", KEEP_SECONDS)];
+/// An option of `CREATE TABLE` that names a column whose scale counts as derived, as if a query had computed it.
+pub(super) const REFUSE_ROUNDING: &str = "refuse_rounding";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Key {
@@ -169,8 +171,10 @@ pub(crate) fn query_to_show(table: &Table) -> Option<&str> {
 }
 
 /// The properties that the options of `WITH (...)` or `SET (...)` stand for.
-pub(super) fn properties_of(options: &[ast::SqlOption]) -> Result<HashMap<String, String>> {
-    let properties = options.iter().map(|option| {
+pub(super) fn properties_of<'a>(
+    options: impl IntoIterator<Item = &'a ast::SqlOption>,
+) -> Result<HashMap<String, String>> {
+    let properties = options.into_iter().map(|option| {
         let unknown = || {
             unsupported(format_args!("the option {option}"))
                 .with_hint("The options are keep_versions and keep_seconds.")

@@ -5,12 +5,12 @@ use std::collections::HashMap;
 use arrow::datatypes::DataType;
 use crossdock_catalog::{NewColumn, TableDefinition};
 use crossdock_plan::Extension;
-use crossdock_plan::{PartitionKey, TableColumn, Transform};
+use crossdock_plan::{PartitionKey, TableColumn, Transform, has_part};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
 use crossdock_sql::{Bound, ast, data_type, declares_scale, identifier, limit, second_digits, string_type};
 
-use super::declarations::{Key, KeyKind, properties_of};
+use super::declarations::{Key, KeyKind, REFUSE_ROUNDING, properties_of};
 use super::unsupported;
 use crate::Session;
 
@@ -34,7 +34,23 @@ pub(super) fn declared_columns(create: &ast::CreateTable) -> Result<Vec<NewColum
                     [WITH (options)] [PARTITION BY (keys)] [ON COMMIT DROP] [AS query].";
         return Err(unsupported("this form of CREATE TABLE").with_hint(hint));
     }
-    create.columns.iter().map(column).collect()
+    let mut columns = create.columns.iter().map(column).collect::<Result<Vec<_>>>()?;
+    if let ast::CreateTableOptions::With(options) = &create.table_options {
+        for name in options.iter().filter_map(column_that_refuses_rounding) {
+            let named = columns
+                .iter_mut()
+                .find(|column| column.name == name && has_part(&column.data_type, &DataType::is_decimal));
+            let unknown =
+                || format!("{REFUSE_ROUNDING} names \"{name}\", which is not declared as a numeric column");
+            named.ok_or_else(|| ErrorKind::InvalidArgument.with(unknown()))?.has_derived_scale = true;
+        }
+    }
+    Ok(columns)
+}
+
+fn column_that_refuses_rounding(option: &ast::SqlOption) -> Option<String> {
+    let ast::SqlOption::KeyValue { key, value: ast::Expr::Value(name) } = option else { return None };
+    name.value.clone().into_string().filter(|_| identifier(key) == REFUSE_ROUNDING)
 }
 
 /// The columns of a table that is made from a query.
@@ -144,7 +160,9 @@ impl Session {
     ) -> Result<TableDefinition> {
         let mut properties = match &create.table_options {
             ast::CreateTableOptions::None => HashMap::new(),
-            ast::CreateTableOptions::With(options) => properties_of(options)?,
+            ast::CreateTableOptions::With(options) => {
+                properties_of(options.iter().filter(|option| column_that_refuses_rounding(option).is_none()))?
+            }
             other => return Err(unsupported(other)),
         };
         // A new table numbers its columns from 1.

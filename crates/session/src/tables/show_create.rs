@@ -1,13 +1,18 @@
 //! `SHOW CREATE TABLE` and `SHOW CREATE VIEW`: the statements that would make the same object again.
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_catalog::{TEMPORARY_SCHEMA, Table, View};
-use crossdock_plan::{Limit, PLAIN_SCALE, PartitionKey, TableColumn, TableRef, Transform, type_name};
+use crossdock_plan::{
+    Limit, NUMERIC, PLAIN_SCALE, PartitionKey, TableColumn, TableRef, Transform, has_part, has_plain_numeric,
+    type_name,
+};
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
 
-use super::declarations::{COMMENT, Key, KeyKind, OPTIONS, default_to_show, literal, query_to_show, quoted};
+use super::declarations::{
+    COMMENT, Key, KeyKind, OPTIONS, REFUSE_ROUNDING, default_to_show, literal, query_to_show, quoted,
+};
 use crate::Session;
 use crate::table_builder::TableBuilder;
 
@@ -69,7 +74,10 @@ fn declared_type(column: &TableColumn) -> String {
     if column.is_varchar {
         return name.replace("text", "character varying");
     }
-    if column.has_derived_scale {
+    if column.has_derived_scale && has_plain_numeric(&column.data_type) {
+        return without_scales(name, &NUMERIC);
+    }
+    if column.has_derived_scale && !needs_refuse_rounding(column) {
         return without_scales(name, &column.data_type);
     }
     if let Some(digits) = column.second_digits {
@@ -78,10 +86,22 @@ fn declared_type(column: &TableColumn) -> String {
     name
 }
 
-/// The `name` of a type with a plain `numeric` for each decimal in it, unless that would have too few places.
+/// Whether a computed column must be shown with its digits, since a plain `numeric` could not hold all its values.
+fn needs_refuse_rounding(column: &TableColumn) -> bool {
+    const PLAIN_WHOLE_DIGITS: i8 = DECIMAL128_MAX_PRECISION as i8 - PLAIN_SCALE;
+    let exceeds_plain = |part: &DataType| {
+        matches!(*part, DataType::Decimal128(precision, scale)
+            if scale > PLAIN_SCALE || precision as i8 - scale > PLAIN_WHOLE_DIGITS)
+    };
+    column.has_derived_scale
+        && !has_plain_numeric(&column.data_type)
+        && has_part(&column.data_type, &exceeds_plain)
+}
+
+/// The `name` of a type, with a plain `numeric` for each decimal that is in `data_type`.
 fn without_scales(name: String, data_type: &DataType) -> String {
     match data_type {
-        DataType::Decimal128(_, ..=PLAIN_SCALE) => name.replace(&*type_name(data_type), "numeric"),
+        DataType::Decimal128(..) => name.replace(&*type_name(data_type), "numeric"),
         DataType::List(part) | DataType::Map(part, _) => without_scales(name, part.data_type()),
         DataType::Struct(parts) => {
             parts.iter().fold(name, |name, part| without_scales(name, part.data_type()))
@@ -134,7 +154,9 @@ fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {
         let number: u64 = table.properties().get(*property)?.parse().ok()?;
         Some(format!("{option} = {number}"))
     });
-    let options: Vec<_> = options.collect();
+    let computed = table.columns().iter().filter(|column| needs_refuse_rounding(column));
+    let refusals = computed.map(|column| format!("{REFUSE_ROUNDING} = {}", literal(&column.name)));
+    let options: Vec<_> = options.chain(refusals).collect();
     if !options.is_empty() {
         create += &format!(" WITH ({})", options.join(", "));
     }

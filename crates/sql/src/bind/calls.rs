@@ -254,7 +254,11 @@ impl Binder<'_> {
                 scalar_call(name, vec![midnight, since.clone()])
             }
             (_, [value]) if let Some(data_type) = typing::names::by_internal_name(name) => {
-                let converted = typing::settled(typing::convert(value.clone(), &data_type)?);
+                // A bare word is left to be refused, since a view or a default would have to settle it.
+                let may_be_word = data_type.is_temporal() && !typing::is_untyped(value);
+                let moment = if may_be_word { self.relative_moment(value)? } else { None };
+                let converted =
+                    typing::settled(typing::convert(moment.unwrap_or_else(|| value.clone()), &data_type)?);
                 Ok(super::casts::within_range(converted, name))
             }
             ("timestamptz", [day, time]) if day.data_type == DataType::Date32 => typing::convert(

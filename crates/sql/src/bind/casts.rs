@@ -113,7 +113,7 @@ impl Binder<'_> {
     }
 
     /// `'today'` and its like. Old dumps of PostgreSQL have `'now'::text::date` for `current_date`.
-    fn relative_moment(&self, value: &Expression) -> Result<Option<Expression>> {
+    pub(super) fn relative_moment(&self, value: &Expression) -> Result<Option<Expression>> {
         if !strings::is_string(&value.data_type) || !typing::is_constant(value) {
             return Ok(None);
         }

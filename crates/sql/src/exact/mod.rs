@@ -17,15 +17,16 @@ use crossdock_expression::aggregate::{NEVER_CARRIES_DIGITS, NUMERIC_SUM};
 use crossdock_expression::{AS_NUMERIC, ROUGH_AVERAGE};
 use crossdock_plan::{
     AggregateCall, Expression, Extension, FrameBound, FrameUnits, NUMERIC, PLAIN_SCALE, SortKey, WindowCall,
-    WindowFunction, has_plain_numeric,
+    WindowFunction, has_part, has_plain_numeric,
 };
 use itertools::{Itertools, izip};
 use values::{
-    Difference, Exact, Known, exact_type, exact_value, mend, numeric, rounded_once, sort_key, tiny_or_fixed,
+    Difference, Exact, Known, StoredRows, exact_type, exact_value, mend, numeric, rounded_once, sort_key,
+    tiny_or_fixed,
 };
 pub(super) use values::{FIXED, KEEP_TERMS, ROUGH_FIXED, TINY_OR_FIXED, ZERO_IF, alone, fold, is_strict};
 
-use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
+use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, scalar};
 use crate::typing::{TEXT, calls, digits};
 
 /// The aggregates that take a decimal and give a double.
@@ -38,6 +39,7 @@ pub(super) fn add_exact_forms(tree: &mut Tree, in_result: bool) {
         shared: Vec::new(),
         sort_keys: HashMap::new(),
         group_keys: HashMap::new(),
+        previous_round: StoredRows::None,
     };
     for shared in &mut tree.shared {
         forms.share(&mut shared.output);
@@ -62,6 +64,8 @@ struct Forms<'a> {
     sort_keys: HashMap<Column, Column>,
     /// The same for the column to group by, if the fixed form will not do.
     group_keys: HashMap<Column, Column>,
+    /// What the previous round may hold, in the recursion that is being visited.
+    previous_round: StoredRows,
 }
 
 impl Forms<'_> {
@@ -81,6 +85,10 @@ impl Forms<'_> {
 
     /// Adds to `known` the exact forms of the columns that are defined here or below.
     fn visit(&mut self, node: &mut Node, known: &mut Known) {
+        let enclosing_round = self.previous_round;
+        if matches!(node.operator, Operator::Recursion { .. }) && self.reads_stored_numbers(node) {
+            self.previous_round = StoredRows::Seeds;
+        }
         node.inputs.iter_mut().for_each(|input| self.visit(input, known));
         let earlier_columns = self.columns.count();
         let mut replaced_keys = Vec::new();
@@ -88,8 +96,7 @@ impl Forms<'_> {
         let defined = match &mut node.operator {
             Operator::Read { source: Source::PreviousRound, columns } => {
                 let columns = columns.iter_mut().map(|(column, _)| column);
-                // Whether it is computed shows in the seed and the step.
-                let difference = Difference { is_computed: false, ..Difference::ANY };
+                let difference = Difference { stored_rows: self.previous_round, ..Difference::CARRIED };
                 columns
                     .filter_map(|column| self.carry_exactly(column, difference, false, &mut fixed_forms))
                     .collect()
@@ -116,6 +123,7 @@ impl Forms<'_> {
                 Vec::new()
             }
         };
+        self.previous_round = enclosing_round;
         *node = node.take().map(fixed_forms);
         self.make_results(replaced_keys, node);
         // A rounded value gets columns, so that it is computed once and every sort by it has the same key.
@@ -144,6 +152,25 @@ impl Forms<'_> {
         if is_guarded {
             self.columns.guard_since(earlier_columns);
         }
+    }
+
+    /// Whether `node` reads a number that may be a quotient which was rounded when it was stored.
+    fn reads_stored_numbers(&self, node: &Node) -> bool {
+        let is_new = |difference: Difference| {
+            difference.is_rounded() && !difference.has_stored_rows() && !difference.has_stored_part
+        };
+        let new_columns = |node: &Node| match &node.operator {
+            Operator::Read { source: Source::Table(_) | Source::Rows(_), .. } => Vec::new(),
+            Operator::Read { source: Source::Shared(id), columns } => columns
+                .iter()
+                .filter(|(_, position)| self.shared.get(id.0).is_some_and(|all| is_new(all[*position].0)))
+                .map(|(column, _)| *column)
+                .collect(),
+            operator => operator.defines(),
+        };
+        let new: ColumnSet = node.nodes().flat_map(new_columns).collect();
+        let mut read = node.nodes().flat_map(|node| node.operator.reads());
+        read.any(|column| !new.contains(&column) && has_part(self.columns.type_of(column), &is_wide))
     }
 
     fn define<T: Typed>(&mut self, definition: T, definitions: &mut Vec<(Column, T)>) -> Column {
@@ -359,7 +386,9 @@ impl Forms<'_> {
                     like(function, exact_values(&call.arguments, &forms), exact_type(&call.data_type));
                 Some(Exact { value: add(self, exact), difference })
             }
-            "mode" if difference.is_mixed => difference.without_digits(&self.columns.value(column)),
+            "mode" if difference.stored_rows == StoredRows::Mixed => {
+                difference.without_digits(&self.columns.value(column))
+            }
             "percentile_disc" | "mode" if difference.is_rounded() && !is_volatile => {
                 let mut exact = like(&call.function, call.arguments.clone(), exact_type(&call.data_type));
                 exact.arguments[0] = exact_value(&call.arguments[0], forms[0].as_ref());
@@ -394,11 +423,14 @@ impl Forms<'_> {
             let forms = sources.iter().map(|source| known.get(source).cloned()).collect_vec();
             let values = self.columns.values(&sources);
             let mut difference = Difference::of_values(&values, &forms);
-            difference.is_mixed |=
-                izip!(&forms, &sources, &*inputs).any(|(form, source, input)| match form {
+            let is_mixed = difference.has_stored_rows()
+                || izip!(&forms, &sources, &*inputs).any(|(form, source, input)| match form {
                     Some(form) => form.difference.is_padded && !form.difference.is_rounded(),
                     None => !defines_as_null(input, *source),
                 });
+            if is_mixed {
+                difference.stored_rows = StoredRows::Mixed;
+            }
             // As 1.50 is beside `NULL::numeric`.
             let is_widened =
                 forms.iter().flatten().any(|form| form.value.data_type != exact_type(&fixed.data_type));
@@ -429,16 +461,31 @@ impl Forms<'_> {
         let mut defined = Vec::new();
         let mut added = vec![Vec::new(); inputs.len()];
         // A step may move a value from one column to another.
-        let mut forms =
-            columns.iter().flat_map(|(_, sources)| sources).filter_map(|source| known.get(source));
-        let is_computed = forms.any(|form| form.difference.is_rounded() && form.difference.is_computed);
+        let forms = columns.iter().flat_map(|(_, sources)| sources).filter_map(|source| known.get(source));
+        let rounded = forms.map(|form| form.difference).filter(|difference| difference.is_rounded());
+        let all = rounded.fold(Difference::default(), Difference::and);
+        let wide_columns =
+            columns.iter().filter(|(column, _)| is_wide(self.columns.type_of(*column))).count();
+        // One column may hold a stored quotient, and the others what it was computed from.
+        let may_divide_again = all.has_division && wide_columns > 1;
         for (column, sources) in columns {
             let forms = sources.iter().map(|source| known.get(source).cloned()).collect_vec();
-            let is_from_text = !is_computed && Difference::of(&forms[..1]).is_rounded();
-            let mut carried = self.carry_exactly(column, Difference::ANY, is_from_text, fixed_forms);
+            let both = Difference::of_values(&self.columns.values(sources), &forms);
+            let step_reads_the_round = Difference::of(&forms[1..]).has_stored_rows();
+            let stored_rows = match self.previous_round {
+                StoredRows::None => StoredRows::None,
+                _ if step_reads_the_round && !may_divide_again => both.stored_rows,
+                _ => StoredRows::Mixed,
+            };
+            let difference = Difference {
+                stored_rows,
+                has_division: true,
+                adds_places: all.adds_places,
+                ..Difference::CARRIED
+            };
+            let mut carried = self.carry_exactly(column, difference, !all.adds_places, fixed_forms);
             if let Some((_, form)) = &mut carried {
-                form.difference.has_given_digits =
-                    Difference::of_values(&self.columns.values(sources), &forms).has_given_digits;
+                form.difference.has_given_digits = both.has_given_digits;
             }
             defined.extend(carried);
             for (source, added) in sources.iter_mut().zip(&mut added) {
@@ -453,12 +500,12 @@ impl Forms<'_> {
     }
 
     /// Replaces a wide decimal `column` of a recursion by its exact form, from which it is then made.
-    /// One that only passes on a cast of text is made by that cast again, which refuses to round long text.
+    /// If somebody gave all its places, it is made by a cast of text, which refuses to round a long number.
     fn carry_exactly(
         &mut self,
         column: &mut Column,
         difference: Difference,
-        is_from_text: bool,
+        is_given: bool,
         fixed_forms: &mut Vec<(Column, Expression)>,
     ) -> Option<(Column, Exact)> {
         let (fixed, data_type) = (*column, self.columns.type_of(*column).clone());
@@ -468,7 +515,7 @@ impl Forms<'_> {
         }
         *column = self.columns.add(exact_type(&data_type));
         let value = self.columns.value(*column);
-        let rounded = if is_from_text && data_type == NUMERIC {
+        let rounded = if is_given && data_type == NUMERIC {
             scalar::call(AS_NUMERIC, vec![scalar::cast(value.clone(), &TEXT)], data_type)
         } else {
             rounded_once(&value, difference, &data_type)

@@ -64,6 +64,17 @@ pub enum Loss {
     Any,
 }
 
+/// Whether some rows have only a fixed form, which may have been rounded before it was stored.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StoredRows {
+    #[default]
+    None,
+    /// A recursion may start from such numbers. Its later rows are computed from them, and do not compute them again.
+    Seeds,
+    /// Other rows may compute the same numbers again.
+    Mixed,
+}
+
 /// How a fixed form differs from the exact one.
 #[derive(Clone, Copy, Default)]
 pub struct Difference {
@@ -74,8 +85,8 @@ pub struct Difference {
     pub has_quotient: bool,
     /// Whether it has a quotient or a power of its own, and not only such a product.
     pub has_division: bool,
-    /// Whether arithmetic or a float made any of its digits. If not, it is a stored number or a cast of text, as given.
-    pub is_computed: bool,
+    /// Whether a product, a quotient, a power or a float may have added places. If not, somebody gave them all.
+    pub adds_places: bool,
     /// Whether some rows have more than 16 places that somebody gave, beside those that have a quotient's.
     pub has_given_digits: bool,
     /// Whether everyday data can make it so small that the fixed form has few digits.
@@ -85,8 +96,7 @@ pub struct Difference {
     pub may_cancel: bool,
     /// Whether it is computed from a value that has only a fixed form, such as a stored quotient.
     pub has_stored_part: bool,
-    /// Whether some of its rows have only a fixed form, which may have been rounded before it was stored.
-    pub is_mixed: bool,
+    pub stored_rows: StoredRows,
 }
 
 impl Difference {
@@ -95,23 +105,23 @@ impl Difference {
         is_padded: false,
         has_quotient: false,
         has_division: false,
-        is_computed: false,
+        adds_places: false,
         has_given_digits: false,
         may_be_tiny: false,
         may_cancel: false,
         has_stored_part: false,
-        is_mixed: false,
+        stored_rows: StoredRows::None,
     };
     pub const PADDED: Self = Self { is_padded: true, ..Self::NONE };
     pub const QUOTIENT: Self = Self {
         loss: Loss::OneRounding,
         has_quotient: true,
         has_division: true,
-        is_computed: true,
+        adds_places: true,
         ..Self::NONE
     };
-    /// That of a value about which nothing is known.
-    pub const ANY: Self = Self { loss: Loss::Any, may_be_tiny: true, is_mixed: true, ..Self::QUOTIENT };
+    /// That of a value which has been through any number of a recursion's rounds.
+    pub const CARRIED: Self = Self { loss: Loss::Any, may_be_tiny: true, has_quotient: true, ..Self::NONE };
 
     /// That of a value which is made from several.
     pub fn of<'a>(forms: impl IntoIterator<Item = &'a Option<Exact>>) -> Self {
@@ -130,19 +140,19 @@ impl Difference {
             is_padded: self.is_padded || other.is_padded,
             has_quotient: self.has_quotient || other.has_quotient,
             has_division: self.has_division || other.has_division,
-            is_computed: self.is_computed || other.is_computed,
+            adds_places: self.adds_places || other.adds_places,
             has_given_digits: self.has_given_digits || other.has_given_digits,
             may_be_tiny: self.may_be_tiny || other.may_be_tiny,
             may_cancel: self.may_cancel || other.may_cancel,
             has_stored_part: self.has_stored_part || other.has_stored_part,
-            is_mixed: self.is_mixed || other.is_mixed,
+            stored_rows: self.stored_rows.max(other.stored_rows),
         }
     }
 
     /// That of a sum of such values.
     pub fn summed(self) -> Self {
         let loss = if self.loss == Loss::OneRounding { Loss::LastPlaces } else { self.loss };
-        Self { loss, is_computed: true, ..self }
+        Self { loss, ..self }
     }
 
     pub fn is_rounded(self) -> bool {
@@ -151,7 +161,11 @@ impl Difference {
 
     /// Whether rows are told apart by their exact forms. A stored quotient equals only the fixed form of a new one.
     pub fn is_compared_exactly(self) -> bool {
-        self.is_rounded() && !self.is_mixed
+        self.is_rounded() && self.stored_rows != StoredRows::Mixed
+    }
+
+    pub fn has_stored_rows(self) -> bool {
+        self.stored_rows != StoredRows::None
     }
 
     /// What is left of an exact form where only the fixed one, `value`, can be had.
@@ -298,7 +312,7 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
                 value: numeric("of", vec![operand(0)]),
                 difference: Difference {
                     loss,
-                    is_computed: is_float || difference.is_computed,
+                    adds_places: is_float || difference.adds_places,
                     ..Difference::PADDED
                 },
             })
@@ -315,7 +329,8 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
         ExpressionKind::Cast { null_on_failure: false }
             if value.operands[0].data_type.is_decimal() && scale_of(value) >= Some(PLAIN_SCALE) =>
         {
-            Some(Exact { value: operand(0), difference: difference.and(Difference::QUOTIENT) })
+            let narrowed = Difference { loss: Loss::OneRounding, has_quotient: true, ..Difference::NONE };
+            Some(Exact { value: operand(0), difference: difference.and(narrowed) })
         }
         ExpressionKind::Cast { .. } if !has_part(&value.operands[0].data_type, &DataType::is_decimal) => {
             Difference::PADDED.without_digits(value).filter(|_| has_plain_numeric(&value.data_type))
@@ -326,7 +341,7 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
             let difference = Difference {
                 has_quotient: true,
                 has_division: true,
-                is_computed: true,
+                adds_places: true,
                 may_be_tiny: true,
                 ..difference
             };
@@ -347,9 +362,10 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
             let data_type = exact_type(&value.data_type);
             let is_mixed = difference.is_rounded()
                 && value.operands.iter().zip(forms).any(|(operand, form)| may_be_stored(operand, form));
+            let stored_rows = if is_mixed { StoredRows::Mixed } else { StoredRows::None };
             Some(Exact {
                 value: Expression { kind: kind.clone(), operands: operands.collect(), data_type },
-                difference: Difference { is_mixed, ..difference },
+                difference: Difference { stored_rows, ..difference },
             })
         }
         _ if value.operands.iter().any(|operand| operand.data_type.is_nested()) => {
@@ -362,7 +378,7 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
 /// Whether some rows of `value` may be quotients that have only their fixed form, as those in a table do.
 fn may_be_stored(value: &Expression, form: &Option<Exact>) -> bool {
     let difference = Difference::of([form]);
-    difference.is_mixed
+    difference.has_stored_rows()
         || !difference.is_rounded() && !is_constant(value) && has_part(&unwidened(value).data_type, &is_wide)
 }
 
@@ -441,7 +457,7 @@ fn arithmetic(value: &Expression, operator: BinaryOperator, forms: &[Option<Exac
     difference.is_padded &= operator != Divide;
     difference.has_quotient |= operator == Divide || operator == Multiply && difference.has_stored_part;
     difference.has_division |= operator == Divide;
-    difference.is_computed = true;
+    difference.adds_places |= matches!(operator, Multiply | Divide);
     difference.may_be_tiny |= operator == Divide && !is_constant(right);
     difference.may_cancel |=
         matches!(operator, Subtract | Remainder) && (left_is_rounded || right_is_rounded);
@@ -571,9 +587,12 @@ fn compare(operands: &mut [Expression], forms: &[Option<Exact>]) {
         !is_beside_stored(operands, forms)
     } else if is_constant(&operands[other]) {
         is_compared_with_exact_form(&operands[other], &operands[side], differences[side].loss)
+    } else if differences[side].has_given_digits && !differences[side].adds_places {
+        // No column would have rounded it.
+        true
     } else {
         // A column cannot hold the rounded result of a formula that reads it, as in `v * (1 + tiny) > v`.
-        !differences[side].is_mixed
+        !differences[side].has_stored_rows()
             && !differences[side].may_cancel
             && operands[other].identity().is_some_and(|column| operands[side].reads().contains(&column))
     };

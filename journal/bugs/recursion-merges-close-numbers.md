@@ -1,0 +1,27 @@
+# A recursion's numbers that differ only after 16 places are taken for one
+
+Wrong answer. Partly fixed.
+
+**How it showed.** From the seeds `'0'` and `'1e-20'`, cast from text, with the step `x + 1`, `count(DISTINCT x)` was 4 where PostgreSQL has 6. Joins merged such numbers too,
+`WHERE x - last > 1e-25` ended a converging recursion early, and an `INSERT` cut their digits.
+
+**Cause.** Every recursion was assumed to hold stored quotients beside new ones, and [those are compared in 16 places](stored-quotient-differs-from-the-same-quotient.md).
+And any arithmetic in its step, even a sum, was assumed to add places that may be rounded.
+
+**Fix.** A recursion that reads no stored number of 16 places is compared, subtracted and grouped in all its places. One that starts from stored numbers is grouped so,
+if its step computes each row from the last. Only a product, a quotient, a power or a float now allows rounding, so a recursion that only adds is stored whole or refused.
+
+**What is left.** A recursion that reads a plain `numeric` column is still compared and subtracted in 16 places. It may pass on `ratio`, `a` and `b`, and then `ratio = a / b` must hold.
+Nothing in a row tells a stored quotient from a number that was meant. For the same reason it is grouped in 16 places if its step chooses among values or ignores the last,
+or if it divides and has several such columns.
+
+In 1,560 combinations of seeds, steps and uses, most of them chosen to differ after 16 places, the answers that differ from PostgreSQL's went from 325 to 128, and none became wrong.
+Nearly all that are left are of this kind.
+
+**Cost.** A recursion that adds up numbers of over 16 places fails with 22003 where its result must have only 16: in a table, an export or a Flight result.
+If they were cast from text, it also fails beside a plain `numeric`, as the cast alone does. That was so in 42 of the combinations. Grouping by all places is slower, and was not timed.
+
+**Test.** `crates/sql/tests/logic/scales.slt`, `tests/test_stored_values.py::test_a_recursion_that_only_adds_is_stored_whole_or_refused`, and for what is left,
+`tests/known_issues/test_values.py::test_a_recursion_from_a_plain_numeric_is_compared_in_all_its_places`
+
+**Found by** a tester of an earlier fix.
