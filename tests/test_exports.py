@@ -153,7 +153,7 @@ def test_repeatable_read_sees_no_part_of_its_own_export_that_failed(place):
         return s3_error(400, "InvalidRequest")
 
     place.proxy.once(is_copy_to("k=3"), fail_last)
-    place.proxy.always(lambda request: request.method == "DELETE" or "?delete" in request.path, lambda _: s3_error(403, "AccessDenied"))
+    refuse_deletes(place)
     with place.cluster.connect() as connection:
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT s")
         with pytest.raises(psycopg.Error):
@@ -189,6 +189,24 @@ EXPORT = "COPY (SELECT i AS n, i % 4 AS k FROM generate_series(1, 100) g(i)) TO 
 
 def is_copy_to(folder):
     return lambda request: request.is_copy and folder in request.path.replace("%3D", "=")
+
+
+def is_put_of(name):
+    return lambda request: request.method == "PUT" and name in request.path
+
+
+def is_deletion(request):
+    return request.method == "DELETE" or "?delete" in request.path
+
+
+def refuse_deletes(place):
+    place.proxy.always(is_deletion, lambda _: s3_error(403, "AccessDenied"))
+
+
+def objects_in(place, prefix):
+    """Empty ones too."""
+    found = place.client.list_objects_v2(Bucket=place.bucket, Prefix=prefix).get("Contents", [])
+    return [item["Key"] for item in found if not item["Key"].endswith("/")]
 
 
 def test_an_export_that_fails_in_an_outage_leaves_nothing(place):
@@ -385,7 +403,7 @@ def test_an_interrupted_export_whose_copies_all_land_late_is_not_taken_for_compl
 def test_an_interrupted_export_is_judged_by_more_than_its_marker(place, event):
     cluster, is_dead, markers = place.cluster, threading.Event(), []
     key_of = lambda request: urllib.parse.unquote(request.path).split("/", 2)[2].split("?")[0]
-    is_marker = lambda request: request.method == "PUT" and "_publishing" in request.path
+    is_marker = is_put_of("_publishing")
 
     def stop(request):
         cluster.stores[0].kill()
@@ -397,7 +415,7 @@ def test_an_interrupted_export_is_judged_by_more_than_its_marker(place, event):
         place.proxy.once(is_marker, stop)
     else:
         place.proxy.once(is_marker, markers.append)
-        place.proxy.once(lambda request: is_marker(request) and request.body, stop)
+        place.proxy.once(is_put_of("_published"), stop)
     assert error_of(cluster, EXPORT.format(place.url)) and is_dead.wait(10)
     wait_until(lambda: len(markers) == 1 + (event != "it has not begun"), "the marker's request")
     [first, *_] = hidden = [key for key in place.keys() if "_temporary" in key]
@@ -414,6 +432,118 @@ def test_an_interrupted_export_is_judged_by_more_than_its_marker(place, event):
         [write] = re.findall("_temporary-([^/]+)", marker)
         place.put(f"out/part-00000-{write}.parquet", body)
         assert cluster.value(f"SELECT count(*) FROM '{place.url}/out'") > 0
+
+
+def test_an_append_that_an_earlier_version_left_unfinished_is_not_taken_for_complete(place):
+    cluster, is_dead = place.cluster, threading.Event()
+    export = f"COPY ({{}}) TO '{place.url}/out' (PARTITION_BY (k), APPEND)"
+    cluster.query(export.format("SELECT 0 AS n, 9 AS k"))
+
+    def stop(_):
+        wait_until(lambda: len(place.visible()) == 4, "the other copies")
+        [marker] = [key for key in objects_in(place, "out/") if "_publishing" in key]
+        place.client.delete_object(Bucket=place.bucket, Key=marker)
+        cluster.stores[0].kill()
+        kill_coordinator(cluster, is_dead)
+        return s3_error(500, "InternalError")
+
+    place.proxy.once(is_copy_to("k=3"), stop)
+    assert error_of(cluster, export.format("SELECT n, n % 4 AS k FROM generate_series(1, 100) AS s(n)")) and is_dead.wait(10)
+    assert cluster.restore().value(f"SELECT count(*) FROM '{place.url}/out'") == 1
+
+
+@pytest.mark.parametrize("deletes", ["are refused", "succeed"])
+def test_a_restore_keeps_a_complete_export_whose_hidden_files_all_landed_late(place, tmp_path, deletes):
+    cluster, hidden = place.cluster, {}
+
+    def back_up(_):
+        cluster.stores[0].copy_disk(tmp_path / "backup")
+        hidden.update({key: place.get(key) for key in objects_in(place, "out/_temporary")})
+
+    place.proxy.once(is_copy_to("k=3"), back_up)
+    if deletes == "are refused":
+        refuse_deletes(place)
+    cluster.query(EXPORT.format(place.url))
+    cluster.coordinator.kill()
+    assert any("_publishing" in key for key in hidden)
+    for key, body in hidden.items():
+        place.put(key, body)
+    restore_on_new_machines(cluster, tmp_path / "backup")
+    assert cluster.value(f"SELECT count(*) FROM '{place.url}/out'") == 100
+    place.proxy.rules.clear()
+    wait_until(lambda: place.keys() == place.visible(), "the hidden files to be deleted")
+    assert len(place.visible()) == 4
+
+
+def start_drill(place, start_cluster):
+    """Starts a snapshot of the cluster's store on new machines, beside the cluster."""
+    drill = start_cluster(start=False, workers=1, coordinator_options=["--witness-seconds", 1])
+    place.cluster.stores[0].copy_disk(drill.stores[0].dir)
+    drill.password = place.cluster.password
+    for node in drill.nodes:
+        node.environment = place.cluster.environment
+    return drill.restore()
+
+
+@pytest.mark.parametrize("drill_has", ["deleted all", "only begun to delete", "not yet given it up"])
+def test_a_restore_drill_deletes_no_export_that_the_live_cluster_acknowledges(place, start_cluster, drill_has):
+    """The last copy has been made when the drill starts, but the live cluster has not been told."""
+    is_copied, may_answer, is_drill_held, may_drill_go_on = (threading.Event() for _ in range(4))
+
+    def answer_late(request):
+        answer = request.forward()
+        is_copied.set()
+        may_answer.wait(120)
+        return answer
+
+    def hold_drill(_):
+        is_drill_held.set()
+        may_drill_go_on.wait(120)
+
+    place.proxy.always(is_copy_to("k=3"), answer_late)
+    with ThreadPoolExecutor(1) as threads, ExitStack() as ending:
+        ending.callback(may_answer.set)
+        ending.callback(may_drill_go_on.set)
+        export = threads.submit(error_of, place.cluster, EXPORT.format(place.url))
+        wait_until(lambda: is_copied.is_set() and len(place.visible()) == 4, "the copies")
+        if drill_has != "deleted all":
+            place.proxy.once(is_deletion if drill_has == "only begun to delete" else is_put_of("_abandoned"), hold_drill)
+        drill = start_drill(place, start_cluster)
+        wait_until(lambda: is_drill_held.is_set() or not objects_in(place, "out/"), "the drill to clean up")
+        may_answer.set()
+        error = export.result()
+    if drill_has == "not yet given it up":
+        count = f"SELECT count(*) FROM '{place.url}/out'"
+        assert error is None
+        wait_until(lambda: not error_of(drill, count), "the drill to find the export complete")
+        assert drill.value(count) == place.cluster.value(count) == 100
+    else:
+        assert error
+        wait_until(lambda: not place.keys(), "the export's files to be deleted")
+
+
+def test_an_append_needs_no_right_to_list(place):
+    def hide_absence(request):
+        status, headers, body = request.forward()
+        return 403 if status == 404 else status, headers, body
+
+    place.proxy.always(lambda request: "list-type" in request.path, lambda _: s3_error(403, "AccessDenied"))
+    place.proxy.always(lambda request: request.method == "HEAD", hide_absence)
+    place.cluster.query(EXPORT.format(place.url)[:-1] + ", APPEND)")
+    assert len(place.visible()) == 4
+
+
+def test_an_export_that_is_found_complete_after_a_crash_gets_its_success_mark(place):
+    cluster, is_dead = place.cluster, threading.Event()
+
+    def stop(_):
+        cluster.stores[0].kill()
+        kill_coordinator(cluster, is_dead)
+
+    place.proxy.once(is_deletion, stop)
+    assert error_of(cluster, EXPORT.format(place.url)) and is_dead.wait(10)
+    assert cluster.restore().value(f"SELECT count(*) FROM '{place.url}/out'") == 100
+    wait_until(lambda: objects_in(place, "out/_SUCCESS"), "the mark")
 
 
 def test_a_complete_export_gets_its_success_mark_from_the_next_coordinator(place):

@@ -11,7 +11,6 @@ from lake.spark import attach_crossdock
 from test_attached_faults import lake, wait_for_cleaning  # noqa: F401
 from test_clocks import with_a_table_dated_tomorrow
 from test_exports import EXPORT, is_copy_to, place  # noqa: F401
-from test_old_disks import restore_on_new_machines
 from test_spark import spark  # noqa: F401
 
 
@@ -72,37 +71,3 @@ def test_spark_can_expire_versions_after_a_coordinator_whose_clock_was_ahead(spa
     cluster = with_a_table_dated_tomorrow(start_cluster, tmp_path)
     spark.sql(f"CALL {attach_crossdock(spark, cluster)}.system.expire_snapshots('public.t', timestamp'2099-01-01', 1)").collect()
     assert cluster.value("SELECT count(*) FROM system.table_versions") == 1
-
-
-def marker_of(place):
-    [folder] = {key.split("/")[1] for key in place.keys() if "_temporary" in key}
-    return f"out/{folder}/_publishing"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an append that an earlier version began has no marker, and an older `_SUCCESS` is taken for its own")
-def test_an_append_that_an_earlier_version_left_unfinished_is_not_taken_for_complete(place):
-    cluster, is_dead = place.cluster, threading.Event()
-    export = f"COPY ({{}}) TO '{place.url}/out' (PARTITION_BY (k), APPEND)"
-    cluster.query(export.format("SELECT 0 AS n, 9 AS k"))
-
-    def stop(_):
-        wait_until(lambda: len(place.visible()) == 4, "the other copies")
-        place.client.delete_object(Bucket=place.bucket, Key=marker_of(place))
-        cluster.stores[0].kill()
-        kill_coordinator(cluster, is_dead)
-        return s3_error(500, "InternalError")
-
-    place.proxy.once(is_copy_to("k=3"), stop)
-    assert error_of(cluster, export.format("SELECT n, n % 4 AS k FROM generate_series(1, 100) AS s(n)")) and is_dead.wait(10)
-    assert cluster.restore().value(f"SELECT count(*) FROM '{place.url}/out'") == 1
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.UndefinedTable, reason="an empty marker that lands late, beside hidden files that could not be deleted, looks like a crash")
-def test_a_restore_keeps_a_complete_export_whose_empty_marker_landed_late(place, tmp_path):
-    cluster = place.cluster
-    place.proxy.once(is_copy_to("k=3"), lambda _: cluster.stores[0].copy_disk(tmp_path / "backup") and None)
-    place.proxy.always(lambda request: request.method == "DELETE" or "?delete" in request.path, lambda _: s3_error(403, "AccessDenied"))
-    cluster.query(EXPORT.format(place.url))
-    place.put(marker_of(place), b"")
-    restore_on_new_machines(cluster, tmp_path / "backup")
-    assert cluster.value(f"SELECT count(*) FROM '{place.url}/out'") == 100

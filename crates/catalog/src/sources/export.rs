@@ -20,6 +20,7 @@ use super::connections::Options;
 use super::folder::options::{Given, format_of_name};
 use super::folder::{absolute_url, hive, is_hidden};
 use super::in_doubt;
+use super::publication::{Publication, delete_hidden, put_empty};
 use super::staging::{Leftovers, Staging};
 use crate::foreign_snapshots::is_in;
 use crate::root::Root;
@@ -175,19 +176,12 @@ pub(super) fn author_of(url: &str) -> Option<Uuid> {
     Uuid::try_parse(rest.split('.').next()?).ok()
 }
 
-/// A file in an export's hidden folder. It is empty from before the first file is published until after the last.
-pub(super) fn publishing_marker(hidden_folder: &str) -> String {
-    format!("{hidden_folder}/_publishing")
-}
-
 pub(super) fn success_marker(folder: &str) -> String {
     format!("{folder}/_SUCCESS")
 }
 
 pub(super) async fn mark_success(storage: &Storage, folder: &str) -> Result<()> {
-    let marker = success_marker(folder);
-    let (store, path) = storage.resolve(&marker)?;
-    store.put(path, Default::default()).await
+    put_empty(storage, &success_marker(folder)).await
 }
 
 /// Refuses a dialect in which some rows would be read back as others.
@@ -243,8 +237,16 @@ impl Export {
         }
         let names = files.iter().enumerate().map(|(number, file)| self.name_of(number, file));
         let names = names.collect::<Result<Vec<_>>>()?;
-        // In this order, any successor finds the marker.
-        self.note_publishing("").await?;
+        let publication = (!self.target.is_one_file).then(|| Publication {
+            storage: &self.storage,
+            id: self.staging.id,
+            hidden_folder: &self.target.folder,
+            destination: &self.destination,
+        });
+        // In this order, any successor finds that the export has begun.
+        if let Some(publication) = &publication {
+            publication.begin(files.len()).await?;
+        }
         transaction.catalog.confirm_epoch().await?;
         // An export of no rows changes its folder too.
         let marker = (!self.target.is_one_file).then(|| success_marker(&self.destination));
@@ -254,30 +256,23 @@ impl Export {
         let copied = stream::iter(copies).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await;
         // One file may have replaced another, and that cannot be undone.
         copied.map_err(|error| if self.target.is_one_file { in_doubt(error) } else { error })?;
-        self.note_publishing("done").await?;
+        // From here on, a successor may find the export complete.
+        if let Some(publication) = &publication {
+            publication.complete(files.len()).await.map_err(in_doubt)?;
+        }
         // Local copies are links, whose ETags change when the originals go. So this comes before anyone reads
         // them. If it fails, it is tried again in the background.
-        self.storage.delete_folder(&self.target.folder).await.ok();
+        delete_hidden(&self.storage, &self.target.folder).await.ok();
         if self.target.is_one_file {
             return Ok(());
         }
         let leftovers = Leftovers { folder: Some(self.target.folder.clone()), ..Leftovers::default() };
         let unmarked = Some(self.destination.clone());
-        self.staging.record(&Leftovers { unmarked, ..leftovers.clone() }).await?;
+        self.staging.record(&Leftovers { unmarked, ..leftovers.clone() }).await.map_err(in_doubt)?;
         mark_success(&self.storage, &self.destination).await.map_err(in_doubt)?;
         // The export is complete. If this fails, the mark is merely written once more.
         self.staging.record(&leftovers).await.ok();
         Ok(())
-    }
-
-    /// See [`publishing_marker`]. It is filled and not deleted, since a location's keys may not allow deleting.
-    async fn note_publishing(&self, state: &'static str) -> Result<()> {
-        if self.target.is_one_file {
-            return Ok(());
-        }
-        let marker = publishing_marker(&self.target.folder);
-        let (store, path) = self.storage.resolve(&marker)?;
-        store.put(path, state.into()).await
     }
 
     fn name_of(&self, number: usize, file: &WrittenFile) -> Result<String> {

@@ -4,12 +4,13 @@
 //! [`crate::Table`]: columns, statistics, and the files that a scan must read. Nothing above this module knows
 //! which it came from. `connections` holds what an administrator has allowed the cluster to reach, and
 //! `export` writes a query's result to such a place. `pins` keeps what a transaction has read there the same,
-//! and `staging` cleans up after the writes that fail.
+//! and `staging` cleans up after the writes that fail. `publication` tells it which exports those are after a restore.
 
 pub(crate) mod connections;
 pub(crate) mod export;
 pub(crate) mod folder;
 pub(crate) mod pins;
+mod publication;
 pub(crate) mod rest;
 pub(crate) mod staging;
 

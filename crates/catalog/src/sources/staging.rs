@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use super::export;
+use super::publication::{Progress, Publication, delete_hidden};
 use crate::Shared;
 use crate::expiry::unless_gone;
 use crate::files::Files;
@@ -60,6 +61,10 @@ pub(crate) struct Leftovers {
     /// The record may be from a backup, and its export may have been completed since. See [`settle_restored`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_be_complete: bool,
+    /// That export was found unfinished, but may go on in the cluster that the backup was taken from. Queries pass over
+    /// its files, which must not be deleted until it has been abandoned.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_go_on: bool,
 }
 
 impl Leftovers {
@@ -153,42 +158,30 @@ pub(crate) async fn settle_restored(shared: &Arc<Shared>) {
 
 /// Returns the record as it then is. Of two that settle it at once, the first decides.
 async fn settle(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<Leftovers> {
-    let has_failed = export_has_failed(shared, id, record).await?;
+    let Some((hidden_folder, destination)) = record.folder.as_ref().zip(record.destination.as_ref()) else {
+        return Ok(record.clone());
+    };
+    // The first step only reads, so that queries need not wait for a location that cannot be written to.
+    let storage = &location_of(shared, hidden_folder, record.may_go_on)?;
+    let publication = Publication { storage, id, hidden_folder, destination };
+    let progress =
+        if record.may_go_on { publication.abandon().await? } else { publication.progress().await? };
+
+    let mut settled =
+        Leftovers { has_ended: true, may_be_complete: false, may_go_on: false, ..record.clone() };
+    match progress {
+        Progress::Unfinished => settled.may_go_on = record.may_be_complete,
+        Progress::Unmarked => settled.unmarked = settled.destination.take(),
+        Progress::AllOrNothing => settled.destination = None,
+    }
     let commit = shared.ledger.commit(|root| {
-        let Some(record) = root.leftovers.get_mut(&id) else { return Ok(Leftovers::default()) };
-        if std::mem::take(&mut record.may_be_complete) {
-            record.destination.take_if(|_| !has_failed);
-            record.has_ended = true;
+        let Some(current) = root.leftovers.get_mut(&id) else { return Ok(Leftovers::default()) };
+        if current.may_be_complete == record.may_be_complete && current.may_go_on == record.may_go_on {
+            current.clone_from(&settled);
         }
-        Ok(record.clone())
+        Ok(current.clone())
     });
     commit.await
-}
-
-/// Whether an export stopped while it was publishing its files. One that has not begun may go on in the cluster that
-/// the backup was taken from.
-async fn export_has_failed(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<bool> {
-    let Some((folder, destination)) = record.folder.as_ref().zip(record.destination.as_ref()) else {
-        return Ok(false);
-    };
-    let gone = || ErrorKind::Forbidden.with(format!("{folder} is no longer in a location"));
-    let grant = shared.connections().grant_for(folder, true, false).ok_or_else(gone)?;
-    let storage = shared.files.storage.with_access(&Access::to(vec![grant]));
-    let (store, path) = storage.resolve(destination)?;
-    let files = store.list(path).await?;
-    let marker_url = export::publishing_marker(folder);
-    let (_, marker_path) = storage.resolve(&marker_url)?;
-    let has = |is_wanted: &dyn Fn(&str) -> bool| files.iter().any(|file| is_wanted(&file.path));
-    let is_unfinished = match files.iter().find(|file| file.path == marker_path) {
-        Some(marker) => marker.bytes == 0,
-        // Earlier versions wrote none.
-        None => {
-            has(&|file| export::author_of(file) == Some(id))
-                && !has(&|file| file == export::success_marker(path))
-        }
-    };
-    // A marker that is alone has landed late, after a complete export had emptied its hidden folder.
-    Ok(is_unfinished && has(&|file| file.contains(file_name(folder)) && file != marker_path))
 }
 
 struct Watch {
@@ -315,8 +308,14 @@ async fn mark_ended(shared: &Shared) -> Result<()> {
     Ok(())
 }
 
-async fn clean(shared: &Arc<Shared>, id: Uuid, record: Leftovers) -> Result<()> {
-    let record = &if record.may_be_complete { settle(shared, id, &record).await? } else { record };
+async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<()> {
+    if record.may_be_complete {
+        record = settle(shared, id, &record).await?;
+    }
+    if record.may_go_on {
+        record = settle(shared, id, &record).await?;
+    }
+    let record = &record;
     if let Some(folder) = &record.folder {
         // It is put back only if it works, since its credentials may have expired.
         let remembered = shared.stagings.storages.lock().remove(&id);
@@ -365,8 +364,13 @@ async fn storage_for(shared: &Arc<Shared>, record: &Leftovers, folder: &str) -> 
     if let Some(table @ TableRef { origin: Origin::Catalog(catalog), .. }) = &record.table {
         return shared.attached(catalog)?.storage_for(table, folder).await;
     }
-    let gone = || ErrorKind::Forbidden.with(format!("{folder} is no longer in a writable location"));
-    let grant = shared.connections().grant_for(folder, true, true).ok_or_else(gone)?;
+    location_of(shared, folder, true)
+}
+
+fn location_of(shared: &Shared, folder: &str, is_for_writing: bool) -> Result<Storage> {
+    let kind = if is_for_writing { "writable location" } else { "location" };
+    let gone = || ErrorKind::Forbidden.with(format!("{folder} is no longer in a {kind}"));
+    let grant = shared.connections().grant_for(folder, true, is_for_writing).ok_or_else(gone)?;
     Ok(shared.files.storage.with_access(&Access::to(vec![grant])))
 }
 
@@ -388,7 +392,11 @@ async fn delete_waste(
         waste.extend(listed.filter(|url| export::author_of(url) == Some(id)).map(|url| url.to_string()));
     }
     delete_all(storage, &waste).await?;
-    storage.delete_folder(folder).await
+    if record.table.is_some() {
+        storage.delete_folder(folder).await
+    } else {
+        delete_hidden(storage, folder).await
+    }
 }
 
 /// A killed worker leaves them behind. The credentials may lack the right to list them.

@@ -1,0 +1,21 @@
+# A coordinator that starts from a snapshot deletes an export that was acknowledged
+
+Lost data. Fixed.
+
+**How it showed.** A store was copied during an export. If the copy was started beside the live cluster while that was still placing the files, it deleted them, and the live cluster then acknowledged the export.
+A later restore deleted a finished export too, if the request for its empty marker had landed late and the bucket had refused to delete its hidden files.
+
+**Cause.** [An export that looked unfinished](interrupted-export-is-taken-for-complete.md) was taken to have failed. That proves neither that it was never acknowledged, since one object stood for both "begun" and "done",
+nor that it never will be, since nothing told its writer to stop.
+
+**Fix.** The two coordinators agree through the export's folder, in `publication.rs`. The export writes `_published` and then looks for `_abandoned`. The other writes `_abandoned` and then looks for `_published`. So at most one
+goes ahead, on any service, with or without conditional writes. No marker is ever changed, and these two are deleted after the hidden files. In case all of those land late, the first marker's name counts the files,
+and an export that has them all and a later `_SUCCESS` is kept. Until it can write `_abandoned`, a coordinator hides the files and deletes none.
+Two neighbouring faults went with it. An export that was found complete never got its `_SUCCESS`. And a replaced coordinator gave a plain error for an export that its successor found complete, and now says that it is in doubt.
+
+**Cost.** Each export to a folder takes two more small reads, and one more listing and deletion. The root's `leftovers` have a new member, `may_go_on`. A drill can still make an export that is under way fail.
+A live cluster of an earlier version does not look for `_abandoned`, so give a drill beside one keys that cannot write.
+
+**Test.** `tests/test_exports.py::test_a_restore_keeps_a_complete_export_whose_hidden_files_all_landed_late` and the three tests after it
+
+**Found by** a tester of an earlier fix.
