@@ -1,4 +1,5 @@
 """A client that does not learn how its write ended looks before it repeats it, and what it sees is final."""
+import json
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -6,8 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from harness import wait_until
-from harness.clients import Wire, message
-from harness.tap import Tap, cluster_behind_a_tap
+from harness.clients import Wire, message, new_user, silent_query, wait_for_state
+from harness.tap import ROOT_DOCUMENT, Tap, cluster_behind_a_tap
 
 SCHEMA_EXISTS = "SELECT count(*) = 1 FROM information_schema.schemata WHERE schema_name = 'reports'"
 SCRIPT = message(b"Q", "CREATE SCHEMA reports")
@@ -65,3 +66,29 @@ def test_a_write_whose_first_try_may_still_land_says_so(start_cluster, seaweedfs
     tries[0].forward()
     cluster.query("CREATE SCHEMA unrelated")
     assert cluster.value(SCHEMA_EXISTS) == has_landed
+
+
+@pytest.mark.parametrize("change", ["DROP USER {}", "ALTER USER {} PASSWORD 'another'"])
+def test_a_revocation_whose_client_has_hung_up_ends_the_users_sessions_and_queries(start_cluster, seaweedfs, change):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
+    login, sql = new_user(cluster, "read"), silent_query()
+    users_in = lambda root: json.loads(root)["values"]["users"]
+    before = users_in(seaweedfs.client.get_object(Bucket=tap.bucket, Key="crossdock" + ROOT_DOCUMENT)["Body"].read())
+    is_held, may_go_on = threading.Event(), threading.Event()
+
+    def hold(request):
+        if request.is_root("PUT") and users_in(request.body) != before:
+            is_held.set()
+            may_go_on.wait(60)
+
+    tap.rule = hold
+    with Wire(cluster, *login) as idle, Wire(cluster, *login) as busy, Wire(cluster) as administrator:
+        busy.send(message(b"Q", sql))
+        wait_for_state(cluster, sql, "running")
+        administrator.send(message(b"Q", change.format(login[0])))
+        assert is_held.wait(60)
+        administrator.socket.shutdown(socket.SHUT_WR)
+        assert "C" not in administrator.tags()
+        may_go_on.set()
+        wait_for_state(cluster, sql, "cancelled")
+        assert idle.tags() == "[28P01]"

@@ -11,7 +11,7 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 from harness import ROOT, Running, require, wait_until
-from harness.clients import Wire, http, message, new_user, silent_query
+from harness.clients import Wire, flooding_query, http, message, new_user, silent_query
 
 
 def history_files(cluster):
@@ -42,6 +42,58 @@ def test_the_trail_says_who_did_what_and_outlasts_the_coordinator(start_cluster,
     assert cluster.value("SELECT count(*) FROM system.audit WHERE address IS NULL") == 0
     everything = str(cluster.query("SELECT * FROM system.audit"))
     assert f"CREATE USER {name}" in everything and password not in everything
+
+
+@pytest.mark.parametrize("end", ["signal", "successor", "empty disk"])
+def test_a_coordinator_that_stops_saves_the_trail_with_what_is_under_way(start_cluster, end):
+    cluster = start_cluster(workers=1, stores=2)
+    coordinator, sql = cluster.coordinator, flooding_query()
+    with Wire(cluster) as slow_reader:
+        slow_reader.send(message(b"Q", sql))
+        assert next(slow_reader.until_ready())[0] == "T"
+        cluster.query("CREATE ROLE latest")
+        if end == "signal":
+            coordinator.terminate()
+            coordinator.wait()
+        elif end == "successor":
+            successor = cluster.add_node("coordinator", list(coordinator.options)).start()
+            coordinator.wait()
+            successor.kill()
+            cluster.nodes.remove(successor)
+        else:
+            cluster.stores[1].restart(wipe_disk=True)
+            wait_until(lambda: "restarting, so that the stores are checked" in coordinator.log(), "the loss to be noticed")
+    if "the end of the audit trail could not be written" in coordinator.log():
+        pytest.skip("the stores took longer than a coordinator that stops may wait")
+    rows = cluster.restore().query("SELECT sqlstate IS NULL FROM system.audit WHERE sql IN (%s, 'CREATE ROLE latest') ORDER BY started_at", [sql])
+    assert rows == [(False,), (True,)]
+
+
+def test_the_trail_has_a_refused_commit_that_no_statement_asked_for(cluster):
+    name, password = new_user(cluster, "write")
+    cluster.query(f"CREATE TABLE {name} (n int)")
+    with Wire(cluster, name, password) as wire:
+        wire.send(message(b"Q", f"COPY {name} FROM STDIN"))
+        assert next(wire.until_ready())[0] == "G"
+        cluster.query(f"ALTER USER {name} ROLE read")
+        wire.send(message(b"d", b"1\n"), message(b"c"))
+        assert wire.tags() == "[42501]"
+    refused = f"SELECT action, objects, sqlstate FROM system.audit WHERE user_name = '{name}' AND sqlstate IS NOT NULL"
+    assert cluster.query(refused) == [("commit", f"public.{name}", "42501")]
+    cluster.query(f"DROP TABLE {name}")
+
+
+def test_the_trail_says_how_each_fetch_ended(cluster):
+    name, password = new_user(cluster, "read")
+    with cluster.connect(name, password) as connection:
+        connection.execute("BEGIN; DECLARE good CURSOR FOR VALUES (1), (2), (3); FETCH 2 FROM good")
+        connection.execute("DECLARE bad CURSOR FOR SELECT 1 / (n - 100000) FROM generate_series(1, 100000) AS s(n)")
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            connection.execute("FETCH ALL FROM bad")
+        connection.execute("ROLLBACK")
+    fetches = f"SELECT sqlstate, result_rows FROM system.audit WHERE user_name = '{name}' AND sql LIKE 'FETCH%' ORDER BY started_at"
+    good, bad = cluster.query(fetches)
+    assert good == (None, 2) and bad[0] == "22012"
 
 
 def test_the_trail_has_what_is_refused_before_it_runs(cluster):

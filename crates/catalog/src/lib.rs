@@ -223,6 +223,13 @@ impl Catalog {
         self.shared.ledger.confirm_current().await
     }
 
+    /// Whether some store still has this cluster's disk, however old, and none has another cluster's.
+    pub async fn has_its_own_stores(&self) -> Result<bool> {
+        let marks = stores::Marks::read(&self.shared.files.storage).await?;
+        let clusters: Vec<_> = marks.checkpoints().map(|commit| commit.cluster).collect();
+        Ok(!clusters.is_empty() && clusters.iter().all(|&cluster| cluster == self.cluster()))
+    }
+
     /// Waits until each commit that was abandoned, or that ended in doubt, has landed or never can.
     pub async fn settle(&self) -> Result<()> {
         self.shared.ledger.settle().await
@@ -241,6 +248,11 @@ impl Catalog {
     /// The same without a copy.
     pub fn with_value<T>(&self, key: &str, read: impl FnOnce(Option<&str>) -> T) -> T {
         read(self.shared.ledger.root().values.get(key).map(String::as_str))
+    }
+
+    /// Resolves if a value has changed since the last call, whatever its author was told. There may be only one caller.
+    pub async fn until_a_value_changes(&self) {
+        self.shared.ledger.has_new_values.notified().await;
     }
 
     /// Durably replaces a value by what `change` makes of it. `change` may run more than once.

@@ -334,6 +334,8 @@ pub(crate) struct Ledger {
     turns: TableLocks,
     /// Wakes [`Self::write_groups`].
     has_group: Notify,
+    /// For one listener.
+    pub has_new_values: Notify,
     /// The outcome of the latest group with a visible change whose author has stopped waiting.
     abandoned: Mutex<Option<Outcome>>,
     /// Whether a visible change whose write failed may have landed, or may yet.
@@ -416,6 +418,7 @@ impl Ledger {
             seen: Mutex::new(Seen { root: Arc::new(root), retired: Vec::new() }),
             turns: TableLocks::default(),
             has_group: Notify::new(),
+            has_new_values: Notify::new(),
             abandoned: Mutex::default(),
             is_in_doubt: false.into(),
         })
@@ -689,7 +692,10 @@ impl Ledger {
         seen.retired.retain(|pointer| pointer.strong_count() > 0);
         let gone = seen.root.pointers().filter(|pointer| !kept.contains(&Arc::as_ptr(pointer)));
         seen.retired.extend(gone.map(Arc::downgrade));
-        seen.root = Arc::new(root);
+        let before = std::mem::replace(&mut seen.root, Arc::new(root));
+        if is_visible && before.values != seen.root.values {
+            self.has_new_values.notify_one();
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use crossdock_coordinator::{ClientAddresses, Coordinator, CoordinatorConfig, Lease};
-use crossdock_frontend::FrontendConfig;
+use crossdock_frontend::{FrontendConfig, Handover};
 use crossdock_protocol::{Error, ErrorKind};
 use crossdock_resources::{AbortOnDropHandle, essential};
 use tokio::runtime::Handle;
@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 /// How long a coordinator that has let its lease go waits to hear who has it.
 const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(3);
 const LAST_RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
+const LAST_LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A store has lost data that it may get back from the others, or has changed under a takeover. Only a start checks all that.
 #[derive(Debug)]
@@ -59,10 +60,34 @@ pub async fn alone(
         handover.save_audit_trail().await;
         Ok(())
     };
-    tokio::select! {
+    let outcome = tokio::select! {
         outcome = leave => outcome,
-        outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => Ok(outcome?),
+        outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => return Ok(outcome?),
+    };
+    save_audit_trail_after(outcome, &coordinator, &handover).await
+}
+
+/// A coordinator that has been deposed still writes the end of its audit trail, which needs no commit. But it gives
+/// nothing to stores that may have become another cluster's.
+async fn save_audit_trail_after(
+    outcome: Result<()>,
+    coordinator: &Coordinator,
+    handover: &Handover,
+) -> Result<()> {
+    let Err(error) = outcome else { return Ok(()) };
+    let look = tokio::time::timeout(LAST_LOOK_PATIENCE, coordinator.catalog().has_its_own_stores());
+    if !has_lost_data(&error) || matches!(look.await, Ok(Ok(true))) {
+        handover.save_audit_trail().await;
+    } else {
+        tracing::warn!(
+            "the end of the audit trail is not written, since the stores may not be this cluster's"
+        );
     }
+    Err(error)
+}
+
+fn has_lost_data(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Error>().is_some_and(|error| error.kind == ErrorKind::StoreLostData)
 }
 
 /// Serves whenever it holds the lease. On `shutdown` it drains for up to `drain_limit`, and hands over.
@@ -103,7 +128,7 @@ pub async fn with_standbys(
         tokio::select! {
             error = deposed(&coordinator) => {
                 // The release carries our last checkpoint, so no standby serves a disk that lacks it.
-                if error.downcast_ref::<Error>().is_some_and(|error| error.kind == ErrorKind::StoreLostData) {
+                if has_lost_data(&error) {
                     release.cancel();
                     tokio::time::timeout(LAST_RENEWAL_PATIENCE, &mut holding).await.ok();
                 }
@@ -124,7 +149,7 @@ pub async fn with_standbys(
         anyhow::Ok(())
     };
     tokio::select! {
-        outcome = leave => return outcome,
+        outcome = leave => return save_audit_trail_after(outcome, &coordinator, &handover).await,
         outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => outcome?,
     }
     drop(coordinator);

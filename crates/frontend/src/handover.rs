@@ -112,7 +112,7 @@ impl Handover {
     /// The last thing that a coordinator writes. It gives up soon if the store is away.
     pub async fn save_audit_trail(&self) {
         let Some(audit) = self.audit.lock().take() else { return };
-        if !matches!(timeout(AUDIT_PATIENCE, audit.flush()).await, Ok(Ok(()))) {
+        if !matches!(timeout(AUDIT_PATIENCE, audit.close()).await, Ok(Ok(()))) {
             tracing::warn!("the end of the audit trail could not be written");
         }
     }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use crossdock_coordinator::QueryControl;
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result, Secret};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
@@ -25,6 +25,8 @@ pub(crate) struct Backends(Mutex<BTreeMap<i32, Weak<Backend>>>);
 pub struct Backend {
     pub(crate) pid: i32,
     pub(crate) user: User,
+    /// The verifier of the password that the session has last asked to have, if any. That change does not end it.
+    pub(crate) new_verifier: Mutex<Option<Secret>>,
     pub(crate) started: SystemTime,
     pub(crate) status: Mutex<Status>,
     canceller: Canceller,
@@ -68,6 +70,7 @@ impl Backends {
         let backend = Arc::new(Backend {
             pid,
             user,
+            new_verifier: Mutex::default(),
             started: SystemTime::now(),
             status: Mutex::default(),
             canceller,
@@ -130,6 +133,12 @@ impl Backend {
     /// Resolves when the session is to take no more requests.
     pub async fn revoked(&self) -> Error {
         self.revocation.wait().await.clone()
+    }
+
+    pub(crate) fn latest_login(&self) -> User {
+        let mut user = self.user.clone();
+        user.verifier = self.new_verifier.lock().clone().or(user.verifier);
+        user
     }
 
     pub(crate) fn revoke(&self, reason: Error, cancellation: Error) {

@@ -6,10 +6,12 @@ use std::time::{Duration, SystemTime};
 
 use crossdock_catalog::Transaction;
 use crossdock_coordinator::{Allowance, Coordinator, QueryDetail, QueryStatus};
-use crossdock_protocol::{Error, ErrorKind, QueryId, Result, Secret};
+use crossdock_protocol::{ErrorKind, QueryId, Result, Secret};
+use crossdock_resources::{AbortOnDropHandle, essential, spawn};
 
 use crate::activity::Backends;
-use crate::{Audit, Backend, Role, Session, User, Users};
+use crate::revocation::Revoker;
+use crate::{Audit, Role, Session, User, Users};
 
 /// A cheap handle; clones share everything.
 #[derive(Clone)]
@@ -18,6 +20,8 @@ pub struct Database {
     users: Users,
     audit: Audit,
     backends: Arc<Backends>,
+    revoker: Arc<Revoker>,
+    _revoking: Arc<AbortOnDropHandle<()>>,
     started: SystemTime,
 }
 
@@ -33,7 +37,10 @@ impl Database {
         let audit = Audit::start(coordinator.clone(), history_retention);
         let users =
             Users::open(coordinator.catalog().clone(), audit.clone(), admin_password, token_secret).await?;
-        Ok(Self { coordinator, users, audit, backends: Arc::default(), started: SystemTime::now() })
+        let backends = Arc::<Backends>::default();
+        let revoker = Arc::new(Revoker::new(coordinator.clone(), users.clone(), backends.clone()));
+        let _revoking = Arc::new(spawn(essential(revoker.clone().keep_revoking())));
+        Ok(Self { coordinator, users, audit, backends, revoker, _revoking, started: SystemTime::now() })
     }
 
     pub fn coordinator(&self) -> &Coordinator {
@@ -131,18 +138,8 @@ impl Database {
         Ok(self.coordinator.cancel(id, ErrorKind::Cancelled.with(reason)))
     }
 
-    /// Cancels the queries and ends the sessions of a user whose logins have just become void.
-    pub(crate) fn revoke_logins_of(&self, user: &User, reason: &Error, spared: Option<&Backend>) {
-        let message = format!("canceling statement because the login of {} has been revoked", user.name);
-        let cancellation = ErrorKind::Cancelled.with(message);
-        for query in self.coordinator.queries().iter().filter(|query| query.user_id == user.id) {
-            self.coordinator.cancel(query.id, cancellation.clone());
-        }
-        for backend in self.backends.visible_to(user) {
-            if backend.user.id == user.id && spared.is_none_or(|spared| spared.pid != backend.pid) {
-                backend.revoke(reason.clone(), cancellation.clone());
-            }
-        }
+    pub(crate) fn revoker(&self) -> &Revoker {
+        &self.revoker
     }
 }
 

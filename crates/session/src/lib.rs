@@ -14,6 +14,7 @@ mod groups;
 mod pg_catalog;
 mod query;
 mod relations;
+mod revocation;
 mod rights;
 mod rows;
 mod search_path;

@@ -8,7 +8,7 @@ use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction, commit_unless};
 use crossdock_coordinator::ExplainFormat;
 use crossdock_coordinator::{Allowance, QueryHandle, Seat};
 use crossdock_plan::TableRef;
-use crossdock_protocol::{ErrorKind, Result, UserId};
+use crossdock_protocol::{ErrorKind, Result, Secret, UserId};
 use crossdock_sql::{StatementKind, UserChange, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::future::BoxFuture;
@@ -21,6 +21,7 @@ use crate::query::Deadline;
 use crate::settings::Settings;
 use crate::tables::Ingestion;
 use crate::transaction::{Block, Moment, TransactionState};
+use crate::users::verifier_of;
 use crate::view_rights::Read;
 use crate::{Backend, Canceller, CopyFormat, Database, Entry, Load, Role, Rows, Statement, User, blocking};
 
@@ -163,7 +164,9 @@ impl Session {
             {
                 self.backend.status.lock().sql.clear();
             }
-            outcome.map(|outcome| entry.until_end_of(outcome))
+            let outcome = outcome?;
+            entry.note_success_of(statement);
+            Ok(entry.until_end_of(outcome))
         })
     }
 
@@ -188,7 +191,7 @@ impl Session {
     /// Takes up the user's present rights, and begins to note what they are used for.
     pub(crate) fn begin_entry(&mut self, action: &'static str) -> Entry {
         let entry = self.database.audit().begin(action, &self.user);
-        self.details = entry.details.clone();
+        self.details = entry.details();
         self.early_query.get_mut().take();
         if self.block.is_none() {
             self.catalog.forget_reliances();
@@ -377,7 +380,6 @@ impl Session {
         let needed = if own_password { Role::None } else { Role::Administer };
         let users = self.database.users().on_behalf_of(&self.user, needed)?;
         self.permit_change()?;
-        let before = users.find(name);
         let tag = match change {
             UserChange::Create { password, role, is_group } => {
                 let role = role
@@ -387,11 +389,14 @@ impl Session {
             }
             UserChange::Alter { password, role } => {
                 let role = role.as_deref().map(str::parse).transpose()?;
-                let verifier = users.alter(name, password.as_ref(), role).await?;
+                let verifier = verifier_of(password.as_ref()).await?;
                 // The session that sets its own password is the only one to outlast the change.
-                if name == &*self.user.name && verifier.is_some() {
-                    self.user.verifier = verifier;
+                let own = verifier.as_deref().filter(|_| name == &*self.user.name).map(Secret::new);
+                if own.is_some() {
+                    self.backend.new_verifier.lock().clone_from(&own);
                 }
+                users.alter(name, verifier, role).await?;
+                self.user.verifier = own.or(self.user.verifier.take());
                 Ok("ALTER ROLE")
             }
             UserChange::Limit { name: limit, value } => {
@@ -399,12 +404,7 @@ impl Session {
             }
             UserChange::Drop { if_exists } => users.remove(name, *if_exists).await.map(|()| "DROP ROLE"),
         }?;
-        if let Some(before) = before
-            && let Err(reason) = users.refresh(&before)
-        {
-            let spared = users.refresh(&self.user).is_ok().then_some(&*self.backend);
-            self.database.revoke_logins_of(&before, &reason, spared);
-        }
+        self.database.revoker().revoke_void_logins();
         self.catalog.act_as(users.requester(&self.user));
         tracing::info!(by = %self.user.name, user = name, change = tag, "changed a user");
         self.changed(tag)

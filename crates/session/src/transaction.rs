@@ -132,7 +132,10 @@ impl Session {
     pub async fn end_implicit_block(&mut self) -> Result<()> {
         let _executing = self.canceller.executing();
         let outcome = self.commit_implicit_block().await;
-        self.conclude(outcome).await
+        // The block's statements are in the audit trail as done, and no statement stands for this commit.
+        self.conclude(outcome).await.inspect_err(|error| {
+            self.database.audit().begin("commit", &self.user).watching(&self.catalog).note_error(error)
+        })
     }
 
     async fn commit_implicit_block(&mut self) -> Result<()> {

@@ -415,22 +415,14 @@ impl Users {
         .await
     }
 
-    /// Returns the new password's verifier.
-    pub(crate) async fn alter(
-        &self,
-        name: &str,
-        password: Option<&Secret>,
-        role: Option<Role>,
-    ) -> Result<Option<Secret>> {
-        let verifier = verifier_of(password).await?;
+    pub(crate) async fn alter(&self, name: &str, verifier: Option<String>, role: Option<Role>) -> Result<()> {
         self.change(|accounts| {
             let account = accounts.get_mut(name).ok_or_else(|| no_user(name))?;
             account.role = role.unwrap_or(account.role);
             account.verifier = verifier.clone().or(account.verifier.take());
             Ok(())
         })
-        .await?;
-        Ok(verifier.as_deref().map(Secret::new))
+        .await
     }
 
     pub(crate) async fn remove(&self, name: &str, if_exists: bool) -> Result<()> {
@@ -478,7 +470,7 @@ impl Directory {
         self.accounts.get(name).map(|account| account.user(name))
     }
 
-    fn refresh(&self, user: &User) -> Result<User> {
+    pub fn refresh(&self, user: &User) -> Result<User> {
         let Some(current) = self.find(&user.name).filter(|current| current.id == user.id) else {
             return Err(ErrorKind::Authentication.with(format!("user \"{}\" has been dropped", user.name)));
         };
@@ -492,7 +484,7 @@ impl Directory {
 }
 
 impl Account {
-    fn user(&self, name: &str) -> User {
+    pub fn user(&self, name: &str) -> User {
         User {
             name: name.into(),
             role: self.role,
@@ -504,7 +496,7 @@ impl Account {
     }
 }
 
-async fn verifier_of(password: Option<&Secret>) -> Result<Option<String>> {
+pub(crate) async fn verifier_of(password: Option<&Secret>) -> Result<Option<String>> {
     let Some(password) = password.cloned() else { return Ok(None) };
     blocking(move || Ok(Some(Verifier::new(password.reveal())?.to_string()))).await
 }

@@ -6,15 +6,17 @@
 mod files;
 mod requests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
+use arrow::array::RecordBatch;
 use crossdock_catalog::{Object, Table, Transaction};
 use crossdock_coordinator::Coordinator;
-use crossdock_protocol::{Error, QueryId, Result, UserId};
+use crossdock_protocol::{Error, ErrorKind, QueryId, Result, UserId};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -54,15 +56,28 @@ pub(crate) struct Event {
 pub struct Audit {
     coordinator: Coordinator,
     files: Arc<Files>,
+    open: Arc<OpenEntries>,
     _writer: Arc<AbortOnDropHandle<()>>,
 }
 
-/// Something that is under way. It enters the trail when this is dropped, however it ended.
+#[derive(Default)]
+struct OpenEntries {
+    next_number: AtomicU64,
+    drafts: Mutex<HashMap<u64, Arc<Mutex<Draft>>>>,
+}
+
+/// Something that is under way. It enters the trail when this is dropped, however it ended, or by [`Audit::close`].
 pub struct Entry {
     audit: Audit,
+    number: u64,
+    draft: Arc<Mutex<Draft>>,
+}
+
+/// What is known of an entry so far.
+struct Draft {
     event: Event,
     /// Shared with whatever finds out which queries are involved.
-    pub(crate) details: Details,
+    details: Details,
     /// Those on which a right has been required.
     touched: Arc<Mutex<BTreeSet<Object>>>,
 }
@@ -76,7 +91,7 @@ impl Audit {
     pub(crate) fn start(coordinator: Coordinator, retention: Duration) -> Self {
         let files = Arc::new(Files::new(&coordinator, retention));
         let writer = spawn(essential(files.clone().keep_writing()));
-        Self { coordinator, files, _writer: Arc::new(writer) }
+        Self { coordinator, files, open: Arc::default(), _writer: Arc::new(writer) }
     }
 
     /// For a login that failed, whose name may be nobody's.
@@ -96,12 +111,16 @@ impl Audit {
             input_bytes: 0,
             result_rows: 0,
         };
-        Entry { audit: self.clone(), event, details: Details::default(), touched: Arc::default() }
+        let draft =
+            Arc::new(Mutex::new(Draft { event, details: Details::default(), touched: Arc::default() }));
+        let number = self.open.next_number.fetch_add(1, Relaxed);
+        self.open.drafts.lock().insert(number, draft.clone());
+        Entry { audit: self.clone(), number, draft }
     }
 
     pub fn begin(&self, action: &'static str, user: &User) -> Entry {
-        let mut entry = self.begin_as(action, &user.name, user.address);
-        entry.event.sender = Some(user.id);
+        let entry = self.begin_as(action, &user.name, user.address);
+        entry.draft.lock().event.sender = Some(user.id);
         entry
     }
 
@@ -110,39 +129,62 @@ impl Audit {
         self.files.wait_for_room(user.id).await;
     }
 
-    /// Returns once all that has been recorded is in the store.
-    pub async fn flush(&self) -> Result<()> {
+    /// For a coordinator that stops. Returns once all that has been recorded is in the store, with all that is still
+    /// under way, such as a query whose client is slow to read.
+    pub async fn close(&self) -> Result<()> {
+        let drafts = std::mem::take(&mut *self.open.drafts.lock());
+        for draft in drafts.values() {
+            let mut event = draft.lock().finish(&self.coordinator);
+            let message = "the coordinator stopped while this was under way, so its outcome is not known";
+            event.error.get_or_insert_with(|| ErrorKind::Superseded.with(message));
+            self.files.push(event);
+        }
         self.files.flush().await
     }
 
     /// With everything that has ended so far.
     pub(crate) async fn table(&self) -> Result<Option<Arc<Table>>> {
-        self.flush().await?;
+        self.files.flush().await?;
         self.files.table().await
     }
 }
 
-pub(crate) fn empty_table() -> Result<arrow::array::RecordBatch> {
+pub(crate) fn empty_table() -> Result<RecordBatch> {
     files::batch_of(&[])
 }
 
 impl Entry {
-    pub(crate) fn of_statement(mut self, statement: &Statement) -> Self {
-        self.event.sql = Some(shortened(&statement.text_without_secrets()));
+    /// Until the statement has ended, it is not known whether its text may be kept.
+    pub(crate) fn of_statement(self, statement: &Statement) -> Self {
+        self.set_sql(&statement.text_while_waiting());
         self
     }
 
+    fn set_sql(&self, text: &str) {
+        self.draft.lock().event.sql = Some(shortened(text));
+    }
+
+    pub(crate) fn details(&self) -> Details {
+        self.draft.lock().details.clone()
+    }
+
     /// The entry names every object on which the transaction's actor is asked for a right.
-    pub fn watching(mut self, transaction: &Transaction) -> Self {
-        self.touched = transaction.actor().map(|actor| actor.touched.clone()).unwrap_or_default();
+    pub fn watching(self, transaction: &Transaction) -> Self {
+        self.draft.lock().touched =
+            transaction.actor().map(|actor| actor.touched.clone()).unwrap_or_default();
         self
     }
 
     /// A statement lasts until its rows have been sent, or have come.
     pub(crate) fn until_end_of(self, mut outcome: Outcome) -> Outcome {
         match &mut outcome {
-            Outcome::Rows(rows) | Outcome::Copy(rows, _) if rows.query.is_some() => {
-                let batches = std::mem::replace(&mut rows.batches, stream::empty().boxed());
+            Outcome::Rows(rows) | Outcome::Copy(rows, _) => {
+                let mut batches = std::mem::replace(&mut rows.batches, stream::empty().boxed());
+                if rows.query.is_none() {
+                    // No query's status tells how it ends. A cursor's query belongs to its `DECLARE`.
+                    let draft = self.draft.clone();
+                    batches = batches.inspect(move |batch| draft.lock().event.note_sent(batch)).boxed();
+                }
                 let mut entry = Some(self);
                 let end = stream::poll_fn(move |_| {
                     entry.take();
@@ -156,8 +198,8 @@ impl Entry {
         outcome
     }
 
-    pub fn of_object(mut self, object: impl ToString) -> Self {
-        self.event.objects.push(recorded(&object.to_string()));
+    pub fn of_object(self, object: impl ToString) -> Self {
+        self.draft.lock().event.objects.push(recorded(&object.to_string()));
         self
     }
 
@@ -167,19 +209,28 @@ impl Entry {
     }
 
     pub fn note_error(&mut self, error: &Error) {
-        self.event.error = Some(error.kind.with(recorded(&error.message)));
+        self.draft.lock().event.note_error(error);
     }
 }
 
 impl Drop for Entry {
     fn drop(&mut self) {
+        let event = self.draft.lock().finish(&self.audit.coordinator);
+        // The lock is held until the event waits to be written, so that `Audit::close` finds it in one place or the other.
+        let mut drafts = self.audit.open.drafts.lock();
+        if drafts.remove(&self.number).is_some() {
+            self.audit.files.push(event);
+        }
+    }
+}
+
+impl Draft {
+    fn finish(&self, coordinator: &Coordinator) -> Event {
         let mut event = self.event.clone();
         event.elapsed = event.started.elapsed().unwrap_or_default();
         event.objects.extend(self.touched.lock().iter().map(|object| recorded(&object.to_string())));
         // A statement that changes a table may run several queries. The last one stands for it.
-        for status in
-            self.details.queries.lock().iter().filter_map(|&id| self.audit.coordinator.query_status(id))
-        {
+        for status in self.details.queries.lock().iter().filter_map(|&id| coordinator.query_status(id)) {
             event.query = Some(status.id);
             event.cpu = Some(event.cpu.unwrap_or_default() + status.usage.cpu);
             event.input_bytes += status.usage.input_bytes;
@@ -188,11 +239,22 @@ impl Drop for Entry {
                 event.error = status.error.map(|error| error.kind.with(recorded(&error.message)));
             }
         }
-        self.audit.files.push(event);
+        event
     }
 }
 
 impl Event {
+    fn note_error(&mut self, error: &Error) {
+        self.error = Some(error.kind.with(recorded(&error.message)));
+    }
+
+    fn note_sent(&mut self, batch: &Result<RecordBatch>) {
+        match batch {
+            Ok(batch) => self.result_rows += batch.num_rows() as u64,
+            Err(error) => self.note_error(error),
+        }
+    }
+
     fn bytes(&self) -> usize {
         let texts =
             self.objects.iter().chain(&self.sql).chain(self.error.as_ref().map(|error| &error.message));

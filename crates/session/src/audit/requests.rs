@@ -72,6 +72,13 @@ impl Statement {
 }
 
 impl Entry {
+    /// A statement that has succeeded was understood after all.
+    pub(crate) fn note_success_of(&mut self, statement: &Statement) {
+        if !statement.is_understood() {
+            self.set_sql(&statement.text_without_secrets());
+        }
+    }
+
     /// Returns whether the statement's text was left out.
     pub(crate) fn note_failure_of(&mut self, statement: &Statement, error: &Error) -> bool {
         let text = statement.text_without_secrets();
@@ -84,14 +91,14 @@ impl Entry {
         if is_withheld {
             self.withhold(&first_words(&text), error);
         } else {
-            self.event.sql = Some(super::shortened(&text));
+            self.set_sql(&text);
             self.note_error(&if statement.has_masked_secrets() { error.withheld() } else { error.clone() });
         }
         is_withheld
     }
 
     fn withhold(&mut self, opening: &str, error: &Error) {
-        self.event.sql = Some(format!("{opening} ..."));
+        self.set_sql(&format!("{opening} ..."));
         self.note_error(&error.withheld());
     }
 }
