@@ -229,6 +229,27 @@ def test_a_backslash_leads_into_no_closed_folder_of_a_bucket(start_cluster, buck
                     connection.execute(statement.format(f"{url}/{path}"))
 
 
+def test_a_closed_location_stays_closed_under_a_new_secret(start_cluster, tmp_path):
+    cluster, lake = start_cluster(workers=1), tmp_path / "lake"
+    for name in "hr", "sales":
+        (lake / name).mkdir(parents=True)
+        (lake / name / "rows.csv").write_text("n\n1\n")
+    wide, closed = f"CREATE OR REPLACE LOCATION lake '{lake}'", f"CREATE OR REPLACE LOCATION hr '{lake}/hr' WITH (administrators_only)"
+    cluster.query(wide)
+    cluster.query(closed)
+    login = new_user(cluster, "read")
+    for node in cluster.nodes:
+        node.kill()
+        node.environment = node.environment | {"CROSSDOCK_SECRET": cluster.secret[::-1]}
+    cluster.restore().query(wide)
+    with cluster.connect(*login) as reader:
+        with pytest.raises(InsufficientPrivilege):
+            reader.execute(f"SELECT * FROM '{lake}/hr/rows.csv'")
+        assert cluster.query("SELECT name FROM system.connections WHERE url IS NULL") == [("hr",)]
+        cluster.query(closed)
+        assert reader.execute(f"SELECT * FROM '{lake}/sales/rows.csv'").fetchall() == [(1,)]
+
+
 def test_a_location_over_the_clusters_own_bucket_does_not_open_its_files(start_cluster, bucket):
     cluster = start_cluster(workers=1, **bucket.cluster_options)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")

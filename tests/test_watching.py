@@ -44,6 +44,14 @@ def test_the_trail_says_who_did_what_and_outlasts_the_coordinator(start_cluster,
     assert f"CREATE USER {name}" in everything and password not in everything
 
 
+def check_saved(cluster, sql, parameters, expected):
+    """A coordinator that stops waits only 2 s for the stores, and says so if that was not enough."""
+    rows = cluster.restore().query(sql, parameters)
+    if rows != expected and "the end of the audit trail could not be written" in cluster.coordinator.log():
+        pytest.skip("the stores did not answer in time")
+    assert rows == expected
+
+
 @pytest.mark.parametrize("end", ["signal", "successor", "empty disk"])
 def test_a_coordinator_that_stops_saves_the_trail_with_what_is_under_way(start_cluster, end):
     cluster = start_cluster(workers=1, stores=2)
@@ -63,10 +71,21 @@ def test_a_coordinator_that_stops_saves_the_trail_with_what_is_under_way(start_c
         else:
             cluster.stores[1].restart(wipe_disk=True)
             wait_until(lambda: "restarting, so that the stores are checked" in coordinator.log(), "the loss to be noticed")
-    if "the end of the audit trail could not be written" in coordinator.log():
-        pytest.skip("the stores took longer than a coordinator that stops may wait")
-    rows = cluster.restore().query("SELECT sqlstate IS NULL FROM system.audit WHERE sql IN (%s, 'CREATE ROLE latest') ORDER BY started_at", [sql])
-    assert rows == [(False,), (True,)]
+    check_saved(cluster, "SELECT sqlstate IS NULL FROM system.audit WHERE sql IN (%s, 'CREATE ROLE latest') ORDER BY started_at", [sql],
+                [(False,), (True,)])
+
+
+def test_the_trail_has_what_happened_while_a_store_was_away_whose_disk_is_then_replaced(start_cluster):
+    cluster = start_cluster(workers=1, stores=2)
+    names_on = lambda store: {path.name for path in (store.dir / "objects/history").glob("*.parquet")}
+    with cluster.connect() as connection:
+        cluster.stores[1].kill()
+        connection.execute("SET application_name = 'first'")
+        wait_until(lambda: names_on(cluster.stores[0]) - names_on(cluster.stores[1]), "a batch that the second store cannot take")
+        connection.execute("SET application_name = 'second'")
+    cluster.stores[1].restart(wipe_disk=True)
+    wait_until(lambda: "restarting, so that the stores are checked" in cluster.coordinator.log(), "the loss to be noticed")
+    check_saved(cluster, "SELECT count(*) FROM system.audit WHERE sql LIKE %s", ["SET application%"], [(2,)])
 
 
 def test_the_trail_has_a_refused_commit_that_no_statement_asked_for(cluster):

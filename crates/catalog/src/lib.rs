@@ -223,13 +223,6 @@ impl Catalog {
         self.shared.ledger.confirm_current().await
     }
 
-    /// Whether some store still has this cluster's disk, however old, and none has another cluster's.
-    pub async fn has_its_own_stores(&self) -> Result<bool> {
-        let marks = stores::Marks::read(&self.shared.files.storage).await?;
-        let clusters: Vec<_> = marks.checkpoints().map(|commit| commit.cluster).collect();
-        Ok(!clusters.is_empty() && clusters.iter().all(|&cluster| cluster == self.cluster()))
-    }
-
     /// Waits until each commit that was abandoned, or that ended in doubt, has landed or never can.
     pub async fn settle(&self) -> Result<()> {
         self.shared.ledger.settle().await

@@ -14,7 +14,6 @@ use tokio_util::sync::CancellationToken;
 /// How long a coordinator that has let its lease go waits to hear who has it.
 const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(3);
 const LAST_RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
-const LAST_LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A store has lost data that it may get back from the others, or has changed under a takeover. Only a start checks all that.
 #[derive(Debug)]
@@ -64,26 +63,16 @@ pub async fn alone(
         outcome = leave => outcome,
         outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => return Ok(outcome?),
     };
-    save_audit_trail_after(outcome, &coordinator, &handover).await
+    save_audit_trail_after(outcome, &handover).await
 }
 
-/// A coordinator that has been deposed still writes the end of its audit trail, which needs no commit. But it gives
-/// nothing to stores that may have become another cluster's.
-async fn save_audit_trail_after(
-    outcome: Result<()>,
-    coordinator: &Coordinator,
-    handover: &Handover,
-) -> Result<()> {
-    let Err(error) = outcome else { return Ok(()) };
-    let look = tokio::time::timeout(LAST_LOOK_PATIENCE, coordinator.catalog().has_its_own_stores());
-    if !has_lost_data(&error) || matches!(look.await, Ok(Ok(true))) {
+/// A coordinator that has been deposed still writes the end of its audit trail, which needs no commit. Only a single
+/// store that has lost its data is left as it is.
+async fn save_audit_trail_after(outcome: Result<()>, handover: &Handover) -> Result<()> {
+    if outcome.as_ref().is_err_and(|error| !has_lost_data(error) || error.is::<MustStartAgain>()) {
         handover.save_audit_trail().await;
-    } else {
-        tracing::warn!(
-            "the end of the audit trail is not written, since the stores may not be this cluster's"
-        );
     }
-    Err(error)
+    outcome
 }
 
 fn has_lost_data(error: &anyhow::Error) -> bool {
@@ -149,7 +138,7 @@ pub async fn with_standbys(
         anyhow::Ok(())
     };
     tokio::select! {
-        outcome = leave => return save_audit_trail_after(outcome, &coordinator, &handover).await,
+        outcome = leave => return save_audit_trail_after(outcome, &handover).await,
         outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => outcome?,
     }
     drop(coordinator);

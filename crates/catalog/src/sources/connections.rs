@@ -74,17 +74,31 @@ pub(crate) struct Connections {
     /// The value that they were read from.
     stored: Option<String>,
     all: Vec<Connection>,
+    /// The names of the locations that were saved under another cluster secret. Any of them may have closed a part of another.
+    void_locations: Vec<String>,
     clients: BTreeMap<String, Result<Arc<Client>>>,
 }
 
 impl Catalog {
-    /// With their secrets left out.
+    /// With their secrets left out. Of the [`Self::void_locations`], only the names are known.
     pub fn list_connections(&self) -> Vec<Connection> {
         let mut connections = self.connections().all.clone();
+        let void = |name| Connection {
+            kind: ConnectionKind::Location,
+            name,
+            url: String::new(),
+            options: Options::new(),
+        };
+        connections.extend(self.void_locations().into_iter().map(void));
         for connection in &mut connections {
             connection.options.retain(|name, _| !SECRETS.contains(&name.as_str()));
         }
         connections
+    }
+
+    /// Those that were saved under another cluster secret. While there is one, only administrators may use any location.
+    pub fn void_locations(&self) -> Vec<String> {
+        self.connections().void_locations.clone()
     }
 
     /// A catalog is added only if it answers, and accepts the login.
@@ -187,7 +201,8 @@ impl Connections {
                 match storage.unseal(&sealed).and_then(|json| serde_json::from_str(&json).ok()) {
                     Some(connection) => connections.all.push(connection),
                     None => {
-                        tracing::warn!(%kind, name, "it was saved under another cluster secret, and must be created again")
+                        tracing::warn!(%kind, name, "it was saved under another cluster secret, and must be created again");
+                        connections.void_locations.extend((kind == ConnectionKind::Location).then_some(name));
                     }
                 }
             }
@@ -201,6 +216,9 @@ impl Connections {
     /// The grant of the most specific location that holds `url` and that this user may use. The locations inside it
     /// decide for themselves, so those that the user may not use are its exceptions, even if `url` lies in one.
     pub fn grant_for(&self, url: &str, is_administrator: bool, is_for_writing: bool) -> Option<Grant> {
+        if !is_administrator && !self.void_locations.is_empty() {
+            return None;
+        }
         let as_folder = format!("{}/", canonical_url(url));
         let locations = || self.all.iter().filter(|connection| connection.kind == ConnectionKind::Location);
         let is_closed = |location: &Connection| !is_administrator && location.has_flag("administrators_only");

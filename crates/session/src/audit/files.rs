@@ -12,8 +12,10 @@ use std::time::{Duration, SystemTime};
 use arrow::array::RecordBatch;
 use crossdock_catalog::{Catalog, Table};
 use crossdock_coordinator::Coordinator;
-use crossdock_protocol::{Epoch, Result, UserId};
+use crossdock_protocol::{Epoch, ErrorKind, Result, UserId};
+use crossdock_resources::spawn;
 use crossdock_storage::{HISTORY_FOLDER, Object, Storage};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
@@ -35,6 +37,8 @@ const MUCH_BYTES: usize = 256 << 10;
 /// those of users who have not added much, which have some more room.
 const MAX_WAITING_BYTES: usize = 64 << 20;
 const SPARE_BYTES: usize = 16 << 20;
+/// The number of the batch that a coordinator writes as it stops.
+const LAST_BATCH: u64 = u64::MAX;
 
 pub(super) struct Files {
     catalog: Catalog,
@@ -150,6 +154,23 @@ impl Files {
     pub async fn flush(&self) -> Result<()> {
         let mut written = self.written.lock().await;
         self.send_batch(&mut written).await?;
+        written.unsent = self.take_waiting();
+        self.send_batch(&mut written).await
+    }
+
+    /// Call it at most once. The last batch does not wait behind an earlier one that needs a store which is away,
+    /// so the stores that answer get it. Its write goes on even if the caller gives up.
+    pub async fn close(self: &Arc<Self>) -> Result<()> {
+        let (files, events) = (self.clone(), self.take_waiting());
+        if events.is_empty() {
+            return self.flush().await;
+        }
+        let last = spawn(async move { files.put(LAST_BATCH, LAST_BATCH, &events).await }).detach();
+        let earlier = self.flush().await;
+        last.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))?.and(earlier)
+    }
+
+    fn take_waiting(&self) -> Vec<Event> {
         let Waiting { events, dropped, .. } = std::mem::take(&mut *self.waiting.lock());
         if dropped > 0 {
             tracing::error!(
@@ -157,8 +178,7 @@ impl Files {
                 "events were left out of the audit trail, because it could not be written"
             );
         }
-        written.unsent = events;
-        self.send_batch(&mut written).await
+        events
     }
 
     /// `None` if there are no files.
@@ -251,7 +271,17 @@ impl Files {
             Ok(std::mem::take(writer.output()))
         };
         let path = format!("{HISTORY_FOLDER}/{}-{first}-{last}-{:x}.parquet", self.epoch, self.random);
-        self.storage.put(&path, blocking(encode).await?.into()).await
+        let bytes = blocking(encode).await?;
+        // One store's failure does not stop the other's write.
+        let stores: Vec<_> =
+            self.storage.holders_of(&path).map(|holder| self.storage.store(holder)).collect();
+        let mut outcomes = join_all(stores.iter().map(|store| store.put(&path, bytes.clone().into()))).await;
+        if outcomes.iter().any(Result::is_ok) {
+            // A store that has lost its disk gets its copy when it catches up.
+            outcomes
+                .retain(|outcome| !matches!(outcome, Err(error) if error.kind == ErrorKind::StoreLostData));
+        }
+        outcomes.into_iter().collect()
     }
 }
 

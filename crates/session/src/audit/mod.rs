@@ -139,7 +139,7 @@ impl Audit {
             event.error.get_or_insert_with(|| ErrorKind::Superseded.with(message));
             self.files.push(event);
         }
-        self.files.flush().await
+        self.files.close().await
     }
 
     /// With everything that has ended so far.

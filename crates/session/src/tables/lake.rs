@@ -69,6 +69,9 @@ impl Session {
                 catalog.drop_connection(kind, name, *if_exists).await.map(|()| "DROP")?
             }
         };
+        self.warnings.extend(catalog.void_locations().iter().map(|name| {
+            format!("location \"{name}\" was saved under another cluster secret, and until it is replaced or dropped only administrators may use locations")
+        }));
         let tag = format!("{verb} {}", statement.kind);
         tracing::info!(by = %self.user.name, name, change = tag, "changed a connection");
         self.changed(tag)
