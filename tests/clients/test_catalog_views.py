@@ -52,9 +52,9 @@ def test_functions_take_a_table_by_name_or_number_and_are_listed(cluster):
 def test_the_options_of_an_index_are_an_int2vector(cluster):
     """By that type pg8000 and asyncpg know to make a list of them, which SQLAlchemy needs."""
     with cluster.connect() as connection:
-        connection.execute("BEGIN; CREATE TABLE indexed (a int, b int); CREATE INDEX ON indexed (a, b)")
+        connection.execute("BEGIN; CREATE TABLE with_index_options (a int, b int); CREATE INDEX ON with_index_options (a, b)")
         for binary, sent in (False, b"0 0"), (True, struct.pack("!5iihih", 1, 0, 21, 2, 1, 2, 0, 2, 0)):
-            result = connection.execute("SELECT indoption FROM pg_index WHERE indrelid = 'indexed'::regclass", binary=binary).pgresult
+            result = connection.execute("SELECT indoption FROM pg_index WHERE indrelid = 'with_index_options'::regclass", binary=binary).pgresult
             assert (result.ftype(0), result.get_value(0, 0)) == (22, sent)
         connection.execute("ROLLBACK")
 
