@@ -4,7 +4,9 @@ import hmac
 import os
 import shutil
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 import boto3
@@ -175,42 +177,54 @@ def test_a_result_that_is_being_read_outlasts_a_stores_loss_of_power(start_clust
         assert error is None and sorted(numbers) == list(range(2, ROWS + 1, 2))
 
 
-def write_until_an_upload_has_begun(stream, store):
-    """Returns how many rows that took."""
-    rows = 0
-    while not any((store.dir / "uploads").glob("*/1")):
-        stream.write("".join(os.urandom(512).hex() + "\n" for _ in range(1000)))
-        rows += 1000
-    return rows
+def copy_that_is_cut_during_an_upload(cluster):
+    """Starts the cluster. Returns the relay to its store, which was cut before the coordinator heard that a first part
+    had landed, and the future of the COPY. That ends once the relay is healed, and gives the rows sent and the rows taken."""
+    [store] = cluster.stores
+    relay = Relay(store.host, cluster.store_port)
+    cluster.coordinator.options[1] = f"http://{relay.address}"
+    cluster.restore().query("CREATE TABLE t (noise text)")
+    relay.cut_when(lambda: any((store.dir / "uploads").glob("*/1")))
+    was_cut = threading.Event()
+
+    def send():
+        rows = 0
+        with cluster.connect() as connection, connection.cursor() as cursor:
+            with cursor.copy("COPY t FROM STDIN") as stream:
+                while not was_cut.is_set():
+                    stream.write("".join(os.urandom(512).hex() + "\n" for _ in range(1000)))
+                    rows += 1000
+                wait_until(lambda: not relay.is_cut() or not cluster.coordinator.is_running(), "the cut to end", timeout_s=200)
+            return rows, cursor.rowcount
+
+    sending = ThreadPoolExecutor(1).submit(send)
+    wait_until(relay.is_cut, "an upload to begin", timeout_s=300)
+    was_cut.set()
+    return relay, sending
 
 
 def test_a_large_copy_outlasts_a_cut_between_the_coordinator_and_a_store_that_others_reach(start_cluster):
     cluster = start_cluster(workers=0, start=False)
     [store], other = cluster.stores, client_of(cluster)
-    relay = Relay(store.host, cluster.store_port)
-    cluster.coordinator.options[1] = f"http://{relay.address}"
-    cluster.restore().query("CREATE TABLE t (noise text)")
-    with cluster.connect() as connection, connection.cursor() as cursor:
-        with cursor.copy("COPY t FROM STDIN") as stream:
-            rows = write_until_an_upload_has_begun(stream, store)
-            relay.cut()
-            # One that began later, and is no table's, shows when the store gives up on idle uploads.
-            [upload] = (store.dir / "uploads").iterdir()
-            other.create_multipart_upload(Bucket="crossdock", Key="spool/abandoned")
-            has_expired = lambda: other.head_bucket(Bucket="crossdock") and set((store.dir / "uploads").iterdir()) <= {upload}
-            wait_until(has_expired, "the later upload to expire", timeout_s=100, interval_s=1)
-            relay.heal()
-        assert cursor.rowcount == rows
+    relay, sending = copy_that_is_cut_during_an_upload(cluster)
+    # One that began later, and is no table's, shows when the store gives up on idle uploads.
+    [upload] = (store.dir / "uploads").iterdir()
+    other.create_multipart_upload(Bucket="crossdock", Key="spool/abandoned")
+    has_expired = lambda: other.head_bucket(Bucket="crossdock") and set((store.dir / "uploads").iterdir()) <= {upload}
+    wait_until(has_expired, "the later upload to expire", timeout_s=100, interval_s=1)
+    relay.heal()
+    sent, taken = sending.result()
+    assert taken == sent
 
 
 def test_the_upload_of_a_killed_coordinator_is_aborted_by_the_next_whatever_its_clock_says(start_cluster, tmp_path):
-    clock, cluster = ShiftedClock(tmp_path), start_cluster(workers=0)
+    clock, cluster = ShiftedClock(tmp_path), start_cluster(workers=0, start=False)
     [store] = cluster.stores
-    cluster.query("CREATE TABLE t (noise text)")
-    with pytest.raises(psycopg.OperationalError), cluster.connect() as connection, connection.cursor().copy("COPY t FROM STDIN") as stream:
-        write_until_an_upload_has_begun(stream, store)
-        cluster.coordinator.kill()
+    _, sending = copy_that_is_cut_during_an_upload(cluster)
+    cluster.coordinator.kill()
+    assert isinstance(sending.exception(), psycopg.OperationalError)
     assert any((store.dir / "uploads").iterdir())
+    cluster.coordinator.options[1] = cluster.store_urls[0]
     cluster.coordinator.environment |= clock.environment
     clock.move_to(minutes=-600)
     cluster.restore()
