@@ -16,6 +16,7 @@ import pytest
 
 from harness import wait_until
 from harness.clients import http
+from harness.cluster import preloading
 from lake.files import catalog_of
 
 SEED = int(os.environ.get("SEED", 1))
@@ -223,37 +224,74 @@ def test_a_cluster_that_kept_one_copy_of_each_file_is_given_the_second(start_clu
     assert without_caches(cluster).value("SELECT sum(n * n) FROM t") == 650
 
 
+# Copies are made side by side, so one may be let in and then find that the others have taken the room.
+NO_ROOM = "cannot give each file a second copy: .* its disk is (too )?full"
+
+
+def with_a_table_on_a_small_disk(start_cluster, small_disk):
+    """The table has 10 MB, and the second store has the small disk. The coordinator is stopped, and no deletion is under way."""
+    cluster = start_cluster(start=False, workers=1, stores=2)
+    cluster.stores[1].dir = small_disk / "store"
+    cluster.restore().query("CREATE TABLE t PARTITION BY (k) AS SELECT n % 40 AS k, md5(n::text) AS v FROM generate_series(1, 500000) AS s(n)")
+    wait_until(lambda: not cluster.spool_files(), "an empty spool")
+    cluster.coordinator.kill()
+    return cluster
+
+
 def test_an_upgrade_without_room_for_the_second_copies_changes_nothing(start_cluster, small_disk):
     """So the earlier version can still be started."""
-    cluster = start_cluster(start=False, workers=1, stores=2)
+    cluster = with_a_table_on_a_small_disk(start_cluster, small_disk)
     first, second = cluster.stores
-    second.dir = small_disk / "store"
-    cluster.restore().query("CREATE TABLE t PARTITION BY (k) AS SELECT n % 40 AS k, md5(n::text) AS v FROM generate_series(1, 500000) AS s(n)")
-    cluster.coordinator.kill()
-    room = shutil.disk_usage(small_disk).free
+    # The copies will lack a megabyte.
+    (small_disk / "other data").write_bytes(bytes(shutil.disk_usage(small_disk).free))
     shutil.rmtree(second.dir / "objects/tables")
-    (small_disk / "other data").write_bytes(bytes(room))
+    (small_disk / "more data").write_bytes(bytes(1 << 20))
     catalog_as_an_earlier_version_wrote_it(cluster)
     root = (first.dir / "objects/catalog/root.json").read_bytes()
-    assert cluster.coordinator.start().wait() != 0 and "too full" in cluster.coordinator.log()
+    assert cluster.coordinator.start().wait() != 0 and re.search(NO_ROOM, cluster.coordinator.log())
     assert (first.dir / "objects/catalog/root.json").read_bytes() == root and not files_of(second)
     (small_disk / "other data").unlink()
     assert cluster.restore().value("SELECT count(v) FROM t") == 500000 and files_of(first) == files_of(second)
 
 
+# The first file of over 100 kB that is synced takes two seconds, and leaves the folder SLOW_SYNC.
+SLOW_SYNC = """
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int descriptor) {
+    struct stat file;
+    if (fstat(descriptor, &file) == 0 && file.st_size > 100000 && mkdir(getenv("SLOW_SYNC"), 0700) == 0) sleep(2);
+    return syscall(SYS_fsync, descriptor);
+}
+"""
+
+
+def test_an_upgrade_without_room_takes_back_a_copy_that_was_slow_to_land(start_cluster, small_disk, tmp_path_factory):
+    cluster, folder = with_a_table_on_a_small_disk(start_cluster, small_disk), tmp_path_factory.mktemp("sync")
+    second = cluster.stores[1]
+    second.kill()
+    shutil.rmtree(second.dir / "objects/tables")
+    (small_disk / "other data").write_bytes(bytes(shutil.disk_usage(small_disk).free - (5 << 20)))
+    catalog_as_an_earlier_version_wrote_it(cluster)
+    second.environment |= preloading(folder, SLOW_SYNC) | {"SLOW_SYNC": str(folder / "slow")}
+    second.start()
+    assert cluster.coordinator.start().wait() != 0 and re.search(NO_ROOM, cluster.coordinator.log())
+    wait_until(lambda: not any((second.dir / "incoming").iterdir()), "every write to end")
+    assert (folder / "slow").exists() and not files_of(second)
+
+
 def test_an_upgrade_without_room_takes_back_the_copies_of_an_earlier_try(start_cluster, small_disk):
     """The earlier version knows of one copy of each file, and would never delete the other."""
-    cluster = start_cluster(start=False, workers=1, stores=2)
+    cluster = with_a_table_on_a_small_disk(start_cluster, small_disk)
     first, second = cluster.stores
-    second.dir = small_disk / "store"
-    cluster.restore().query("CREATE TABLE t PARTITION BY (k) AS SELECT n % 40 AS k, md5(n::text) AS v FROM generate_series(1, 500000) AS s(n)")
-    cluster.coordinator.kill()
     files = files_of(first)
     for file in sorted(files)[::2]:
         (second.dir / "objects" / file).unlink()
     (small_disk / "other data").write_bytes(bytes(shutil.disk_usage(small_disk).free - (1 << 20)))
     catalog_as_an_earlier_version_wrote_it(cluster)
-    assert cluster.coordinator.start().wait() != 0 and "too full" in cluster.coordinator.log()
+    assert cluster.coordinator.start().wait() != 0 and re.search(NO_ROOM, cluster.coordinator.log())
     assert files_of(first) ^ files_of(second) == files
     (small_disk / "other data").unlink()
     assert cluster.restore().value("SELECT count(v) FROM t") == 500000

@@ -8,7 +8,7 @@
 //! given those that only its neighbours have, but for the waste on a store that is behind.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use crossdock_datafile::Reader;
 use crossdock_protocol::{Epoch, ErrorKind, Result};
@@ -309,12 +309,28 @@ fn missing_copies<'a>(
     copies
 }
 
+/// If a disk is full, the copies that are under way still end before this returns. One could otherwise land after the
+/// caller had taken them back.
 async fn copy_all(storage: &Storage, copies: &[MissingCopy<'_>]) -> Result<()> {
     if !copies.is_empty() {
         tracing::warn!(files = copies.len(), "copying files to the stores that lack them");
     }
-    let copies: Vec<_> = copies.iter().map(|missing| copy(storage, missing)).collect();
-    stream::iter(copies).buffer_unordered(CONCURRENT_COPIES).try_collect().await
+    let refusal = &OnceLock::new();
+    let copy_unless_full = |missing| async move {
+        if refusal.get().is_some() {
+            return Ok(());
+        }
+        match copy(storage, missing).await {
+            Err(error) if error.kind == ErrorKind::DiskFull => {
+                refusal.get_or_init(|| error);
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    };
+    let copies: Vec<_> = copies.iter().map(copy_unless_full).collect();
+    stream::iter(copies).buffer_unordered(CONCURRENT_COPIES).try_collect::<()>().await?;
+    refusal.get().cloned().map_or(Ok(()), Err)
 }
 
 /// Returns whether there was. Only a coordinator that serves can make room.

@@ -1,0 +1,13 @@
+# An upgrade that is refused for lack of room can leave a copy that lands late
+
+Broken promise. Fixed.
+
+**How it showed.** With one slow sync on the full store, a file was still there after the upgrade had taken its copies back. The earlier version would never have deleted it.
+
+**Cause.** At the first refusal the coordinator stopped waiting for the other copies that were under way. One that the store had already received could land after its deletion.
+
+**Fix.** After a refusal no copy begins, and those that are under way end before any is taken back. A refused start waits for up to 15 more copies.
+
+**Test.** `tests/test_catching_up.py::test_an_upgrade_without_room_takes_back_a_copy_that_was_slow_to_land`
+
+**Found by** a developer, reading the code.
