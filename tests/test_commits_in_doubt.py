@@ -92,3 +92,21 @@ def test_a_revocation_whose_client_has_hung_up_ends_the_users_sessions_and_queri
         may_go_on.set()
         wait_for_state(cluster, sql, "cancelled")
         assert idle.tags() == "[28P01]"
+
+
+def test_a_write_that_was_applied_and_answered_with_503_says_that_it_may_have_been_saved(start_cluster, seaweedfs):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs, workers=0)
+    statuses = []
+
+    def apply_and_then_refuse_everything(request):
+        if statuses:
+            return Tap.refusal(400, "ExpiredToken")
+        if is_the_commit(request):
+            statuses.append(request.forward()[0])
+            return Tap.refusal(503, "ServiceUnavailable")
+
+    tap.rule = apply_and_then_refuse_everything
+    with pytest.raises(psycopg.Error, match="may have been saved"):
+        cluster.query("CREATE SCHEMA reports")
+    tap.rule = lambda request: None
+    assert statuses == [200] and cluster.value(SCHEMA_EXISTS)

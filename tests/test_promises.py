@@ -31,8 +31,9 @@ def test_no_fault_breaks_a_promise(tmp_path):
     record, caught = read_record(tmp_path / "record"), set()
     for check, lie in LIES:
         history = History(copy.deepcopy(record))
-        lie(history)
-        assert check in breaches(history), f"{check} did not notice {lie.__name__}"
+        # A lie that adds a fault may make breaches of real failures too, so it returns the statement that must be named.
+        name = f"#{statement.number} " if (statement := lie(history)) else ""
+        assert any(name in breach for breach in breaches(history).get(check, [])), f"{check} did not notice {lie.__name__}"
         caught.add(check)
     assert caught == {check.__name__ for check in CHECKS}
 
@@ -109,7 +110,7 @@ def a_rebuild_that_was_not_run_again(history):
 def fail_a_read_during(history, kind, sqlstate):
     fault = history.faults_on("store", {kind})[0]
     vars(history.completed("read")[0]).update(sent=fault.at, first_rows_at=fault.at, at=fault.at + 1, complete=False,
-                                              sqlstate=sqlstate, error="lost")
+                                              sqlstate=sqlstate, error="lost", host=fault.hosts[-1])
 
 
 @caught_by("failures_have_a_cause")
@@ -132,9 +133,10 @@ def a_query_that_failed_when_another_coordinator_died(history):
 @caught_by("handovers_interrupt_nothing")
 def a_query_that_a_handover_gave_no_time(history):
     read = history.completed("read")[0]
-    vars(read).update(complete=False, sqlstate="57P01", error="shutting down", gave_up=False)
+    vars(read).update(complete=False, sqlstate="57P01", error="shutting down", gave_up=False, at=read.sent + 1)
     history.events["query"].append(Event(query="q1_1", number=read.number, at=read.sent, spilled=False))
     history.faults.append(Event(kind="handover", nodes=["coordinator0"], at=(read.sent + read.at) / 2, until=read.at))
+    return read
 
 
 @caught_by("handovers_interrupt_nothing")
@@ -142,6 +144,7 @@ def a_load_that_began_during_a_handover_and_was_refused(history):
     load = next(write for write in history.completed("append") if write.protocol == "load")
     vars(load).update(complete=False, error="Connection refused", at=load.sent + 1, gave_up=False)
     history.faults.append(Event(kind="handover", nodes=["coordinator0"], at=load.sent - 1, until=load.at))
+    return load
 
 
 @caught_by("cancel_means_stop")

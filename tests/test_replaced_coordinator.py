@@ -366,3 +366,30 @@ def test_a_name_is_not_used_again_while_a_delete_of_it_may_be_on_its_way(start_c
         daily.add(1)
     held[0].forward()
     assert cluster.query("SELECT n FROM t") == []
+
+
+def replace_one_that_is_cut_off_with_the_first_store(start_cluster, workers_left):
+    """The others are given an empty first store, and drop the view `v`. Returns a session of the old coordinator, which had three workers."""
+    cluster = start_cluster(start=False, workers=3, stores=2)
+    old, relay = cluster.coordinator, Relay(cluster.stores[1].host, cluster.store_port)
+    old.options[1] = f"{cluster.store_urls[0]},http://{relay.address}"
+    cluster.restore().query("CREATE VIEW v AS SELECT 1 AS n")
+    session, successor = cluster.connect(), cluster.add_silent_successor()
+    relay.cut()
+    for worker in cluster.workers[workers_left:]:
+        worker.kill()
+    store = cluster.add_node("store", ["--port", cluster.store_port]).start()
+    successor.options[1] = f"http://{store.host}:{cluster.store_port},{cluster.store_urls[1]}"
+    successor.start()
+    wait_until(lambda: "serving clients" in successor.log(), "the takeover")
+    with psycopg.connect(host=successor.host, port=cluster.postgres_port, user="admin", password=cluster.password,
+                         dbname="crossdock", autocommit=True) as connection:
+        connection.execute("DROP VIEW v")
+    return session
+
+
+def test_one_that_is_cut_off_with_the_first_store_and_few_workers_answers_nothing(start_cluster):
+    with replace_one_that_is_cut_off_with_the_first_store(start_cluster, workers_left=1) as session:
+        session.execute("SET statement_timeout = '3s'")
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            session.execute("SELECT n FROM v")

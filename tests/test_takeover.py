@@ -1,4 +1,6 @@
 """Coordinators on an S3 service that is busy, fails requests, or does not keep its word."""
+import itertools
+import statistics
 import time
 from contextlib import suppress
 
@@ -63,10 +65,17 @@ def test_a_standby_takes_over_though_every_tenth_request_fails(start_cluster, se
     wait_until_it_coordinates(cluster, standby)
 
 
-def test_a_standby_takes_over_though_each_write_takes_over_a_second(start_cluster, seaweedfs):
+@pytest.mark.parametrize("period", [1, 4], ids=["each", "every_fourth"])
+def test_a_standby_takes_over_though_writes_take_over_a_second(start_cluster, seaweedfs, period):
     cluster, first_tap = cluster_behind_a_tap(start_cluster, seaweedfs, workers=0, coordinator_options=["--standby"])
     tap, slowed = Tap(seaweedfs, first_tap.bucket), []
-    tap.rule = lambda request: slowed.append(time.sleep(1.3)) if request.method == "PUT" and "/lease" in request.path else None
+    is_slow = itertools.cycle([True] + [False] * (period - 1))
+
+    def slow_down(request):
+        if request.method == "PUT" and "/lease" in request.path and next(is_slow):
+            slowed.append(time.sleep(1.3))
+
+    tap.rule = slow_down
     standby = start_successor(cluster, tap)
     wait_until(lambda: "standing by" in standby.log(), "a standby")
     cluster.coordinator.kill()
@@ -112,6 +121,21 @@ def test_a_store_that_serves_reads_and_refuses_writes_causes_no_failover(start_c
         tap.rule = lambda request: None
         time.sleep(2)
         assert refused and "has been replaced" not in cluster.coordinator.log()
+
+
+def test_throttling_does_not_slow_the_renewals_of_the_lease(start_cluster, seaweedfs):
+    """Other requests come ever more seldom, until they are further apart than the lease lasts."""
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs, workers=0, coordinator_options=["--standby"])
+    tries = []
+
+    def refuse_every_other(request):
+        if request.method == "PUT" and request.path.endswith("/lease.json"):
+            tries.append(time.monotonic())
+            return Tap.refusal(503, "SlowDown") if len(tries) % 2 else None
+
+    tap.rule = refuse_every_other
+    wait_until(lambda: len(tries) > 60, "thirty renewals")
+    assert statistics.median(later - earlier for earlier, later in itertools.pairwise(tries[40:])) < 1
 
 
 def test_the_lease_does_not_expire_while_the_store_takes_only_empty_objects(start_cluster, seaweedfs):

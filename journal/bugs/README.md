@@ -4,12 +4,12 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| Lost data | 122 | 4 | 2 |
-| Security holes | 70 | 2 | 0 |
-| Wrong answers | 154 | 11 | 1 |
+| Lost data | 126 | 3 | 2 |
+| Security holes | 74 | 1 | 0 |
+| Wrong answers | 157 | 12 | 2 |
 | Crashes | 30 | 0 | 0 |
-| Hangs | 47 | 2 | 0 |
-| Other broken promises | 179 | 7 | 4 |
+| Hangs | 48 | 2 | 0 |
+| Other broken promises | 188 | 6 | 3 |
 
 ## Open, or only partly fixed
 
@@ -17,18 +17,18 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [Old disks are served while the only worker that remembers is late, and for good after a restart](late-worker-is-not-believed.md): lost data, partly fixed
 - [A `numeric` column that an earlier version made from a query still rounds](older-numeric-column-from-a-query-rounds.md): lost data, open
 - [A replaced coordinator believes a disk from before it was replaced](paused-coordinator-believes-a-disk-from-before-its-successor.md): lost data, partly fixed
-- [`SHOW CREATE TABLE` declares the scale of a computed column](show-create-declares-a-computed-columns-scale.md): lost data, partly fixed
 - [A table that is made from Parquet rounds to a scale that was only inferred](table-from-parquet-rounds-to-an-inferred-scale.md): lost data, open
 - [A replaced coordinator serves users who have been dropped](replaced-coordinator-serves-dropped-users.md): security hole, partly fixed
-- [A view that is created while a column is being added shows rows that it hid](view-created-during-add-column-shows-hidden-rows.md): security hole, partly fixed
 - [A `varchar(n)`, `char(n)` or `smallint` column accepts more than its type](column-accepts-more-than-its-type.md): wrong answer, partly fixed
-- [After a crash, a part of an export is taken for the whole](interrupted-export-is-taken-for-complete.md): wrong answer, partly fixed
+- [A commit is dated before anyone can see it](commit-is-dated-before-it-can-be-seen.md): wrong answer, open
+- [A coordinator that is cut off with the first store answers for good, once that store is replaced](coordinator-cut-off-with-the-first-store-answers-for-good.md): wrong answer, partly fixed
 - [A sum of over 292 years of hours counts them as days](long-sum-of-hours-becomes-days.md): wrong answer, partly fixed
 - [Views and defaults that an earlier version stored are still read in their reader's zone](old-stored-sql-has-no-time-zone.md): wrong answer, open
 - [`pg_catalog` gives false owners, memberships and privileges](pg-catalog-gives-false-owners-and-memberships.md): wrong answer, partly fixed
 - [The text of a plain `numeric` has zeros that nobody wrote](plain-numeric-text-has-added-zeros.md): wrong answer, partly fixed
 - [A product is rounded when it is compared with a plain `numeric`](product-is-rounded-beside-a-plain-numeric.md): wrong answer, partly fixed
 - [A quoted number that no `numeric` holds makes a float of a sum](quoted-huge-number-makes-a-float.md): wrong answer, partly fixed
+- [A recursion's numbers that differ only after 16 places are taken for one](recursion-merges-close-numbers.md): wrong answer, partly fixed
 - [After a restore that missed a store, a table mixes the backup's rows with rows that were given up](restore-that-missed-a-store-reads-later-files.md): wrong answer, partly fixed
 - [A few values have a neighbouring type, and so another text](some-types-of-postgresql-are-missing.md): wrong answer, partly fixed
 - [A product or a sum that is stored differs in its 16th place](stored-product-is-rounded.md): wrong answer, partly fixed
@@ -38,8 +38,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
 - [After a commit by a coordinator whose clock was ahead, other tools cannot write to that table](clock-that-was-ahead-locks-other-tools-out.md): broken promise, partly fixed
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
-- [A default of `'now'` is refused, or fails each insert](default-of-now-is-refused-or-fails-each-insert.md): broken promise, partly fixed
-- [SQLAlchemy cannot reflect a table through asyncpg](ignored-parameter-of-a-catalog-function-is-text.md): broken promise, open
 - [A file that reaches the store very late is never deleted](late-file-outlasts-the-watch.md): broken promise, partly fixed
 - [Other programs can see a part of an export to a folder](other-programs-see-part-of-an-export.md): broken promise, open
 - [A client that was passed on in a handover cannot cancel at the old address](passed-on-client-cannot-cancel-at-the-old-address.md): broken promise, partly fixed
@@ -138,6 +136,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A replaced coordinator believes an old disk without asking the workers that it saw leave](replaced-coordinator-asks-no-worker-that-it-saw-leave.md)
 - [Replacing a table destroys a materialized view of that name](replacing-a-table-destroys-a-materialized-view.md)
 - [Restoring a backup deletes files that were committed to another party's table](restore-deletes-files-of-another-party.md)
+- [A coordinator that starts from a snapshot deletes an export that was acknowledged](restore-drill-deletes-an-export.md)
 - [The refusal of an old second store offers an option that leaves tables unreadable](restore-hint-for-lost-files.md)
 - [`--restore-revision` that is left in place gives up writes a second time](restore-option-excuses-a-later-accident.md)
 - [A restore that missed a store, or was cut short on one, leaves files with one copy for good](restore-that-missed-a-store-leaves-one-copy.md)
@@ -151,12 +150,14 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A session in `CET`, `EET`, `WET` or `MET` has no summer time](session-in-cet-has-no-summer-time.md)
 - [After a lost connection, the shell runs the next statement outside its transaction](shell-runs-a-statement-outside-its-lost-transaction.md)
 - [The shell says "Done" to a `COMMIT` that rolled back, and drops warnings](shell-says-done-to-a-commit-that-rolled-back.md)
+- [`SHOW CREATE TABLE` declares the scale of a computed column](show-create-declares-a-computed-columns-scale.md)
 - [On a disk that keeps times in whole seconds, a stale conditional write succeeds](stale-conditional-write-on-a-coarse-clock.md)
 - [The standby serves the old disk that made the coordinator stop](standby-serves-an-old-disk.md)
 - [A statement is changed if it is not UTF-8, and cut off at a zero byte](statement-bytes-replaced-or-cut.md)
 - [`ALTER VIEW` renames a table, and `ALTER TABLE` drops a materialized view's column](statement-ignores-the-kind-of-relation.md)
 - [What followed `COPY FROM STDIN` in one string ran before its rows arrived](statements-ran-before-the-rows-of-a-copy.md)
 - [With `CROSSDOCK_URL` set, a command for a home whose cluster is down opens another cluster](stopped-homes-commands-open-another-cluster.md)
+- [A coordinator that stops without a crash loses the end of the audit trail](stopping-loses-the-end-of-the-audit-trail.md)
 - [A store deletes the user's files under `incoming` and `uploads` in its folder](store-deletes-the-users-folders.md)
 - [A second store that lacks only the last write is accepted, and its right disk is then refused](store-that-lacks-the-last-write-is-accepted.md)
 - [A store's disk is the only copy, and a store that comes back empty does not catch up](stores-disk-is-the-only-copy.md)
@@ -171,10 +172,12 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`WITH ... INSERT ... VALUES` gives the rows a common type first](values-after-with-get-a-common-type.md)
 - [A worker that serves another coordinator is not heard, and then forgets what it witnessed](worker-of-another-coordinator-forgets-what-it-witnessed.md)
 - [Workers with the same `--host` count as one witness](workers-on-one-host-count-as-one-witness.md)
+- [A commit that S3 applied and answered with 503 can look unsaved, and land later](write-applied-and-answered-with-503-looks-unsaved.md)
 
 ## Fixed: security holes
 
 - [An open transaction went by its own old copy of an object's rights](a-transaction-kept-an-old-copy-of-rights.md)
+- [A `DROP USER` or a new password whose client hangs up ends no session](abandoned-revocation-keeps-its-sessions.md)
 - [An added column opens hidden rows once its table has been made again](added-column-opens-hidden-rows-of-a-table-made-again.md)
 - [Another user's `CREATE TABLE` covers up who replaced an attached list](attached-list-placement-is-erased.md)
 - [Owning an attached table opens an earlier one of its name](attached-successor-opens-a-pinned-table.md)
@@ -184,6 +187,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [The audit trail keeps the key in a URL, and misses some attached tables](audit-trail-keeps-a-urls-key-and-misses-attached-tables.md)
 - [A backslash in an S3 URL opens a closed folder, and the cluster's own files](backslash-opens-a-closed-folder.md)
 - [A change that is in flight outlasts a new password, a demotion or a `REVOKE`](change-in-flight-undoes-a-revocation.md)
+- [A change of columns outlasts its user's control of the rows](change-of-columns-outlasts-a-revocation.md)
 - [Changing a column's type, or adding a column, opens the rows that a view hides](changing-a-columns-type-opens-hidden-rows.md)
 - [Changing a list's columns opens the rows that a view hides](changing-a-lists-columns-opens-hidden-rows.md)
 - [`administrators_only` means nothing inside a wider location](closed-location-is-open-inside-another.md)
@@ -209,6 +213,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A manifest can name any table's files](manifest-names-another-tables-files.md)
 - [A member of an administrator's role borrows their sight](member-of-an-administrators-role-borrows-their-sight.md)
 - [The name of a struct's member runs as SQL in SHOW CREATE TABLE](name-of-a-member-runs-as-sql.md)
+- [A new cluster secret opens a closed location](new-secret-opens-a-closed-location.md)
 - [An `ALTER TABLE` makes an old view trust whoever replaced its table](old-view-comes-to-trust-an-intruder.md)
 - [Going back one version erases every `REVOKE`](older-version-erases-revocations.md)
 - [The order of a join's rows tells the greatest value that a view masks](order-of-rows-tells-a-masked-value.md)
@@ -240,6 +245,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A user's view makes an administrator's job store what only administrators see](users-view-feeds-an-administrators-job.md)
 - [A user's view meets hidden rows when an administrator's query runs it](users-view-meets-hidden-rows-in-a-refresh.md)
 - [A user can make every check of their password 250 times as costly](verifier-with-a-million-iterations.md)
+- [A view that is created while a column is being added shows rows that it hid](view-created-during-add-column-shows-hidden-rows.md)
 - [A view's own expression meets the rows that it hides, and the error quotes them](views-own-cast-meets-hidden-rows.md)
 - [A view's own error quotes a row that it hides](views-own-error-quotes-a-hidden-row.md)
 - [A writer opens the audit trail by replacing a list through the Iceberg catalog](writer-opens-the-audit-trail-through-the-iceberg-catalog.md)
@@ -257,6 +263,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`ASOF` before `RIGHT JOIN` or `FULL JOIN` is taken for an alias](asof-is-taken-for-an-alias.md)
 - [An attached table that was dropped and made again gives the old one's rows](attached-table-made-again-gives-old-rows.md)
 - [`system.attached_tables` repeats tables, or leaves them out](attached-tables-listed-twice-or-not-at-all.md)
+- [The audit trail misses a failed implicit commit, and a failed `FETCH`](audit-trail-misses-a-failed-implicit-commit.md)
 - [The average of intervals rounds half a microsecond up](average-interval-rounds-a-half-up.md)
 - [Calls over one window with `random()` in its keys each get another order](calls-over-a-random-window-disagree.md)
 - [`CASE` of a row does not match a row with the same nulls](case-of-a-row-misses-equal-nulls.md)
@@ -309,6 +316,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A listing that is not complete is taken for the whole folder](incomplete-listing-taken-for-the-whole.md)
 - [An infinite date from another system is shown as a far year](infinite-date-is-shown-as-a-far-year.md)
 - [An inner `WITH` does not hide the name of the recursive query around it](inner-with-does-not-hide-a-recursive-name.md)
+- [After a crash, a part of an export is taken for the whole](interrupted-export-is-taken-for-complete.md)
 - [`acosh`, `atanh` and `acosd` lose digits near 1](inverse-functions-lose-digits-near-one.md)
 - [JDBC rounds a quotient to the scale of its description](jdbc-rounds-a-quotient-to-its-described-scale.md)
 - [`json_agg(DISTINCT x)` sorts and compares the text of `x`](json-agg-distinct-compares-text.md)
@@ -370,6 +378,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`set_config` changed the session when it should not have](set-config-changed-the-session-when-it-should-not.md)
 - [The shell prints values under the wrong names if a table is replaced just then](shell-prints-values-under-the-wrong-names.md)
 - [`SHOW CREATE TABLE` gives a plain `numeric` a scale](show-create-declares-a-scale.md)
+- [A commit that waits over 30 s for a store gives its tables several dates](slow-commit-gives-its-tables-several-dates.md)
 - [`ILIKE`, `initcap`, `split_part` and others differ from PostgreSQL](small-differences-in-functions.md)
 - [Sorting rows that are in order already loses their finer order](sorting-sorted-rows-loses-their-finer-order.md)
 - [A coordinator whose machine slept gives stale reads](stale-read-after-the-machine-slept.md)
@@ -474,6 +483,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A result waits two minutes for each of its outputs on a lost store](result-waits-for-a-lost-store-again-and-again.md)
 - [A Rust test that hangs uses up all of CI's time, and leaves no evidence](rust-tests-have-no-time-limit.md)
 - [After a scale-down, a restart of the stores locks everybody out](scale-down-and-a-store-restart-lock-everybody-out.md)
+- [A few slow writes put off a failover without end](slow-writes-put-off-a-failover-without-end.md)
 - [A standby does not take over while S3 fails a few requests](standby-never-takes-over-while-s3-fails.md)
 - [A standby whose own disk fails never takes over](standby-whose-disk-fails-never-takes-over.md)
 - [A store can spin for ever while its runtime shuts down](store-spins-while-its-runtime-shuts-down.md)
@@ -492,6 +502,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A string of statements failed, kept a change that commits by itself, and said nothing](a-failed-string-kept-a-change-in-silence.md)
 - [A transaction was told that its new column does not exist, where a conflict was due](a-new-column-was-missing-after-its-table-was-replaced.md)
 - [A catalog that is away holds up the cleaning after every other write outside the cluster](absent-catalog-holds-up-all-cleaning.md)
+- [An added column closes views that do not read it](added-column-closes-views-that-do-not-read-it.md)
 - [Some aggregates with one small result do not spill](aggregates-that-do-not-spill.md)
 - [A query's last attempt is preempted an instant too soon](attempt-is-preempted-at-exactly-two-seconds.md)
 - [The audit trail shows refused requests for files as done](audit-trail-shows-refused-file-requests-as-done.md)
@@ -515,6 +526,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [Whoever creates a table in an attached catalog cannot read it](creator-does-not-own-an-attached-table.md)
 - [A cursor gives rows after its right was revoked](cursor-outlasts-a-revocation.md)
 - [Files with a declared `timestamptz` cannot be read outside UTC](declared-timestamptz-fails-outside-utc.md)
+- [A default of `'now'` is refused, or fails each insert](default-of-now-is-refused-or-fails-each-insert.md)
 - [A wide argument of `lead` is refused memory if it fails for a row that nobody reads](deferred-window-argument-is-refused-memory.md)
 - [A difference of quotients cannot be stored or sent by Flight](difference-of-quotients-cannot-be-stored.md)
 - [`DISTINCT ON` refuses an element that it is sorted by](distinct-on-refuses-a-sorted-element.md)
@@ -542,6 +554,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A cluster that writes to another's tables cannot clean up after its losing attempts](iceberg-endpoint-lists-no-etags.md)
 - [Other Iceberg tools cannot read files while the coordinator's clock is far off](iceberg-tools-fail-when-the-coordinators-clock-is-wrong.md)
 - [PyIceberg reports an error for each file that it deletes](iceberg-tools-get-an-error-for-a-deletion.md)
+- [SQLAlchemy cannot reflect a table through asyncpg](ignored-parameter-of-a-catalog-function-is-text.md)
 - [A correlated `IN` fails on rows that no outer row matches](in-computes-its-select-list-for-unmatched-rows.md)
 - [SQLAlchemy cannot reflect an index through pg8000](index-options-are-sent-as-text.md)
 - [Tasks that carry their inputs take a worker past `--memory`](inline-inputs-pass-the-ceiling.md)
@@ -601,6 +614,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`pg_cancel_backend` says true and stops nothing](pg-cancel-backend-stops-nothing.md)
 - [A plain `numeric` column refuses everyday computed values](plain-numeric-refuses-computed-values.md)
 - [A planted lie falls on a query that its client had cancelled](planted-lie-falls-on-a-cancelled-query.md)
+- [Two planted lies count as noticed because of other statements](planted-lies-are-caught-by-other-statements.md)
 - [A query fails for fear of contradicting rows that it has not sent](query-fails-for-rows-it-never-sent.md)
 - [A query that ends just as one of several stores is found empty tells its client to mend that store](query-that-ends-as-a-store-is-lost-blames-the-operator.md)
 - [A template with `fx` in quoted text is refused](quoted-fx-is-refused.md)
@@ -609,6 +623,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`FOR UPDATE` is accepted in a read-only transaction, and `DISCARD ALL` in any](read-only-block-takes-locks.md)
 - [A full store ends a query that only uploaded as a precaution](refused-precaution-ends-a-query.md)
 - [A refused token or S3 signature leaves no row in the audit trail](refused-token-leaves-no-row.md)
+- [An upgrade that is refused for lack of room can leave a copy that lands late](refused-upgrade-leaves-a-copy-that-lands-late.md)
 - [A name with blanks around its dot is no `regclass`](regclass-keeps-the-blanks-around-a-dot.md)
 - [`register_table` ignores `search_path`](register-table-ignores-search-path.md)
 - [A cursor or an old snapshot escapes a revocation by a rename](renaming-a-table-escapes-a-revocation.md)
@@ -646,11 +661,15 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A task that has its worker killed from outside costs 1,000 restarts](task-kills-a-thousand-workers.md)
 - [The test of a lost machine can pause the survivors long enough to lose them too](test-of-a-lost-machine-pauses-the-survivors-too-long.md)
 - [The test of a standby's memory may kill every node before the standby has heard of the commit](test-of-a-standbys-memory-waits-for-the-wrong-commit.md)
+- [The test of an upgrade without room leaves just enough](test-of-an-upgrade-without-room-leaves-just-enough.md)
+- [The tests of an interrupted upload can come too late](tests-of-an-interrupted-upload-can-come-too-late.md)
 - [The tests read the memory of whichever process has a dead worker's id](tests-read-the-memory-of-a-dead-workers-id.md)
 - [A store that throttles writes again and again causes a failover](throttled-holder-loses-its-lease.md)
 - [A time of day cannot be added to a timestamp](time-cannot-be-added-to-a-timestamp.md)
 - [A time between a rollback and its undoing is refused](time-within-an-undone-rollback-is-refused.md)
 - [Another tool can delete the metadata that an open transaction needs](tool-deletes-metadata-of-an-open-transaction.md)
+- [Two S3 servers of the tests can share their data](two-s3-servers-of-the-tests-can-share-their-data.md)
+- [Two tests use one name in the shared cluster](two-tests-use-one-name-in-the-shared-cluster.md)
 - [After `ALTER USER admin PASSWORD`, `up` never starts again](up-cannot-start-after-a-new-password.md)
 - [`up` cannot start on a full disk](up-cannot-start-on-a-full-disk.md)
 - [An upgrade of stores that are over half full leaves a cluster that no version can start](upgrade-without-room-leaves-no-way-back.md)

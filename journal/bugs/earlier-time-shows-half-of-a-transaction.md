@@ -6,8 +6,8 @@ Wrong answer. Fixed.
 
 **Cause.** Each table's snapshot was dated when its own manifests had been written.
 
-**Fix.** A commit takes one date, once it has its tables' turn. A table that a wrong clock has dated later keeps its own order, and a commit that takes over 30 s
-to prepare is dated anew, as Iceberg demands. Other tools date their own snapshots.
+**Fix.** A commit takes one date, once it has its tables' turn. A table that a wrong clock has dated later keeps its own order, and
+[a very slow commit](slow-commit-gives-its-tables-several-dates.md) can be dated anew. Other tools date their own snapshots.
 
 **Test.** `tests/test_stored_values.py::test_no_earlier_time_shows_half_of_a_transaction`
 

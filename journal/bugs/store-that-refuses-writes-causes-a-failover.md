@@ -16,6 +16,6 @@ when the first store's disk did so for 2.4 s. The object is now a lease like the
 
 **Cost.** About ten small writes in each failover, and one more object in the store.
 
-**Test.** `tests/test_takeover.py::test_a_store_that_serves_reads_and_refuses_writes_causes_no_failover`, `test_the_lease_does_not_expire_while_the_store_takes_only_empty_objects` and `test_a_standby_takes_over_though_each_write_takes_over_a_second`
+**Test.** `tests/test_takeover.py::test_a_store_that_serves_reads_and_refuses_writes_causes_no_failover`, `test_the_lease_does_not_expire_while_the_store_takes_only_empty_objects` and `test_a_standby_takes_over_though_writes_take_over_a_second`
 
 **Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

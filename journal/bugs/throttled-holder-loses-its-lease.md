@@ -2,14 +2,17 @@
 
 Broken promise. Fixed.
 
-**How it showed.** The test of a store that refuses writes failed about one time in eight. The standby took over from a coordinator that was well.
+**How it showed.** The test of a store that refuses writes failed about one time in eight. With half of all writes answered by 503, the standby
+took over from a coordinator that was well, mostly within 10 s.
 
-**Cause.** The standby's probe waited out the refusals and succeeded, while the holder was still backing off for up to some seconds.
+**Cause.** Renewals obeyed the rules for bulk traffic. Beyond about one refusal in eight, those put 1 to 3 s before each request, which is
+longer than the lease lasts. The standby writes seldom, so its probes stayed quick.
 
-**Fix.** The standby waits 10 s more whenever its probes turn slow, or quick again. Doing so only for the first slow one still failed 2 runs of 36.
+**Fix.** The lease's connections take throttling for a plain failure, and the lease's own loops pace them. A first fix had the standby wait
+longer whenever its probes changed speed. That missed the cause, [made failovers endless](slow-writes-put-off-a-failover-without-end.md), and was undone.
 
-**Cost.** While writes to the first store take over 1.2 s, a failover takes 10 s longer, and again for each time that they change between slow and quick.
+**Cost.** Each coordinator may send a store that throttles up to ten small writes a second.
 
-**Test.** `tests/test_takeover.py::test_a_store_that_serves_reads_and_refuses_writes_causes_no_failover`, which is a race without the fix
+**Test.** `tests/test_takeover.py::test_throttling_does_not_slow_the_renewals_of_the_lease` and `test_a_store_that_serves_reads_and_refuses_writes_causes_no_failover`
 
-**Found by** a run of all the tests.
+**Found by** a run of all the tests. A tester of the first fix found the cause.

@@ -4,6 +4,7 @@ import pytest
 
 from harness import Relay, wait_until
 from test_catching_up import restore_after_names_were_reused
+from test_replaced_coordinator import replace_one_that_is_cut_off_with_the_first_store
 
 
 @pytest.mark.xfail(strict=True, reason="unless founding is ruled out, emptied stores are taken for new once the time for witnesses is up")
@@ -113,3 +114,11 @@ def test_a_late_file_of_a_committed_write_is_deleted_after_many_other_commits_an
 @pytest.mark.xfail(reason="both copies of some files are later ones of the same names, or are gone. Chance decides which")
 def test_a_restore_that_missed_two_neighbours_shows_no_rows_that_were_given_up(start_cluster, tmp_path):
     assert restore_after_names_were_reused(start_cluster(workers=1, stores=4), tmp_path, missed=2) == [(1, 30)]
+
+
+@pytest.mark.xfail(strict=True, reason="a coordinator that keeps the first store and half of the workers takes the others for dead")
+def test_a_coordinator_that_is_cut_off_with_the_first_store_and_most_workers_answers_nothing(start_cluster):
+    with replace_one_that_is_cut_off_with_the_first_store(start_cluster, workers_left=2) as session:
+        session.execute("SET statement_timeout = '30s'")
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            session.execute("SELECT n FROM v")

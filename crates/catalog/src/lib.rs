@@ -223,6 +223,11 @@ impl Catalog {
         self.shared.ledger.confirm_current().await
     }
 
+    /// Fails if the root's copy is a successor's. One that was given a new first store has left no trace on ours.
+    pub async fn confirm_epoch_by_the_copy(&self) -> Result<()> {
+        self.shared.ledger.check_copy().await.map(drop)
+    }
+
     /// Waits until each commit that was abandoned, or that ended in doubt, has landed or never can.
     pub async fn settle(&self) -> Result<()> {
         self.shared.ledger.settle().await

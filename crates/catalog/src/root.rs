@@ -671,13 +671,17 @@ impl Ledger {
 
     pub async fn confirm_every_store(&self) -> Result<()> {
         self.confirm_current().await?;
-        let known = self.root();
         let (has_copy, ()) =
-            tokio::try_join!(self.roots.check_copy(&known), self.stores.check(known.checkpoint()))?;
+            tokio::try_join!(self.check_copy(), self.stores.check(self.root().checkpoint()))?;
         if !has_copy {
             self.witnesses.needs_commit.notify_one();
         }
         Ok(())
+    }
+
+    /// See [`RootStore::check_copy`].
+    pub async fn check_copy(&self) -> Result<bool> {
+        self.roots.check_copy(&self.root()).await
     }
 
     pub async fn until_a_store_restarts(&self) {

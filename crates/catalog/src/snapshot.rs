@@ -19,7 +19,7 @@ use uuid::Uuid;
 
 use crate::draft::Draft;
 use crate::files::{Files, METADATA_SUFFIX, beside};
-use crate::history::{LAST_ROLLBACK, STORE_TIME, milliseconds_of, now_ms};
+use crate::history::{LAST_ROLLBACK, STORE_TIME, milliseconds_of};
 use crate::layout::{built, changing};
 use crate::manifest_writer::{Entry, Header, added_entries};
 use crate::names::quoted;
@@ -104,7 +104,7 @@ impl<'a> NewSnapshot<'a> {
         let list_path = format!("{folder}/snapshot-{snapshot_id}.avro");
         let summary = summary_of(draft, base, &manifests, snapshot_id);
         // Iceberg refuses a snapshot that is dated a minute before the last change to the metadata.
-        let date_ms = date_ms.max(now_ms() - 30_000);
+        let date_ms = date_ms.max(base.last_updated_ms() - 59_000);
         let snapshot =
             snapshot_after(base, snapshot_id, date_ms, files.storage.url_of(&list_path), summary, &manifests);
         Ok(Self { files, snapshot, list_path, manifests, added_manifests })

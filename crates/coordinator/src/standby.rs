@@ -88,7 +88,6 @@ struct Sighting {
     /// For how much longer the lease must be seen to stand still.
     remaining: Duration,
     has_seen_an_outage: bool,
-    are_writes_slow: bool,
 }
 
 impl Sighting {
@@ -101,18 +100,6 @@ impl Sighting {
             self.has_seen_an_outage = true;
         } else if !had_failures {
             self.remaining = self.remaining.saturating_sub(gap);
-        }
-    }
-
-    /// Counts a write of our own that has succeeded. The holder's may be as slow, so only a part of its time counts.
-    /// A slow one may have waited out refusals, from which the holder is still backing off. So the wait begins again
-    /// whenever writes turn slow, or quick again.
-    fn count_probe(&mut self, taken: Duration, had_failures: bool) {
-        let is_slow = taken > LONGEST_GAP;
-        if std::mem::replace(&mut self.are_writes_slow, is_slow) == is_slow {
-            self.count(taken.min(RENEWAL_INTERVAL), had_failures);
-        } else {
-            self.remaining = self.remaining.max(EXPIRY_AFTER_AN_OUTAGE);
         }
     }
 
@@ -164,8 +151,9 @@ impl Lease {
                 };
                 if let Some(sighting) = sighting.as_mut().filter(|sighting| sighting.is_overdue()) {
                     within_time(lease.store.put(PROBE_PATH, lease.document.to_json().into())).await?;
+                    // A slow write is no outage. But the holder's may be as slow, so only a part of its time counts.
                     let taken = std::mem::replace(&mut last_answer, Instant::now()).elapsed();
-                    sighting.count_probe(taken, had_failures);
+                    sighting.count(taken.min(RENEWAL_INTERVAL), had_failures);
                 }
                 Result::<bool>::Ok(false)
             };
@@ -210,8 +198,7 @@ impl Lease {
         if sighting.is_none() {
             tracing::info!(holder = seen.map(|seen| seen.addresses.postgres), "standing by");
         }
-        let mut fresh =
-            Sighting { version, remaining: EXPIRY, has_seen_an_outage: false, are_writes_slow: false };
+        let mut fresh = Sighting { version, remaining: EXPIRY, has_seen_an_outage: false };
         fresh.count(gap, true);
         *sighting = Some(fresh);
         Ok(false)

@@ -120,6 +120,10 @@ impl Tenure {
             let began = (Instant::now(), SystemTime::now());
             self.unanswered_since.lock().get_or_insert(began.0);
             self.stop_if_deposed(self.catalog.confirm_epoch().await)?;
+            // We may be cut off together with the first store, which the rest of the cluster has replaced.
+            if self.has_lost_its_workers() {
+                self.stop_if_deposed(self.catalog.confirm_epoch_by_the_copy().await)?;
+            }
             self.challenge.fetch_update(SeqCst, SeqCst, |needed| (needed <= number).then_some(0)).ok();
             *self.confirmed.lock() = Some(began);
             *self.unanswered_since.lock() = None;

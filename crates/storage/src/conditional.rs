@@ -70,7 +70,8 @@ impl Sighting {
 }
 
 impl Shard {
-    /// Sets `was_unanswered` if the request that failed may still take effect.
+    /// Sets `was_unanswered` if the request that failed may have taken effect, or may yet. A 503 looks like
+    /// throttling, but can come from a gateway that has passed the request on.
     fn explain_and_note(
         &self,
         path: &str,
@@ -78,7 +79,8 @@ impl Shard {
         was_unanswered: &AtomicBool,
     ) -> Error {
         let error = self.explain(path, error);
-        was_unanswered.fetch_or(error.kind == ErrorKind::StoreUnavailable, Relaxed);
+        let is_open = matches!(error.kind, ErrorKind::StoreUnavailable | ErrorKind::Overloaded);
+        was_unanswered.fetch_or(is_open, Relaxed);
         error
     }
 }

@@ -95,7 +95,8 @@ impl Storage {
         Self::connect_with_patience(urls, secret, retry::USUAL_PATIENCE)
     }
 
-    /// A request to a store that is away is tried again for as long as `patience`.
+    /// A request to a store that is away is tried again for as long as `patience`. With none, throttling
+    /// neither delays nor repeats a request, and the caller must pace itself.
     pub fn connect_with_patience(urls: &[String], secret: &Secret, patience: Duration) -> Result<Self> {
         if urls.is_empty() {
             return Err(ErrorKind::Configuration.with("at least one store is needed"));

@@ -161,6 +161,9 @@ impl Shard {
                     place.into_iter().for_each(Place::delivered);
                     return Ok(answer);
                 }
+                Err(error) if error.kind == ErrorKind::Overloaded && self.patience.is_zero() => {
+                    return Err(Error { kind: ErrorKind::StoreUnavailable, ..error });
+                }
                 Err(error) if error.kind == ErrorKind::Overloaded => {
                     permit.throttled();
                     backoff.pause_after(error, self.patience).await?;
