@@ -229,3 +229,55 @@ def test_a_copy_of_a_computed_column_takes_its_export_and_does_not_round(lake, t
     lake.query(f"INSERT INTO {table} VALUES (0.25)")
     assert not is_loaded(lake, table, write(tmp_path / "fine.parquet", {"v": [Decimal("1.000000000000000001")]}))
     assert lake.query(f"SELECT v FROM {table} ORDER BY v") == [(Decimal("0.25"),), (Decimal("10.5"),)]
+
+
+@pytest.mark.parametrize("source", ["in place", "copied", "encoded again", "from a query"])
+def test_a_uuid_in_parquet_is_a_uuid(lake, table, tmp_path, source):
+    keys = pa.array([uuid.UUID(UUID).bytes, bytes(16), None], pa.uuid())
+    columns = {"key": keys, "member": pa.StructArray.from_arrays([keys], ["key"]), "keys": pa.ListArray.from_arrays(range(4), keys),
+               "bytes": keys.storage, "at": pa.nulls(3, pa.timestamp("ms" if source == "encoded again" else "us"))}
+    file = write(tmp_path / "a.parquet", columns)
+    if source == "from a query":
+        lake.query(f"CREATE TABLE {table} AS SELECT * FROM '{file}'")
+    elif source != "in place":
+        lake.load(table, file)
+    rows = f"'{file}'" if source == "in place" else table
+    for condition in f"key = '{UUID}'", f"(member).key = '{UUID}'", f"'{UUID}' = ANY(keys)", f"key <> '{uuid.UUID(int=0)}'":
+        assert lake.query(f"SELECT key::text, keys[1]::text, bytes FROM {rows} WHERE {condition}") == [(UUID, UUID, uuid.UUID(UUID).bytes)]
+
+
+def test_a_uuid_in_parquet_can_be_declared_as_one_or_as_bytes(lake, table, tmp_path):
+    key = uuid.UUID(UUID)
+    file = write(tmp_path / "a.parquet", {"key": pa.array([key.bytes], pa.uuid())})
+    short = write(tmp_path / "short.parquet", {"key": pa.array([b"abc"], pa.binary(3))})
+    lake.query(f"CREATE TABLE {table} (key bytea)")
+    lake.load(table, file)
+    assert lake.value(f"TABLE {table}") == lake.value(f"SELECT key FROM read_parquet('{file}', columns => 'key bytea')") == key.bytes
+    assert lake.value(f"SELECT key FROM read_parquet('{file}', columns => 'key uuid') WHERE key = '{key}'") == key
+    assert answer(lake, f"SELECT key FROM read_parquet('{short}', columns => 'key uuid')") == REFUSED
+
+
+def test_a_uuid_inside_an_iceberg_column_is_a_uuid(lake, table, tmp_path):
+    schema = Schema(NestedField(1, "n", IntegerType()), NestedField(2, "member", StructType(NestedField(4, "key", UUIDType()))),
+                    NestedField(3, "keys", ListType(5, UUIDType(), element_required=False)))
+    other, key = catalog_of(lake).create_table(f"public.{table}", schema), uuid.UUID(UUID)
+    lake.query(f"INSERT INTO {table} VALUES (1, ROW('{key}'::uuid), '{{{key}}}'), (2, NULL, NULL)")
+    lake.query(f"UPDATE {table} SET n = 3 WHERE (member).key = '{key}' AND '{key}' = ANY(keys)")
+    lake.query(f"DELETE FROM {table} WHERE n = 2 OR (member).key <> '{key}'")
+    lake.query(f"COPY {table} TO '{tmp_path}/out/'")
+    lake.load(table, tmp_path / "out")
+    assert other.refresh().scan().to_arrow().to_pylist() == [{"n": 3, "member": {"key": key}, "keys": [key]}] * 2
+
+
+@pytest.mark.parametrize("declared", [None, "timestamptz", "timestamp"])
+def test_sparks_96_bit_timestamps_are_instants_unless_their_column_says_otherwise(lake, table, tmp_path, declared):
+    noon = datetime.datetime(2024, 1, 1, 12)
+    rows = pa.table({"at": [noon], "ats": [[noon]]}, metadata={"org.apache.spark.version": "4.1.0"})
+    file = write(tmp_path / "a.parquet", rows, use_deprecated_int96_timestamps=True)
+    if declared:
+        lake.query(f"CREATE TABLE {table} (at {declared}, ats {declared}[])")
+    lake.load(table, file)
+    instant = "2024-01-01 21:00:00+09"
+    with lake.connect(options="-c TimeZone=Asia/Tokyo") as connection:
+        for source, text in (f"'{file}'", instant), (table, str(noon) if declared == "timestamp" else instant):
+            assert connection.execute(f"SELECT at::text, ats[1]::text FROM {source} WHERE at = '{text}'").fetchall() == [(text, text)]

@@ -410,6 +410,30 @@ def test_a_merge_applies_a_limit_only_in_the_clauses_that_assign_the_column(lake
     assert lake.query(f"SELECT v FROM {table} ORDER BY k") == [(old,), (stored,), (stored,)]
 
 
+@pytest.mark.parametrize("change", [
+    "OPTIMIZE {}", "DELETE FROM {} WHERE k = 2", "UPDATE {} SET k = k + 10",
+    "MERGE INTO {} USING generate_series(1, 3) s(n) ON k = n WHEN MATCHED THEN UPDATE SET k = 0 WHEN NOT MATCHED THEN INSERT VALUES (n, now(), '{{10:00}}')"])
+def test_a_finer_time_from_another_program_outlasts_a_change_of_something_else(lake, table, change):
+    lake.query(f"CREATE TABLE {table} (k bigint, at timestamp(0), clocks time(0)[])")
+    other, at = catalog_of(lake).load_table(f"public.{table}"), datetime.datetime(2020, 12, 31, 23, 59, 59, 654321)
+    for keys in [1, 2], [1, 2]:
+        other.append(pa.table({"k": keys, "at": [at] * 2, "clocks": [[at.time()]] * 2}, other.schema().as_arrow()))
+    before = other.current_snapshot().snapshot_id
+    lake.query(change.format(table))
+    assert other.refresh().current_snapshot().snapshot_id != before
+    assert lake.query(f"SELECT DISTINCT at, clocks FROM {table} WHERE k <> 3") == [(at, [at.time()])]
+    lake.query(f"UPDATE {table} SET at = '2020-01-01 10:00:00.6', clocks = '{{10:00:00.6}}'")
+    assert lake.query(f"SELECT DISTINCT at::text, clocks::text FROM {table}") == [("2020-01-01 10:00:01", "{10:00:01}")]
+
+
+def test_an_ingestion_makes_uuids_of_arrows(cluster, table):
+    key = uuid.uuid4()
+    keys = pa.array([key.bytes], pa.uuid())
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        cursor.adbc_ingest(table, pa.table({"key": keys, "keys": pa.ListArray.from_arrays([0, 1], keys)}), mode="create")
+    assert cluster.query(f"SELECT key, keys FROM {table} WHERE key = '{key}'") == [(key, [key])]
+
+
 def test_a_recursion_does_not_round_the_text_that_it_passes_on(cluster, table):
     rows = """WITH RECURSIVE r(n, x) AS (SELECT 1, s::numeric FROM (VALUES ('{}'), (NULL)) AS t(s)
               UNION SELECT n + 1, {} FROM r WHERE n < 30) SELECT max(x) FROM r"""

@@ -209,8 +209,8 @@ impl Append {
             footer => footer?,
         };
         if self.layout.is_none() {
-            let columns =
-                footer.fields().iter().map(|field| NewColumn::new(field.name(), field.data_type().clone()));
+            let fields = footer.meant_fields();
+            let columns = fields.iter().map(|field| NewColumn::of_field(field));
             let definition = TableDefinition { columns: columns.collect(), ..TableDefinition::default() };
             let folder = self.writer.table_folder().to_owned();
             let metadata = definition.to_metadata(files.storage.url_of(&folder))?;

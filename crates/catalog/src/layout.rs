@@ -4,10 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use crossdock_plan::{
     Assignment, Extension, Limit, Literal, PartitionKey, TableColumn, Transform, has_part, has_plain_numeric,
-    is_numbered_struct,
+    is_marked_as_uuid, is_numbered_struct,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::clock;
@@ -63,6 +63,13 @@ impl NewColumn {
             limit: None,
             is_varchar: false,
         }
+    }
+
+    /// For a field of a file, or of a client's rows.
+    pub fn of_field(field: &Field) -> Self {
+        let data_type =
+            if is_marked_as_uuid(field) { Extension::Uuid.data_type() } else { field.data_type().clone() };
+        Self::new(field.name(), data_type)
     }
 
     pub fn assignment(&self) -> Assignment {
@@ -418,6 +425,8 @@ pub(crate) fn key_columns(metadata: &TableMetadata, read: &Schema) -> Result<Has
 fn column_of(field: &NestedField, siblings: Option<&[&MappedField]>) -> Result<TableColumn> {
     let mut column = TableColumn::new(field.id, &field.name, from_iceberg(&field.field_type)?);
     column.is_required = field.required;
+    column.extension =
+        (field.field_type.as_primitive_type() == Some(&PrimitiveType::Uuid)).then_some(Extension::Uuid);
     column.fixed_bytes = match field.field_type.as_primitive_type() {
         Some(PrimitiveType::Uuid) => Some(16),
         Some(&PrimitiveType::Fixed(length)) => length.try_into().ok(),

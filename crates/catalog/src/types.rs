@@ -10,7 +10,7 @@ use arrow::datatypes::{
     Int64Type, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use crossdock_expression::{canonical_type, cast, shown};
-use crossdock_plan::{Extension, TableColumn};
+use crossdock_plan::{Extension, TableColumn, is_marked_as_uuid};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use iceberg::spec::{
@@ -19,16 +19,23 @@ use iceberg::spec::{
 
 /// The narrowest Iceberg type that holds every value of `data_type`. Nested fields get ids after `last_id`.
 pub(crate) fn to_iceberg(data_type: &DataType, last_id: &mut i32) -> Result<Type> {
-    let mut field = |name: &str, data_type: &DataType, required: bool| -> Result<_> {
+    let mut field = |name: &str, part: &Field, required: bool| -> Result<_> {
         *last_id += 1;
         let id = *last_id;
-        Ok(Arc::new(NestedField::new(id, name, to_iceberg(data_type, last_id)?, required)))
+        let stored = match is_marked_as_uuid(part) {
+            true => Type::Primitive(PrimitiveType::Uuid),
+            false => to_iceberg(part.data_type(), last_id)?,
+        };
+        Ok(Arc::new(NestedField::new(id, name, stored, required)))
     };
     let unsupported = || {
         ErrorKind::Unsupported
             .with(format!("a table cannot hold values of type {}", crossdock_plan::type_name(data_type)))
     };
-    Ok(Type::Primitive(match canonical_type(data_type) {
+    // The canonical type of a list or a struct would lose the marks of its UUIDs.
+    let has_parts = matches!(data_type, DataType::List(_) | DataType::Struct(_));
+    let outermost = if has_parts { data_type.clone() } else { canonical_type(data_type) };
+    Ok(Type::Primitive(match outermost {
         DataType::Boolean => PrimitiveType::Boolean,
         DataType::Int8 | DataType::Int16 | DataType::Int32 | DataType::UInt8 | DataType::UInt16 => {
             PrimitiveType::Int
@@ -47,16 +54,16 @@ pub(crate) fn to_iceberg(data_type: &DataType, last_id: &mut i32) -> Result<Type
         DataType::Utf8View | DataType::Null => PrimitiveType::String,
         DataType::BinaryView => PrimitiveType::Binary,
         DataType::List(element) => {
-            return Ok(Type::List(ListType::new(field("element", element.data_type(), false)?)));
+            return Ok(Type::List(ListType::new(field("element", &element, false)?)));
         }
         DataType::Struct(members) => {
-            let members = members.iter().map(|member| field(member.name(), member.data_type(), false));
+            let members = members.iter().map(|member| field(member.name(), member, false));
             return Ok(Type::Struct(StructType::new(members.collect::<Result<_>>()?)));
         }
         DataType::Map(entries, _) => match entries.data_type() {
             DataType::Struct(pair) if pair.len() == 2 => {
-                let key = field("key", pair[0].data_type(), true)?;
-                return Ok(Type::Map(MapType::new(key, field("value", pair[1].data_type(), false)?)));
+                let key = field("key", &pair[0], true)?;
+                return Ok(Type::Map(MapType::new(key, field("value", &pair[1], false)?)));
             }
             _ => return Err(unsupported()),
         },

@@ -10,14 +10,14 @@ use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, TimeUnit};
 use bytes::Bytes;
 use crossdock_expression::{canonical_type, cast};
-use crossdock_plan::{FileSplit, TableColumn};
+use crossdock_plan::{FileSplit, TableColumn, marked_as_uuid};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use crossdock_resources::{blocking, blocking_with_permit, check_blocking_room};
 use crossdock_storage::Storage;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::{ArrowBinaryType, ArrowStringType};
-use parquet::basic::{SortOrder, Type as PhysicalType};
+use parquet::basic::{LogicalType, SortOrder, Type as PhysicalType};
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{
     ColumnChunkMetaData, FileMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
@@ -168,6 +168,20 @@ impl Footer {
     /// The top-level columns, typed as they are stored.
     pub fn fields(&self) -> &Fields {
         self.arrow.schema().fields()
+    }
+
+    /// The same as their writer meant them: UUIDs are marked, and Spark's 96-bit timestamps are instants.
+    pub fn meant_fields(&self) -> Fields {
+        let mut notes = self.arrow.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+        let is_sparks = notes.any(|note| note.key.starts_with("org.apache.spark."));
+        let mut leaves = self.arrow.parquet_schema().columns().iter();
+        map_leaves(self.fields(), &mut |field| match leaves.next() {
+            Some(leaf) if leaf.logical_type_ref() == Some(&LogicalType::Uuid) => marked_as_uuid(field),
+            Some(leaf) if is_sparks && leaf.physical_type() == PhysicalType::INT96 => {
+                field.with_data_type(DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())))
+            }
+            _ => field,
+        })
     }
 
     /// Loaded files mostly have none.
@@ -354,26 +368,29 @@ fn with_wide_legacy_timestamps(arrow: ArrowReaderMetadata) -> parquet::errors::R
     if !types.clone().any(|physical| physical == PhysicalType::INT96) {
         return Ok(arrow);
     }
-    let fields: Fields =
-        arrow.schema().fields().iter().map(|field| in_microseconds(field, &mut types)).collect();
+    let fields = map_leaves(arrow.schema().fields(), &mut |leaf| match types.next() {
+        Some(PhysicalType::INT96) => leaf.with_data_type(DataType::Timestamp(TimeUnit::Microsecond, None)),
+        _ => leaf,
+    });
     ArrowReaderMetadata::try_new(
         arrow.metadata().clone(),
         ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields))),
     )
 }
 
-/// `leaves` has the physical type of each leaf in turn.
-fn in_microseconds(field: &Field, leaves: &mut impl Iterator<Item = PhysicalType>) -> FieldRef {
-    let data_type = match field.data_type() {
-        DataType::Struct(members) => {
-            DataType::Struct(members.iter().map(|member| in_microseconds(member, leaves)).collect())
-        }
-        DataType::List(element) => DataType::List(in_microseconds(element, leaves)),
-        DataType::Map(entries, sorted) => DataType::Map(in_microseconds(entries, leaves), *sorted),
-        _ if leaves.next() == Some(PhysicalType::INT96) => DataType::Timestamp(TimeUnit::Microsecond, None),
-        other => other.clone(),
+/// Replaces each field that is not nested, in the order of Parquet's leaves.
+pub(crate) fn map_leaves(fields: &[FieldRef], map: &mut dyn FnMut(Field) -> Field) -> Fields {
+    let mapped = |field: &FieldRef| {
+        let mut map_one = |inner: &FieldRef| map_leaves(std::slice::from_ref(inner), map)[0].clone();
+        let data_type = match field.data_type() {
+            DataType::List(element) => DataType::List(map_one(element)),
+            DataType::Map(entries, sorted) => DataType::Map(map_one(entries), *sorted),
+            DataType::Struct(members) => DataType::Struct(map_leaves(members, map)),
+            _ => return map(Field::clone(field)),
+        };
+        Field::clone(field).with_data_type(data_type)
     };
-    Arc::new(field.clone().with_data_type(data_type))
+    fields.iter().map(mapped).collect()
 }
 
 /// Of two columns or members of one name, only the first would ever be read.

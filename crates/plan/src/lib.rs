@@ -44,7 +44,8 @@ pub use table::{
 pub use task::{KeyRange, Partitioning, Source, Task};
 pub use types::{
     Assignment, Extension, NUMERIC, PLAIN_SCALE, has_instants, has_part, has_plain_numeric,
-    is_numbered_struct, is_row, map_of, map_parts, matching_members, member_names, row_member_name,
-    unnamed_member_name, with_numbered_structs_as_rows, with_strings_as, with_zone,
+    is_marked_as_uuid, is_numbered_struct, is_row, map_of, map_parts, marked_as_uuid, matching_members,
+    member_names, row_member_name, unnamed_member_name, with_numbered_structs_as_rows, with_strings_as,
+    with_zone,
 };
 pub use values::{Literal, Rows};

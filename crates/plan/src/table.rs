@@ -3,13 +3,14 @@
 use std::{borrow::Cow, collections::BTreeMap, fmt, fmt::Debug, ops::Range, sync::Arc};
 
 use arrow::array::{ArrayRef, BooleanArray};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field, FieldRef};
 use crossdock_protocol::{Access, FileId, Result};
 use datafusion_common::ScalarValue;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Assignment, Expression, Extension, FileFormat, Literal, SourceId, has_instants, has_plain_numeric,
+    is_marked_as_uuid,
 };
 
 /// A table, by the name under which the query pinned it.
@@ -139,10 +140,47 @@ pub enum Limit {
     Smallint,
 }
 
+/// The fields that a column of this type has [children](TableColumn::children) for.
+fn parts_of(data_type: &DataType) -> &[FieldRef] {
+    match data_type {
+        DataType::Struct(members) => members,
+        DataType::List(element) => std::slice::from_ref(element),
+        DataType::Map(entries, _) => parts_of(entries.data_type()),
+        _ => &[],
+    }
+}
+
 impl TableColumn {
     /// The type that queries see, and that new values must have.
     pub fn sql_type(&self) -> DataType {
-        self.extension.map_or_else(|| self.data_type.clone(), Extension::data_type)
+        let typed = |(field, child): (&FieldRef, &Self)| Field::clone(field).with_data_type(child.sql_type());
+        let parts = || parts_of(&self.data_type).iter().zip(&self.children).map(typed);
+        match (self.extension, &self.data_type) {
+            (Some(extension), _) => extension.data_type(),
+            (_, plain) if !self.has_extension_inside() => plain.clone(),
+            (_, DataType::List(element)) => DataType::List(typed((element, &self.children[0])).into()),
+            (_, DataType::Map(entries, sorted)) => {
+                let pair = DataType::Struct(parts().collect());
+                DataType::Map(Field::clone(entries).with_data_type(pair).into(), *sorted)
+            }
+            _ => DataType::Struct(parts().collect()),
+        }
+    }
+
+    /// Whether a member, an element or a key is more to SQL than it is as stored.
+    pub fn has_extension_inside(&self) -> bool {
+        self.children.iter().any(|child| child.extension.is_some() || child.has_extension_inside())
+    }
+
+    /// Makes UUIDs of the bytes that `field`, which has the same shape, [marks so](is_marked_as_uuid).
+    pub fn take_uuids_from(&mut self, field: &Field) {
+        if is_marked_as_uuid(field) {
+            self.extension = Some(Extension::Uuid);
+            self.fixed_bytes = Some(16);
+        }
+        for (child, part) in self.children.iter_mut().zip(parts_of(field.data_type())) {
+            child.take_uuids_from(part);
+        }
     }
 
     /// The kind of `char` or `varchar` that it is, or that its elements are.
@@ -230,13 +268,10 @@ impl TableColumn {
 
     /// A column that files know only by its name, at every depth. `place` counts from 0.
     pub fn by_name(place: usize, name: &str, data_type: &DataType) -> Self {
-        let fields = match data_type {
-            DataType::Struct(members) => members.to_vec(),
-            DataType::List(element) => vec![element.clone()],
-            DataType::Map(entries, _) if let DataType::Struct(pair) = entries.data_type() => pair.to_vec(),
-            _ => Vec::new(),
-        };
-        let children = fields.iter().map(|field| Self::by_name(0, field.name(), field.data_type())).collect();
+        let children = parts_of(data_type)
+            .iter()
+            .map(|field| Self::by_name(0, field.name(), field.data_type()))
+            .collect();
         Self { children, ..Self::new(-1 - place as i32, name, data_type.clone()) }
     }
 

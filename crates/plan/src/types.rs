@@ -83,6 +83,19 @@ impl Extension {
     }
 }
 
+const ARROW_EXTENSION_KEY: &str = "ARROW:extension:name";
+const ARROW_UUID: &str = "arrow.uuid";
+
+/// Whether a file or a client says that the bytes of `field` are UUIDs.
+pub fn is_marked_as_uuid(field: &Field) -> bool {
+    field.extension_type_name() == Some(ARROW_UUID)
+}
+
+pub fn marked_as_uuid(mut field: Field) -> Field {
+    field.metadata_mut().insert(ARROW_EXTENSION_KEY.to_owned(), ARROW_UUID.to_owned());
+    field
+}
+
 /// A row value is a struct each of whose members is named for its place, and then for what SQL calls it.
 pub fn row_member_name(place: usize, name: &str) -> String {
     format!("c{place}:{name}")

@@ -11,7 +11,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail};
 use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
-use arrow::datatypes::Field;
+use arrow::datatypes::{Field, FieldRef};
 use crossdock_catalog::table_type;
 use crossdock_datafile::{ChecksumWriter, LocalFile, as_stored, file_batch, file_schema, parquet_writer};
 use crossdock_expression::{cast, cast_exactly, finer_than_microseconds};
@@ -34,8 +34,8 @@ pub struct ParquetFile {
 
 /// The columns of a new table that the file at `path` defines.
 pub fn infer_columns(path: &Path, folders: &Folders) -> Result<Vec<TableColumn>> {
-    let local = open(path)?;
-    let fields = (1..).zip(local.footer.fields());
+    let meant = open(path)?.footer.meant_fields();
+    let fields = (1..).zip(&meant);
     let columns = fields.map(|(field_id, field)| Ok(TableColumn { field_id, ..own_column(field)? }));
     let mut columns = columns.collect::<Result<_>>()?;
     folders.add_columns_to(&mut columns);
@@ -51,18 +51,26 @@ impl ParquetFile {
         drops_nanoseconds: bool,
     ) -> Result<Self> {
         let local = open(path)?;
-        let fields = local.footer.fields();
-        let target = |field: &Field| {
-            let own = own_column(field)?;
+        let target = |(field, meant): (&FieldRef, &FieldRef)| {
+            let own = own_column(meant)?;
+            let stored_type = own_column(field)?.data_type;
             let column = columns
                 .iter()
                 .find(|column| column.name == own.name || column.stored_names.contains(&own.name));
             let fitting = column.filter(|column| {
-                column.data_type == own.data_type || field.data_type().is_null() || is_converted(&own, column)
+                [&own.data_type, &stored_type].contains(&&column.data_type)
+                    || field.data_type().is_null()
+                    || is_converted(&own, column)
             });
             Ok(fitting.map_or(own, without_ids))
         };
-        let own = fields.iter().map(|field| target(field)).collect::<Result<Vec<_>>>()?;
+        let own = local
+            .footer
+            .fields()
+            .iter()
+            .zip(&local.footer.meant_fields())
+            .map(target)
+            .collect::<Result<Vec<_>>>()?;
         let mut added = Vec::new();
         for column in columns {
             if !own.iter().any(|own| own.name.eq_ignore_ascii_case(&column.name))
@@ -162,15 +170,19 @@ fn open(path: &Path) -> Result<LocalFile> {
     Ok(LocalFile::open(file, &path.to_string_lossy())?)
 }
 
-/// An export writes a UUID as text, and a computed column with a scale that a copy of its table need not have.
+/// An export writes a UUID as text or, inside another value, as a struct. It writes a computed column with a scale
+/// that a copy of its table need not have.
 fn is_converted(own: &TableColumn, column: &TableColumn) -> bool {
     own.data_type.is_string() && column.extension == Some(Extension::Uuid)
+        || column.has_extension_inside() && own.data_type == column.sql_type()
         || own.data_type.is_decimal() && column.data_type == NUMERIC && column.has_derived_scale
 }
 
 fn own_column(field: &Field) -> Result<TableColumn> {
     let data_type = table_type(field.data_type()).with_context(|| format!("column \"{}\"", field.name()))?;
-    Ok(TableColumn::by_name(0, field.name(), &data_type))
+    let mut column = TableColumn::by_name(0, field.name(), &data_type);
+    column.take_uuids_from(field);
+    Ok(column)
 }
 
 /// The files that a load encodes know their columns by name, since a new table has no ids yet.

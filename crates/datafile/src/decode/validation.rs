@@ -30,7 +30,9 @@ impl Footer {
         let is_unchecked =
             || self.checksums.is_none() || self.field_id(field).is_none() || column.field_id < 0;
         match column.extension {
-            Some(Extension::Uuid) => *self.fields()[field].data_type() == DataType::BinaryView,
+            Some(Extension::Uuid) => {
+                *self.fields()[field].data_type() != DataType::FixedSizeBinary(UUID_BYTES as i32)
+            }
             Some(Extension::Json | Extension::Jsonb) => is_unchecked(),
             Some(Extension::Char(_) | Extension::Varchar) | None => {
                 column.folder_value().is_some()

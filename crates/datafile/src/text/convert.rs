@@ -125,7 +125,7 @@ impl Conversion<'_> {
     ) -> Result<StructArray> {
         let (keys, values): (Vec<_>, Vec<_>) =
             objects.flat_map(json::members).map(|(key, value)| (key, Some(value))).unzip();
-        let keys = self.of_text(&StringViewArray::from_iter_values(keys), &key.data_type)?;
+        let keys = self.of_text(&StringViewArray::from_iter_values(keys), &key.sql_type())?;
         Ok(StructArray::try_new(pair.clone(), vec![keys, self.of_json_values(values, value)?], None)?)
     }
 

@@ -8,22 +8,26 @@ use std::io::Write;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
+use crossdock_plan::is_marked_as_uuid;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
-use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::{
     ArrowColumnWriter, ArrowRowGroupWriterFactory, ArrowWriterOptions, compute_leaves,
 };
+use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
+use parquet::basic::LogicalType;
 use parquet::column::page_store::{PageKey, PageStore, PageStoreArgs, PageStoreFactory};
 use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
 use super::bloom::{BloomFilter, FILTER_BYTES, MAX_FILTERS};
 use crate::ChecksumWriter;
+use crate::footer::map_leaves;
 
 const ROW_GROUP_ROWS: usize = 500_000;
 const ROW_GROUP_BYTES: usize = 64 << 20;
@@ -50,6 +54,7 @@ impl<W: Write + Send> ParquetWriter<W> {
         let pages = Arc::new(PagesOfColumns::default());
         let options = ArrowWriterOptions::new()
             .with_properties(properties)
+            .with_parquet_schema(parquet_schema(&schema).map_err(cannot_encode)?)
             .with_skip_arrow_metadata(true)
             .with_page_store_factory(pages.clone());
         let writer = ArrowWriter::try_new_with_options(ChecksumWriter::new(output), schema.clone(), options);
@@ -233,6 +238,42 @@ impl PageStore for SharedPages {
     fn memory_size(&self) -> usize {
         self.0.lock().bytes
     }
+}
+
+/// The library gives no logical type to a UUID.
+fn parquet_schema(schema: &Schema) -> parquet::errors::Result<SchemaDescriptor> {
+    let mut are_uuids = Vec::new();
+    map_leaves(schema.fields(), &mut |leaf| {
+        are_uuids.push(is_marked_as_uuid(&leaf));
+        leaf
+    });
+    let plain = ArrowSchemaConverter::new().convert(schema)?;
+    if !are_uuids.contains(&true) {
+        return Ok(plain);
+    }
+    with_uuids(&plain.root_schema_ptr(), &mut are_uuids.into_iter()).map(SchemaDescriptor::new)
+}
+
+/// `are_uuids` tells of each leaf in turn.
+fn with_uuids(
+    node: &TypePtr,
+    are_uuids: &mut impl Iterator<Item = bool>,
+) -> parquet::errors::Result<TypePtr> {
+    let info = node.get_basic_info();
+    let typed = if node.is_group() {
+        let fields = node.get_fields().iter().map(|field| with_uuids(field, are_uuids));
+        Type::GroupType { basic_info: info.clone(), fields: fields.collect::<Result<_, _>>()? }
+    } else if are_uuids.next() == Some(true) {
+        Type::primitive_type_builder(node.name(), node.get_physical_type())
+            .with_length(16)
+            .with_logical_type(Some(LogicalType::Uuid))
+            .with_repetition(info.repetition())
+            .with_id(info.has_id().then(|| info.id()))
+            .build()?
+    } else {
+        return Ok(node.clone());
+    };
+    Ok(Arc::new(typed))
 }
 
 fn cannot_encode(error: ParquetError) -> Error {

@@ -10,7 +10,7 @@ use arrow::array::{
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use crossdock_expression::{cast, unwrapped, with_second_digits, within};
-use crossdock_plan::{Extension, TableColumn, batch_of, has_part};
+use crossdock_plan::{Extension, TableColumn, batch_of, has_part, marked_as_uuid};
 use crossdock_protocol::{ErrorKind, Result};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
@@ -20,6 +20,7 @@ pub fn as_stored(values: &ArrayRef, column: &TableColumn) -> Result<ArrayRef> {
     let stored = match (column.extension, column.second_digits) {
         (Some(Extension::Char(_)), _) => unwrapped(values)?,
         (Some(_), _) => cast(values, &column.data_type)?,
+        _ if column.has_extension_inside() => cast(values, &column.data_type)?,
         (_, Some(digits)) => with_second_digits(values, digits)?,
         _ if column.drops_padding() => without_padding(values),
         _ => values.clone(),
@@ -99,7 +100,13 @@ fn with_ids(field: &Field, column: &TableColumn) -> Field {
     };
     let id =
         (column.field_id >= 0).then(|| (PARQUET_FIELD_ID_META_KEY.to_owned(), column.field_id.to_string()));
-    field.clone().with_data_type(data_type).with_metadata(id.into_iter().collect::<HashMap<_, _>>())
+    let field =
+        field.clone().with_data_type(data_type).with_metadata(id.into_iter().collect::<HashMap<_, _>>());
+    if column.extension == Some(Extension::Uuid) && column.fixed_bytes.is_some() {
+        marked_as_uuid(field)
+    } else {
+        field
+    }
 }
 
 /// Stored values as a batch of a [`file_schema`], which unlike the engine has a type for bytes of a fixed length.

@@ -269,7 +269,7 @@ impl Session {
             // Clients infer a decimal's scale from the values at hand, so nobody has asked for later ones to be rounded.
             let columns = schema.fields().iter().map(|field| NewColumn {
                 has_derived_scale: has_part(&canonical_type(field.data_type()), &DataType::is_decimal),
-                ..NewColumn::new(field.name(), field.data_type().clone())
+                ..NewColumn::of_field(field)
             });
             self.catalog.create_table(
                 name,

@@ -13,7 +13,7 @@ use arrow::datatypes::DataType;
 use crossdock_catalog::{Append, Rewrite, RowsToSkip, Table};
 use crossdock_coordinator::{Pinned, QueryHandle, Tuning};
 use crossdock_datafile::WrittenFile;
-use crossdock_expression::WITHIN_LIMIT;
+use crossdock_expression::{WITH_SECOND_DIGITS, WITHIN_LIMIT};
 use crossdock_plan::{
     BinaryOperator, DeleteFile, Expression, ExpressionKind, Limit, Literal, PartitionKey, Query, Relation,
     Scan, SortKey, TableColumn, TableRef, Transform, WriteTarget,
@@ -163,7 +163,7 @@ impl Session {
             let append = self.catalog.begin_append(name).await?;
             let mut target = append.target()?;
             // New values have been checked. Old ones may be another program's, and must stay as they are.
-            target.columns.iter_mut().for_each(|column| column.limit = None);
+            target.columns = target.columns.iter().map(taking_any_value).collect();
             let types = target.columns.iter().map(TableColumn::assignment).collect();
             let (bound, pinned) = self.bind(&handle, statement, Vec::new(), Some(types)).await?;
             Ok((Query { root: writing(bound.query.root, target, order), ..bound.query }, pinned, append))
@@ -259,8 +259,8 @@ fn scratch_columns(change: &ChangeQuery) -> Vec<TableColumn> {
         let are_numbered = change.table.columns().iter().any(is_taken);
         columns.extend(change.table.columns().iter().map(|column| {
             let name = if are_numbered { format!("c{}", column.field_id) } else { column.name.clone() };
-            // `scratch_values` applies the limit.
-            TableColumn { stored_names: vec![name.clone()], name, limit: None, ..column.clone() }
+            // `scratch_values` fits the new values to the column.
+            TableColumn { stored_names: vec![name.clone()], name, ..taking_any_value(column) }
         }));
     }
     columns
@@ -299,12 +299,12 @@ fn scratch_values(change: &ChangeQuery) -> Vec<Expression> {
         } else {
             Expression { kind: ExpressionKind::Case, operands, data_type: last.data_type }
         };
-        // An old value may be another program's, which knows of no limit.
-        values.push(match own.limit.zip(is_any_of(&change.assigning_clauses[position])) {
-            Some((limit, is_assigned)) => Expression {
+        // An old value may be another program's, which knows of no limit and no precision.
+        values.push(match fitted(&value, own).zip(is_any_of(&change.assigning_clauses[position])) {
+            Some((fitted, is_assigned)) => Expression {
                 kind: ExpressionKind::Case,
                 data_type: value.data_type.clone(),
-                operands: vec![is_assigned, within_limit(value.clone(), &own.name, limit), value],
+                operands: vec![is_assigned, fitted, value],
             },
             None => value,
         });
@@ -312,12 +312,24 @@ fn scratch_values(change: &ChangeQuery) -> Vec<Expression> {
     values
 }
 
-fn within_limit(value: Expression, column_name: &str, limit: Limit) -> Expression {
-    let data_type = value.data_type.clone();
-    let mut operands = vec![value, Expression::literal(ScalarValue::Utf8View(Some(column_name.to_owned())))];
-    if let Limit::Characters(most) = limit {
-        operands.push(Expression::literal((most as i64).into()));
-    }
-    let kind = ExpressionKind::Call { function: WITHIN_LIMIT.to_owned(), volatile: false };
-    Expression { kind, operands, data_type }
+/// The same column, whose writer neither checks nor rounds a value.
+fn taking_any_value(column: &TableColumn) -> TableColumn {
+    TableColumn { limit: None, second_digits: None, ..column.clone() }
+}
+
+/// What the writer of `column` would make of `value`. `None` if it would take it as it is.
+fn fitted(value: &Expression, column: &TableColumn) -> Option<Expression> {
+    let name = ScalarValue::Utf8View(Some(column.name.clone()));
+    let (function, constants) = match column.limit {
+        Some(Limit::Characters(most)) => (WITHIN_LIMIT, vec![name, (most as i64).into()]),
+        Some(Limit::Smallint) => (WITHIN_LIMIT, vec![name]),
+        None => (WITH_SECOND_DIGITS, vec![i64::from(column.second_digits?).into()]),
+    };
+    Some(Expression {
+        kind: ExpressionKind::Call { function: function.to_owned(), volatile: false },
+        operands: std::iter::once(value.clone())
+            .chain(constants.into_iter().map(Expression::literal))
+            .collect(),
+        data_type: value.data_type.clone(),
+    })
 }

@@ -73,8 +73,9 @@ impl Binder<'_> {
         match (column.string_type(), column.extension) {
             _ if is_held_as_text(&stored.data_type) => stored,
             _ if column.has_numbered_rows => {
-                scalar::cast(stored, &with_numbered_structs_as_rows(&column.data_type))
+                scalar::cast(stored, &with_numbered_structs_as_rows(&column.sql_type()))
             }
+            _ if column.has_extension_inside() => scalar::cast(stored, &column.sql_type()),
             (None, Some(extension)) => extensions::wrap(stored, extension),
             (kind, _) => self.with_string_type(stored, kind),
         }

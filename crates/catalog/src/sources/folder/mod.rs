@@ -17,7 +17,8 @@ use arrow::datatypes::DataType;
 use crossdock_datafile::Footer;
 use crossdock_datafile::prune::Bounds;
 use crossdock_datafile::text::{Conversion, infer};
-use crossdock_plan::{FileFormat, FileSet, TableColumn, TextFormat};
+use crossdock_expression::cast;
+use crossdock_plan::{Extension, FileFormat, FileSet, TableColumn, TextFormat};
 use crossdock_protocol::{Access, ErrorKind, FileId, FileVersion, Result};
 use crossdock_storage::{ListedFile, Object, Storage};
 use futures::future::BoxFuture;
@@ -272,6 +273,14 @@ impl Folder {
             let place = if is_field(name) { field_places.next() } else { other_places.next() };
             let mut column = TableColumn::by_name(place.unwrap_or_default(), name, data_type)
                 .with_string_type(self.set.string_types.get(name).copied());
+            if !is_declared && let Some(field) = shape.fields.iter().find(|field| field.name() == name) {
+                column.take_uuids_from(field);
+            }
+            if shape.format == FileFormat::Parquet && Extension::of(data_type) == Some(Extension::Uuid) {
+                column.data_type = Extension::Uuid.storage();
+                column.extension = Some(Extension::Uuid);
+                column.children.clear();
+            }
             if is_by_place && !is_field(name) {
                 column.stored_names.clear();
             }
@@ -344,9 +353,14 @@ fn manifest_of(
         let Some(given) = from_paths.iter().find(|given| given.name == column.name) else { continue };
         let values = hive::values_of(
             given.keys.iter().map(Option::as_ref),
-            &column.data_type,
+            &if column.extension == Some(Extension::Uuid) {
+                column.sql_type()
+            } else {
+                column.data_type.clone()
+            },
             Conversion::Declared { zone },
         );
+        let values = values.and_then(|values| cast(&values, &column.data_type));
         let values = values.map_err(|error| {
             error
                 .context(format_args!("the folders of column \"{}\"", column.name))

@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Field, FieldRef};
 use crossdock_datafile::text::Sample;
 use crossdock_datafile::text::infer::{JsonInference, places_among};
 use crossdock_datafile::{Footer, check_column_count, widens};
-use crossdock_plan::{FileFormat, TextFormat, type_name};
+use crossdock_plan::{FileFormat, TextFormat, is_marked_as_uuid, marked_as_uuid, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::ListedFile;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -28,6 +28,8 @@ const CONCURRENT_SAMPLES: usize = 128;
 
 pub(super) struct Shape {
     pub columns: Vec<(String, DataType)>,
+    /// The same columns as Parquet files describe them. Empty for text.
+    pub fields: Vec<FieldRef>,
     pub format: FileFormat,
     /// Whether a file that is not compressed may be cut at any line break.
     pub has_one_line_records: bool,
@@ -68,7 +70,7 @@ impl Shape {
         let reads = sampled.iter().map(|&file| async move {
             let footer = files.reader.footer(&file.id).await.map_err(in_file(file))?;
             let is_kept = read_bytes.fetch_add(footer.memory_bytes(), Relaxed) < MAX_KEPT_FOOTER_BYTES;
-            Ok::<_, Error>((file, footer.fields().clone(), footer.rows(), is_kept.then_some(footer)))
+            Ok::<_, Error>((file, footer.meant_fields(), footer.rows(), is_kept.then_some(footer)))
         });
         let mut reads = stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_SAMPLES);
         let mut fields = Vec::new();
@@ -86,6 +88,7 @@ impl Shape {
         let rows_per_byte = rows as f64 / bytes.max(1) as f64;
         Ok(Self {
             columns: columns_of(&fields)?,
+            fields,
             format: FileFormat::Parquet,
             has_one_line_records: false,
             rows_per_byte,
@@ -150,6 +153,7 @@ impl Shape {
         }
         Ok(Self {
             columns,
+            fields: Vec::new(),
             format: FileFormat::Text(format),
             has_one_line_records: !is_multiline,
             rows_per_byte: lines as f64 / bytes.max(1) as f64,
@@ -217,7 +221,7 @@ fn common_type(left: &DataType, right: &DataType) -> Result<DataType> {
 
 fn merged(left: &FieldRef, right: &FieldRef) -> Result<FieldRef> {
     let data_type = match (left.data_type(), right.data_type()) {
-        (one, other) if one == other => return Ok(left.clone()),
+        (one, other) if one == other => one.clone(),
         (DataType::Null, only) | (only, DataType::Null) => only.clone(),
         (DataType::List(one), DataType::List(other)) => DataType::List(merged(one, other)?),
         (DataType::Map(one, sorted), DataType::Map(other, _)) => DataType::Map(merged(one, other)?, *sorted),
@@ -228,5 +232,10 @@ fn merged(left: &FieldRef, right: &FieldRef) -> Result<FieldRef> {
         }
         (one, other) => common_type(one, other)?,
     };
-    Ok(Arc::new(Field::new(left.name(), data_type, true)))
+    let field = Field::new(left.name(), data_type, true);
+    Ok(Arc::new(if is_marked_as_uuid(left) || is_marked_as_uuid(right) {
+        marked_as_uuid(field)
+    } else {
+        field
+    }))
 }
