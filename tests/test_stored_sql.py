@@ -262,13 +262,15 @@ def test_a_view_does_not_see_a_column_that_is_appended_to_a_view_that_it_reads(r
 
 
 def store_as_an_earlier_version_did(cluster, view, query):
-    """It kept only a view's text."""
+    """It kept only a view's text, and its lists of rights did not mark materialized views."""
     cluster.query(f"CREATE VIEW {view} AS SELECT 'placeholder' AS text")
     cluster.coordinator.kill()
     path = cluster.stores[0].dir / "objects/catalog/root.json"
     root = json.loads(path.read_text())
     del root["crossdock-crc32"]
     root["schemas"]["public"][view] = {"view": {"query": query}}
+    for _, acl in root["acls"]:
+        acl.pop("is_materialized_view", None)
     path.write_text(json.dumps(root))
     cluster.restore()
 
@@ -303,6 +305,12 @@ def test_a_view_has_no_earlier_versions(run):
     run("CREATE TABLE t AS SELECT 1 AS n", "CREATE VIEW v AS TABLE t", "INSERT INTO t VALUES (2)")
     with pytest.raises(psycopg.errors.WrongObjectType):
         run("SELECT * FROM v FOR VERSION AS OF 1")
+
+
+@pytest.mark.parametrize("table", ["system.users", "system.grants", "system.audit", "system.history", "pg_catalog.pg_roles"])
+def test_a_system_table_has_no_earlier_versions(run, table):
+    with pytest.raises(psycopg.errors.WrongObjectType):
+        run(f"SELECT * FROM {table} FOR TIMESTAMP AS OF timestamptz '2020-01-01'")
 
 
 def test_a_view_that_an_earlier_version_stored_reads_no_column_that_takes_the_name_of_another(start_cluster):
@@ -367,6 +375,47 @@ def test_altering_a_table_does_not_make_a_view_of_an_earlier_version_trust_whoev
         mallory.execute("ALTER TABLE allowed ADD COLUMN anything int")
         with pytest.raises(psycopg.errors.InsufficientPrivilege, match="has been replaced"):
             mallory.execute("SELECT * FROM old")
+
+
+def test_a_view_of_an_earlier_version_notices_however_what_it_reads_is_replaced(start_cluster, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    cluster = start_cluster(workers=1)
+    removals = {"replaced": "CREATE OR REPLACE TABLE replaced.u (other int)", "dropped": "DROP TABLE dropped.u",
+                "renamed": "ALTER TABLE renamed.u RENAME TO away", "emptied": "DROP SCHEMA emptied CASCADE; CREATE SCHEMA emptied",
+                "dropped_by_a_tool": lambda: catalog_of(cluster).drop_table("dropped_by_a_tool.u"),
+                "renamed_by_a_tool": lambda: catalog_of(cluster).rename_table("renamed_by_a_tool.u", "renamed_by_a_tool.away")}
+    cluster.query("CREATE TABLE t AS SELECT * FROM (VALUES (1), (2)) AS x(id)")
+    for schema, removal in removals.items():
+        cluster.query(f"CREATE SCHEMA {schema}; CREATE TABLE {schema}.u AS SELECT 1 AS id")
+        store_as_an_earlier_version_did(cluster, schema, f"SELECT id FROM t WHERE id IN (SELECT id FROM {schema}.u)")
+        removal() if callable(removal) else cluster.query(removal)
+        cluster.query(f"CREATE OR REPLACE TABLE {schema}.u AS SELECT 1 AS other")
+        with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+            cluster.query(f"TABLE {schema}")
+
+
+def test_two_tables_below_a_view_of_an_earlier_version_are_replaced_at_once(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE a AS SELECT 1 AS n; CREATE TABLE b AS SELECT 1 AS n")
+    store_as_an_earlier_version_did(cluster, "old", "SELECT a.n + b.n AS total FROM a, b")
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; DROP TABLE a")
+        cluster.query("CREATE OR REPLACE TABLE b AS SELECT 20 AS n")
+        connection.execute("CREATE TABLE a AS SELECT 10 AS n; COMMIT")
+    assert cluster.value("TABLE old") == 30
+
+
+def test_a_table_in_the_place_of_an_earlier_versions_materialized_list_opens_no_hidden_row(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE SCHEMA hr; CREATE TABLE hr.pay AS SELECT * FROM (VALUES (1, 'open'), (2, 'hidden')) v(n, note)")
+    cluster.query("CREATE MATERIALIZED VIEW allowed AS SELECT 1 AS n; CREATE USER mallory PASSWORD 'mallory' ROLE none")
+    cluster.query("GRANT SELECT, INSERT, DELETE, CREATE, ALTER ON SCHEMA public TO mallory")
+    store_as_an_earlier_version_did(cluster, "old", "SELECT note FROM hr.pay WHERE n IN (SELECT n FROM allowed)")
+    with cluster.connect(user="mallory", password="mallory") as mallory:
+        assert mallory.execute("TABLE old").fetchall() == [("open",)]
+        mallory.execute("DROP MATERIALIZED VIEW allowed; CREATE TABLE allowed AS SELECT 2 AS n")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="has been replaced"):
+            mallory.execute("TABLE old")
 
 
 def test_views_cannot_grow_the_catalog_without_bound(start_cluster):

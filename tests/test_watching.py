@@ -125,6 +125,12 @@ def test_the_trail_has_what_is_refused_before_it_runs(cluster):
         ("public.orders", "SELECT * FROM orders WHERE 'a' = $1", "42501"), ("", "SELECT FROM ...", "42601")]
 
 
+def test_a_stranger_puts_no_zero_byte_into_the_trail(start_cluster):
+    cluster = start_cluster(workers=1)
+    assert http(f"{cluster.http_url}/api/workers", ("admin\0x", "wrong"))[0] == 401
+    assert cluster.query("SELECT to_jsonb(a) ->> 'user_name' FROM system.audit a WHERE sqlstate = '28P01'") == [("admin\ufffdx",)]
+
+
 def test_a_statement_that_was_not_understood_leaves_no_secret_in_the_trail(cluster):
     for sql in ("CREATE OR REPLACE USER ana PASSWORD = '@'", "CREATE SECRET keys (TYPE s3, SECRET '@')", "SET s3_secret_access_key = '@'",
                 "CREATE USER ana IDENTIFIED BY '@'", "CALL connect('postgres://ana:@/')"):

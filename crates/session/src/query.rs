@@ -430,13 +430,19 @@ impl Session {
         facts: &mut Facts,
     ) -> Result<Option<Table>> {
         let is_ours = name.origin == Origin::Cluster;
-        if is_ours && pg_catalog::SCHEMAS.contains(&name.schema.as_str()) {
+        let is_in_pg_catalog = is_ours && pg_catalog::SCHEMAS.contains(&name.schema.as_str());
+        let is_in_system = is_ours && name.schema == system::SCHEMA;
+        if (is_in_pg_catalog || is_in_system) && name.version.is_some() {
+            let message = format!("the tables of \"{}\" have no versions", name.schema);
+            return Err(ErrorKind::WrongObjectType.with(message));
+        }
+        if is_in_pg_catalog {
             return match pg_catalog::view(name) {
                 Some(text) => Ok(Some(Table::View(View::new(text)))),
                 None => Ok(facts.table(&name.name, self).await?.map(Table::Rows)),
             };
         }
-        if is_ours && name.schema == system::SCHEMA {
+        if is_in_system {
             match name.name.as_str() {
                 "audit" => return self.look_up_audit_trail(name, pinned).await.map(Some),
                 "history" => return Ok(Some(Table::View(View::new(audit::HISTORY.into())))),

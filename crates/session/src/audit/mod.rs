@@ -100,7 +100,7 @@ impl Audit {
             started: SystemTime::now(),
             elapsed: Duration::ZERO,
             action,
-            user: name.to_owned(),
+            user: shortened(name),
             sender: None,
             address,
             objects: Vec::new(),
@@ -267,6 +267,7 @@ fn recorded(text: &str) -> String {
     shortened(&crossdock_sql::with_urls_masked(text))
 }
 
+/// A stranger can send a zero byte, which no text may hold.
 fn shortened(text: &str) -> String {
-    text[..text.floor_char_boundary(MAX_TEXT_BYTES)].to_owned()
+    text[..text.floor_char_boundary(MAX_TEXT_BYTES)].replace('\0', "\u{fffd}")
 }

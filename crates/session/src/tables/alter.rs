@@ -111,6 +111,7 @@ impl Session {
 
     async fn rename(&mut self, name: &TableRef, new_name: &ast::ObjectName) -> Result<()> {
         self.check_view_may_be_renamed(name).await?;
+        self.settle_old_views_of(name).await?;
         self.catalog.rename(name, &TableRef { name: simple_name(new_name)?, ..name.clone() })
     }
 

@@ -23,6 +23,9 @@ impl Session {
         restrict: bool,
     ) -> Result<()> {
         if what == ObjectType::Schema {
+            if cascade {
+                self.settle_old_views(|_| true).await?;
+            }
             return names
                 .iter()
                 .try_for_each(|name| self.drop_schema(&simple_name(name)?, if_exists, cascade));
@@ -60,6 +63,7 @@ impl Session {
         if_exists: bool,
     ) -> Result<()> {
         self.check_kind(name, what).await?;
+        self.settle_old_views_of(name).await?;
         let kept_as = if what == ObjectType::View { Kind::View } else { Kind::Table };
         self.catalog.drop(kept_as, std::slice::from_ref(name), if_exists)
     }

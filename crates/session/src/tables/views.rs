@@ -127,11 +127,18 @@ impl Session {
         Ok(environment)
     }
 
-    /// An earlier version kept only the text of a view's query. Before the columns of a table or a view change, each such
-    /// view that may read it, materialized or not, is told which columns it reads now.
+    /// An earlier version kept only the text of a view's query. Before a table or a view changes its columns or loses
+    /// its name, each such view that may read it, materialized or not, is told what it reads now.
     pub(super) async fn settle_old_views_of(&mut self, table: &TableRef) -> Result<()> {
+        if table.schema == TEMPORARY_SCHEMA || !self.catalog.contains(table) {
+            return Ok(());
+        }
+        self.settle_old_views(|query| may_name(query, table)).await
+    }
+
+    pub(super) async fn settle_old_views(&mut self, is_affected: impl Fn(&str) -> bool) -> Result<()> {
         for (name, query) in self.catalog.views_without_environment().await? {
-            if !may_name(&query, table) {
+            if !is_affected(&query) {
                 continue;
             }
             let check = async {
@@ -140,15 +147,12 @@ impl Session {
             };
             match check.await {
                 // Its author's time zone, and whom its author trusted, cannot be learned now.
-                Ok(QueryEnvironment {
-                    columns_read, last_field_ids, resolutions, columns_of_views, ..
-                }) => {
+                Ok(found) => {
                     let environment = QueryEnvironment {
-                        columns_read,
-                        last_field_ids,
-                        resolutions,
-                        columns_of_views,
-                        ..Default::default()
+                        time_zone: None,
+                        placements: Default::default(),
+                        column_names: Vec::new(),
+                        ..found
                     };
                     self.catalog.set_environment(&name, environment).await?;
                 }
@@ -163,12 +167,14 @@ impl Session {
     }
 
     /// The same for a change that another Iceberg tool is about to commit.
-    pub async fn prepare_for_commit(mut self, table: &TableRef, commit: &ForeignCommit) -> Result<()> {
-        if commit.changes_columns() && self.catalog.contains(table) {
-            self.settle_old_views_of(table).await?;
-            self.catalog.commit().await?;
-        }
-        Ok(())
+    pub async fn prepare_for_commit(self, table: &TableRef, commit: &ForeignCommit) -> Result<()> {
+        if commit.changes_columns() { self.prepare_for_change(table).await } else { Ok(()) }
+    }
+
+    /// The same for a table that such a tool is about to drop or rename.
+    pub async fn prepare_for_change(mut self, table: &TableRef) -> Result<()> {
+        self.settle_old_views_of(table).await?;
+        self.catalog.commit().await
     }
 
     /// For a `column` that is being added to `table`, which is called `name`.

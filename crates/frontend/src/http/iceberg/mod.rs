@@ -281,11 +281,13 @@ async fn drop_table(
     Path((schema, name)): Path<(String, String)>,
     Query(removal): Query<Removal>,
 ) -> Answer<StatusCode> {
+    let name = TableRef::current(schema, name);
+    database.session(user.clone()).prepare_for_change(&name).await?;
     change(&database, &user, "drop table", |transaction| {
         if !removal.purge_requested.eq_ignore_ascii_case("true") {
             transaction.keep_dropped_files()?;
         }
-        transaction.drop(Kind::Table, &[TableRef::current(schema, name)], false)
+        transaction.drop(Kind::Table, &[name], false)
     })
     .await?;
     Ok(StatusCode::NO_CONTENT)
@@ -302,6 +304,7 @@ async fn rename_table(
         Some(_) => Err(ErrorKind::WrongObjectType.with(format!("{from} is a view, not a table"))),
         None => transaction.rename(&from, &to),
     };
+    database.session(user.clone()).prepare_for_change(&from).await?;
     change(&database, &user, "rename table", rename).await?;
     Ok(StatusCode::NO_CONTENT)
 }
