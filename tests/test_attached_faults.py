@@ -649,6 +649,20 @@ def test_a_table_that_was_dropped_and_made_again_is_read_anew(lake):
     assert lake.our_numbers() == [7, 8]
 
 
+def test_a_query_that_names_an_attached_table_in_two_ways_reads_one_version_of_it(lake):
+    lake.make([1])
+
+    def append_after_the_load(request):
+        answer = request.forward()
+        lake.append([2])
+        return answer
+
+    lake.catalog.once(lambda request: request.method == "GET" and "/tables/t" in request.path, append_after_the_load)
+    both = "SELECT (SELECT count(*) FROM lake.sales.t), (SELECT count(*) FROM lake.sales.t FOR VERSION AS OF 'main')"
+    assert lake.cluster.query(both) in ([(1, 1)], [(2, 2)])
+    assert not lake.catalog.rules and lake.cluster.query(both) == [(2, 2)]
+
+
 def test_repeatable_read_holds_for_an_attached_table_and_shows_its_own_inserts(lake):
     lake.make([1])
     with lake.cluster.connect() as connection:

@@ -79,6 +79,27 @@ def test_a_query_that_names_a_file_twice_reads_one_version_of_it(place):
         assert cluster.query(both) in ([(1, 1)], [(2, 2)])
 
 
+@pytest.mark.parametrize("change", ["another program's file", "an export"])
+def test_a_query_that_names_a_folder_in_two_ways_reads_one_state_of_it(place, change):
+    """The folder changes while another is listed, which the query names between the two."""
+    cluster, url, changes, lock = place.cluster, f"{place.url}/events", [], threading.Lock()
+    for folder in "events", "events_between":
+        place.put(f"{folder}/a.parquet", parquet_of(n=[1]))
+
+    def change_once(_):
+        with lock:  # A slow listing is sent twice.
+            if not changes and change == "an export":
+                changes.append(cluster.query(f"COPY (SELECT 2::bigint AS n) TO '{url}' (APPEND)"))
+            elif not changes:
+                changes.append(place.put("events/b.parquet", parquet_of(n=[2])))
+
+    place.proxy.always(lambda request: "list-type" in request.path and "events_between" in request.path, change_once)
+    other = f"read_parquet('{url}/*.parquet')" if change == "an export" else f"read_parquet('{url}', filename => true)"
+    counts = ", ".join(f"(SELECT count(*) FROM {name})" for name in (f"'{url}'", f"'{url}_between'", other))
+    assert cluster.query(f"SELECT {counts}") == [(1, 1, 1)]
+    assert cluster.query(f"SELECT {counts}") == [(2, 1, 2)]
+
+
 def test_a_listing_that_says_it_was_cut_short_is_not_taken_for_the_whole(flat_place):
     """A service that has only the first version of ListObjects ignores `list-type`, and gives no continuation token."""
     for number in range(3):

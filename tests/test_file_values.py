@@ -246,10 +246,52 @@ def test_a_json_value_past_the_sample_must_be_of_the_kind_that_was_inferred(lake
     assert answer(lake, f"SELECT sum(v.n) FROM '{file}'") == REFUSED
 
 
+@pytest.mark.parametrize("name, text, option, values", [
+    ("a.csv", 'id,s\n1,"say \\"hi\\" now"\n', "escape => '\\'", ['say "hi" now']),
+    ("a.tsv", 'id\ts\n1\t"Weird Al" Yankovic\n', "quote => ''", ['"Weird Al" Yankovic']),
+    ("a.tsv", 'id\ts\n1\t"Cut off\n2\tplain\n3\t"Another\n', "quote => ''", ['"Cut off', "plain", '"Another']),
+], ids=["backslashes", "a quoted word", "two stray quotes"])
+def test_text_after_a_closing_quote_is_not_read_as_another_value(lake, table, tmp_path, name, text, option, values):
+    file = write(tmp_path / name, text)
+    with pytest.raises(psycopg.errors.BadCopyFileFormat, match="line 2 has text after a closing quote"):
+        lake.query(f"SELECT s FROM '{file}'")
+    assert "line 2 has text after a closing quote" in lake.command("load", "--server", lake.http_url, table, file).stderr
+    assert [value for value, in lake.query(f"SELECT s FROM read_csv('{file}', {option}) ORDER BY id")] == values
+
+
+def test_a_json_key_past_the_sample_is_not_cut_from_what_is_read_whole(lake, tmp_path):
+    usual = '{"id": 1, "v": {"n": 1}, "items": [{"n": 1}]}\n' * 20_000
+    file = write(tmp_path / "a.json", usual + '{"id": 2, "v": {"n": 1, "late": 2}, "items": [{"n": 1, "late": 2}]}\n')
+    for column in "v", "items":
+        with pytest.raises(psycopg.errors.InvalidTextRepresentation, match='key "late"'):
+            lake.query(f"SELECT {column} FROM '{file}' WHERE id = 2")
+    assert lake.value(f"SELECT sum(id) FROM '{file}'") == 20_002
+    assert lake.value(f"SELECT v->>'late' FROM read_json('{file}', columns => 'id int, v jsonb') WHERE id = 2") == "2"
+
+    file = write(tmp_path / "b.json", '{"id": 1, "v": {"n": 1, "m": 1}}\n' * 20_000 + '{"id": 2, "v": {"n": 1, "late": null}, "late": 2}\n')
+    assert lake.query(f"SELECT sum(v.n) FROM read_json('{file}', union_by_name => true)") == [(20_001,)]
+    assert lake.value(f"SELECT count(DISTINCT v) FROM '{file}'") == 2
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation, match='key "late"'):
+        lake.query(f"SELECT * FROM read_json('{file}', union_by_name => true) WHERE id = 2")
+
+
 def test_the_keys_of_json_objects_are_found_whatever_their_case(lake, tmp_path):
     file = write(tmp_path / "a.json", '{"ID": 1, "At": {"City": "Kiel"}}\n{"Id": 2, "id": 3}\n')
     query = f"SELECT id, at.city FROM read_json('{file}', columns => 'id int, at STRUCT(city text)') ORDER BY id"
     assert lake.query(query) == [(1, "Kiel"), (3, None)]
+
+
+@pytest.mark.parametrize("folder", ["the user named", "was renamed"])
+def test_a_filter_finds_an_exported_file_whose_folder_does_not_come_from_its_rows(lake, tmp_path, folder):
+    lake.query(f"COPY (SELECT n, n AS k FROM generate_series(101, 399) AS s(n)) TO '{tmp_path}/out' (PARTITION_BY (k))")
+    if folder == "was renamed":
+        lake.query(f"COPY (SELECT 7 AS n, 7 AS k) TO '{tmp_path}/out' (PARTITION_BY (k), APPEND)")
+        (tmp_path / "out/k=7").rename(tmp_path / "out/k=1010")
+    else:
+        lake.query(f"COPY (SELECT 7 AS n, 7 AS k) TO '{tmp_path}/out/k=1010'")
+    # It is neither new nor first, and so outside the sample.
+    os.utime(next((tmp_path / "out/k=1010").glob("*.parquet")), (1_700_000_000,) * 2)
+    assert lake.query(f"SELECT n FROM '{tmp_path}/out' WHERE k = 7") == [(7,)]
 
 
 def test_the_folders_of_an_export_still_rule_out_its_files(lake, tmp_path):

@@ -15,6 +15,7 @@ from harness import wait_until
 from harness.clients import http, new_user
 from harness.clock import ShiftedClock
 from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
+from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.exceptions import BadRequestError, CommitFailedException, ForbiddenError, RESTError
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.table.update import SetSnapshotRefUpdate
@@ -430,6 +431,27 @@ def test_a_drop_deletes_the_files_at_once_only_if_it_asks_for_a_purge(cluster, s
         catalog.register_table(f"{s}.twice", table.metadata_location)
     catalog.purge_table(f"{s}.again")
     wait_until(lambda: not table.io.new_input(table.metadata_location).exists(), "the files to be deleted")
+
+
+def test_a_registered_table_that_is_dropped_without_a_purge_can_be_registered_again(cluster, session, s, tmp_path):
+    elsewhere = SqlCatalog("elsewhere", uri=f"sqlite:///{tmp_path}/catalog.db", warehouse=f"file://{tmp_path}")
+    elsewhere.create_namespace("s")
+    original = elsewhere.create_table("s.t", pa.schema({"n": pa.int64()}))
+    original.append(pa.table({"n": [1]}))
+    session.execute(f"CREATE LOCATION {s} '{tmp_path}'")
+    catalog = catalog_of(cluster)
+    catalog.register_table(f"{s}.t", original.metadata_location)
+    session.execute("INSERT INTO t VALUES (2)")
+    last = catalog.load_table(f"{s}.t").metadata_location
+    catalog.drop_table(f"{s}.t")
+    catalog.register_table(f"{s}.again", last)
+    with pytest.raises(RESTError, match="another"):
+        catalog.register_table(f"{s}.twice", last)
+    wait_for_a_sweep(cluster, s)
+    session.execute("INSERT INTO again VALUES (3)")
+    assert rows(session, "SELECT n FROM again ORDER BY n") == [(1,), (2,), (3,)]
+    session.execute("DROP TABLE again")
+    session.execute(f"DROP LOCATION {s}")
 
 
 def test_a_table_that_is_dropped_without_a_purge_leaves_no_file_after_an_hour(start_cluster, tmp_path):

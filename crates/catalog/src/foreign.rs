@@ -130,7 +130,7 @@ impl Catalog {
         let json = checksum::parse_json(&bytes)
             .map_err(|_| ErrorKind::BadFile.with(format!("{url} is not the metadata of an Iceberg table")))?;
         let metadata = metadata::parse(&json)?;
-        if let Some(folder) = self.own_folder(&metadata) {
+        if let Some(folder) = self.own_folder(&metadata).or_else(|| self.unregistered_folder_of(url)) {
             check_free(&self.shared.ledger.root(), folder)?;
             let files = self.check_new_snapshots(folder, None, &metadata).await?;
             return self.add_foreign(name, folder, &metadata, &json, files).await;
@@ -155,6 +155,16 @@ impl Catalog {
         let is_id = |id: &str| id.len() == 32 && uuid::Uuid::parse_str(id).is_ok();
         let path = self.shared.files.own_path(metadata.location());
         path.filter(|path| path.split_once('/').is_some_and(|(_, id)| is_id(id)))
+    }
+
+    /// The folder that holds `url`, if its table has just been dropped without a purge. The location of a table that
+    /// was registered lies elsewhere, though its later files are here.
+    fn unregistered_folder_of<'a>(&self, url: &'a str) -> Option<&'a str> {
+        let path = self.shared.files.own_path(url)?;
+        let (end, _) = path.match_indices('/').nth(1)?;
+        let folder = &path[..end];
+        matches!(self.shared.ledger.root().chores.get(folder), Some(Chore::Unregistered { .. }))
+            .then_some(folder)
     }
 
     /// `source` is the JSON that `metadata` was read from, or null. `new_files` are the paths of the table's files in our stores.

@@ -112,7 +112,7 @@ impl Transaction {
     /// every table's current version are kept until the snapshot is released.
     pub fn take_snapshot(&mut self) {
         self.snapshot = Some(self.catalog.shared.ledger.root());
-        self.pins = Some(Arc::new(Pins::new()));
+        self.pins = Some(Arc::new(Pins::new(self.root())));
     }
 
     pub fn release_snapshot(&mut self) {

@@ -118,6 +118,9 @@ pub struct TableColumn {
     /// Whether its type is our guess from a sample of files, which a later value may prove wrong.
     #[serde(default)]
     pub is_inferred: bool,
+    /// Whether it is a struct of which only some members are read.
+    #[serde(default)]
+    pub is_narrowed: bool,
     /// Whether files are skipped by what their folders' names say of it. See [`Self::folder_value`].
     #[serde(default)]
     pub is_pruned_by_folders: bool,
@@ -258,6 +261,7 @@ impl TableColumn {
             is_required: false,
             ignores_case: false,
             is_inferred: false,
+            is_narrowed: false,
             is_pruned_by_folders: false,
             zone_of_local_times: None,
             stored_names,

@@ -15,6 +15,7 @@ use crossdock_protocol::{Access, ErrorKind, Result};
 use crossdock_storage::{ListedFile, Storage};
 use futures::{StreamExt, TryStreamExt, stream};
 use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::connections::Options;
 use super::folder::options::{Given, format_of_name};
@@ -176,6 +177,19 @@ pub(super) fn author_of(url: &str) -> Option<Uuid> {
     Uuid::try_parse(rest.split('.').next()?).ok()
 }
 
+/// What a file's name says of the `folders` that an export has named from its rows, such as `/year=2026/day=5`.
+fn checksum_of(folders: &str) -> String {
+    format!(".{:016x}", xxh3_64(folders.as_bytes()))
+}
+
+/// Whether an export has named the file's folder for `column` from its rows, and nobody has renamed that since.
+pub(super) fn is_partitioned_by(url: &str, column: &str) -> bool {
+    let Some((path, name)) = url.rsplit_once('/').filter(|_| author_of(url).is_some()) else { return false };
+    let mut starts = path.rmatch_indices('/').map(|(start, _)| start);
+    let Some(start) = starts.find(|&start| name.contains(&checksum_of(&path[start..]))) else { return false };
+    hive::keys_of(&url[start..], 0).iter().any(|key| key.name == column)
+}
+
 pub(super) fn success_marker(folder: &str) -> String {
     format!("{folder}/_SUCCESS")
 }
@@ -276,13 +290,16 @@ impl Export {
     }
 
     fn name_of(&self, number: usize, file: &WrittenFile) -> Result<String> {
-        let mut url = self.destination.clone();
         if self.target.is_one_file {
-            return Ok(url);
+            return Ok(self.destination.clone());
         }
+        let mut folders = String::new();
         for (key, value) in self.target.partitioning.iter().zip(&file.partition) {
-            url = format!("{url}/{}", hive::folder_name(&self.target.columns[key.column].name, &value.0)?);
+            folders =
+                format!("{folders}/{}", hive::folder_name(&self.target.columns[key.column].name, &value.0)?);
         }
-        Ok(format!("{url}/part-{number:05}-{}{}", self.staging.id, self.target.files.format.extension()))
+        let checksum = if folders.is_empty() { String::new() } else { checksum_of(&folders) };
+        let extension = self.target.files.format.extension();
+        Ok(format!("{}{folders}/part-{number:05}-{}{checksum}{extension}", self.destination, self.staging.id))
     }
 }

@@ -6,14 +6,15 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{AsOf, Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
+use crossdock_storage::ListedFile;
 use crossdock_storage::clock::Reading;
 use parking_lot::Mutex;
+use serde_json::Value;
 
 use super::connections::Connections;
 use super::folder::Folder;
@@ -31,10 +32,40 @@ const LONGEST_DATE_LAG_MS: i64 = 5000;
 pub(crate) struct Pins {
     tables: Mutex<HashMap<TableRef, Pin>>,
     moment: Moment,
-    /// Whether the statement that took it has ended.
-    is_reused: AtomicBool,
     /// The URLs of the files that the transaction itself has exported.
     own_files: Mutex<Arc<HashSet<String>>>,
+    /// The statement that took the snapshot, until it ends.
+    first_statement: Mutex<Option<Arc<Statement>>>,
+}
+
+/// What a statement first found in each place. It reads that, in however many ways it names the place.
+pub(crate) struct Statement {
+    /// Says which exports are complete.
+    pub root: Arc<Root>,
+    /// By pattern, whether that must be a folder, and whether an administrator listed it.
+    listings: Mutex<HashMap<(String, bool, bool), Vec<ListedFile>>>,
+    /// Of attached tables, by their names without a version.
+    metadata: Mutex<HashMap<TableRef, Value>>,
+}
+
+impl Statement {
+    fn new(root: Arc<Root>) -> Arc<Self> {
+        Arc::new(Self { root, listings: Mutex::default(), metadata: Mutex::default() })
+    }
+
+    pub(super) fn first_listing(
+        &self,
+        pattern: &str,
+        is_folder: bool,
+        is_administrator: bool,
+        found: Vec<ListedFile>,
+    ) -> Vec<ListedFile> {
+        self.listings.lock().entry((pattern.to_owned(), is_folder, is_administrator)).or_insert(found).clone()
+    }
+
+    pub(super) fn first_metadata(&self, name: &TableRef, found: Value) -> Value {
+        self.metadata.lock().entry(TableRef { version: None, ..name.clone() }).or_insert(found).clone()
+    }
 }
 
 /// When a snapshot was taken.
@@ -65,11 +96,11 @@ pub(super) struct Past {
 }
 
 impl Pins {
-    pub fn new() -> Self {
+    pub fn new(root: Arc<Root>) -> Self {
         Self {
             tables: Mutex::default(),
             moment: Moment { date_ms: now_ms(), instant: Instant::now() },
-            is_reused: false.into(),
+            first_statement: Mutex::new(Some(Statement::new(root))),
             own_files: Mutex::default(),
         }
     }
@@ -105,12 +136,12 @@ enum Pin {
 impl Transaction {
     /// Call it before each further statement that reads in the same snapshot.
     pub fn reuse_snapshot(&self) {
-        self.pins.iter().for_each(|pins| pins.is_reused.store(true, Relaxed));
+        self.pins.iter().for_each(|pins| *pins.first_statement.lock() = None);
     }
 
     /// The pins, unless this is the statement that took the snapshot.
     fn reused_pins(&self) -> Option<&Pins> {
-        self.pins.as_deref().filter(|pins| pins.is_reused.load(Relaxed))
+        self.pins.as_deref().filter(|pins| pins.first_statement.lock().is_none())
     }
 
     fn past_of_folder(&self, name: &TableRef) -> Option<Past> {
@@ -140,7 +171,8 @@ impl Transaction {
     ) -> Result<Option<Arc<Table>>> {
         let connections = self.catalog.connections();
         let known = self.pins.as_ref().and_then(|pins| pins.tables.lock().get(name).cloned());
-        let moment = self.reused_pins().filter(|_| known.is_none()).map(|pins| pins.moment);
+        let is_first_read = known.is_none();
+        let moment = self.reused_pins().filter(|_| is_first_read).map(|pins| pins.moment);
         let is_created = matches!(known, Some(Pin::Created));
         let version = match known {
             None | Some(Pin::Created | Pin::Exported(_)) => name.version.clone(),
@@ -155,14 +187,22 @@ impl Transaction {
             }
             Some(Pin::Read { .. } | Pin::Overtaken) => return Err(changed_meanwhile(name)),
         };
+        // A later statement is held to the snapshot by dates, and must see what the transaction has written.
+        let first_statement = self.pins.as_ref().and_then(|pins| pins.first_statement.lock().clone());
+        let statement = first_statement
+            .filter(|_| is_first_read)
+            .unwrap_or_else(|| Statement::new(self.catalog.shared.ledger.root()));
         let table = match &name.origin {
             Origin::Cluster => return self.pin(name).await,
             Origin::Catalog(catalog) => {
-                self.catalog.attached(catalog)?.pin(&TableRef { version, ..name.clone() }, moment).await?
+                self.catalog
+                    .attached(catalog)?
+                    .pin(&TableRef { version, ..name.clone() }, moment, &statement)
+                    .await?
             }
             Origin::Files(set) => {
                 let folder = Folder::new(&self.catalog, set.clone(), is_administrator, time_zone.clone());
-                Some(folder.pin(self.past_of_folder(name)).await?)
+                Some(folder.pin(self.past_of_folder(name), &statement).await?)
             }
         };
         if let Some((pins, table)) = self.pins.as_ref().zip(table.clone()) {

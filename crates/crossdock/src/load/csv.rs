@@ -198,6 +198,11 @@ impl<'a> Reader<'a> {
             Fault::Io(error) => error.into(),
             Fault::NotUtf8 => anyhow::Error::msg(not_utf8(self.line())),
             Fault::TooManyFields => anyhow::anyhow!("line {} has too many fields", self.line()),
+            Fault::TextAfterQuote => anyhow::anyhow!(
+                "line {} has text after a closing quote. If the file does not double the quotes inside a field, \
+                 query it with read_csv and its option escape or quote",
+                self.line()
+            ),
             Fault::OpenQuote => anyhow::anyhow!("line {} opens a quote that is never closed", self.line()),
         }
     }

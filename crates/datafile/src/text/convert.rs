@@ -66,8 +66,8 @@ impl Conversion<'_> {
         let present = || values.iter().map(|value| value.unwrap_or_default());
         Ok(match (target, Extension::of(target), &column.children[..]) {
             (_, Some(Extension::Json | Extension::Jsonb), _) => self.of_text(&values.into(), target)?,
-            (DataType::Struct(fields), None, members) if all_are(Kind::Object) => {
-                let members = self.of_members(present(), members)?;
+            (DataType::Struct(fields), None, _) if all_are(Kind::Object) => {
+                let members = self.of_members(present(), column)?;
                 Arc::new(StructArray::try_new_with_length(fields.clone(), members, nulls(), values.len())?)
             }
             (DataType::List(field), _, [element]) if all_are(Kind::Array) => {
@@ -97,8 +97,9 @@ impl Conversion<'_> {
     fn of_members<'a>(
         self,
         objects: impl Iterator<Item = &'a str>,
-        members: &[TableColumn],
+        column: &TableColumn,
     ) -> Result<Vec<ArrayRef>> {
+        let members = &column.children;
         let keys = Keys::of(members);
         let mut columns = vec![Vec::new(); members.len()];
         for object in objects {
@@ -110,6 +111,9 @@ impl Conversion<'_> {
                 return Err(
                     ErrorKind::TypeMismatch.with(format!("{object:.200} has a key that the column has not"))
                 );
+            }
+            if self == Self::Inferred && !column.is_narrowed {
+                keys.refuse_others(object)?;
             }
             columns.iter_mut().zip(values).for_each(|(column, value)| column.push(value));
         }

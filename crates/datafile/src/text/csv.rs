@@ -189,6 +189,10 @@ pub(super) fn unreadable(fault: Fault, record: &Record, start: u64) -> Error {
     match fault {
         Fault::Io(error) => explain(error),
         Fault::OpenQuote => bad_record("has a quoted field that does not end", record, start),
+        Fault::TextAfterQuote => bad_record("has text after a closing quote", record, start).with_hint(
+            "If a backslash comes before quotes inside a field, give escape => '\\'. If quotes are ordinary characters, give \
+             quote => ''. If quoted fields hold line breaks, give multiline => true.",
+        ),
         Fault::TooManyFields => Error { hint: None, ..bad_record("has too many fields", record, start) },
         Fault::NotUtf8 => Error { hint: None, ..bad_record("is not UTF-8", record, start) },
     }

@@ -10,18 +10,22 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::input::{Input, explain};
 use super::leaves::Leaves;
-use super::{BATCH_BYTES, Parsed, Parser};
+use super::{BATCH_BYTES, INFERENCE_HINT, Parsed, Parser};
 
 pub(super) struct Objects {
     text: BufReader<Input>,
     keys: Keys,
+    refuses_other_keys: bool,
     leaves: Leaves,
 }
 
 impl Objects {
-    pub fn open(input: Input, columns: &[TableColumn]) -> Result<Self> {
+    /// For `key_count`, see [`crossdock_plan::TextFormat`].
+    pub fn open(input: Input, columns: &[TableColumn], key_count: Option<usize>) -> Result<Self> {
         let leaves = Leaves::of(columns, &input.memory)?;
-        Ok(Self { text: BufReader::with_capacity(64 << 10, input), keys: Keys::of(columns), leaves })
+        let keys = Keys::of(columns);
+        let refuses_other_keys = key_count.is_some_and(|count| keys.places.len() >= count);
+        Ok(Self { text: BufReader::with_capacity(64 << 10, input), keys, refuses_other_keys, leaves })
     }
 }
 
@@ -42,6 +46,9 @@ impl Parser for Objects {
                 input.pending_bytes = input.pending_bytes.saturating_sub(line.len());
                 continue;
             };
+            if self.refuses_other_keys {
+                self.keys.refuse_others(object).map_err(|error| error.with_hint(INFERENCE_HINT))?;
+            }
             let values = self.keys.values_in(object);
             for (column, (builder, value)) in builders.iter_mut().zip(values).enumerate() {
                 builder.append_option(value);
@@ -89,6 +96,18 @@ impl Keys {
             is_stored: columns.iter().map(|column| !column.stored_names.is_empty()).collect(),
             places: stored.map(|(place, column)| (column.name.clone(), place)).collect(),
             loose_places: loose.map(|(place, column)| (column.name.to_ascii_lowercase(), place)).collect(),
+        }
+    }
+
+    /// Fails if `object` has a value, other than null, under a key that none of the columns has.
+    pub fn refuse_others(&self, object: &str) -> Result<()> {
+        let is_known = |key: &str| {
+            self.places.contains_key(key) || self.loose_places.contains_key(&key.to_ascii_lowercase())
+        };
+        match json::members(object).find(|(key, value)| !is_known(key) && Kind::of(value) != Kind::Null) {
+            Some((key, _)) => Err(ErrorKind::InvalidText
+                .with(format!("the key \"{key:.200}\" is not among those that were inferred"))),
+            None => Ok(()),
         }
     }
 

@@ -31,6 +31,8 @@ use crate::decode::{check_against_folder, defaults};
 const BATCH_BYTES: usize = 2 << 20;
 /// How many files are opened before their turn. It matters when they are small.
 const FILES_AHEAD: usize = 16;
+const INFERENCE_HINT: &str =
+    "Types are inferred from the first rows. To choose them, give columns => 'name type, ...'.";
 
 /// Some rows of a file, with no array for a column that the file lacks.
 struct Parsed {
@@ -120,7 +122,7 @@ impl Scanner {
                 let parser = csv::Rows::open(input, header.transpose()?, &split, dialect, &self.scan.columns);
                 Box::new(parser.map_err(|error| error.context(format_args!("cannot read {}", split.file)))?)
             }
-            None => Box::new(json::Objects::open(input, &self.scan.columns)?),
+            None => Box::new(json::Objects::open(input, &self.scan.columns, self.format.key_count)?),
         };
         Ok(Some((split, parser)))
     }
@@ -136,10 +138,10 @@ impl Scanner {
                 Some(_) => conversion.of_text(&texts, &column.sql_type()),
                 None => conversion.of_json(&texts, &column),
             };
-            let mut values = values.and_then(|values| crate::write::as_stored(&values, &column)).map_err(|error| {
-                let hint = "Types are inferred from the first rows. To choose them, give columns => 'name type, ...'.";
-                error.context(format_args!("column \"{}\"", column.name)).with_hint(hint)
-            })?;
+            let mut values =
+                values.and_then(|values| crate::write::as_stored(&values, &column)).map_err(|error| {
+                    error.context(format_args!("column \"{}\"", column.name)).with_hint(INFERENCE_HINT)
+                })?;
             // An object that lacks the key takes the value of its folder.
             if self.format.csv.is_none() && column.initial_default.is_some() && texts.null_count() > 0 {
                 values = zip(&is_null(&texts)?, &defaults(&column, parsed.rows)?, &values)?;

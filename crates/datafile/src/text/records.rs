@@ -37,6 +37,8 @@ pub struct Record {
 pub enum Fault {
     Io(std::io::Error),
     OpenQuote,
+    /// More than blanks follow a closing quote. The file has another dialect, so its values would be misread.
+    TextAfterQuote,
     NotUtf8,
     TooManyFields,
 }
@@ -221,6 +223,9 @@ impl<R: BufRead> RecordReader<R> {
                     let rest = &buffer[taken - 1..];
                     let is_end = |&byte: &u8| byte == self.delimiter || byte == b'\n' || byte == b'\r';
                     let length = rest.iter().position(is_end).unwrap_or(rest.len());
+                    if *is_quoted && !rest[..length].trim_ascii().is_empty() {
+                        return Err(Fault::TextAfterQuote);
+                    }
                     text.extend_from_slice(&rest[..length]);
                     taken += length - 1;
                     State::Plain
@@ -241,7 +246,7 @@ mod tests {
 
     #[test]
     fn records_do_not_depend_on_where_the_buffers_end() {
-        let text = "a,\"b,\"\"c\"\r\n\n5\" nail,\"\"\r\"C:\\new \\\"é\\\\\",\n\"x\ny\"z";
+        let text = "a,\"b,\"\"c\"\r\n\n5\" nail,\"\"\r\"C:\\new \\\"é\\\\\",\n\"x\ny\" ";
         for capacity in 1..text.len() {
             let input = BufReader::with_capacity(capacity, text.as_bytes());
             let mut reader = RecordReader::new(input, b',', Some(b'"'), Some(b'\\'));
@@ -254,7 +259,7 @@ mod tests {
                     record.fields().collect::<Vec<_>>().join("|")
                 ));
             }
-            assert_eq!(found, ["0: a|b,\"c", "1: ", "2: 5\" nail|", "2: C:\\new \"é\\|", "3: x\nyz"]);
+            assert_eq!(found, ["0: a|b,\"c", "1: ", "2: 5\" nail|", "2: C:\\new \"é\\|", "3: x\ny "]);
         }
     }
 }

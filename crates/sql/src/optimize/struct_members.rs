@@ -57,6 +57,7 @@ fn with_only(column: &TableColumn, names: &BTreeSet<String>) -> Option<TableColu
         pairs.filter(|(field, _)| names.contains(field.name())).unzip();
     (children.len() == names.len() && column.initial_default.is_none()).then(|| TableColumn {
         data_type: DataType::Struct(fields.into()),
+        is_narrowed: column.is_narrowed || children.len() < column.children.len(),
         children,
         ..column.clone()
     })

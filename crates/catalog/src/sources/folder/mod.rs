@@ -27,8 +27,8 @@ pub use listing::is_hidden;
 use options::{Given, format_of_name};
 use shape::Shape;
 
-use super::export::{Exports, author_of};
-use super::pins::{Past, changed_since_snapshot};
+use super::export::{Exports, is_partitioned_by};
+use super::pins::{Past, Statement, changed_since_snapshot};
 use crate::files::Files;
 use crate::foreign_snapshots::is_in;
 use crate::manifest::{Constants, Content, File, Manifest, ManifestColumn};
@@ -69,10 +69,14 @@ struct PathColumn {
 
 impl Folder {
     /// With `past`, the files are those that were there then.
-    pub(super) fn pin(&self, past: Option<Past>) -> BoxFuture<'_, Result<Arc<Table>>> {
+    pub(super) fn pin<'a>(
+        &'a self,
+        past: Option<Past>,
+        statement: &'a Statement,
+    ) -> BoxFuture<'a, Result<Arc<Table>>> {
         Box::pin(async move {
             let given = Given::check(&self.set.options, OPTIONS)?;
-            let (files, listed) = self.list(past.as_ref()).await?;
+            let (files, listed) = self.list(past.as_ref(), statement).await?;
             let first = &listed[0].id.url;
             let format = given.format(format_of_name(first).unwrap_or("parquet"), first)?;
             if given.text("format").is_none() {
@@ -140,7 +144,7 @@ impl Folder {
     }
 
     /// There is at least one file.
-    async fn list(&self, past: Option<&Past>) -> Result<(Files, Vec<ListedFile>)> {
+    async fn list(&self, past: Option<&Past>, statement: &Statement) -> Result<(Files, Vec<ListedFile>)> {
         let patterns =
             self.set.patterns.iter().map(|pattern| absolute_url(pattern)).collect::<Result<Vec<_>>>()?;
         let connections = self.catalog.connections();
@@ -151,9 +155,11 @@ impl Folder {
         }
         let files = self.catalog.shared.files.with_access(&access, FileVersion::Unique);
         let mut listed = Vec::new();
-        let exports = Exports::now(&self.catalog);
+        let exports = Exports::as_of(&self.catalog, statement.root.clone());
         for (pattern, given) in patterns.iter().zip(&self.set.patterns) {
-            let mut found = listing::files_at(&files.storage, pattern, given.ends_with('/')).await?;
+            let found = listing::files_at(&files.storage, pattern, given.ends_with('/')).await?;
+            let mut found =
+                statement.first_listing(pattern, given.ends_with('/'), self.is_administrator, found);
             exports.check_settled(&found)?;
             found.retain(|file| !exports.is_unfinished(file));
             if let Some(past) = past.filter(|past| past.listed.is_none()) {
@@ -312,8 +318,9 @@ fn check_one_format(listed: &[ListedFile]) -> Result<()> {
 /// What the folders' `values` say of a column in each file, so that a filter can rule files out unopened.
 ///
 /// A file that holds the column itself is read for it. If the sample has such files, the folders are believed only if the
-/// sampled footers all bear theirs out and every other file is of our own exports. Once they are believed, it is an error
-/// to read a value that contradicts its folder. A folder that says null rules out no value, since some writers say that for `''`.
+/// sampled footers all bear theirs out and our own exports have named the others from their rows. Once they are
+/// believed, it is an error to read a value that contradicts its folder.
+/// A folder that says null rules out no value, since some writers say that for `''`.
 fn bounds_of(
     values: &ArrayRef,
     column: &TableColumn,
@@ -335,7 +342,8 @@ fn bounds_of(
             || stored.least() == value && stored.greatest() == value && !stored.may_have_nulls.value(0)
     };
     let sampled: HashSet<_> = shape.footers.iter().map(|footer| &footer.file.url).collect();
-    let is_known = |file: &ListedFile| sampled.contains(&file.id.url) || author_of(&file.id.url).is_some();
+    let is_known =
+        |file: &ListedFile| sampled.contains(&file.id.url) || is_partitioned_by(&file.id.url, &column.name);
     let is_believed = !sampled.is_empty() && shape.footers.iter().all(agrees) && listed.iter().all(is_known);
     is_believed.then_some(exact)
 }

@@ -141,6 +141,9 @@ impl Shape {
             dialect.names = inferences.iter().map(|(name, _)| name.clone()).collect();
         }
         let mut columns = objects.members();
+        if format.csv.is_none() && !has_declared_columns && given.flag("union_by_name", false)? {
+            format.key_count = Some(columns.len());
+        }
         columns.extend(inferences.into_iter().map(|(name, inference)| (name, inference.data_type())));
         check_column_count(columns.len())?;
         // `all_varchar` reads values that do not fit the inferred types, which is no gain to measure. Off

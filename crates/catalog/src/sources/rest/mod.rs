@@ -30,7 +30,7 @@ pub use write::AttachedAppend;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::in_doubt;
-use super::pins::Moment;
+use super::pins::{Moment, Statement};
 use crate::files::Files;
 use crate::names::{missing, quoted};
 use crate::version::Version;
@@ -76,9 +76,11 @@ impl AttachedCatalog {
         &'a self,
         name: &'a TableRef,
         moment: Option<Moment>,
+        statement: &'a Statement,
     ) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
         Box::pin(async move {
             let Some(mut loaded) = self.load(name).await? else { return Ok(None) };
+            loaded.metadata = statement.first_metadata(name, loaded.metadata);
             let (files, renewal) = self.files_of(name, &mut loaded).await?;
             let rewound = match moment {
                 Some(moment) => {

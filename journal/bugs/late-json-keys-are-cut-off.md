@@ -1,0 +1,16 @@
+# Keys that first appear after the sample are cut from JSON objects
+
+Wrong answer. Fixed.
+
+**How it showed.** The last line of a file of 630 kB had keys that the others lacked. Its struct was shown without them, `DISTINCT` merged it with others, and `CREATE TABLE AS` lost them, even with `union_by_name`.
+
+**Cause.** Only loads looked for keys that a column has no member for. A query was taken to have named the members that it wants, though they were inferred.
+
+**Fix.** Such a key is an error where an inferred struct is read whole, unless its value is null. With `union_by_name`, so is a key of the line itself, in a scan of all the columns. Without that option the columns are
+those of the sample, as the documents say. Inferring from whole files was not tried: the coordinator would have to read them all.
+
+**Cost.** Each such object's keys are gone through twice. A query that reads a whole struct from files whose objects have gained a key needs `columns`.
+
+**Test.** `tests/test_file_values.py::test_a_json_key_past_the_sample_is_not_cut_from_what_is_read_whole`
+
+**Found by** a tester of the clients.
