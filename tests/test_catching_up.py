@@ -224,6 +224,17 @@ def test_a_cluster_that_kept_one_copy_of_each_file_is_given_the_second(start_clu
     assert without_caches(cluster).value("SELECT sum(n * n) FROM t") == 650
 
 
+def test_a_well_filled_store_is_refilled_onto_a_disk_of_the_same_size(start_cluster, small_disk):
+    cluster = start_cluster(start=False, workers=1, cores=1, stores=2)
+    first, second = cluster.stores
+    second.dir = small_disk / "store"
+    cluster.restore().query("CREATE TABLE t (v text)")
+    for _ in range(4):  # Each file has over 6 MB, and so is uploaded in parts.
+        cluster.query("INSERT INTO t SELECT md5(random()::text) FROM generate_series(1, 350000)")
+    lose_disk(cluster, second)
+    assert files_of(first) == files_of(second)
+
+
 # Copies are made side by side, so one may be let in and then find that the others have taken the room.
 NO_ROOM = "cannot give each file a second copy: .* its disk is (too )?full"
 

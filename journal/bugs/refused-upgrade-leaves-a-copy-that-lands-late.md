@@ -6,7 +6,7 @@ Broken promise. Fixed.
 
 **Cause.** At the first refusal the coordinator stopped waiting for the other copies that were under way. One that the store had already received could land after its deletion.
 
-**Fix.** After a refusal no copy begins, and those that are under way end before any is taken back. A refused start waits for up to 15 more copies.
+**Fix.** Copies are made in groups, and all of a group end before any is taken back.
 
 **Test.** `tests/test_catching_up.py::test_an_upgrade_without_room_takes_back_a_copy_that_was_slow_to_land`
 

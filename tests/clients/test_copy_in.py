@@ -6,6 +6,7 @@ from decimal import Decimal
 import psycopg
 import pytest
 from harness.clients import Wire, message, wait_for_state
+from harness.tap import Tap, cluster_behind_a_tap
 
 COLUMNS = "n bigint, t text, d numeric(9, 2), f float8, b boolean, ts timestamp, raw bytea, list int[]"
 TYPES = ["int8", "text", "numeric", "float8", "bool", "timestamp", "bytea", "int4[]"]
@@ -111,3 +112,20 @@ def test_the_statements_after_a_copy_in_one_string_wait_for_its_rows(cluster):
     script = f"CREATE TEMP TABLE new (n int); COPY new FROM STDIN; COPY {t} FROM STDIN; INSERT INTO {t} SELECT -n FROM new"
     assert run(script, b"1\n", b"2\n") == ("CGCGCC", [(-1,), (2,), (7,)])
     cluster.query(f"DROP TABLE {t}")
+
+
+def test_a_copy_outlasts_a_store_that_forgets_its_upload(start_cluster, seaweedfs):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
+    completions = []
+
+    def forget_the_first(request):
+        if request.method == "POST" and "uploadId" in request.path:
+            completions.append(request)
+            return Tap.refusal(404, "NoSuchUpload") if len(completions) == 1 else None
+
+    tap.rule = forget_the_first
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE t (v text)")
+        with connection.cursor().copy("COPY t FROM STDIN") as copy:
+            copy.write("".join(f"{secrets.token_hex(100)}\n" for _ in range(80_000)))
+    assert len(completions) > 1 and cluster.query("SELECT count(*), count(DISTINCT v) FROM t") == [(80_000, 80_000)]

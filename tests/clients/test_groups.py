@@ -29,6 +29,15 @@ def test_members_wait_for_each_other_and_nobody_else_does(group):
         assert connection.execute("SELECT count(*) FROM generate_series(1, 5000000)").fetchone() == (5000000,)
 
 
+def test_text_files_count_as_scanned(group, tmp_path):
+    cluster, member, _ = group
+    (tmp_path / "wide.csv").write_text("v\n" + f"{'x' * 99}\n" * 50_000)
+    cluster.query(f"CREATE LOCATION texts '{tmp_path}'; CREATE VIEW texts AS SELECT * FROM '{tmp_path}/wide.csv'")
+    cluster.query("ALTER ROLE team SET max_scanned_mib = 2")
+    with cluster.connect(*member) as connection, pytest.raises(errors.OperationalError, match="scanned more than its limit"):
+        connection.execute("SELECT count(DISTINCT v) FROM texts")
+
+
 def test_time_and_bytes_are_limited_and_a_member_cannot_lift_that(group):
     cluster, member, _ = group
     cluster.query("CREATE TABLE wide AS SELECT n % 2 AS small, md5(n::text) AS large FROM generate_series(1, 500000) AS s(n)")

@@ -4,6 +4,7 @@ import time
 
 import psycopg
 import pytest
+from harness import Relay, wait_until
 from harness.tap import cluster_behind_a_tap
 from test_handover import Handover, wait_until_it_lingers
 
@@ -31,3 +32,14 @@ def test_an_earlier_time_has_the_rows_that_were_read_while_a_commit_waited(start
     cluster.query("INSERT INTO t VALUES (2)")
     moment, rows = seen[-1]
     assert cluster.value(f"SELECT count(*) FROM t FOR TIMESTAMP AS OF timestamptz '{moment}'") == rows
+
+
+@pytest.mark.xfail(strict=True, reason="a standby cannot tell that it is better placed than a holder that no worker reaches")
+def test_a_standby_takes_over_from_a_coordinator_that_no_worker_reaches(start_cluster):
+    cluster = start_cluster(workers=0, coordinator_options=["--standby"])
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
+    relay = Relay(cluster.host, cluster.worker_port)
+    cluster.add_worker(f"{relay.address},{standby.host}:{cluster.worker_port}").start()
+    cluster.wait_for_workers(1)
+    relay.cut()
+    wait_until(lambda: "serving clients" in standby.log(), "the takeover", timeout_s=30)

@@ -7,14 +7,16 @@
 //! If a store that is not behind has a mark that is in doubt, as after a restore, any store may lack files. Each is then
 //! given those that only its neighbours have, but for the waste on a store that is behind.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::time::Duration;
 
 use crossdock_datafile::Reader;
 use crossdock_protocol::{Epoch, ErrorKind, Result};
 use crossdock_storage::{HISTORY_FOLDER, Storage, TABLES_FOLDER};
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{join_all, try_join_all};
+use tokio::time::sleep;
 
 use crate::expiry::unless_gone;
 use crate::files::{Files, METADATA_SUFFIX};
@@ -309,28 +311,36 @@ fn missing_copies<'a>(
     copies
 }
 
-/// If a disk is full, the copies that are under way still end before this returns. One could otherwise land after the
-/// caller had taken them back.
+/// A store leaves more room free beside large files than beside small ones, so the largest go first. An unfinished
+/// upload takes room too, so a copy that finds none among others is tried again alone. None is then still under way,
+/// to land after the caller has taken them back.
 async fn copy_all(storage: &Storage, copies: &[MissingCopy<'_>]) -> Result<()> {
     if !copies.is_empty() {
         tracing::warn!(files = copies.len(), "copying files to the stores that lack them");
     }
-    let refusal = &OnceLock::new();
-    let copy_unless_full = |missing| async move {
-        if refusal.get().is_some() {
-            return Ok(());
-        }
-        match copy(storage, missing).await {
-            Err(error) if error.kind == ErrorKind::DiskFull => {
-                refusal.get_or_init(|| error);
-                Ok(())
+    let mut copies: Vec<_> = copies.iter().collect();
+    copies.sort_by_key(|missing| Reverse(missing.bytes));
+    for group in copies.chunks(CONCURRENT_COPIES) {
+        let outcomes = join_all(group.iter().map(|missing| copy(storage, missing))).await;
+        for (missing, outcome) in group.iter().zip(outcomes) {
+            match outcome {
+                Err(error) if error.kind == ErrorKind::DiskFull => copy_alone(storage, missing).await?,
+                outcome => outcome?,
             }
-            outcome => outcome,
         }
-    };
-    let copies: Vec<_> = copies.iter().map(copy_unless_full).collect();
-    stream::iter(copies).buffer_unordered(CONCURRENT_COPIES).try_collect::<()>().await?;
-    refusal.get().cloned().map_or(Ok(()), Err)
+    }
+    Ok(())
+}
+
+/// The parts of uploads that were refused are removed in the background, so room may yet appear.
+async fn copy_alone(storage: &Storage, missing: &MissingCopy<'_>) -> Result<()> {
+    for _ in 0..3 {
+        match copy(storage, missing).await {
+            Err(error) if error.kind == ErrorKind::DiskFull => sleep(Duration::from_secs(1)).await,
+            outcome => return outcome,
+        }
+    }
+    copy(storage, missing).await
 }
 
 /// Returns whether there was. Only a coordinator that serves can make room.

@@ -160,6 +160,7 @@ impl BufRead for Download {
         {
             self.window = self.resources.join(fetch).map_err(io::Error::other)?;
             self.resources.record_input(0, self.window.len() as u64);
+            self.resources.record_fetched(self.window.len() as u64);
             let next = self.position + self.window.len() as u64;
             if next < self.range.end {
                 self.ahead = self.request(next);

@@ -40,6 +40,7 @@ const MAX_SMALL_BATCHES: usize = 256;
 /// What converting several rows at once may take beyond their own size.
 const MAX_GROWTH_BYTES: usize = 16 << 20;
 const ENCODER_MEMORY_BYTES: usize = 128 << 20;
+const WRITE_ATTEMPTS: u32 = 3;
 /// Encoders' memory is no user's, so it is bounded by their number.
 static ENCODERS: Semaphore = Semaphore::const_new(4);
 
@@ -377,7 +378,7 @@ impl Ingestion {
         let charge = self.charge.take();
         self.joined = 0;
         self.task.number += 1;
-        let attempt = AttemptId { task: self.task, number: 0 };
+        let mut attempt = AttemptId { task: self.task, number: 0 };
         let (target, storage) = (self.target.clone(), self.storage.clone());
         self.writing = Some(spawn(async move {
             let turn = ENCODERS.acquire().await;
@@ -387,9 +388,23 @@ impl Ingestion {
             let _stop = StopOnDrop(resources.clone());
             let write = blocking(move || {
                 let _held_until_written = (turn, charge);
-                let rows = Box::new(batches.into_iter().map(Ok));
-                let results = crossdock_datafile::write(rows, &target, attempt, storage, resources)?;
-                results.map(|result| written_files(&result?)).collect::<Result<Vec<_>>>()
+                loop {
+                    let rows = Box::new(batches.clone().into_iter().map(Ok));
+                    let results = crossdock_datafile::write(
+                        rows,
+                        &target,
+                        attempt,
+                        storage.clone(),
+                        resources.clone(),
+                    )?;
+                    attempt.number += 1;
+                    match results.map(|result| written_files(&result?)).collect::<Result<Vec<_>>>() {
+                        // A store that loses power forgets its unfinished uploads.
+                        Err(error) if error.kind == ErrorKind::Corrupt && attempt.number < WRITE_ATTEMPTS => {
+                        }
+                        outcome => return outcome,
+                    }
+                }
             });
             Ok(write.await?.concat())
         }));
