@@ -111,6 +111,15 @@ def test_an_amount_that_is_too_long_for_a_double_keeps_its_cents(lake, table, tm
     assert [Decimal(text) for text, in rows] == list(map(Decimal, amounts))
 
 
+@pytest.mark.parametrize("declared", ["numeric(18, 2)", "numeric", "float8"])
+@pytest.mark.parametrize("name, line", [("a.csv", "{}\n"), ("a.json", '{{"v": {}}}\n')], ids=["csv", "json"])
+def test_an_insert_from_a_text_file_keeps_the_cents_of_an_amount_that_was_guessed_to_be_a_double(lake, table, tmp_path, name, line, declared):
+    amounts = ["-12345678901234.56", "0.05", "1.5", "1234567890123456"]
+    file = write(tmp_path / name, "v\n" * (name == "a.csv") + "".join(map(line.format, amounts)))
+    lake.query(f"CREATE TABLE {table} (v {declared}); INSERT INTO {table} SELECT * FROM '{file}'")
+    assert [Decimal(text) for text, in lake.query(f"SELECT v::text FROM {table} t ORDER BY t.v")] == list(map(Decimal, amounts))
+
+
 def test_a_load_takes_the_folder_columns_of_every_file(lake, table, tmp_path):
     write(tmp_path / "in/year=2023/a.parquet", {"v": [1]})
     write(tmp_path / "in/year=2024/month=5/a.parquet", {"v": [2]})

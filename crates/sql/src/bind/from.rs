@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{AsOf, BinaryOperator, Expression, Origin, TableRef};
+use crossdock_plan::{AsOf, BinaryOperator, Expression, FileFormat, Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -154,6 +154,14 @@ impl Binder<'_> {
                 let values: Vec<_> =
                     stored.map(|(stored, column)| self.typed_column(stored, column)).collect();
                 let output = self.tree.columns.project(output.node, values);
+                if files.format != FileFormat::Parquet {
+                    let guessed = output
+                        .columns
+                        .iter()
+                        .zip(columns)
+                        .filter(|(_, stored)| stored.is_inferred && stored.data_type.is_floating());
+                    self.guessed_doubles.extend(guessed.map(|(&column, _)| column));
+                }
                 let declared =
                     output.columns.iter().zip(columns).filter(|(_, stored)| !stored.has_derived_scale);
                 self.scales.extend(declared.map(|(&column, _)| (column, Scale::Declared)));

@@ -135,6 +135,8 @@ struct Binder<'a> {
     /// Only that, and the description of a view, need `scales`.
     notes_scales: bool,
     scales: BTreeMap<Column, scales::Scale>,
+    /// The columns of text files that are doubles only by our guess.
+    guessed_doubles: ColumnSet,
     strings: strings::Strings,
     parameters: Vec<Expression>,
     /// While describing: a made-up column for each parameter whose type is to be found.
@@ -187,6 +189,7 @@ impl<'a> Binder<'a> {
             creates_table: false,
             notes_scales: false,
             scales: BTreeMap::new(),
+            guessed_doubles: ColumnSet::new(),
             strings: strings::Strings::default(),
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
@@ -212,6 +215,9 @@ impl<'a> Binder<'a> {
         let values = (0..names.len()).map(|position| {
             let value = self.tree.columns.value(output.columns[position]);
             match wanted.and_then(|types| types.get(position)) {
+                Some(column) if self.guessed_doubles.contains(&output.columns[position]) => {
+                    typing::assign_with_all_digits(value, column)
+                }
                 Some(column) => {
                     typing::assign_to_column(literal_behind(&output, position).unwrap_or(value), column)
                 }
