@@ -14,12 +14,15 @@ names here may have 255 bytes. Beside a `char`, a null from a subquery is `text`
 `current_time` is open. It has the right time of day, but needs the type `time with time zone` to show its offset. Refusing it wherever the offset would be seen
 was tried, and undone: `SELECT current_time` failed, and so did every view and `CREATE TABLE AS` with it, which is worse. Giving text there would change the type of those columns.
 
-These are open too:
+Three types are open too. Each was tried against PostgreSQL 15, and left as it was:
 
-- The `sum` of a `real` is an exact sum as a double. PostgreSQL has no one value to match: for 16777216, 1 and 1 it gives 16777216 or 16777218, by the order of
-  the rows. An error would refuse every such sum. Rounding it to a `real` would match for a few rows, and leave seven digits of a large total.
-- The variance family gives a double where PostgreSQL gives a `numeric`, and `round` of an integer a `numeric` where PostgreSQL gives a double. They differ from the 16th digit.
-  Another type for any of the three would fail the `REFRESH` of every materialized view that has one, since its columns must keep their types.
+- The `sum` of a `real` is an exact sum as a double. Rounding it to a `real` was built. Of 200 groups, it then matched PostgreSQL in all that had 2 rows, in 114 of 10 rows,
+  and in 10 of 1,000 rows, where PostgreSQL's own sum depends on the order of the rows. But 100,001 amounts of 1234.56 became 123457000 as a `numeric`, where the sum is 123457240.42.
+  So large totals would lose digits that are right today, and still differ. An error would refuse every such sum.
+- `round`, `trunc`, `floor` and `ceil` of an integer give a `numeric`, where PostgreSQL gives a double. A double was built, and matched. But `REFRESH` then failed with 42804
+  for an earlier version's materialized view with `floor(n / 10)`, whose column must keep its type. And `round(9007199254740993)` lost its last digit, as it does in PostgreSQL.
+- The variance family gives a double, where PostgreSQL gives a `numeric` for exact numbers. PostgreSQL's formula was run as SQL, and not built in. It showed PostgreSQL's digits,
+  but `CREATE TABLE AS` failed with 22003 for a year of times in microseconds, since a stored quotient has only 22 digits before its point. A double stores that.
 
 This was examined, and is no difference:
 
