@@ -506,7 +506,7 @@ def start_drill(place, start_cluster):
     return drill.restore()
 
 
-@pytest.mark.parametrize("drill_has", ["deleted all", "only begun to delete", "not yet given it up"])
+@pytest.mark.parametrize("drill_has", ["deleted all", "only begun to delete", "begun, and a request is refused", "not yet given it up"])
 def test_a_restore_drill_deletes_no_export_that_the_live_cluster_acknowledges(place, start_cluster, drill_has):
     """The last copy has been made when the drill starts, but the live cluster has not been told."""
     is_copied, may_answer, is_drill_held, may_drill_go_on = (threading.Event() for _ in range(4))
@@ -528,7 +528,9 @@ def test_a_restore_drill_deletes_no_export_that_the_live_cluster_acknowledges(pl
         export = threads.submit(error_of, place.cluster, EXPORT.format(place.url))
         wait_until(lambda: is_copied.is_set() and len(place.visible()) == 4, "the copies")
         if drill_has != "deleted all":
-            place.proxy.once(is_deletion if drill_has == "only begun to delete" else is_put_of("_abandoned"), hold_drill)
+            place.proxy.once(is_put_of("_abandoned") if drill_has == "not yet given it up" else is_deletion, hold_drill)
+        if drill_has == "begun, and a request is refused":
+            place.proxy.always(lambda request: request.method == "HEAD" and "_abandoned" in request.path, lambda _: (403, {}, b""))
         drill = start_drill(place, start_cluster)
         wait_until(lambda: is_drill_held.is_set() or not objects_in(place, "out/"), "the drill to clean up")
         may_answer.set()
@@ -540,6 +542,7 @@ def test_a_restore_drill_deletes_no_export_that_the_live_cluster_acknowledges(pl
         assert drill.value(count) == place.cluster.value(count) == 100
     else:
         assert error
+        assert any(status == 403 for _, _, status in place.proxy.seen) == ("refused" in drill_has)
         wait_until(lambda: not place.keys(), "the export's files to be deleted")
 
 

@@ -9,8 +9,9 @@ A later restore deleted a finished export too, if the request for its empty mark
 nor that it never will be, since nothing told its writer to stop.
 
 **Fix.** The two coordinators agree through the export's folder, in `publication.rs`. The export writes `_published` and then looks for `_abandoned`. The other writes `_abandoned` and then looks for `_published`. So at most one
-goes ahead, on any service, with or without conditional writes. No marker is ever changed, and these two are deleted after the hidden files. In case all of those land late, the first marker's name counts the files,
+goes ahead, on any service, with or without conditional writes. These two are never changed, and are deleted after the hidden files. In case all of those land late, the first marker's name counts the files,
 and an export that has them all and a later `_SUCCESS` is kept. Until it can write `_abandoned`, a coordinator hides the files and deletes none.
+A refused look for `_abandoned` must count as its absence, for keys that may not list. A tester lost an export that way, so the other coordinator also fills the first marker, which the export must find empty.
 Two neighbouring faults went with it. An export that was found complete never got its `_SUCCESS`. And a replaced coordinator gave a plain error for an export that its successor found complete, and now says that it is in doubt.
 
 **Cost.** Each export to a folder takes two more small reads, and one more listing and deletion. The root's `leftovers` have a new member, `may_go_on`. A drill can still make an export that is under way fail.

@@ -2,15 +2,18 @@
 //!
 //! A coordinator whose root may be from a backup finds exports that were under way. Each may have failed, may have
 //! been acknowledged since, or may still go on in the cluster that the backup was taken from. So the two agree
-//! through empty objects in the export's own folder:
+//! through small objects in the export's own folder:
 //!
 //! 1. Before it copies its first file into place, the export writes `_publishing-N`, where N counts its files.
 //! 2. After the last, it writes `_published`. It succeeds only if it then finds no `_abandoned`.
 //! 3. The other coordinator writes `_abandoned`. It deletes the files only if it then finds no `_published`.
 //!
 //! Each writes before it reads, so at most one of them goes ahead. Those two objects are deleted only after the
-//! hidden folder, so the lack of one counts only if that folder is still there afterwards. No object is ever
+//! hidden folder, so the lack of one counts only if that folder is still there afterwards. Neither is ever
 //! changed, so a request that lands late undoes nothing.
+//!
+//! Keys that may not list a bucket cannot tell a missing `_abandoned` from a refusal. So the other coordinator also
+//! fills `_publishing-N`, and the export must find that still empty.
 
 use std::collections::HashMap;
 
@@ -19,6 +22,7 @@ use crossdock_storage::{Object, Storage};
 use uuid::Uuid;
 
 use super::export::{author_of, success_marker};
+use super::staging::file_name;
 
 const PUBLISHING: &str = "_publishing-";
 const PUBLISHED: &str = "_published";
@@ -50,12 +54,13 @@ impl Publication<'_> {
     /// Once this has succeeded, no coordinator that starts from a backup deletes the export.
     pub async fn complete(&self, file_count: usize) -> Result<()> {
         put_empty(self.storage, &self.outcome(PUBLISHED)).await?;
-        let is_abandoned = match self.exists(&self.outcome(ABANDONED)).await {
+        let is_abandoned = match self.find(&self.outcome(ABANDONED)).await {
             // S3 tells keys that may not list a bucket that a missing object is forbidden.
             Err(error) if error.kind == ErrorKind::Configuration => false,
-            found => found?,
+            found => found?.is_some(),
         };
-        if is_abandoned || !self.exists(&self.publishing_marker(file_count)).await? {
+        let marker = self.find(&self.publishing_marker(file_count)).await?;
+        if is_abandoned || marker.is_none_or(|marker| marker.bytes > 0) {
             let message =
                 "another coordinator, which may have been started from a backup, has given the export up";
             return Err(ErrorKind::Io.with(message));
@@ -66,11 +71,17 @@ impl Publication<'_> {
     /// If the export is still unfinished after this, it never will be acknowledged.
     pub async fn abandon(&self) -> Result<Progress> {
         put_empty(self.storage, &self.outcome(ABANDONED)).await?;
+        let (store, path) = self.storage.resolve(self.hidden_folder)?;
+        if let Some(marker) =
+            store.list(path).await?.iter().find(|file| file_name(&file.path).starts_with(PUBLISHING))
+        {
+            store.put(&marker.path, ABANDONED.into()).await?;
+        }
         self.progress().await
     }
 
     pub async fn progress(&self) -> Result<Progress> {
-        let is_published = self.exists(&self.outcome(PUBLISHED)).await?;
+        let is_published = self.find(&self.outcome(PUBLISHED)).await?.is_some();
         let (store, path) = self.storage.resolve(self.destination)?;
         let listed = store.list(path).await?;
         let placed: Vec<_> = listed.iter().filter(|file| author_of(&file.path) == Some(self.id)).collect();
@@ -104,9 +115,9 @@ impl Publication<'_> {
         format!("{}/{name}", outcome_folder(self.hidden_folder))
     }
 
-    async fn exists(&self, url: &str) -> Result<bool> {
+    async fn find(&self, url: &str) -> Result<Option<Object>> {
         let (store, path) = self.storage.resolve(url)?;
-        Ok(store.find(path).await?.is_some())
+        store.find(path).await
     }
 }
 
