@@ -247,6 +247,40 @@ def test_an_export_that_fails_in_an_outage_leaves_nothing(place):
     wait_until(lambda: not place.keys(), "the files to be deleted")
 
 
+def outage(seconds):
+    """For `Proxy.always`: fails requests for that long, counted from the first."""
+    ends = []
+
+    def act(_):
+        if not ends:
+            ends.append(time.monotonic() + seconds)
+        return s3_error(500, "InternalError") if time.monotonic() < ends[0] else None
+
+    return act
+
+
+@pytest.mark.parametrize("sql", ["SELECT n FROM '{}/one.parquet'", "COPY (SELECT 2 AS n) TO '{}/out'"], ids=["query", "export"])
+def test_a_statement_that_begins_in_an_outage_waits_for_a_bucket_that_has_answered_before(place, sql):
+    place.cluster.query(f"COPY (SELECT 1 AS n) TO '{place.url}/one.parquet'")
+    place.proxy.always(lambda request: "_temporary" not in request.path, outage(8))
+    assert error_of(place.cluster, sql.format(place.url)) is None
+    assert any(status == 500 for *_, status in place.proxy.seen)
+
+
+def test_a_bucket_that_stays_away_holds_up_neither_a_time_limit_nor_the_list_of_tables(place):
+    cluster = place.cluster
+    cluster.query(f"COPY (SELECT 1 AS n) TO '{place.url}/one.parquet'")
+    cluster.query(f"CREATE EXTERNAL TABLE away LOCATION '{place.url}/one.parquet'")
+    place.proxy.always(lambda _: True, lambda _: s3_error(500, "InternalError"))
+    with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '60s'")
+        assert ("away",) in connection.execute("SELECT table_name::text FROM information_schema.tables").fetchall()
+        connection.execute("SET statement_timeout = '1s'")
+        for sql in "TABLE away", f"COPY (SELECT 2 AS n) TO '{place.url}/out'":
+            with pytest.raises(psycopg.errors.QueryCanceled):
+                connection.execute(sql)
+
+
 def test_a_copy_that_was_under_way_when_the_export_failed_leaves_nothing(place):
     """A copy of a large file takes the service seconds, and goes on when its client has gone."""
     has_begun, has_ended = threading.Event(), threading.Event()

@@ -14,14 +14,14 @@ import pyarrow.parquet
 import pytest
 from adbc_driver_flightsql import dbapi
 from harness import Running, wait_until
-from harness.clients import Wire, http, message, open_http, silent_query, wait_for_state
+from harness.clients import Wire, flight, http, message, open_http, silent_query, wait_for_state
 
 
 class Handover:
     """The coordinator is draining, and waits for one endless query. A standby is ready."""
 
-    def __init__(self, start_cluster, folder=None):
-        """With a `folder` for the certificate, every port requires TLS."""
+    def __init__(self, start_cluster, folder=None, prepare=""):
+        """With a `folder` for the certificate, every port requires TLS. `prepare` is SQL to run before the drain."""
         options, self.tls = ["--standby", "--drain-seconds", 600], None
         if folder:
             subprocess.run("openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test -keyout key.pem -out chain.pem".split(),
@@ -31,6 +31,8 @@ class Handover:
         self.cluster = cluster = start_cluster(workers=1, coordinator_options=options)
         self.standby = cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
         cluster.query("CREATE SCHEMA sales; CREATE VIEW sales.total AS SELECT 7 AS n; CREATE USER ana PASSWORD 'her-own-password'")
+        if prepare:
+            cluster.query(prepare)
         sql, idle = silent_query(), cluster.connect()
         self.job = Running(cluster, sql)
         self.pid, self.query = self.job.connection.info.backend_pid, wait_for_state(cluster, sql, "running")
@@ -252,6 +254,24 @@ def test_a_flight_connection_is_greeted_while_it_waits_for_the_successor(handove
     assert cluster.coordinator.wait() == 0
 
 
+def test_a_flight_statement_goes_on_at_the_successor(start_cluster):
+    """One statement is several calls, and a handover may come between any two. Here the last is sent to the successor."""
+    cluster = start_cluster(workers=1, coordinator_options=["--standby"])
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
+    values = (7, "é", None, [1.5])
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        [partition], _ = cursor.adbc_execute_partitions("SELECT $1 AS a, $2 AS b, $3 AS c, $4 AS d", values)
+    wait_until(lambda: "standing by" in standby.log(), "the standby")
+    cluster.coordinator.terminate()
+    assert cluster.coordinator.wait() == 0
+    cluster.host = standby.host
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        cursor.adbc_read_partition(partition)
+        assert cursor.fetchall() == [values]
+        with pytest.raises(dbapi.Error, match="26000"):
+            cursor.adbc_read_partition(partition.replace(b"AS a", b"AS z"))
+
+
 def test_a_statement_that_waits_for_the_successor_can_be_cancelled(start_cluster):
     handover = Handover(start_cluster)
     cluster = handover.cluster
@@ -263,6 +283,20 @@ def test_a_statement_that_waits_for_the_successor_can_be_cancelled(start_cluster
         wire.send(message(b"Q", "CREATE SCHEMA never"))
         handover.job.cancel()
         assert wire.tags() == "C"
+
+
+def test_a_statement_that_waits_for_the_successor_ends_at_its_time_limit(start_cluster):
+    handover = Handover(start_cluster, prepare="ALTER ROLE ana SET max_seconds = 2")
+    cluster = handover.cluster
+    with cluster.connect() as admin, cluster.connect("ana", "her-own-password") as ana:
+        admin.execute("SET statement_timeout = '2s'")
+        for connection, sql in (admin, "CREATE SCHEMA never"), (ana, "TABLE sales.total"):
+            with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
+                connection.execute(sql)
+        assert "handed over" not in cluster.coordinator.log()
+        admin.execute("RESET statement_timeout")
+        handover.job.cancel()
+        admin.execute("CREATE SCHEMA never")
 
 
 def test_requests_that_failed_do_not_keep_a_latecomer_from_its_successor(start_cluster):

@@ -65,6 +65,16 @@ def test_times_are_asked_for_in_the_milliseconds_that_the_jdbc_driver_sends(curs
     assert cursor.adbc_prepare("SELECT $1::time, $2::timestamp").types == [pyarrow.time32("ms"), pyarrow.timestamp("ms")]
 
 
+def test_integers_are_asked_for_in_a_width_that_the_jdbc_driver_does_not_cut(cluster, cursor):
+    cursor.execute("CREATE TABLE flown_integers (small smallint, n integer, several integer[])")
+    insert = "INSERT INTO flown_integers VALUES (?, ?, ?)"
+    assert cursor.adbc_prepare(insert).types == [pyarrow.int64(), pyarrow.int64(), pyarrow.list_(pyarrow.int64())]
+    for values in (70_000, 1, [1]), (1, 5_000_000_000, [1]), (1, 1, [5_000_000_000]):
+        with pytest.raises(adbc.Error, match="22003"):
+            cursor.execute(insert, values)
+    cursor.execute("DROP TABLE flown_integers")
+
+
 def test_browsing(cluster):
     with flight(cluster) as connection:
         assert connection.adbc_get_info()["vendor_name"] == "Crossdock"
@@ -147,7 +157,8 @@ def test_an_empty_batch_of_parameters_does_not_repeat_the_last_ones(cluster, cur
     cluster.query(f"CREATE TABLE after_{first} (n bigint)")
     insert, nothing = f"INSERT INTO after_{first} VALUES (?)", pyarrow.table({"n": pyarrow.array([], pyarrow.int64())})
     cursor.execute(insert, (6,)) if first == "execute" else cursor.executemany(insert, [(6,)])
-    cursor.executemany(insert, nothing)
+    for empty in nothing, pyarrow.RecordBatch.from_pylist([], nothing.schema), (row for row in []):
+        cursor.executemany(insert, empty)
     with suppress(adbc.Error):
         cursor.execute(insert, nothing)
     assert cluster.query(f"TABLE after_{first}") == [(6,)]

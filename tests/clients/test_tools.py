@@ -1,5 +1,4 @@
 """psql, SQLAlchemy with pandas, and the JDBC driver, as their users would try them."""
-import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -8,8 +7,8 @@ import pandas
 import psycopg
 import pytest
 import sqlalchemy
-from harness import BINARY, require
 from harness.clients import psql, silent_query, start_psql, wait_for_state
+from harness.java import maven_jar
 
 JDBC_VERSION = "42.7.15"
 
@@ -118,13 +117,8 @@ def test_sqlalchemy_reflects_and_pandas_reads(browsed, reference):
 
 @pytest.fixture
 def jdbc_driver():
-    """PostgreSQL's own, fetched once."""
-    require(shutil.which("javac") and shutil.which("mvn"), "a JDK and Maven")
-    jar = BINARY.parent.parent / f"test-data/postgresql-{JDBC_VERSION}.jar"
-    if not jar.exists():
-        subprocess.run(["mvn", "--quiet", "--batch-mode", "dependency:copy", f"-DoutputDirectory={jar.parent}",
-                        f"-Dartifact=org.postgresql:postgresql:{JDBC_VERSION}"], check=True)
-    return jar
+    """PostgreSQL's own."""
+    return maven_jar("org.postgresql", "postgresql", JDBC_VERSION)
 
 
 def test_jdbc(browsed, jdbc_driver):

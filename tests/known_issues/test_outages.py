@@ -1,10 +1,12 @@
 """Known issues of handovers, and of stores that are away."""
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 from harness import Relay, wait_until
+from harness.clients import http
 from harness.tap import cluster_behind_a_tap
 from test_handover import Handover, wait_until_it_lingers
 
@@ -43,3 +45,14 @@ def test_a_standby_takes_over_from_a_coordinator_that_no_worker_reaches(start_cl
     cluster.wait_for_workers(1)
     relay.cut()
     wait_until(lambda: "serving clients" in standby.log(), "the takeover", timeout_s=30)
+
+
+@pytest.mark.xfail(strict=True, reason="an HTTP or Flight request waits for the successor unread, so nobody knows its limit")
+def test_a_statement_over_http_that_waits_for_the_successor_ends_at_its_time_limit(start_cluster):
+    handover = Handover(start_cluster, prepare="ALTER ROLE ana SET max_seconds = 1")
+    with ThreadPoolExecutor() as threads:
+        answer = threads.submit(http, f"{handover.cluster.http_url}/api/sql", ("ana", "her-own-password"), "SELECT 1")
+        try:
+            assert "57014" in str(answer.result(timeout=5))
+        finally:
+            handover.job.cancel()

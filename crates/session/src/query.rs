@@ -11,6 +11,7 @@ use crossdock_resources::{AbortOnDropHandle, blocking_with_permit, spawn};
 use crossdock_sql::{
     Bound, ColumnStatistics, Context, ReadRights, Table, TableStatistics, View, ast, identifier,
 };
+use crossdock_storage::with_outage_patience;
 use datafusion_common::ScalarValue;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
@@ -43,6 +44,9 @@ pub struct Description {
     /// For each column of a query, whether it has decimals whose scale was not declared.
     pub(crate) derived_scales: Vec<bool>,
 }
+
+/// A statement that is being planned waits for another party's bucket as long as for the cluster's own stores.
+pub(crate) const OUTAGE_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Enforces `statement_timeout` for as long as it is held.
 pub(crate) type Deadline = Option<AbortOnDropHandle<()>>;
@@ -128,8 +132,8 @@ impl Session {
         let nulls = declared
             .iter()
             .map(|declared| ScalarValue::try_new_null(declared.as_ref().unwrap_or(&DataType::Null)));
-        let (mut context, _, _rows_charge) =
-            self.pin_tables(statement, nulls.collect::<Result<_, _>>()?, Facts::without_relations()).await?;
+        let pin = self.pin_tables(statement, nulls.collect::<Result<_, _>>()?, Facts::without_relations());
+        let (mut context, _, _rows_charge) = with_outage_patience(OUTAGE_PATIENCE, pin).await?;
         context.result_types = result_types;
         let statement = statement.clone();
         let (found, _) =
@@ -265,8 +269,8 @@ impl Session {
         Some(timeout.saturating_sub(self.canceller.elapsed()))
     }
 
-    /// Resolves if the statement is cancelled or runs out of time.
-    pub(crate) fn interruption(&self) -> impl Future<Output = Error> + use<> {
+    /// Resolves if the statement is cancelled or runs out of time. The time of one that is not yet executing counts from now.
+    pub fn interruption(&self) -> impl Future<Output = Error> + use<> {
         let (_, longest) = self.database.users().limits_of(&self.user, &self.seat);
         self.canceller().interruption(self.time_left(longest))
     }
@@ -290,8 +294,8 @@ impl Session {
         result_types: Option<Vec<Assignment>>,
         shows_exact_numbers: bool,
     ) -> Result<(Bound, Pinned)> {
-        let (mut context, pinned, rows_charge) =
-            self.pin_tables(statement, parameters, Facts::default()).await?;
+        let pin = self.pin_tables(statement, parameters, Facts::default());
+        let (mut context, pinned, rows_charge) = with_outage_patience(OUTAGE_PATIENCE, pin).await?;
         self.note_reads(&context);
         self.check_replaced_sources(statement, &context)?;
         self.check_attached_tables_are_current(&context, &pinned).await?;

@@ -1,10 +1,12 @@
 //! Lists every table and view with its columns, for the tools that browse them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crossdock_catalog::{QUERY, TEMPORARY_SCHEMA, Table, View};
 use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
+use crossdock_storage::with_outage_patience;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 
@@ -120,7 +122,9 @@ impl Session {
         let mut derived_scales = Vec::new();
         let (kind, columns) = match (&view, &table) {
             (Some(view), _) => {
-                let found = self.describe_view(&name).await.unwrap_or_default();
+                // One bucket that is away must not hold up everyone who lists the tables.
+                let found =
+                    with_outage_patience(Duration::ZERO, self.describe_view(&name)).await.unwrap_or_default();
                 let columns = found.columns.unwrap_or_default();
                 derived_scales = found.derived_scales;
                 match view.is_external_table {

@@ -115,6 +115,7 @@ enum Purpose {
     Token,
     S3,
     Handover,
+    DerivedKey,
 }
 
 fn new_claim(user: &User) -> String {
@@ -353,6 +354,12 @@ impl Users {
     /// Who made a request that was signed with `secret`, which [`Self::s3_secret`] gave for `id`.
     pub fn s3_user(&self, id: &str, secret: &str) -> Result<User> {
         self.claimant(id).filter(|user| self.sign(Purpose::S3, id, user) == secret).ok_or_else(expired)
+    }
+
+    /// A key for signing something else that clients hold. A successor has the same one if it accepts our tokens.
+    pub fn signing_key(&self, label: &str) -> hmac::Key {
+        let message = format!("{:?}:{label}", Purpose::DerivedKey);
+        hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&self.token_key, message.as_bytes()).as_ref())
     }
 
     fn sign(&self, purpose: Purpose, claim: &str, user: &User) -> String {

@@ -2,6 +2,7 @@
 //!
 //! Such a bucket is read as the cluster's own stores are, with the same limits, hedging and retries. But it says
 //! nothing about this node's health, and a request to it gives up sooner, since its address may simply be wrong.
+//! A task that fails so is run again. Work that nobody would repeat can ask for more time with [`with_outage_patience`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -27,6 +28,24 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const MAX_CLIENTS: usize = 256;
 
 type Settings = BTreeMap<String, String>;
+
+tokio::task_local! {
+    static OUTAGE_PATIENCE: Duration;
+}
+
+/// Lets the requests that `work` makes in this task wait so long for a bucket that has served this node before, and whose
+/// address is therefore right. Where calls are nested, the shortest patience holds.
+pub fn with_outage_patience<F: Future>(patience: Duration, work: F) -> impl Future<Output = F::Output> {
+    OUTAGE_PATIENCE.scope(OUTAGE_PATIENCE.try_get().map_or(patience, |outer| outer.min(patience)), work)
+}
+
+impl Shard {
+    /// How long to try again a request that finds the store away.
+    pub fn outage_patience(&self) -> Duration {
+        let granted = OUTAGE_PATIENCE.try_get().ok().filter(|_| self.contact.has_served());
+        self.patience.max(granted.unwrap_or_default())
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct ExternalStores(Mutex<VecDeque<Client>>);

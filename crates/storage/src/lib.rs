@@ -37,7 +37,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 pub use conditional::{Sighting, Version};
 use crossdock_protocol::{Access, Error, ErrorKind, Result, Secret};
-pub use external::AwsSigner;
+pub use external::{AwsSigner, with_outage_patience};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt};
 pub use limiter::Priority;

@@ -157,6 +157,7 @@ impl Shard {
             drop(waiting);
             match outcome {
                 Ok(answer) => {
+                    self.contact.note_served();
                     permit.succeeded();
                     place.into_iter().for_each(Place::delivered);
                     return Ok(answer);
@@ -171,7 +172,7 @@ impl Shard {
                 Err(error) if error.kind == ErrorKind::StoreUnavailable => {
                     drop((place, permit));
                     let _waiting = self.contact.wait();
-                    backoff.pause_after(error, self.patience).await?;
+                    backoff.pause_after(error, self.outage_patience()).await?;
                 }
                 Err(error) if error.kind == ErrorKind::Configuration && self.has_expiring_credentials => {
                     return Err(Error { kind: ErrorKind::StoreUnavailable, ..error });

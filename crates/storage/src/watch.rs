@@ -30,6 +30,8 @@ const ANSWERING_WITHIN: Duration = Duration::from_millis(1300);
 #[derive(Debug)]
 pub(crate) struct Contact {
     last_heard: Mutex<Instant>,
+    /// Whether a request has ever succeeded.
+    has_served: AtomicBool,
     waiting: AtomicUsize,
     /// Asks for one check, though no request is waiting.
     is_doubted: AtomicBool,
@@ -47,6 +49,7 @@ impl Contact {
     pub fn new() -> Self {
         Self {
             last_heard: Mutex::new(Instant::now()),
+            has_served: false.into(),
             waiting: 0.into(),
             // A node that has no way to a store should learn so before it is given work.
             is_doubted: true.into(),
@@ -58,6 +61,14 @@ impl Contact {
 
     pub fn hear(&self) {
         *self.last_heard.lock() = Instant::now();
+    }
+
+    pub fn note_served(&self) {
+        self.has_served.store(true, Relaxed);
+    }
+
+    pub fn has_served(&self) -> bool {
+        self.has_served.load(Relaxed)
     }
 
     pub fn wait(&self) -> Waiting<'_> {

@@ -1,26 +1,27 @@
 //! A statement and its parameters, as the bytes that a client holds on to between calls.
 //!
 //! They grant nothing: they say only what to run. They are signed so that we decode only our own.
-
-use std::sync::LazyLock;
+//!
+//! A handover may come between any two calls, so a handle must mean the same to a successor of another build. Hence none
+//! of the engine's own encodings is used. A handle is the length of the SQL, the SQL, the parameters as an Arrow IPC
+//! stream if there are any, and the signature.
 
 use arrow::array::RecordBatch;
+use arrow::ipc::{reader::StreamReader, writer::StreamWriter};
 use aws_lc_rs::{digest::SHA256_OUTPUT_LEN, hmac};
 use bytes::Bytes;
 use crossdock_expression::{canonical_type, cast, refuse_finer_times, refuse_invalid_values};
-use crossdock_plan::Literal;
+use crossdock_plan::schema_of;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_session::Statement;
+use crossdock_session::{Statement, Users};
 use datafusion_common::ScalarValue;
-use serde::{Deserialize, Serialize};
 
-static KEY: LazyLock<hmac::Key> =
-    LazyLock::new(|| hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>()));
+/// The signing key is derived from this. Change it with the layout, so that other builds refuse what they would misread.
+const FORMAT: &str = "Flight handles, layout 1";
 
-#[derive(Serialize, Deserialize)]
 pub struct Handle {
     pub sql: String,
-    parameters: Vec<Literal>,
+    parameters: Vec<ScalarValue>,
 }
 
 impl Handle {
@@ -28,29 +29,41 @@ impl Handle {
         Self { sql, parameters: Vec::new() }
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
+    pub fn decode(bytes: &[u8], users: &Users) -> Result<Self> {
         let decode = || {
             let (body, signature) = bytes.split_last_chunk::<SHA256_OUTPUT_LEN>()?;
-            hmac::verify(&KEY, body, signature).ok()?;
-            postcard::from_bytes(body).ok()
+            hmac::verify(&users.signing_key(FORMAT), body, signature).ok()?;
+            let (length, rest) = body.split_first_chunk()?;
+            let (sql, parameters) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)?;
+            let mut handle = Self::new(String::from_utf8(sql.to_vec()).ok()?);
+            if !parameters.is_empty() {
+                let row = StreamReader::try_new(parameters, None).ok()?.next()?.ok()?;
+                handle.parameters = values_of(&row).ok()?;
+            }
+            Some(handle)
         };
         decode()
             .ok_or_else(|| ErrorKind::UndefinedStatement.with("this coordinator did not issue that handle"))
     }
 
-    pub fn encode(&self) -> Result<Bytes> {
-        let mut bytes =
-            postcard::to_stdvec(self).map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
-        bytes.extend_from_slice(hmac::sign(&KEY, &bytes).as_ref());
+    pub fn encode(&self, users: &Users) -> Result<Bytes> {
+        let mut bytes = [&(self.sql.len() as u32).to_be_bytes(), self.sql.as_bytes()].concat();
+        if !self.parameters.is_empty() {
+            let columns: Vec<_> =
+                self.parameters.iter().map(ScalarValue::to_array).collect::<Result<_, _>>()?;
+            let schema = schema_of(columns.iter().map(|column| column.data_type().clone()));
+            let mut writer = StreamWriter::try_new(&mut bytes, &schema)?;
+            writer.write(&RecordBatch::try_new(schema, columns)?)?;
+            writer.finish()?;
+        }
+        bytes.extend_from_slice(hmac::sign(&users.signing_key(FORMAT), &bytes).as_ref());
         Ok(bytes.into())
     }
 
     /// Takes the one row of `batch` as `$1`, `$2` and so on.
     pub fn bind(&mut self, batch: &RecordBatch) -> Result<()> {
         crossdock_session::check_row_size(batch)?;
-        let values =
-            batch.columns().iter().map(|column| Ok(Literal(ScalarValue::try_from_array(column, 0)?)));
-        self.parameters = values.collect::<Result<_>>()?;
+        self.parameters = values_of(batch)?;
         Ok(())
     }
 
@@ -61,7 +74,7 @@ impl Handle {
             let message = format!("{given} parameters were given, but the statement takes {wanted}");
             return Err(ErrorKind::Protocol.with(message));
         }
-        let convert = |Literal(value): &Literal| {
+        let convert = |value: &ScalarValue| {
             let given = value.to_array()?;
             refuse_invalid_values(&given)?;
             refuse_finer_times(&given)?;
@@ -69,4 +82,8 @@ impl Handle {
         };
         self.parameters.iter().map(convert).collect()
     }
+}
+
+fn values_of(row: &RecordBatch) -> Result<Vec<ScalarValue>> {
+    row.columns().iter().map(|column| Ok(ScalarValue::try_from_array(column, 0)?)).collect()
 }

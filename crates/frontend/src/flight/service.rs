@@ -23,7 +23,7 @@ use arrow_flight::{
 };
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_session::{Column, Database, Outcome, Rows, Session, Statement, User};
+use crossdock_session::{Column, Database, Outcome, Rows, Session, Statement, User, Users};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
@@ -54,6 +54,10 @@ impl Service {
         Ok(self.database.session(user(request)?.clone()).with_fixed_scales())
     }
 
+    fn decode(&self, handle: &[u8]) -> Result<Handle, Status> {
+        Handle::decode(handle, self.database.users()).map_err(status)
+    }
+
     async fn metadata(&self, command: Command, request: Request<Ticket>) -> Reply<Messages> {
         self.database.coordinator().confirm_epoch().await.map_err(status)?;
         let batch = metadata::answer(&mut self.session(&request)?, command).await.map_err(status)?;
@@ -71,7 +75,8 @@ impl Service {
                 return Ok(no_tickets().try_with_schema(&Schema::empty())?);
             }
             let Some(place) = self.parted.reserve().filter(|_| !options.locations.is_empty()) else {
-                return Ok(ticket_for(TicketStatementQuery { statement_handle: handle.encode()? }.as_any()));
+                let statement_handle = handle.encode(self.database.users())?;
+                return Ok(ticket_for(TicketStatementQuery { statement_handle }.as_any()));
             };
             let allowance = session.allowance();
             let rows = query(session, &statement, &handle).await?;
@@ -110,8 +115,7 @@ impl FlightSqlService for Service {
         command: CommandPreparedStatementQuery,
         request: Submission,
     ) -> Reply<FlightInfo> {
-        let handle = Handle::decode(&command.prepared_statement_handle).map_err(status)?;
-        self.submit(handle, request).await
+        self.submit(self.decode(&command.prepared_statement_handle)?, request).await
     }
 
     async fn do_get_statement(
@@ -122,7 +126,7 @@ impl FlightSqlService for Service {
         let options = options(&request)?;
         let session = self.session(&request)?;
         let allowance = session.allowance();
-        let rows = redeem(session, &ticket.statement_handle).await.map_err(status)?;
+        let rows = redeem(session, self.decode(&ticket.statement_handle)?).await.map_err(status)?;
         send_rows(rows, &options, &allowance).map(Response::new).map_err(status)
     }
 
@@ -144,7 +148,9 @@ impl FlightSqlService for Service {
         action: ActionCreatePreparedStatementRequest,
         request: Request<Action>,
     ) -> Result<ActionCreatePreparedStatementResult, Status> {
-        prepare(self.session(&request)?, Handle::new(action.query)).await.map_err(status)
+        prepare(self.session(&request)?, Handle::new(action.query), self.database.users())
+            .await
+            .map_err(status)
     }
 
     async fn do_put_prepared_statement_query(
@@ -152,8 +158,9 @@ impl FlightSqlService for Service {
         command: CommandPreparedStatementQuery,
         request: Upload,
     ) -> Result<DoPutPreparedStatementResult, Status> {
-        let handle = bind(&command.prepared_statement_handle, request).await.map_err(status)?;
-        Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle.encode().map_err(status)?) })
+        let handle = bind(self.decode(&command.prepared_statement_handle)?, request).await.map_err(status)?;
+        let handle = handle.encode(self.database.users()).map_err(status)?;
+        Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle) })
     }
 
     async fn do_put_prepared_statement_update(
@@ -161,9 +168,8 @@ impl FlightSqlService for Service {
         command: CommandPreparedStatementUpdate,
         request: Upload,
     ) -> Result<i64, Status> {
-        update_each(self.session(&request)?, &command.prepared_statement_handle, request)
-            .await
-            .map_err(status)
+        let handle = self.decode(&command.prepared_statement_handle)?;
+        update_each(self.session(&request)?, handle, request).await.map_err(status)
     }
 
     async fn do_action_close_prepared_statement(
@@ -371,8 +377,7 @@ async fn parse(session: &Session, handle: &Handle) -> Result<Statement> {
     Ok(statement)
 }
 
-async fn redeem(session: Session, ticket: &[u8]) -> Result<Rows> {
-    let handle = Handle::decode(ticket)?;
+async fn redeem(session: Session, handle: Handle) -> Result<Rows> {
     let statement = parse(&session, &handle).await?;
     query(session, &statement, &handle).await
 }
@@ -392,15 +397,22 @@ async fn update(mut session: Session, handle: Handle) -> Result<i64> {
 }
 
 /// Runs a statement once for each row of parameters, all in one transaction.
-async fn update_each(mut session: Session, handle: &[u8], request: Upload) -> Result<i64> {
-    let mut handle = Handle::decode(handle)?;
+///
+/// A stream with a schema, even one without columns, replaces the parameters that the handle had. Those are used only for
+/// a client that binds them in an earlier call and then sends no schema, as Arrow's Rust client does.
+async fn update_each(mut session: Session, mut handle: Handle, request: Upload) -> Result<i64> {
     let statement = parse(&session, &handle).await?;
     let mut decoder = decoder_of(request);
     let mut changed = 0;
     let mut expects_rows = false;
     let mut has_bound_a_row = false;
     while let Some(payload) = next_payload(&mut decoder).await? {
-        expects_rows |= announces_parameters(&payload);
+        if let DecodedPayload::Schema(schema) = &payload
+            && !has_bound_a_row
+        {
+            handle = Handle::new(handle.sql);
+            expects_rows |= !schema.fields().is_empty();
+        }
         let DecodedPayload::RecordBatch(batch) = payload else { continue };
         // Each row is run when the next comes, so that a statement with only one stands alone.
         for row in 0..batch.num_rows() {
@@ -428,11 +440,6 @@ async fn update_each(mut session: Session, handle: &[u8], request: Upload) -> Re
     session.end_implicit_block().await.map(|()| changed)
 }
 
-/// After such a message the handle's old parameters no longer apply, even if no row follows.
-fn announces_parameters(payload: &DecodedPayload) -> bool {
-    matches!(payload, DecodedPayload::Schema(schema) if !schema.fields().is_empty())
-}
-
 /// It is 0 for a statement that counts no rows. The JDBC driver takes -1 for a query, and runs it again.
 async fn rows_changed(outcome: Outcome) -> Result<i64> {
     match outcome {
@@ -445,7 +452,11 @@ async fn rows_changed(outcome: Outcome) -> Result<i64> {
     }
 }
 
-async fn prepare(mut session: Session, handle: Handle) -> Result<ActionCreatePreparedStatementResult> {
+async fn prepare(
+    mut session: Session,
+    handle: Handle,
+    users: &Users,
+) -> Result<ActionCreatePreparedStatementResult> {
     let statement = parse(&session, &handle).await?;
     let description = session.describe_request(&statement, Vec::new()).await?;
     let parameters = description.parameters.into_iter().zip(1..);
@@ -458,28 +469,33 @@ async fn prepare(mut session: Session, handle: Handle) -> Result<ActionCreatePre
         Ok(bytes)
     };
     Ok(ActionCreatePreparedStatementResult {
-        prepared_statement_handle: handle.encode()?,
+        prepared_statement_handle: handle.encode(users)?,
         dataset_schema: encode(&description.columns.unwrap_or_default())?,
         parameter_schema: encode(&parameters)?,
     })
 }
 
-/// The JDBC driver sends milliseconds in whatever kind of time or timestamp it is asked for. Other drivers send
-/// the types that they have, and those are taken as they come.
+/// The JDBC driver sends milliseconds in whatever kind of time or timestamp it is asked for, and cuts an integer
+/// to the width that it is asked for. Other drivers send the types that they have, and those are taken as they come.
 fn as_parameter(data_type: DataType) -> DataType {
     match data_type {
         DataType::Timestamp(_, zone) => DataType::Timestamp(TimeUnit::Millisecond, zone),
         DataType::Time64(_) => DataType::Time32(TimeUnit::Millisecond),
+        DataType::Int16 | DataType::Int32 => DataType::Int64,
+        DataType::List(element) => {
+            let data_type = as_parameter(element.data_type().clone());
+            DataType::List(Arc::new(Arc::unwrap_or_clone(element).with_data_type(data_type)))
+        }
         other => other,
     }
 }
 
-async fn bind(handle: &[u8], request: Upload) -> Result<Handle> {
-    let mut handle = Handle::decode(handle)?;
+async fn bind(mut handle: Handle, request: Upload) -> Result<Handle> {
     let mut decoder = decoder_of(request);
     let mut rows = 0;
     while let Some(payload) = next_payload(&mut decoder).await? {
-        if announces_parameters(&payload) && rows == 0 {
+        // The old parameters no longer apply, even if no row follows.
+        if matches!(payload, DecodedPayload::Schema(_)) && rows == 0 {
             handle = Handle::new(handle.sql);
         }
         let DecodedPayload::RecordBatch(batch) = payload else { continue };

@@ -101,7 +101,7 @@ struct Answered {
 /// What to do about a latecomer's next message.
 pub enum Verdict {
     Serve,
-    /// Its batch was cancelled while it waited, and has been discarded.
+    /// Its batch was cancelled or ran out of time while it waited, and has been discarded.
     Fail(Error),
     PassOn,
     Close,
@@ -144,18 +144,19 @@ impl Latecomer {
         if self.answered.is_none() {
             return Ok(Verdict::Close);
         }
-        tokio::select! {
+        let reason = tokio::select! {
             biased;
             error = input.hung_up() => return Err(error),
-            () = cancels.next() => {}
+            () = cancels.next() => cancelled_by_user(),
+            timed_out = session.interruption() => timed_out,
             () = self.gate.until_there_is_a_successor() => return Ok(Verdict::PassOn),
-        }
+        };
         if !is_whole {
-            return Err(cancelled_by_user());
+            return Err(reason);
         }
         input.discard(batch.len());
         self.answered.take_if(|_| session.transaction_state() != TransactionState::Idle);
-        Ok(Verdict::Fail(cancelled_by_user()))
+        Ok(Verdict::Fail(reason))
     }
 
     /// Returns whether the batch may be served here.

@@ -14,6 +14,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{
     Bound, ConnectionChange, ConnectionStatement, Export, READ_FILES, any_table_name, ast, identifier,
 };
+use crossdock_storage::with_outage_patience;
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
 use uuid::Uuid;
@@ -21,6 +22,7 @@ use uuid::Uuid;
 use super::declarations::{literal, quoted, renumbered};
 use super::write::{Insertion, writing, written_files};
 use super::{definition, unsupported};
+use crate::query::OUTAGE_PATIENCE;
 use crate::statement::parse_expression;
 use crate::{Outcome, Role, Session, Statement, copy};
 
@@ -125,8 +127,8 @@ impl Session {
                 self.bind(&handle, &statement, Vec::new(), None).await?;
             let columns = columns_to_export(&column_names, &query.root)?;
             let catalog = self.database.coordinator().catalog();
-            let files =
-                catalog.begin_export(&export.url, &export.options, columns, self.is_administrator()).await?;
+            let begin = catalog.begin_export(&export.url, &export.options, columns, self.is_administrator());
+            let files = with_outage_patience(OUTAGE_PATIENCE, Box::pin(begin)).await?;
             Ok((Query { root: writing(query.root, files.target(), Vec::new()), ..query }, pinned, files))
         });
         let (query, pinned, files) = plan.await?;
