@@ -8,14 +8,16 @@ Wrong answer. Partly fixed.
 **Cause.** Every recursion was assumed to hold stored quotients beside new ones, and [those are compared in 16 places](stored-quotient-differs-from-the-same-quotient.md).
 And any arithmetic in its step, even a sum, was assumed to add places that may be rounded.
 
-**Fix.** A recursion that reads no stored number of 16 places is compared, subtracted and grouped in all its places. One that starts from stored numbers is grouped so,
-if its step computes each row from the last. Only a product, a quotient, a power or a float now allows rounding, so a recursion that only adds is stored whole or refused.
+**Fix.** A recursion that reads no stored number of 16 places is compared, subtracted and grouped in all its places.
+Only a product, a quotient, a power or a float now allows rounding, so a recursion that only adds is stored whole or refused.
 
-**What is left.** A recursion that reads a plain `numeric` column is still compared and subtracted in 16 places. It may pass on `ratio`, `a` and `b`, and then `ratio = a / b` must hold.
-Nothing in a row tells a stored quotient from a number that was meant. For the same reason it is grouped in 16 places if its step chooses among values or ignores the last,
-or if it divides and has several such columns.
+**What is left.** A recursion that reads a plain `numeric` column is still compared, subtracted and grouped in 16 places. It may pass on `ratio`, `a` and `b`, and then `ratio = a / b` must hold.
+Nothing in a row tells a stored quotient from a number that was meant.
 
-In 1,560 combinations of seeds, steps and uses, most of them chosen to differ after 16 places, the answers that differ from PostgreSQL's went from 325 to 128, and none became wrong.
+**What was tried.** At first such a recursion was grouped in all its places too, if its step computed each row from the last. A tester showed that a step can reach another seed:
+from a stored 1 and a stored third, `x / 3` gave two groups for a third. That takes only everyday numbers, so that part was undone.
+
+In 1,560 combinations of seeds, steps and uses, most of them chosen to differ after 16 places, the answers that differ from PostgreSQL's went from 325 to 182, and none of these became wrong.
 Nearly all that are left are of this kind.
 
 **Cost.** A recursion that adds up numbers of over 16 places fails with 22003 where its result must have only 16: in a table, an export or a Flight result.

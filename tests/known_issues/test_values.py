@@ -118,7 +118,8 @@ def test_a_huge_literal_takes_no_digits_from_the_number_beside_it(lake, table, h
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recursion that reads a plain numeric is compared in 16 places, as a stored quotient is")
-def test_a_recursion_from_a_plain_numeric_is_compared_in_all_its_places(lake, table):
+@pytest.mark.parametrize("query", ["SELECT count(*) FROM r one JOIN r other USING (x)", "SELECT count(DISTINCT x) FROM r"], ids=["join", "distinct"])
+def test_a_recursion_from_a_plain_numeric_is_compared_in_all_its_places(lake, table, query):
     lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (1)")
     assert answer(lake, f"""WITH RECURSIVE r(n, x) AS (SELECT 1, v FROM {table} UNION ALL SELECT n + 1, x * 0.1 + 1 FROM r WHERE n < 30)
-                            SELECT count(*) FROM r one JOIN r other USING (x)""") in (REFUSED, [(30,)])
+                            {query}""") in (REFUSED, [(30,)])

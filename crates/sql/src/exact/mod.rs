@@ -21,8 +21,7 @@ use crossdock_plan::{
 };
 use itertools::{Itertools, izip};
 use values::{
-    Difference, Exact, Known, StoredRows, exact_type, exact_value, mend, numeric, rounded_once, sort_key,
-    tiny_or_fixed,
+    Difference, Exact, Known, exact_type, exact_value, mend, numeric, rounded_once, sort_key, tiny_or_fixed,
 };
 pub(super) use values::{FIXED, KEEP_TERMS, ROUGH_FIXED, TINY_OR_FIXED, ZERO_IF, alone, fold, is_strict};
 
@@ -39,7 +38,7 @@ pub(super) fn add_exact_forms(tree: &mut Tree, in_result: bool) {
         shared: Vec::new(),
         sort_keys: HashMap::new(),
         group_keys: HashMap::new(),
-        previous_round: StoredRows::None,
+        in_mixed_recursion: false,
     };
     for shared in &mut tree.shared {
         forms.share(&mut shared.output);
@@ -64,8 +63,8 @@ struct Forms<'a> {
     sort_keys: HashMap<Column, Column>,
     /// The same for the column to group by, if the fixed form will not do.
     group_keys: HashMap<Column, Column>,
-    /// What the previous round may hold, in the recursion that is being visited.
-    previous_round: StoredRows,
+    /// Whether the recursion that is being visited may hold stored quotients.
+    in_mixed_recursion: bool,
 }
 
 impl Forms<'_> {
@@ -85,9 +84,9 @@ impl Forms<'_> {
 
     /// Adds to `known` the exact forms of the columns that are defined here or below.
     fn visit(&mut self, node: &mut Node, known: &mut Known) {
-        let enclosing_round = self.previous_round;
+        let was_in_mixed_recursion = self.in_mixed_recursion;
         if matches!(node.operator, Operator::Recursion { .. }) && self.reads_stored_numbers(node) {
-            self.previous_round = StoredRows::Seeds;
+            self.in_mixed_recursion = true;
         }
         node.inputs.iter_mut().for_each(|input| self.visit(input, known));
         let earlier_columns = self.columns.count();
@@ -96,7 +95,7 @@ impl Forms<'_> {
         let defined = match &mut node.operator {
             Operator::Read { source: Source::PreviousRound, columns } => {
                 let columns = columns.iter_mut().map(|(column, _)| column);
-                let difference = Difference { stored_rows: self.previous_round, ..Difference::CARRIED };
+                let difference = Difference { is_mixed: self.in_mixed_recursion, ..Difference::CARRIED };
                 columns
                     .filter_map(|column| self.carry_exactly(column, difference, false, &mut fixed_forms))
                     .collect()
@@ -123,7 +122,7 @@ impl Forms<'_> {
                 Vec::new()
             }
         };
-        self.previous_round = enclosing_round;
+        self.in_mixed_recursion = was_in_mixed_recursion;
         *node = node.take().map(fixed_forms);
         self.make_results(replaced_keys, node);
         // A rounded value gets columns, so that it is computed once and every sort by it has the same key.
@@ -157,7 +156,7 @@ impl Forms<'_> {
     /// Whether `node` reads a number that may be a quotient which was rounded when it was stored.
     fn reads_stored_numbers(&self, node: &Node) -> bool {
         let is_new = |difference: Difference| {
-            difference.is_rounded() && !difference.has_stored_rows() && !difference.has_stored_part
+            difference.is_rounded() && !difference.is_mixed && !difference.has_stored_part
         };
         let new_columns = |node: &Node| match &node.operator {
             Operator::Read { source: Source::Table(_) | Source::Rows(_), .. } => Vec::new(),
@@ -386,9 +385,7 @@ impl Forms<'_> {
                     like(function, exact_values(&call.arguments, &forms), exact_type(&call.data_type));
                 Some(Exact { value: add(self, exact), difference })
             }
-            "mode" if difference.stored_rows == StoredRows::Mixed => {
-                difference.without_digits(&self.columns.value(column))
-            }
+            "mode" if difference.is_mixed => difference.without_digits(&self.columns.value(column)),
             "percentile_disc" | "mode" if difference.is_rounded() && !is_volatile => {
                 let mut exact = like(&call.function, call.arguments.clone(), exact_type(&call.data_type));
                 exact.arguments[0] = exact_value(&call.arguments[0], forms[0].as_ref());
@@ -423,14 +420,11 @@ impl Forms<'_> {
             let forms = sources.iter().map(|source| known.get(source).cloned()).collect_vec();
             let values = self.columns.values(&sources);
             let mut difference = Difference::of_values(&values, &forms);
-            let is_mixed = difference.has_stored_rows()
-                || izip!(&forms, &sources, &*inputs).any(|(form, source, input)| match form {
+            difference.is_mixed |=
+                izip!(&forms, &sources, &*inputs).any(|(form, source, input)| match form {
                     Some(form) => form.difference.is_padded && !form.difference.is_rounded(),
                     None => !defines_as_null(input, *source),
                 });
-            if is_mixed {
-                difference.stored_rows = StoredRows::Mixed;
-            }
             // As 1.50 is beside `NULL::numeric`.
             let is_widened =
                 forms.iter().flatten().any(|form| form.value.data_type != exact_type(&fixed.data_type));
@@ -464,21 +458,11 @@ impl Forms<'_> {
         let forms = columns.iter().flat_map(|(_, sources)| sources).filter_map(|source| known.get(source));
         let rounded = forms.map(|form| form.difference).filter(|difference| difference.is_rounded());
         let all = rounded.fold(Difference::default(), Difference::and);
-        let wide_columns =
-            columns.iter().filter(|(column, _)| is_wide(self.columns.type_of(*column))).count();
-        // One column may hold a stored quotient, and the others what it was computed from.
-        let may_divide_again = all.has_division && wide_columns > 1;
         for (column, sources) in columns {
             let forms = sources.iter().map(|source| known.get(source).cloned()).collect_vec();
             let both = Difference::of_values(&self.columns.values(sources), &forms);
-            let step_reads_the_round = Difference::of(&forms[1..]).has_stored_rows();
-            let stored_rows = match self.previous_round {
-                StoredRows::None => StoredRows::None,
-                _ if step_reads_the_round && !may_divide_again => both.stored_rows,
-                _ => StoredRows::Mixed,
-            };
             let difference = Difference {
-                stored_rows,
+                is_mixed: self.in_mixed_recursion,
                 has_division: true,
                 adds_places: all.adds_places,
                 ..Difference::CARRIED

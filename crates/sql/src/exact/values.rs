@@ -64,17 +64,6 @@ pub enum Loss {
     Any,
 }
 
-/// Whether some rows have only a fixed form, which may have been rounded before it was stored.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum StoredRows {
-    #[default]
-    None,
-    /// A recursion may start from such numbers. Its later rows are computed from them, and do not compute them again.
-    Seeds,
-    /// Other rows may compute the same numbers again.
-    Mixed,
-}
-
 /// How a fixed form differs from the exact one.
 #[derive(Clone, Copy, Default)]
 pub struct Difference {
@@ -96,7 +85,8 @@ pub struct Difference {
     pub may_cancel: bool,
     /// Whether it is computed from a value that has only a fixed form, such as a stored quotient.
     pub has_stored_part: bool,
-    pub stored_rows: StoredRows,
+    /// Whether some of its rows have only a fixed form, which may have been rounded before it was stored.
+    pub is_mixed: bool,
 }
 
 impl Difference {
@@ -110,7 +100,7 @@ impl Difference {
         may_be_tiny: false,
         may_cancel: false,
         has_stored_part: false,
-        stored_rows: StoredRows::None,
+        is_mixed: false,
     };
     pub const PADDED: Self = Self { is_padded: true, ..Self::NONE };
     pub const QUOTIENT: Self = Self {
@@ -145,7 +135,7 @@ impl Difference {
             may_be_tiny: self.may_be_tiny || other.may_be_tiny,
             may_cancel: self.may_cancel || other.may_cancel,
             has_stored_part: self.has_stored_part || other.has_stored_part,
-            stored_rows: self.stored_rows.max(other.stored_rows),
+            is_mixed: self.is_mixed || other.is_mixed,
         }
     }
 
@@ -161,11 +151,7 @@ impl Difference {
 
     /// Whether rows are told apart by their exact forms. A stored quotient equals only the fixed form of a new one.
     pub fn is_compared_exactly(self) -> bool {
-        self.is_rounded() && self.stored_rows != StoredRows::Mixed
-    }
-
-    pub fn has_stored_rows(self) -> bool {
-        self.stored_rows != StoredRows::None
+        self.is_rounded() && !self.is_mixed
     }
 
     /// What is left of an exact form where only the fixed one, `value`, can be had.
@@ -362,10 +348,9 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
             let data_type = exact_type(&value.data_type);
             let is_mixed = difference.is_rounded()
                 && value.operands.iter().zip(forms).any(|(operand, form)| may_be_stored(operand, form));
-            let stored_rows = if is_mixed { StoredRows::Mixed } else { StoredRows::None };
             Some(Exact {
                 value: Expression { kind: kind.clone(), operands: operands.collect(), data_type },
-                difference: Difference { stored_rows, ..difference },
+                difference: Difference { is_mixed, ..difference },
             })
         }
         _ if value.operands.iter().any(|operand| operand.data_type.is_nested()) => {
@@ -378,7 +363,7 @@ fn form_of(value: &Expression, forms: &[Option<Exact>]) -> Option<Exact> {
 /// Whether some rows of `value` may be quotients that have only their fixed form, as those in a table do.
 fn may_be_stored(value: &Expression, form: &Option<Exact>) -> bool {
     let difference = Difference::of([form]);
-    difference.has_stored_rows()
+    difference.is_mixed
         || !difference.is_rounded() && !is_constant(value) && has_part(&unwidened(value).data_type, &is_wide)
 }
 
@@ -592,7 +577,7 @@ fn compare(operands: &mut [Expression], forms: &[Option<Exact>]) {
         true
     } else {
         // A column cannot hold the rounded result of a formula that reads it, as in `v * (1 + tiny) > v`.
-        !differences[side].has_stored_rows()
+        !differences[side].is_mixed
             && !differences[side].may_cancel
             && operands[other].identity().is_some_and(|column| operands[side].reads().contains(&column))
     };
