@@ -4,7 +4,7 @@ import pytest
 SERIES = "generate_series(1, 1000000000000) n"
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")  # as long as the shared cluster, or coming back to this file would make its tables twice
 def tens(cluster):
     cluster.query("CREATE TABLE first_ten AS SELECT id::int AS id FROM generate_series(1, 10) id")
     return cluster
