@@ -265,7 +265,7 @@ def test_an_upgrade_without_room_for_the_second_copies_changes_nothing(start_clu
     assert cluster.restore().value("SELECT count(v) FROM t") == 500000 and files_of(first) == files_of(second)
 
 
-# The first file of over 100 kB that is synced takes two seconds, and leaves the folder SLOW_SYNC.
+# The first file of over 100 kB that is synced takes six seconds, and leaves the folder SLOW_SYNC.
 SLOW_SYNC = """
 #include <stdlib.h>
 #include <sys/stat.h>
@@ -273,7 +273,7 @@ SLOW_SYNC = """
 #include <unistd.h>
 int fsync(int descriptor) {
     struct stat file;
-    if (fstat(descriptor, &file) == 0 && file.st_size > 100000 && mkdir(getenv("SLOW_SYNC"), 0700) == 0) sleep(2);
+    if (fstat(descriptor, &file) == 0 && file.st_size > 100000 && mkdir(getenv("SLOW_SYNC"), 0700) == 0) sleep(6);
     return syscall(SYS_fsync, descriptor);
 }
 """

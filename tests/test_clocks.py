@@ -1,5 +1,6 @@
 """Nodes need not agree on the time of day, and it may jump."""
 import os
+import time
 
 import boto3
 import psycopg
@@ -7,6 +8,7 @@ import pyarrow.parquet
 import pytest
 from harness import wait_until
 from harness.clock import ShiftedClock
+from harness.tap import Tap
 from lake.files import catalog_of
 
 INSERT = "INSERT INTO notes (n) SELECT n FROM generate_series(1, 1000) AS s(n)"
@@ -233,3 +235,21 @@ def test_other_iceberg_tools_read_through_a_coordinator_whose_clock_is_wrong(sta
                           aws_secret_access_key=keys["s3.secret-access-key"], aws_session_token=keys.get("s3.session-token"), region_name="us-east-1")
     bucket, key = table.metadata_location.removeprefix("s3://").split("/", 1)
     client.get_object(Bucket=bucket, Key=key)
+
+
+def test_a_commit_that_waits_over_a_minute_after_a_jump_gives_its_tables_one_date(start_cluster, seaweedfs, tmp_path):
+    clock, tap, stalled = ShiftedClock(tmp_path), Tap(seaweedfs), {}
+    cluster = start_cluster(start=False, workers=1, store_urls=[f"s3://{tap.bucket}/crossdock"], environment=tap.environment)
+    cluster.coordinator.environment |= clock.environment
+    cluster.restore().query("CREATE TABLE a (n int); CREATE TABLE b (n int)")
+    clock.move_to(minutes=10)
+
+    def stall_the_first_manifest(request):
+        if request.method == "PUT" and "/manifest-" in request.path:
+            path, end = stalled.setdefault("first", (request.path, time.monotonic() + 62))
+            return Tap.refusal(500, "InternalError") if request.path == path and time.monotonic() < end else None
+
+    tap.rule = stall_the_first_manifest
+    cluster.query("INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)")
+    assert time.monotonic() > stalled["first"][1]
+    assert cluster.query("SELECT count(*), count(DISTINCT committed_at) FROM system.table_versions WHERE total_rows = 1") == [(2, 1)]

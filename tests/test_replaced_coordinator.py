@@ -346,6 +346,13 @@ def test_a_delete_that_arrives_late_spares_a_new_file_of_the_same_name(start_clu
     daily.expire(lambda request: Tap.refusal(501, "NotImplemented") if "if-match" in map(str.lower, request.headers) else None)
 
 
+def test_a_name_can_be_used_again_after_its_delete_was_throttled(start_cluster, seaweedfs):
+    daily, answers = DailyFile(*cluster_behind_a_tap(start_cluster, seaweedfs), seaweedfs), [Tap.refusal(503, "SlowDown")]
+    daily.add(1).expire(lambda request: answers.pop() if answers else None)
+    daily.add(2)
+    assert not answers and daily.cluster.query("SELECT n FROM t") == [(2,)]
+
+
 @pytest.mark.parametrize("cause, name", [("the network", "today"), ("a successor", "today"), ("the network", str(uuid.UUID(int=7)))])
 def test_a_name_is_not_used_again_while_a_delete_of_it_may_be_on_its_way(start_cluster, seaweedfs, cause, name):
     """S3 could not tell a new file from the old one, if it had the same bytes, as one has that is restored."""
@@ -393,3 +400,21 @@ def test_one_that_is_cut_off_with_the_first_store_and_few_workers_answers_nothin
         session.execute("SET statement_timeout = '3s'")
         with pytest.raises(psycopg.errors.QueryCanceled):
             session.execute("SELECT n FROM v")
+
+
+def test_one_that_lacks_the_second_store_answers_again_as_soon_as_its_workers_are_back(start_cluster):
+    cluster = start_cluster(workers=1, stores=3)
+    with cluster.connect() as session:
+        session.execute("CREATE VIEW v AS SELECT 1 AS n")
+        cluster.stores[1].kill()
+        cluster.workers[0].kill()
+        session.execute("SET statement_timeout = '2s'")
+
+        def is_held_up():
+            with suppress(psycopg.errors.QueryCanceled):
+                return not session.execute("SELECT n FROM v")
+            return True
+
+        wait_until(is_held_up, "a statement to wait for the second store")
+        cluster.workers[0].start()
+        wait_until(lambda: not is_held_up(), "an answer")

@@ -480,6 +480,7 @@ def test_a_default_that_casts_now_by_a_function_follows_the_clock(run):
     run("CREATE TABLE t (n int, day date DEFAULT date('now'::text))", "SET timezone = 'Pacific/Kiritimati'", "INSERT INTO t (n) VALUES (1)")
     run("SET timezone = 'Pacific/Pago_Pago'", "INSERT INTO t (n, day) VALUES (2, DEFAULT), (2, current_date)")
     assert run("SELECT count(day), count(DISTINCT day) FROM t WHERE n = 2") == [(2, 1)]
+    assert run("SELECT count(DISTINCT day) FROM t") == [(2,)]
 
 
 def test_a_temporary_table_hides_another_unless_the_search_path_puts_it_later(run):

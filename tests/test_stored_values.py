@@ -11,7 +11,6 @@ import pyarrow as pa
 import pytest
 from adbc_driver_manager import Error as FlightError
 from harness.clients import Wire, flight, http, message
-from harness.tap import Tap, cluster_behind_a_tap
 from lake.files import catalog_of, is_loaded, lake, table, write  # noqa: F401
 from psycopg.errors import DatetimeFieldOverflow, NumericValueOutOfRange, StringDataRightTruncation
 
@@ -347,24 +346,6 @@ def test_no_earlier_time_shows_half_of_a_transaction(cluster, table):
     for moment, in cluster.query(f"SELECT committed_at FROM system.table_versions WHERE table_name IN {names}"):
         counts = (f"SELECT count(*) FROM {name} FOR TIMESTAMP AS OF timestamptz '{moment}' WHERE n = 0" for name in names)
         assert len(set(map(cluster.value, counts))) == 1
-
-
-def test_a_commit_that_waits_long_for_the_store_gives_its_tables_one_date(start_cluster, seaweedfs):
-    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
-    cluster.query("CREATE TABLE a (n int); CREATE TABLE b (n int)")
-    manifests = itertools.count()
-
-    def stall_the_first_manifest(request):
-        if request.method == "PUT" and "/manifest-" in request.path and next(manifests) == 0:
-            stalled.append(request.path)
-            until.append(time.monotonic() + 32)
-        if request.path in stalled and time.monotonic() < until[0]:
-            return Tap.refusal(500, "InternalError")
-
-    stalled, until, tap.rule = [], [], stall_the_first_manifest
-    cluster.query("INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)")
-    assert time.monotonic() > until[0]
-    assert cluster.query("SELECT count(*), count(DISTINCT committed_at) FROM system.table_versions WHERE total_rows = 1") == [(2, 1)]
 
 
 def test_a_stored_quotient_is_found_in_a_list_whatever_else_that_has(cluster, table):

@@ -8,6 +8,6 @@ Wrong answer. Fixed.
 
 **Fix.** A date is moved only if Iceberg would refuse it. That is still so if the transaction also creates or alters the table, and has by then been committing for a minute.
 
-**Test.** `tests/test_stored_values.py::test_a_commit_that_waits_long_for_the_store_gives_its_tables_one_date`
+**Test.** `tests/test_clocks.py::test_a_commit_that_waits_over_a_minute_after_a_jump_gives_its_tables_one_date`
 
 **Found by** a tester of the core.

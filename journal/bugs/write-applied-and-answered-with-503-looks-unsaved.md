@@ -7,7 +7,7 @@ found no row, and after repeating it there were two.
 
 **Cause.** A 503 was taken for throttling, and so for proof that nothing had been written.
 
-**Fix.** For a conditional write or delete, a 503 counts as no answer. The object is read back, and if that fails the commit is in doubt.
+**Fix.** For a conditional write, a 503 counts as no answer. The object is read back, and if that fails the commit is in doubt.
 
 **Cost.** A conditional write that is throttled and then loses a race costs one more read, and is reported as of unknown outcome.
 

@@ -116,7 +116,7 @@ def test_a_restore_that_missed_two_neighbours_shows_no_rows_that_were_given_up(s
     assert restore_after_names_were_reused(start_cluster(workers=1, stores=4), tmp_path, missed=2) == [(1, 30)]
 
 
-@pytest.mark.xfail(strict=True, reason="a coordinator that keeps the first store and half of the workers takes the others for dead")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a coordinator that keeps the first store and half of the workers takes the others for dead")
 def test_a_coordinator_that_is_cut_off_with_the_first_store_and_most_workers_answers_nothing(start_cluster):
     with replace_one_that_is_cut_off_with_the_first_store(start_cluster, workers_left=2) as session:
         session.execute("SET statement_timeout = '30s'")

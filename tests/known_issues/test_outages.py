@@ -25,7 +25,7 @@ def test_a_session_whose_login_waited_while_the_old_port_closed_can_cancel(start
             last.cancel_safe()
 
 
-@pytest.mark.xfail(strict=True, reason="a commit is dated when it begins, and reads go on while it waits for the store")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a commit is dated when it begins, and reads go on while it waits for the store")
 def test_an_earlier_time_has_the_rows_that_were_read_while_a_commit_waited(start_cluster, seaweedfs):
     cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")
@@ -36,7 +36,7 @@ def test_an_earlier_time_has_the_rows_that_were_read_while_a_commit_waited(start
     assert cluster.value(f"SELECT count(*) FROM t FOR TIMESTAMP AS OF timestamptz '{moment}'") == rows
 
 
-@pytest.mark.xfail(strict=True, reason="a standby cannot tell that it is better placed than a holder that no worker reaches")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a standby cannot tell that it is better placed than a holder that no worker reaches")
 def test_a_standby_takes_over_from_a_coordinator_that_no_worker_reaches(start_cluster):
     cluster = start_cluster(workers=0, coordinator_options=["--standby"])
     standby = cluster.add_node("coordinator", list(cluster.coordinator.options)).start()

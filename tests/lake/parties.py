@@ -60,10 +60,15 @@ class Place:
 
     def keys(self):
         pages = self.client.get_paginator("list_objects_v2").paginate(Bucket=self.bucket)
-        return sorted(item["Key"] for page in pages for item in page.get("Contents", []) if item["Size"])
+        return sorted(item["Key"] for page in pages for item in page.get("Contents", []) if item["Size"] or is_marker(item["Key"]))
 
     def visible(self):
         return [key for key in self.keys() if "_temporary" not in key]
+
+
+def is_marker(key):
+    """An export's hidden markers are empty."""
+    return "_temporary" in key and not key.endswith("/")
 
 
 def error_of(cluster, sql):

@@ -239,12 +239,12 @@ impl Draft {
         let expired = retention.map_or(Ok(Vec::new()), |retention| retention.due(&layout))?;
 
         let previous = pointer.map(|pointer| files.storage.url_of(&pointer.metadata));
-        let builder = crate::layout::changing(layout, previous)?;
         let (path, metadata) = match &snapshot {
-            Some(snapshot) => snapshot.write(builder, &json, &expired).await?,
+            // A snapshot gives the metadata its own date.
+            Some(snapshot) => snapshot.write(layout.into_builder(previous), &json, &expired).await?,
             None => {
                 let path = format!("{folder}/{}.{METADATA_SUFFIX}", uuid::Uuid::new_v4().simple());
-                let metadata = crate::layout::built(Ok(builder))?;
+                let metadata = crate::layout::built(Ok(crate::layout::changing(layout, previous)?))?;
                 files.write_metadata(&path, &metadata, &json).await?;
                 (path, metadata)
             }

@@ -120,9 +120,11 @@ impl Tenure {
             let began = (Instant::now(), SystemTime::now());
             self.unanswered_since.lock().get_or_insert(began.0);
             self.stop_if_deposed(self.catalog.confirm_epoch().await)?;
-            // We may be cut off together with the first store, which the rest of the cluster has replaced.
-            if self.has_lost_its_workers() {
-                self.stop_if_deposed(self.catalog.confirm_epoch_by_the_copy().await)?;
+            // Without workers, we may be cut off together with the first store, which the others have replaced.
+            tokio::select! {
+                biased;
+                () = self.until_it_has_its_workers() => {}
+                outcome = self.catalog.confirm_epoch_by_the_copy() => self.stop_if_deposed(outcome)?,
             }
             self.challenge.fetch_update(SeqCst, SeqCst, |needed| (needed <= number).then_some(0)).ok();
             *self.confirmed.lock() = Some(began);
@@ -210,6 +212,12 @@ impl Tenure {
         let present =
             self.control.workers().iter().filter(|worker| worker.state != WorkerState::Silent).count();
         !self.catalog.has_had_no_worker() && 2 * present < self.catalog.witness_count().max(1)
+    }
+
+    async fn until_it_has_its_workers(&self) {
+        while self.has_lost_its_workers() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
     }
 
     /// If we have been replaced, or the stores have lost their data, every query fails.

@@ -10,7 +10,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, Result};
 use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
 use http::header::IF_MATCH;
@@ -53,7 +53,11 @@ impl Sighting {
     }
 
     async fn delete_copy(&self, shard: &Shard, tag: Option<&str>, was_unanswered: &AtomicBool) -> Result<()> {
-        let explain = |error| shard.explain_and_note(&self.path, &error, was_unanswered);
+        let explain = |error| {
+            let error = shard.explain(&self.path, &error);
+            was_unanswered.fetch_or(error.kind == ErrorKind::StoreUnavailable, Relaxed);
+            error
+        };
         if let Some((bucket, tag)) = shard.bucket.as_ref().zip(tag) {
             let location = parse(&format!("{}{}", bucket.key_prefix, self.path))?;
             let request = http::Request::delete("/").header(IF_MATCH, tag).body(HttpRequestBody::empty());
@@ -66,22 +70,6 @@ impl Sighting {
         }
         let location = parse(&self.path)?;
         shard.persist(self.storage.write(0), || shard.objects.delete(&location).map_err(explain)).await
-    }
-}
-
-impl Shard {
-    /// Sets `was_unanswered` if the request that failed may have taken effect, or may yet. A 503 looks like
-    /// throttling, but can come from a gateway that has passed the request on.
-    fn explain_and_note(
-        &self,
-        path: &str,
-        error: &object_store::Error,
-        was_unanswered: &AtomicBool,
-    ) -> Error {
-        let error = self.explain(path, error);
-        let is_open = matches!(error.kind, ErrorKind::StoreUnavailable | ErrorKind::Overloaded);
-        was_unanswered.fetch_or(is_open, Relaxed);
-        error
     }
 }
 
@@ -158,7 +146,11 @@ impl Storage {
         let was_unanswered = AtomicBool::new(false);
         let write = || async {
             let written = shard.objects.put_opts(&location, bytes.clone().into(), mode.clone().into()).await;
-            written.map_err(|error| shard.explain_and_note(path, &error, &was_unanswered))
+            written.map_err(|error| shard.explain(path, &error)).inspect_err(|error| {
+                // A 503 looks like throttling, but can come from a gateway that has passed the write on.
+                let may_land = matches!(error.kind, ErrorKind::StoreUnavailable | ErrorKind::Overloaded);
+                was_unanswered.fetch_or(may_land, Relaxed);
+            })
         };
         let error = match shard.persist(self.write(0), write).await {
             Ok(written) => return Ok(Version(UpdateVersion { e_tag: written.e_tag, version: None })),
