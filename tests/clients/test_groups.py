@@ -1,5 +1,6 @@
 """Limits that a role sets for its members. The scheduler's own tests measure the floor."""
 import pytest
+from harness import wait_until
 from harness.clients import Wire, message, new_user, silent_query, state_of, wait_for_state
 from psycopg import errors
 
@@ -36,6 +37,22 @@ def test_text_files_count_as_scanned(group, tmp_path):
     cluster.query("ALTER ROLE team SET max_scanned_mib = 2")
     with cluster.connect(*member) as connection, pytest.raises(errors.OperationalError, match="scanned more than its limit"):
         connection.execute("SELECT count(DISTINCT v) FROM texts")
+
+
+def test_a_change_that_waits_for_its_group_holds_up_no_other_change_of_its_table(group):
+    cluster, first, second = group
+    cluster.query("CREATE TABLE counter AS SELECT 1 AS n; GRANT SELECT, UPDATE ON counter TO analysts")
+    cluster.query("ALTER ROLE analysts SET max_queries = 1")
+    with cluster.connect(*first) as iterating, Wire(cluster, *second) as waiting:
+        iterating.execute("SET statement_timeout = '60s'")
+        iterating.execute("DECLARE c CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 50000000)")
+        iterating.execute("FETCH 1 FROM c")
+        waiting.send(message(b"Q", sql := "UPDATE counter SET n = n * 10"))
+        wait_until(lambda: state_of(cluster, sql), "the change to wait")
+        iterating.execute("UPDATE counter SET n = n + 1")
+        iterating.execute("CLOSE c")
+        assert waiting.tags() == "C"
+    assert cluster.value("TABLE counter") == 20
 
 
 def test_time_and_bytes_are_limited_and_a_member_cannot_lift_that(group):

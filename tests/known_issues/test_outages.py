@@ -1,7 +1,10 @@
 """Known issues of handovers, and of stores that are away."""
 import threading
 import time
+from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPConnection
 
 import psycopg
 import pytest
@@ -56,3 +59,17 @@ def test_a_statement_over_http_that_waits_for_the_successor_ends_at_its_time_lim
             assert "57014" in str(answer.result(timeout=5))
         finally:
             handover.job.cancel()
+
+
+@pytest.mark.xfail(strict=True, reason="a connection is passed on to the successor without its client's address")
+def test_the_trail_has_the_address_of_a_client_that_was_passed_on(start_cluster):
+    handover = Handover(start_cluster)
+    cluster, sql = handover.cluster, "DROP VIEW sales.total"
+    login = b64encode(f"admin:{cluster.password}".encode()).decode()
+    with closing(HTTPConnection(cluster.host, cluster.http_port, timeout=60, source_address=("127.9.9.9", 0))) as client:
+        client.request("POST", "/api/sql", sql, {"Authorization": "Basic " + login})
+        handover.job.cancel()
+        client.getresponse().read()
+    cluster.coordinator.wait()
+    handover.at_successor().add_worker().start()
+    assert cluster.query("SELECT address FROM system.audit WHERE sql = %s", [sql]) == [("127.9.9.9",)]

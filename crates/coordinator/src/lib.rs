@@ -69,7 +69,7 @@ use futures::future::BoxFuture;
 pub use handle::{QueryControl, QueryHandle, Results};
 pub use identity::EmptyStores;
 use janitor::Janitor;
-pub use limits::{Floor, Limits, Seat};
+pub use limits::{Floor, Limits, Permits, Seat};
 pub use load::Load;
 pub use meter::Meter;
 use parking_lot::Mutex;

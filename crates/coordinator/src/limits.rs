@@ -26,10 +26,11 @@ pub struct Floor {
 #[derive(Clone, Default)]
 pub struct Seat(Arc<Mutex<Weak<Vec<OwnedSemaphorePermit>>>>);
 
-pub(crate) type Permits = Arc<Vec<OwnedSemaphorePermit>>;
+pub type Permits = Arc<Vec<OwnedSemaphorePermit>>;
 
 impl Limits {
-    pub(crate) async fn pass_gates(&self) -> Permits {
+    /// The session's queries pass at once for as long as the result is held.
+    pub async fn pass_gates(&self) -> Permits {
         let mut seat = self.seat.0.lock().await;
         if let Some(permits) = seat.upgrade() {
             return permits;

@@ -21,6 +21,7 @@ mod write;
 pub(crate) use alter::schema_comment_key;
 pub(crate) use changes::target_of;
 use crossdock_catalog::{Object, Privilege, TableLock};
+use crossdock_coordinator::Permits;
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast, identifier, table_name};
@@ -159,7 +160,10 @@ impl Session {
 
     /// Lets a statement that stands alone wait for others that replace files of the same table. Each would
     /// otherwise do its work only to find that another had committed first.
-    pub(crate) async fn wait_for_rivals(&self, statement: &Statement) -> Result<Option<TableLock>> {
+    pub(crate) async fn wait_for_rivals(
+        &self,
+        statement: &Statement,
+    ) -> Result<Option<(Permits, TableLock)>> {
         let name = match (&statement.parsed.kind, statement.syntax()) {
             (StatementKind::Optimize(optimize), _) => Some(&optimize.table),
             (StatementKind::Refresh(name), _) => Some(name),
@@ -180,8 +184,15 @@ impl Session {
         self.permit_change()?;
         self.require_on_target(statement)?;
         let name = self.resolve(name)?;
-        // The statement itself will say what is wrong with the name.
-        self.wait_cancellably(statement, async { Ok(self.catalog.wait_for_table(&name).await.ok()) }).await
+        let (limits, _) = self.database.users().limits_of(&self.user, &self.seat);
+        let runs_queries = !matches!(statement.syntax(), Some(ast::Statement::Truncate(_)));
+        let wait = async {
+            // The gates come first, as they do for a session that has a cursor open. The other order could deadlock.
+            let permits = if runs_queries { limits.pass_gates().await } else { Permits::default() };
+            // The statement itself will say what is wrong with the name.
+            Ok(self.catalog.wait_for_table(&name).await.ok().map(|turn| (permits, turn)))
+        };
+        self.wait_cancellably(statement, wait).await
     }
 
     fn unless_it_exists<T>(&mut self, if_not_exists: bool, outcome: Result<T>) -> Result<Option<T>> {
