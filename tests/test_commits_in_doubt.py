@@ -68,6 +68,26 @@ def test_a_write_whose_first_try_may_still_land_says_so(start_cluster, seaweedfs
     assert cluster.value(SCHEMA_EXISTS) == has_landed
 
 
+def test_the_audit_trail_has_the_text_of_a_change_whose_client_has_hung_up(start_cluster, seaweedfs):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
+    sql = "CREATE SCHEMA reports /* token */"
+    is_held, may_go_on = threading.Event(), threading.Event()
+
+    def hold(request):
+        if is_the_commit(request):
+            is_held.set()
+            may_go_on.wait(60)
+
+    tap.rule = hold
+    with Wire(cluster) as wire:
+        wire.send(message(b"Q", sql))
+        assert is_held.wait(60)
+        wire.socket.shutdown(socket.SHUT_WR)
+        wire.tags()
+    may_go_on.set()
+    assert wait_until(lambda: cluster.query("SELECT sql FROM system.audit WHERE sql LIKE 'CREATE%'"), "the statement's row") == [(sql,)]
+
+
 @pytest.mark.parametrize("change", ["DROP USER {}", "ALTER USER {} PASSWORD 'another'"])
 def test_a_revocation_whose_client_has_hung_up_ends_the_users_sessions_and_queries(start_cluster, seaweedfs, change):
     cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)

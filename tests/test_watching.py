@@ -18,6 +18,11 @@ def history_files(cluster):
     return set((cluster.stores[0].dir / "objects/history").glob("*.parquet"))
 
 
+def stored_statements(store, word):
+    files = (store.dir / "objects/history").glob("*.parquet")
+    return [sql for path in files for sql in pyarrow.parquet.read_table(path)["sql"].to_pylist() if word in (sql or "")]
+
+
 def test_the_trail_says_who_did_what_and_outlasts_the_coordinator(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     pyarrow.parquet.write_table(pyarrow.table({"n": [1, 2, 3]}), tmp_path / "rows.parquet")
@@ -86,6 +91,25 @@ def test_the_trail_has_what_happened_while_a_store_was_away_whose_disk_is_then_r
     cluster.stores[1].restart(wipe_disk=True)
     wait_until(lambda: "restarting, so that the stores are checked" in cluster.coordinator.log(), "the loss to be noticed")
     check_saved(cluster, "SELECT count(*) FROM system.audit WHERE sql LIKE %s", ["SET application%"], [(2,)])
+
+
+def test_the_trail_is_written_while_one_of_two_stores_is_away_and_copied_afterwards(start_cluster):
+    cluster = start_cluster(workers=1, stores=2)
+    with cluster.connect() as connection:
+        cluster.stores[1].pause()
+        try:
+            for name in "first_of_two", "second_of_two":
+                connection.execute(f"SET application_name = {name}")
+                wait_until(lambda: stored_statements(cluster.stores[0], name), "a batch on the store that is left")
+        finally:
+            cluster.stores[1].resume()
+    wait_until(lambda: all(stored_statements(cluster.stores[1], name) for name in ("first_of_two", "second_of_two")), "the second copies")
+
+
+def test_a_long_comment_does_not_push_a_statement_out_of_the_trail(cluster):
+    name, _ = new_user(cluster, "none")
+    cluster.query(f"ALTER USER /*{'x' * 9000}*/ {name}{' ' * 9000}ROLE read")
+    assert cluster.query("SELECT count(*) FROM system.audit WHERE sql = %s", [f"ALTER USER {name} ROLE read"]) == [(1,)]
 
 
 def test_the_trail_has_a_refused_commit_that_no_statement_asked_for(cluster):

@@ -148,6 +148,13 @@ pub(crate) async fn keep_history_copied(shared: Arc<Shared>) {
     }
 }
 
+impl Catalog {
+    /// Gives each store the files of the audit trail that it lacks.
+    pub async fn copy_history(&self) -> Result<()> {
+        copy_history(&self.shared.files.storage).await
+    }
+}
+
 /// The audit trail is written without commits, so the marks say nothing of it.
 async fn copy_history(storage: &Storage) -> Result<()> {
     if storage.store_count() == 1 {

@@ -156,7 +156,7 @@ impl Session {
         Box::pin(async move {
             self.database.audit().wait_for_room(&self.user).await;
             let mut entry = self.begin_entry("statement").of_statement(statement);
-            let outcome = self.execute_unrecorded(statement, parameters).await;
+            let outcome = self.execute_for(&entry, statement, parameters).await;
             self.stop_statement_clock();
             let outcome = self.conclude(outcome).await;
             if let Err(error) = &outcome
@@ -164,9 +164,7 @@ impl Session {
             {
                 self.backend.status.lock().sql.clear();
             }
-            let outcome = outcome?;
-            entry.note_success_of(statement);
-            Ok(entry.until_end_of(outcome))
+            outcome.map(|outcome| entry.until_end_of(outcome))
         })
     }
 
@@ -201,8 +199,9 @@ impl Session {
         entry.watching(&self.catalog)
     }
 
-    async fn execute_unrecorded(
+    async fn execute_for(
         &mut self,
+        entry: &Entry,
         statement: &Statement,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
@@ -226,6 +225,7 @@ impl Session {
                 self.confirm_catalog(statement).await?;
                 self.take_snapshot()?;
             }
+            entry.note_start_of(statement);
             self.dispatch(&self.qualify(statement), parameters).await
         };
         let outcome = outcome.await;

@@ -38,6 +38,7 @@ pub use syntax::{
 };
 pub use syntax::{
     Script, parse_name, split, with_numbered_parameters, with_secrets_masked, with_urls_masked,
+    without_comments,
 };
 pub use syntax::{default_placeholder, position_of_default, written_text};
 pub use typing::names::{data_type, limit, second_digits, string_type};

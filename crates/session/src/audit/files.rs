@@ -15,10 +15,11 @@ use crossdock_coordinator::Coordinator;
 use crossdock_protocol::{Epoch, ErrorKind, Result, UserId};
 use crossdock_resources::spawn;
 use crossdock_storage::{HISTORY_FOLDER, Object, Storage};
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Event;
 use crate::blocking;
@@ -26,6 +27,9 @@ use crate::table_builder::TableBuilder;
 
 /// A crash loses the events of about this long.
 const BATCH_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a batch waits for its second store once the first has it, and how often missing copies are made after that.
+const SECOND_COPY_PATIENCE: Duration = Duration::from_secs(2);
+const COPY_INTERVAL: Duration = Duration::from_secs(10);
 const MERGE_INTERVAL: Duration = Duration::from_secs(15 * 60);
 const MERGE_BYTES: usize = 16 << 20;
 /// A file that was merged is kept for this long, for queries that had listed it.
@@ -50,6 +54,8 @@ pub(super) struct Files {
     waiting: Mutex<Waiting>,
     has_waiting: Notify,
     has_full_batch: Notify,
+    has_sent: Notify,
+    lacks_a_copy: Notify,
     /// Whether the last write failed.
     is_failing: AtomicBool,
     written: tokio::sync::Mutex<Written>,
@@ -102,6 +108,8 @@ impl Files {
             waiting: Mutex::default(),
             has_waiting: Notify::new(),
             has_full_batch: Notify::new(),
+            has_sent: Notify::new(),
+            lacks_a_copy: Notify::new(),
             is_failing: AtomicBool::new(false),
             written: written.into(),
         }
@@ -135,18 +143,30 @@ impl Files {
         }
     }
 
-    /// It makes no request while nothing happens.
+    /// It makes no request while nothing happens. Merging and copying need every store, so batches do not wait for them.
     pub async fn keep_writing(self: Arc<Self>) {
+        tokio::join!(self.keep_sending(), self.keep_merging(), self.keep_copying());
+    }
+
+    async fn keep_sending(&self) {
         loop {
             self.has_waiting.notified().await;
             timeout(BATCH_INTERVAL, self.has_full_batch.notified()).await.ok();
-            let write = async {
-                self.flush().await?;
-                self.merge_if_due().await
-            };
-            if let Err(error) = write.await {
-                tracing::warn!(%error, "cannot write the audit trail");
-                self.has_waiting.notify_one();
+            match self.flush().await {
+                Ok(()) => self.has_sent.notify_one(),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot write the audit trail");
+                    self.has_waiting.notify_one();
+                }
+            }
+        }
+    }
+
+    async fn keep_merging(&self) {
+        loop {
+            self.has_sent.notified().await;
+            if let Err(error) = self.merge_if_due().await {
+                tracing::warn!(%error, "cannot merge or expire the files of the audit trail");
             }
         }
     }
@@ -272,16 +292,35 @@ impl Files {
         };
         let path = format!("{HISTORY_FOLDER}/{}-{first}-{last}-{:x}.parquet", self.epoch, self.random);
         let bytes = blocking(encode).await?;
-        // One store's failure does not stop the other's write.
-        let stores: Vec<_> =
-            self.storage.holders_of(&path).map(|holder| self.storage.store(holder)).collect();
-        let mut outcomes = join_all(stores.iter().map(|store| store.put(&path, bytes.clone().into()))).await;
-        if outcomes.iter().any(Result::is_ok) {
-            // A store that has lost its disk gets its copy when it catches up.
-            outcomes
-                .retain(|outcome| !matches!(outcome, Err(error) if error.kind == ErrorKind::StoreLostData));
+        self.store(&path, &bytes).await
+    }
+
+    /// One holder is enough, or a store that is away would keep the whole trail in memory. The other's copy is made later.
+    async fn store(&self, path: &str, bytes: &[u8]) -> Result<()> {
+        let holders: Vec<_> =
+            self.storage.holders_of(path).map(|holder| self.storage.store(holder)).collect();
+        let mut writes: FuturesUnordered<_> =
+            holders.iter().map(|store| store.put(path, bytes.to_vec().into())).collect();
+        let Some(first) = writes.next().await else { return Ok(()) };
+        let is_whole = match first {
+            Ok(()) => matches!(timeout(SECOND_COPY_PATIENCE, writes.next()).await, Ok(None | Some(Ok(())))),
+            Err(error) => writes.next().await.unwrap_or(Err(error)).map(|()| false)?,
+        };
+        if !is_whole {
+            self.lacks_a_copy.notify_one();
         }
-        outcomes.into_iter().collect()
+        Ok(())
+    }
+
+    async fn keep_copying(&self) {
+        loop {
+            self.lacks_a_copy.notified().await;
+            sleep(COPY_INTERVAL).await;
+            if let Err(error) = self.catalog.copy_history().await {
+                tracing::warn!(%error, "some files of the audit trail have only one copy");
+                self.lacks_a_copy.notify_one();
+            }
+        }
     }
 }
 

@@ -154,14 +154,17 @@ pub(crate) fn empty_table() -> Result<RecordBatch> {
 }
 
 impl Entry {
-    /// Until the statement has ended, it is not known whether its text may be kept.
+    /// See also [`Self::note_start_of`].
     pub(crate) fn of_statement(self, statement: &Statement) -> Self {
         self.set_sql(&statement.text_while_waiting());
         self
     }
 
     fn set_sql(&self, text: &str) {
-        self.draft.lock().event.sql = Some(shortened(text));
+        // Comments must not push what the statement does out of the part that is kept.
+        let squeezed =
+            (text.len() > MAX_TEXT_BYTES).then(|| crossdock_sql::without_comments(text, MAX_TEXT_BYTES));
+        self.draft.lock().event.sql = Some(shortened(squeezed.as_deref().unwrap_or(text)));
     }
 
     pub(crate) fn details(&self) -> Details {

@@ -72,8 +72,9 @@ impl Statement {
 }
 
 impl Entry {
-    /// A statement that has succeeded was understood after all.
-    pub(crate) fn note_success_of(&mut self, statement: &Statement) {
+    /// The statement no longer waits for the catalog. It may now commit even if its client leaves, so all its text is
+    /// kept unless it fails.
+    pub(crate) fn note_start_of(&self, statement: &Statement) {
         if !statement.is_understood() {
             self.set_sql(&statement.text_without_secrets());
         }

@@ -63,6 +63,23 @@ pub fn tokens_with_bytes(text: &str) -> impl Iterator<Item = (Token, std::ops::R
     })
 }
 
+/// `text` with one space for each run of comments and blanks. It ends with the token that reaches `enough_bytes`.
+pub fn without_comments(text: &str, enough_bytes: usize) -> String {
+    let mut kept = String::new();
+    let mut end = 0;
+    for (_, bytes) in tokens_with_bytes(text) {
+        if kept.len() >= enough_bytes {
+            break;
+        }
+        if bytes.start > end && end > 0 {
+            kept.push(' ');
+        }
+        end = bytes.end;
+        kept.push_str(&text[bytes]);
+    }
+    kept
+}
+
 /// A script, cut at its semicolons. The parts have no comments before them.
 #[derive(Debug, PartialEq)]
 pub struct Script<'a> {

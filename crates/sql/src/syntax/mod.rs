@@ -31,7 +31,7 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 use crate::limits::too_deep;
 use grammar::{Grammar, MAX_NESTING, is};
 pub use lake::{ConnectionChange, ConnectionStatement, Export};
-pub use lexer::{Script, parse_name, split, with_numbered_parameters};
+pub use lexer::{Script, parse_name, split, with_numbered_parameters, without_comments};
 pub use modifiers::Modifier;
 pub use rights::{ObjectKind, RightsChange};
 pub use secrets::{with_secrets_masked, with_urls_masked};
