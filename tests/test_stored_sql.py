@@ -394,6 +394,30 @@ def test_a_view_of_an_earlier_version_notices_however_what_it_reads_is_replaced(
             cluster.query(f"TABLE {schema}")
 
 
+@pytest.mark.parametrize("is_external", [False, True])
+def test_a_view_of_an_earlier_version_notices_a_change_below_another_view(start_cluster, tmp_path, is_external):
+    cluster = start_cluster(workers=1)
+    for column in "id", "other":
+        (tmp_path / f"{column}.csv").write_text(f"{column}\n1\n")
+    create = "CREATE OR REPLACE " + (f"EXTERNAL TABLE u LOCATION '{tmp_path}/#.csv'" if is_external else "TABLE u AS SELECT 1 AS #")
+    cluster.query(f"CREATE LOCATION files '{tmp_path}'")
+    cluster.query("CREATE TABLE t AS SELECT * FROM (VALUES (1), (2)) AS x(id); " + create.replace("#", "id"))
+    store_as_an_earlier_version_did(cluster, "w", "SELECT * FROM u")
+    store_as_an_earlier_version_did(cluster, "old", "SELECT id FROM t WHERE id IN (SELECT id FROM w)")
+    cluster.query(create.replace("#", "other"))
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        cluster.query("TABLE old")
+
+
+def test_a_view_of_an_earlier_version_whose_catalog_is_away_holds_up_no_drop_of_what_it_does_not_read(start_cluster):
+    cluster, far = start_cluster(workers=0), start_cluster(workers=0)
+    cluster.query(f"CREATE CATALOG lake '{far.http_url}/iceberg' WITH (user = 'admin', password = '{far.password}')")
+    cluster.query("CREATE SCHEMA staging; CREATE TABLE staging.orders (n int); CREATE TABLE t (n int)")
+    store_as_an_earlier_version_did(cluster, "orders", "SELECT * FROM lake.public.orders")
+    far.coordinator.kill()
+    cluster.query("ALTER TABLE staging.orders RENAME TO old; DROP TABLE t; DROP SCHEMA staging CASCADE; DROP VIEW orders")
+
+
 def test_two_tables_below_a_view_of_an_earlier_version_are_replaced_at_once(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.query("CREATE TABLE a AS SELECT 1 AS n; CREATE TABLE b AS SELECT 1 AS n")

@@ -9,9 +9,11 @@ A user who might insert and delete in a schema put a table in the place of an ol
 and it was never told which of its sources are materialized views.
 
 **Fix.** It is told both, also before any statement or Iceberg request that drops, replaces or renames a source. Two transactions that tell a view the same do not conflict.
+A first version went by the raw text, so it missed the old views above those, and a view whose catalog was away held up drops of tables that it did not read.
 
 **Cost.** A coordinator's first drop or rename reads every table's metadata, to find the old materialized views, as its first `ALTER TABLE` already did.
+Until an old view has been told, a drop of one of its sources fails while another is away, and conflicts with a concurrent drop or replacement of that view.
 
-**Test.** `tests/test_stored_sql.py::test_a_view_of_an_earlier_version_notices_however_what_it_reads_is_replaced`, and the two after it
+**Test.** `tests/test_stored_sql.py::test_a_view_of_an_earlier_version_notices_however_what_it_reads_is_replaced`, and the four after it
 
 **Found by** a tester of the operator's tools.

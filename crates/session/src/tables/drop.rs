@@ -23,12 +23,10 @@ impl Session {
         restrict: bool,
     ) -> Result<()> {
         if what == ObjectType::Schema {
-            if cascade {
-                self.settle_old_views(|_| true).await?;
+            for name in names {
+                self.drop_schema(&simple_name(name)?, if_exists, cascade).await?;
             }
-            return names
-                .iter()
-                .try_for_each(|name| self.drop_schema(&simple_name(name)?, if_exists, cascade));
+            return Ok(());
         }
         if what == ObjectType::Index {
             for name in names {
@@ -95,11 +93,15 @@ impl Session {
         Ok(())
     }
 
-    fn drop_schema(&mut self, schema: &str, if_exists: bool, cascade: bool) -> Result<()> {
+    async fn drop_schema(&mut self, schema: &str, if_exists: bool, cascade: bool) -> Result<()> {
         if if_exists && !self.catalog.has_schema(schema) {
             return Ok(());
         }
         self.comment_on_schema(schema, None)?;
+        if cascade {
+            let relations = self.catalog.tables().into_iter().chain(self.catalog.views());
+            self.settle_old_views(relations.filter(|name| name.schema == schema).collect()).await?;
+        }
         self.catalog.drop_schema(schema, cascade)
     }
 }
@@ -109,11 +111,17 @@ pub(super) fn reads_a_column(view: &View, table: &Table, columns: &[Ident]) -> b
     read.is_some_and(|read| columns.iter().any(|column| read.contains_key(&identifier(column))))
 }
 
-fn reads_one_of(names: &[TableRef], query: &str, allowance: &Allowance) -> bool {
+/// A query for which there is no room is taken to read them.
+pub(super) fn reads_one_of(names: &[TableRef], query: &str, allowance: &Allowance) -> bool {
+    if !names.iter().any(|name| may_name(query, name)) {
+        return false;
+    }
     let mut charge = allowance.nothing();
-    names.iter().any(|name| may_name(query, name))
-        && crossdock_sql::parse_stored_query(query, |bytes| charge.resize(bytes)).is_ok_and(|query| {
+    match crossdock_sql::parse_stored_query(query, |bytes| charge.resize(bytes)) {
+        Ok(query) => {
             let mut read = crossdock_sql::table_references(&query, &Default::default()).into_iter();
             read.any(|table| names.contains(&TableRef { version: None, ..table }))
-        })
+        }
+        Err(error) => error.kind.retry_may_help(),
+    }
 }

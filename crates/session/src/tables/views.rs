@@ -19,6 +19,7 @@ use crossdock_sql::{
 
 use super::declarations::quoted;
 use super::definition::new_column;
+use super::drop::reads_one_of;
 use super::kinds::wrong_kind;
 use super::replace::urls_of;
 use super::unsupported;
@@ -133,14 +134,22 @@ impl Session {
         if table.schema == TEMPORARY_SCHEMA || !self.catalog.contains(table) {
             return Ok(());
         }
-        self.settle_old_views(|query| may_name(query, table)).await
+        self.settle_old_views(vec![table.clone()]).await
     }
 
-    pub(super) async fn settle_old_views(&mut self, is_affected: impl Fn(&str) -> bool) -> Result<()> {
-        for (name, query) in self.catalog.views_without_environment().await? {
-            if !is_affected(&query) {
-                continue;
-            }
+    /// The same for several relations, which are not settled themselves. A change also shows through the old views above it.
+    pub(super) async fn settle_old_views(&mut self, mut changed: Vec<TableRef>) -> Result<()> {
+        let mut others = self.catalog.views_without_environment().await?;
+        others.retain(|(name, _)| !changed.contains(name));
+        let allowance = self.allowance();
+        let mut affected = Vec::new();
+        while !changed.is_empty() {
+            let readers: Vec<_> =
+                others.extract_if(.., |(_, query)| reads_one_of(&changed, query, &allowance)).collect();
+            changed = readers.iter().map(|(name, _)| name.clone()).collect();
+            affected.extend(readers);
+        }
+        for (name, query) in affected {
             let check = async {
                 let owner = self.session_of_owner(&name)?;
                 owner.as_ref().unwrap_or(self).check_view(&name, &query, false).await
@@ -157,7 +166,7 @@ impl Session {
                     self.catalog.set_environment(&name, environment).await?;
                 }
                 Err(error) if error.kind.retry_may_help() && error.kind != ErrorKind::Corrupt => {
-                    return Err(error);
+                    return Err(error.context("cannot check a view of an earlier version that reads it"));
                 }
                 // A view that fails already is left as it is.
                 Err(_) => {}
