@@ -290,3 +290,14 @@ def test_sparks_96_bit_timestamps_are_instants_unless_their_column_says_otherwis
     with lake.connect(options="-c TimeZone=Asia/Tokyo") as connection:
         for source, text in (f"'{file}'", instant), (table, str(noon) if declared == "timestamp" else instant):
             assert connection.execute(f"SELECT at::text, ats[1]::text FROM {source} WHERE at = '{text}'").fetchall() == [(text, text)]
+
+
+@pytest.mark.parametrize("name", ["a", "z"], ids=["first", "last"])
+def test_a_folder_of_uuids_can_be_read_after_an_export_appends_to_it(lake, tmp_path, name):
+    keys = pa.array([uuid.UUID(UUID).bytes, None], pa.uuid())
+    columns = {"key": keys, "member": pa.StructArray.from_arrays([keys], ["key"]), "keys": pa.ListArray.from_arrays(range(3), keys)}
+    file = write(tmp_path / f"in/{name}.parquet", columns)
+    lake.query(f"COPY (SELECT * FROM '{file}') TO '{tmp_path}/in' (APPEND)")
+    query = f"SELECT key::text, (member).key::text, keys[1]::text FROM '{tmp_path}/in' WHERE key "
+    assert lake.query(query + f"= '{UUID}'") == [(UUID,) * 3] * 2
+    assert lake.query(query + "IS NULL") == [(None,) * 3] * 2

@@ -9,7 +9,10 @@ Lost data. Fixed.
 **Fix.** All three make a `uuid`, at any depth: in files in place, in a new table of a load or an ingestion, and in Iceberg tables. A Parquet column can be declared `uuid`, or `bytea` as before.
 A member of a struct in a file cannot be declared `uuid`, which is an error.
 
-**Cost.** Our data files now give UUIDs their logical type, as Iceberg specifies. A view that used such a value as bytes needs a cast, and a materialized view that has one must be made again.
+At first a folder of such files could not be read once an export had appended to it, since an export writes a UUID as text, or inside another value as a struct. Both are now read beside a file that marks its UUIDs.
+That does not help where text meets an earlier version's export of plain bytes before any such file, and `tests/known_issues/test_values.py` shows it. No fix for that was tried.
+
+**Cost.** Our data files now give UUIDs their logical type, as Iceberg specifies. The text of such a value changes, also in old views. One that used it as bytes needs a cast, and a materialized view that has one must be made again.
 A new table cannot be partitioned by such a column, as by no `uuid`.
 A table that was loaded earlier keeps its `bytea` column. A query of one member reads the whole struct if that holds a UUID.
 

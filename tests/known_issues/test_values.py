@@ -123,3 +123,21 @@ def test_a_recursion_from_a_plain_numeric_is_compared_in_all_its_places(lake, ta
     lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (1)")
     assert answer(lake, f"""WITH RECURSIVE r(n, x) AS (SELECT 1, v FROM {table} UNION ALL SELECT n + 1, x * 0.1 + 1 FROM r WHERE n < 30)
                             {query}""") in (REFUSED, [(30,)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export writes a UUID as text, where an earlier version wrote those of a file as plain bytes")
+def test_uuids_can_be_appended_to_an_earlier_versions_export_of_them(lake, tmp_path):
+    file = write(tmp_path / "new.parquet", {"key": pa.array([bytes(16)], pa.uuid())})
+    write(tmp_path / "out/earlier.parquet", {"key": [bytes(16)]})
+    answer(lake, f"COPY (SELECT * FROM '{file}') TO '{tmp_path}/out' (APPEND)")
+    assert answer(lake, f"SELECT count(key) FROM '{tmp_path}/out'") != REFUSED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier version made a timestamp in UTC of Spark's instants, and an INSERT now gives it the session's time")
+def test_an_insert_from_sparks_file_agrees_with_an_earlier_versions_load(lake, table, tmp_path):
+    rows = pa.table({"at": pa.array([0], pa.timestamp("us"))}, metadata={"org.apache.spark.version": "4.1.0"})
+    file = write(tmp_path / "a.parquet", rows, use_deprecated_int96_timestamps=True)
+    lake.query(f"CREATE TABLE {table} AS SELECT timestamp '1970-01-01' AS at")
+    with lake.connect(options="-c TimeZone=Asia/Tokyo") as connection:
+        connection.execute(f"INSERT INTO {table} SELECT * FROM '{file}'")
+    assert lake.value(f"SELECT count(DISTINCT at) FROM {table}") == 1

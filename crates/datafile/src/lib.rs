@@ -31,7 +31,7 @@ use crossdock_plan::{Batches, FileFormat, FileSplit, KeyFilter, Scan};
 use crossdock_protocol::{Access, FileId, Result};
 use crossdock_resources::Resources;
 use crossdock_storage::{Priority, Storage};
-pub use decode::{PageCache, PageFiller, widens};
+pub use decode::{PageCache, PageFiller, may_be_exported_uuid, widens};
 pub use footer::Footer;
 pub use import::LocalFile;
 pub use limits::check_column_count;

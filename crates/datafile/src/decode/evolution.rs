@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, new_null_array};
 use arrow::datatypes::{DataType, Field, Fields};
 use crossdock_expression::canonical_type;
-use crossdock_plan::TableColumn;
+use crossdock_plan::{Extension, TableColumn};
 use crossdock_protocol::Result;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
@@ -114,6 +114,7 @@ fn place_of(member: &TableColumn, stored: &Fields) -> Option<usize> {
 pub(crate) fn fits(stored: &DataType, column: &TableColumn) -> bool {
     match (stored, column.children.as_slice()) {
         _ if column.field_id >= 0 => true,
+        _ if column.extension == Some(Extension::Uuid) && may_be_exported_uuid(stored) => true,
         (DataType::Struct(fields), members @ [_, ..]) => members.iter().all(|member| {
             place_of(member, fields).is_none_or(|place| fits(fields[place].data_type(), member))
         }),
@@ -123,6 +124,11 @@ pub(crate) fn fits(stored: &DataType, column: &TableColumn) -> bool {
         }
         _ => widens(&canonical_type(stored), &column.data_type),
     }
+}
+
+/// An export writes a UUID as text or, inside another value, as a struct.
+pub fn may_be_exported_uuid(stored: &DataType) -> bool {
+    *stored == DataType::Utf8View || Extension::of(stored) == Some(Extension::Uuid)
 }
 
 /// Whether every value of one plain type is also a value of the other.

@@ -28,8 +28,8 @@ use crossdock_expression::{cast, refuse_finer_times};
 use crossdock_plan::{TableColumn, with_zone};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
-pub use self::evolution::widens;
 pub(crate) use self::evolution::{FILLED_LEAF_BYTES, all_leaves, defaults, evolved, field_id, fits, leaves};
+pub use self::evolution::{may_be_exported_uuid, widens};
 pub use self::page_cache::{PageCache, PageFiller};
 pub(crate) use self::validation::check_against_folder;
 use crate::calendar::LegacyCalendar;

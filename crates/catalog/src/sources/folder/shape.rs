@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use crossdock_datafile::text::Sample;
 use crossdock_datafile::text::infer::{JsonInference, places_among};
-use crossdock_datafile::{Footer, check_column_count, widens};
+use crossdock_datafile::{Footer, check_column_count, may_be_exported_uuid, widens};
 use crossdock_plan::{FileFormat, TextFormat, is_marked_as_uuid, marked_as_uuid, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::ListedFile;
@@ -226,6 +226,8 @@ fn merged(left: &FieldRef, right: &FieldRef) -> Result<FieldRef> {
     let data_type = match (left.data_type(), right.data_type()) {
         (one, other) if one == other => one.clone(),
         (DataType::Null, only) | (only, DataType::Null) => only.clone(),
+        (_, exported) if is_marked_as_uuid(left) && may_be_exported_uuid(exported) => DataType::BinaryView,
+        (exported, _) if is_marked_as_uuid(right) && may_be_exported_uuid(exported) => DataType::BinaryView,
         (DataType::List(one), DataType::List(other)) => DataType::List(merged(one, other)?),
         (DataType::Map(one, sorted), DataType::Map(other, _)) => DataType::Map(merged(one, other)?, *sorted),
         (DataType::Struct(one), DataType::Struct(other)) => {
