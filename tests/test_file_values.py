@@ -265,11 +265,15 @@ def test_a_json_key_past_the_sample_is_not_cut_from_what_is_read_whole(lake, tmp
     for column in "v", "items":
         with pytest.raises(psycopg.errors.InvalidTextRepresentation, match='key "late"'):
             lake.query(f"SELECT {column} FROM '{file}' WHERE id = 2")
-    assert lake.value(f"SELECT sum(id) FROM '{file}'") == 20_002
+    parts = "sum(id), sum(v.n), count(*) FILTER (WHERE v IS NOT NULL), sum(items[1].n), sum(cardinality(items))"
+    assert lake.query(f"SELECT {parts} FROM '{file}'") == [(20_002, *[20_001] * 4)]
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation, match='key "late"'):
+        lake.query(f"SELECT items[1] FROM '{file}' WHERE id = 2")
     assert lake.value(f"SELECT v->>'late' FROM read_json('{file}', columns => 'id int, v jsonb') WHERE id = 2") == "2"
 
     file = write(tmp_path / "b.json", '{"id": 1, "v": {"n": 1, "m": 1}}\n' * 20_000 + '{"id": 2, "v": {"n": 1, "late": null}, "late": 2}\n')
     assert lake.query(f"SELECT sum(v.n) FROM read_json('{file}', union_by_name => true)") == [(20_001,)]
+    assert lake.query(f"SELECT count(DISTINCT filename), sum(id) FROM read_json('{file}', union_by_name => true, filename => true)") == [(1, 20_002)]
     assert lake.value(f"SELECT count(DISTINCT v) FROM '{file}'") == 2
     with pytest.raises(psycopg.errors.InvalidTextRepresentation, match='key "late"'):
         lake.query(f"SELECT * FROM read_json('{file}', union_by_name => true) WHERE id = 2")

@@ -8,8 +8,9 @@ Wrong answer. Fixed.
 
 **Fix.** Such a key is an error where an inferred struct is read whole, unless its value is null. With `union_by_name`, so is a key of the line itself, in a scan of all the columns. Without that option the columns are
 those of the sample, as the documents say. Inferring from whole files was not tried: the coordinator would have to read them all.
+At first it also refused queries that only take parts, such as `items[1].sku`, and counted a folder's column as a key. A tester found both.
 
-**Cost.** Each such object's keys are gone through twice. A query that reads a whole struct from files whose objects have gained a key needs `columns`.
+**Cost.** Each such object's keys are gone through twice. A query that reads a whole struct, or unnests a list of them, from files whose objects have gained a key needs `columns`.
 
 **Test.** `tests/test_file_values.py::test_a_json_key_past_the_sample_is_not_cut_from_what_is_read_whole`
 

@@ -17,9 +17,9 @@ pub struct TextFormat {
     pub codec: Option<Codec>,
     /// In which a `timestamptz` that has no offset is read. `None` stands for UTC.
     pub time_zone: Option<String>,
-    /// How many keys the sample of JSON lines has, if the query asked for those of all the files. A scan of them all
-    /// then refuses any other.
-    pub key_count: Option<usize>,
+    /// The keys in the sample of JSON lines, if the query asked for those of all the files. A scan of them all then
+    /// refuses any other.
+    pub inferred_keys: Option<Vec<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

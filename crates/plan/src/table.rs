@@ -118,7 +118,7 @@ pub struct TableColumn {
     /// Whether its type is our guess from a sample of files, which a later value may prove wrong.
     #[serde(default)]
     pub is_inferred: bool,
-    /// Whether it is a struct of which only some members are read.
+    /// Whether the query looks only at members that it names, and so would not miss others.
     #[serde(default)]
     pub is_narrowed: bool,
     /// Whether files are skipped by what their folders' names say of it. See [`Self::folder_value`].

@@ -20,11 +20,12 @@ pub(super) struct Objects {
 }
 
 impl Objects {
-    /// For `key_count`, see [`crossdock_plan::TextFormat`].
-    pub fn open(input: Input, columns: &[TableColumn], key_count: Option<usize>) -> Result<Self> {
+    /// For `inferred_keys`, see [`crossdock_plan::TextFormat`].
+    pub fn open(input: Input, columns: &[TableColumn], inferred_keys: Option<&[String]>) -> Result<Self> {
         let leaves = Leaves::of(columns, &input.memory)?;
         let keys = Keys::of(columns);
-        let refuses_other_keys = key_count.is_some_and(|count| keys.places.len() >= count);
+        let refuses_other_keys =
+            inferred_keys.is_some_and(|all| all.iter().all(|key| keys.places.contains_key(key)));
         Ok(Self { text: BufReader::with_capacity(64 << 10, input), keys, refuses_other_keys, leaves })
     }
 }

@@ -122,7 +122,11 @@ impl Scanner {
                 let parser = csv::Rows::open(input, header.transpose()?, &split, dialect, &self.scan.columns);
                 Box::new(parser.map_err(|error| error.context(format_args!("cannot read {}", split.file)))?)
             }
-            None => Box::new(json::Objects::open(input, &self.scan.columns, self.format.key_count)?),
+            None => Box::new(json::Objects::open(
+                input,
+                &self.scan.columns,
+                self.format.inferred_keys.as_deref(),
+            )?),
         };
         Ok(Some((split, parser)))
     }

@@ -54,7 +54,7 @@ impl Given {
             Some("zstd") => Some(Codec::Zstd),
             Some(_) => return Err(invalid("compression", "none, gzip or zstd")),
         };
-        Ok(FileFormat::Text(TextFormat { csv, codec, time_zone: None, key_count: None }))
+        Ok(FileFormat::Text(TextFormat { csv, codec, time_zone: None, inferred_keys: None }))
     }
 
     fn dialect(&self, url: &str) -> Result<CsvDialect> {

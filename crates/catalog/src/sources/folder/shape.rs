@@ -142,7 +142,7 @@ impl Shape {
         }
         let mut columns = objects.members();
         if format.csv.is_none() && !has_declared_columns && given.flag("union_by_name", false)? {
-            format.key_count = Some(columns.len());
+            format.inferred_keys = Some(columns.iter().map(|(key, _)| key.clone()).collect());
         }
         columns.extend(inferences.into_iter().map(|(name, inference)| (name, inference.data_type())));
         check_column_count(columns.len())?;
