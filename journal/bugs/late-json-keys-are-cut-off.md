@@ -1,6 +1,6 @@
 # Keys that first appear after the sample are cut from JSON objects
 
-Wrong answer. Fixed.
+Wrong answer. Partly fixed.
 
 **How it showed.** The last line of a file of 630 kB had keys that the others lacked. Its struct was shown without them, `DISTINCT` merged it with others, and `CREATE TABLE AS` lost them, even with `union_by_name`.
 
@@ -12,6 +12,10 @@ At first it also refused queries that only take parts, such as `items[1].sku`, a
 
 **Cost.** Each such object's keys are gone through twice. A query that reads a whole struct, or unnests a list of them, from files whose objects have gained a key needs `columns`.
 
-**Test.** `tests/test_file_values.py::test_a_json_key_past_the_sample_is_not_cut_from_what_is_read_whole`
+**What is left.** Without `union_by_name`, `SELECT *` leaves out a late key of the line itself, and says nothing. And the fix refuses `unnest` of a list whose objects have a late key,
+even if the query reads only other members. No fix for either has been tried.
+
+**Test.** `tests/test_file_values.py::test_a_json_key_past_the_sample_is_not_cut_from_what_is_read_whole`, and expected to fail,
+`tests/known_issues/test_formats.py::test_a_key_of_a_json_line_past_the_sample_is_not_left_out_in_silence` and the one after it
 
 **Found by** a tester of the clients.

@@ -14,6 +14,6 @@ Giving that time to every request was rejected: the list of tables describes eac
 **What is left.** The steps that complete an export or a write to an attached table still give up after 4 s. A cancel cannot stop an export's, so waiting there needs more than a longer limit, and has not been tried.
 
 **Test.** `tests/test_exports.py::test_a_statement_that_begins_in_an_outage_waits_for_a_bucket_that_has_answered_before`, the one after it, and expected to fail,
-`tests/known_issues/test_lake.py::test_an_export_outlasts_an_outage_while_its_files_are_put_in_place`
+`tests/known_issues/test_lake.py::test_an_export_outlasts_an_outage_while_its_files_are_put_in_place` and the one after it
 
 **Found by** a tester of the clients.

@@ -1,6 +1,6 @@
 # A coordinator that starts from a snapshot deletes an export that was acknowledged
 
-Lost data. Fixed.
+Lost data. Partly fixed.
 
 **How it showed.** A store was copied during an export. If the copy was started beside the live cluster while that was still placing the files, it deleted them, and the live cluster then acknowledged the export.
 A later restore deleted a finished export too, if the request for its empty marker had landed late and the bucket had refused to delete its hidden files.
@@ -14,9 +14,12 @@ and an export that has them all and a later `_SUCCESS` is kept. Until it can wri
 A refused look for `_abandoned` must count as its absence, for keys that may not list. A tester lost an export that way, so the other coordinator also fills the first marker, which the export must find empty.
 Two neighbouring faults went with it. An export that was found complete never got its `_SUCCESS`. And a replaced coordinator gave a plain error for an export that its successor found complete, and now says that it is in doubt.
 
-**Cost.** Each export to a folder takes two more small reads, and one more listing and deletion. The root's `leftovers` have a new member, `may_go_on`. A drill can still make an export that is under way fail.
-A live cluster of an earlier version does not look for `_abandoned`, so give a drill beside one keys that cannot write.
+**Cost.** Each export to a folder takes two more small reads, and one more listing and deletion. The root's `leftovers` have a new member, `may_go_on`.
 
-**Test.** `tests/test_exports.py::test_a_restore_keeps_a_complete_export_whose_hidden_files_all_landed_late` and the three tests after it
+**What is left.** A drill cannot tell that an export's writer is alive, so it can give up one that is under way, which then fails with 58030. No fix for that has been tried.
+A live cluster of an earlier version does not look for `_abandoned`, so give a drill beside one keys that cannot write. No test shows that, since it needs an earlier build.
+
+**Test.** `tests/test_exports.py::test_a_restore_keeps_a_complete_export_whose_hidden_files_all_landed_late` and the three tests after it, and expected to fail,
+`tests/known_issues/test_lake.py::test_a_restore_drill_does_not_fail_an_export_of_the_live_cluster`
 
 **Found by** a tester of an earlier fix.

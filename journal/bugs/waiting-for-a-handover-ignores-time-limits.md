@@ -12,6 +12,6 @@ Broken promise. Partly fixed.
 so one can take up to twice its limit. Both need a change in what coordinators tell each other, which has not been tried. `--drain-seconds` bounds the drain.
 
 **Test.** `tests/test_handover.py::test_a_statement_that_waits_for_the_successor_ends_at_its_time_limit`, and expected to fail,
-`tests/known_issues/test_outages.py::test_a_statement_over_http_that_waits_for_the_successor_ends_at_its_time_limit`
+`tests/known_issues/test_outages.py::test_a_statement_over_http_that_waits_for_the_successor_ends_at_its_time_limit` and the one after it
 
 **Found by** a tester of the operator's tools.

@@ -1,5 +1,6 @@
 """Known issues of other parties' catalogs and buckets."""
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psycopg
@@ -10,7 +11,7 @@ from lake.proxy import is_commit, s3_error
 from lake.spark import attach_crossdock
 from test_attached_faults import lake, wait_for_cleaning  # noqa: F401
 from test_clocks import with_a_table_dated_tomorrow
-from test_exports import EXPORT, is_copy_to, outage, place  # noqa: F401
+from test_exports import EXPORT, is_copy_to, objects_in, outage, place, start_drill  # noqa: F401
 from test_spark import spark  # noqa: F401
 
 
@@ -78,3 +79,53 @@ def test_an_export_outlasts_an_outage_while_its_files_are_put_in_place(place):
     """It is a race only in that a stalled coordinator may sleep through the outage."""
     place.proxy.always(is_copy_to("k=3"), outage(12))
     assert error_of(place.cluster, EXPORT.format(place.url)) is None
+
+
+@pytest.mark.xfail(strict=False, raises=psycopg.errors.IoError, reason="the coordinator gives up another party's bucket after 4 s while it completes a write")
+def test_an_insert_into_an_attached_table_outlasts_an_outage_while_its_manifests_are_written(lake):
+    """It is a race only in that a stalled coordinator may sleep through the outage."""
+    lake.make([1])
+    lake.files.always(lambda request: request.method == "PUT" and ".avro" in request.path, outage(30))
+    lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
+    assert lake.their_numbers() == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each pattern is listed by itself, one after the other")
+def test_two_patterns_in_one_query_agree_about_another_programs_new_file(place):
+    """The file comes while another folder is listed, which the query names between the two."""
+    added, lock = [], threading.Lock()
+
+    def add_once(_):
+        with lock:  # A slow listing is sent twice.
+            if not added:
+                added.append(place.put("events/b.csv", b"n\n2\n"))
+
+    for folder in "events", "between":
+        place.put(f"{folder}/a.csv", b"n\n1\n")
+    place.proxy.always(lambda request: "list-type" in request.path and "between" in request.path, add_once)
+    counts = ", ".join(f"(SELECT count(*) FROM '{place.url}/{name}')" for name in ("events", "between", "events/*.csv"))
+    [(in_folder, _, matching)] = place.cluster.query(f"SELECT {counts}")
+    assert in_folder == matching
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cluster that starts from a snapshot cannot tell that the export's writer is alive")
+def test_a_restore_drill_does_not_fail_an_export_of_the_live_cluster(place, start_cluster):
+    """The last copy has been made when the drill starts, but the live cluster has not been told."""
+    is_copied, may_answer = threading.Event(), threading.Event()
+
+    def answer_late(request):
+        answer = request.forward()
+        is_copied.set()
+        may_answer.wait(120)
+        return answer
+
+    place.proxy.always(is_copy_to("k=3"), answer_late)
+    with ThreadPoolExecutor(1) as threads:
+        export = threads.submit(error_of, place.cluster, EXPORT.format(place.url))
+        try:
+            wait_until(lambda: is_copied.is_set() and len(place.visible()) == 4, "the copies")
+            start_drill(place, start_cluster)
+            wait_until(lambda: not objects_in(place, "out/_temporary"), "the drill to clean up")
+        finally:
+            may_answer.set()
+        assert export.result() is None

@@ -9,7 +9,7 @@ from http.client import HTTPConnection
 import psycopg
 import pytest
 from harness import Relay, wait_until
-from harness.clients import http
+from harness.clients import http, silent_query
 from harness.tap import cluster_behind_a_tap
 from test_handover import Handover, wait_until_it_lingers
 
@@ -59,6 +59,20 @@ def test_a_statement_over_http_that_waits_for_the_successor_ends_at_its_time_lim
             assert "57014" in str(answer.result(timeout=5))
         finally:
             handover.job.cancel()
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the successor is not told how long a statement has waited")
+def test_a_statements_wait_for_the_successor_counts_towards_its_time_limit(start_cluster):
+    """It is a race only in that after a slow handover the old coordinator ends the statement, on time."""
+    handover = Handover(start_cluster)
+    handover.cluster.add_worker(f"{handover.standby.host}:{handover.cluster.worker_port}").start()
+    with handover.cluster.connect() as latecomer:
+        latecomer.execute("SET statement_timeout = '5s'")
+        began = time.monotonic()
+        threading.Timer(2, handover.job.cancel).start()
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            latecomer.execute(silent_query())
+        assert time.monotonic() - began < 6
 
 
 @pytest.mark.xfail(strict=True, reason="a connection is passed on to the successor without its client's address")

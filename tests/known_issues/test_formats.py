@@ -1,0 +1,37 @@
+"""Known issues of files that are queried where they lie."""
+from datetime import timedelta
+
+import duckdb
+import psycopg
+import pyarrow as pa
+import pytest
+from lake.files import REFUSED, answer, lake, write  # noqa: F401
+
+USUAL_LINES = '{"id": 1, "items": [{"n": 1}]}\n' * 20_000  # More than is sampled.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without union_by_name, a key that the sample lacks is ignored")
+def test_a_key_of_a_json_line_past_the_sample_is_not_left_out_in_silence(lake, tmp_path):
+    file = write(tmp_path / "a.json", USUAL_LINES + '{"id": 2, "late": "kept"}\n')
+    rows = answer(lake, f"SELECT * FROM '{file}' WHERE id = 2")
+    assert rows == REFUSED or "kept" in rows[0]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidTextRepresentation, reason="unnest counts as reading each object whole")
+def test_a_json_key_past_the_sample_does_not_fail_a_query_of_another_member_of_unnested_objects(lake, tmp_path):
+    file = write(tmp_path / "a.json", USUAL_LINES + '{"id": 2, "items": [{"n": 1, "late": 2}]}\n')
+    assert lake.value(f"SELECT sum((item).n) FROM (SELECT unnest(items) AS item FROM '{file}') unnested") == 20_001
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a duration is read as a bare integer, whatever its unit")
+def test_equal_durations_in_parquet_are_equal_whatever_their_units(lake, tmp_path):
+    for unit in "us", "ns":
+        write(tmp_path / f"waits/{unit}.parquet", {"wait": pa.array([timedelta(seconds=5)], pa.duration(unit))})
+    assert answer(lake, f"SELECT count(DISTINCT wait) FROM '{tmp_path}/waits'") in (REFUSED, [(1,)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a variant is read as the struct that encodes it")
+def test_a_variant_in_parquet_is_decoded_or_refused(lake, tmp_path):
+    with duckdb.connect() as writer:
+        writer.execute(f"COPY (SELECT 7::variant AS v) TO '{tmp_path}/a.parquet'")
+    assert answer(lake, f"SELECT v::text FROM '{tmp_path}/a.parquet'") in (REFUSED, [("7",)])
