@@ -144,6 +144,7 @@ def test_the_spool_moves_on_from_a_store_that_is_full(start_cluster, tmp_path):
         stack.callback(subprocess.run, ["umount", "--lazy", tmp_path])
         cluster = start_cluster(workers=2, cores=1, stores=2, start=False, **ONE_MACHINE)
         cluster.stores[1].dir = tmp_path / "store"
+        stack.callback(cluster.stop)
         cluster.restore()
         with pytest.raises(OSError, match="No space"):
             (tmp_path / "ballast").write_bytes(bytes(8 << 20))
