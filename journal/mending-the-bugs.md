@@ -21,16 +21,16 @@ resuming a result in another order doubled rows, and cleaning up after a commit 
 
 The last search was by testers who saw only the code and the promises, and had to show each find on the real programs. Three of them found 30 bugs in an hour, in a build that had passed
 the check of the promises on every seed. Most needed no fault, or only an operator's ordinary mistake. Those who then attacked the fixes found over 40 more, and over a third of these were new with a fix.
-So expect that more remain, most likely in restores, in what other tools read from our catalog, and in the newest fixes.
+Three new testers then found over 30 others in under an hour, and those who attacked these fixes found a dozen, most of them new with a fix. So expect that more remain, most likely in restores, in what other tools read from our catalog, and in the newest fixes.
 
 ## What is still open
 
 | | |
 |---|---|
-| No fix is possible | What earlier versions did not store: a view's time zone, and whether a `numeric` column's scale was declared. What no node in reach can know: that empty or old disks are not the latest, or that a coordinator which is cut off from everyone has been replaced. What other parties' systems cannot give: one moment across catalogs, the date of a deleted object, an export that appears at once, and the outcome of a commit that has left no trace |
-| Tried, and only narrowed | The digits and text of plain `numeric`; the limits of `varchar(n)` and `smallint`; `LIMIT` above a correlated recursion, and rows past one; long tasks beside endless queries; cancelling at the old address after a handover; tables that were dated in the future; very late files; a restore that misses two stores; judging an interrupted export; a view that is created while a column is added |
-| Tried and undone | `CASCADE`, which broke dbt; deleting the files of a commit in doubt, which lost data; refusing `current_time`, which failed a plain `SELECT` of it; refusing finer values in a table made from Parquet, which failed `SET x = x * 1.1`; waiting for half of the workers without a limit, which locked everyone out after a scale-down; refusing a stored product that loses digits, which failed `SET v = v * (1 + rate)`; refusing huge literals, which failed `amount < '1e100'` |
-| Not attempted | Filling `pg_depend`; PostgreSQL's types for `sum(real)`, the variances and `round` of an integer; tiny quotients in `RANGE` frames and arrays; the digits that a recursion computes; `date('now'::text)`; reflection through asyncpg |
+| No fix is possible | What earlier versions did not store: a view's time zone, and whether a `numeric` column's scale was declared. What no node in reach can know: that empty or old disks are not the latest, or that a coordinator which is cut off from everyone has been replaced. What other parties' systems cannot give: one moment across catalogs, the date of a deleted object, an export that appears at once, and the outcome of a commit that has left no trace. What Flight SQL's JDBC driver alters before it sends it |
+| Tried, and only narrowed | The digits and text of plain `numeric`; the limits of `varchar(n)` and `smallint`; `LIMIT` above a correlated recursion, and rows past one; long tasks beside endless queries; cancelling at the old address after a handover; tables that were dated in the future; very late files; a restore that misses two stores; a coordinator that is cut off with the first store; the digits that a recursion computes; waiting for another party's bucket |
+| Tried and undone | `CASCADE`, which broke dbt; deleting the files of a commit in doubt, which lost data; refusing `current_time`, which failed a plain `SELECT` of it; refusing finer values in a table made from Parquet, which failed `SET x = x * 1.1`; waiting for half of the workers without a limit, which locked everyone out after a scale-down; refusing a stored product that loses digits, which failed `SET v = v * (1 + rate)`; refusing huge literals, which failed `amount < '1e100'`; PostgreSQL's types for `sum(real)` and `round` of an integer, which lost digits and broke `REFRESH` |
+| Not attempted | Filling `pg_depend`; tiny quotients in `RANGE` frames and arrays; dating a commit by when it became visible; a failover from a coordinator that no worker reaches; a client's address and time limit across a handover; old views over Spark's timestamps, whose type has changed |
 
 Each bug's page has the details.
 
@@ -73,11 +73,14 @@ The last fixes were timed only on a noisy machine, where DuckDB's own time varie
 - **Availability.** A commit needs the first two stores, and all of them if it adds files. Nothing is served while a store catches up. After its stores restart,
   a coordinator waits up to 12 s for a witness, or 45 s if under half of the workers come, and on empty stores for all 12, unless it is told that they are new.
   Logins stop once the first store has been away for 2 minutes. `/ready` says 503 while any of several stores is away. On one store a commit waits up to 1 s for a worker to witness it. Reads wait while a commit is in doubt. A store whose folder is a copy waits for a worker without a limit. More transactions get 40001,
-  or 0A000 if one of their statements has committed by itself.
+  or 0A000 if one of their statements has committed by itself. While most workers are away, statements need the second store too. A query over another party's bucket that has gone for good
+  fails after 2 minutes, where it took 4 s. After a change of the cluster's secret, only administrators can use locations until all have been replaced or dropped.
 - **Errors in place of rounding.** A value that a plain `numeric` cannot hold is refused, and so are nanoseconds in Arrow data, and a quotient below 10⁻¹² in a table, an export or a Flight result.
+  So are text after a closing quote in CSV, and a key of a JSON object that its sample lacked.
   On workers of 256 MiB, some plans refuse rows of 16 to 33 MB, which used to pass or to restart the worker.
 - **Formats.** The catalog's root has format 2. This build opens what 5eb2023 wrote, and **earlier builds cannot open it afterwards**. Tables have new properties, for the limits of their columns and for their past types and schemas. Messages between nodes
-  changed too, and nodes of different builds already refuse each other.
+  changed too, and nodes of different builds already refuse each other. So did Flight's handles, and the hidden markers and file names of exports.
+  Parquet's UUIDs are now a `uuid` and Spark's 96-bit timestamps a `timestamptz`, so materialized views over them must be made again.
 
 ## Limits that stay
 
@@ -94,5 +97,5 @@ Of those in [the promises](../docs/promises.md#what-is-known-not-to-hold):
   tells how much the view reads, and no longer what values it hides. A task whose worker is killed from outside costs 33 restarts, where it cost 1,000. Slow readers make a user's other results wait, and seldom fail them.
 - **Seen once, and not explained.** A worker ended without a word during a run of the fuzzer, on a machine that other tests shared. Nine replays passed. A fatal signal outside a task was
   silent then, and is logged now. Two metadata files outlasted their dropped table in one run of the check of the promises.
-- **Read in the code, and not staged.** A second store that fails between a commit's probe and its copy of the root holds up reads until it is back. A coordinator that reaches the stores and no worker
-  keeps its lease. A damaged table file is not read from its second copy. A spool that takes over 15 s to answer on every store can fail a query.
+- **Read in the code, and not staged.** A second store that fails between a commit's probe and its copy of the root holds up reads until it is back.
+  A damaged table file is not read from its second copy. A spool that takes over 15 s to answer on every store can fail a query.

@@ -28,7 +28,9 @@ const DEFAULT_ZONE: &str = "crossdock.default-zone.";
 /// Each option of `WITH (...)`, and its property.
 pub(super) const OPTIONS: [(&str, &str); 2] =
     [("keep_versions", KEEP_VERSIONS), ("keep_seconds", KEEP_SECONDS)];
-/// An option of `CREATE TABLE` that names a column whose scale counts as derived, as if a query had computed it.
+/// An option of `CREATE TABLE` that names a column whose scale counts as derived, as if a query had computed it. The
+/// column then refuses more places, which is no gain to measure. Off because PostgreSQL rounds to a declared scale. Turn it on
+/// for a copy of a computed column, as `SHOW CREATE TABLE` does. See journal/bugs/show-create-declares-a-computed-columns-scale.md.
 pub(super) const REFUSE_ROUNDING: &str = "refuse_rounding";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
