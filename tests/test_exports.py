@@ -267,6 +267,22 @@ def test_a_statement_that_begins_in_an_outage_waits_for_a_bucket_that_has_answer
     assert any(status == 500 for *_, status in place.proxy.seen)
 
 
+def test_a_long_footer_does_not_keep_its_turn_through_an_outage(place):
+    """Every user's long footers wait for that turn."""
+    file = io.BytesIO()
+    pq.write_table(pa.table({f"c{number}": range(50) for number in range(100)}), file, row_group_size=1)
+    place.put("wide.parquet", file.getvalue())
+
+    def is_long(request):
+        first, last = {name.lower(): value for name, value in request.headers.items()}.get("range", "=0-0").split("=")[1].split("-")
+        return int(last) - int(first or 0) > 200_000
+
+    place.proxy.always(is_long, lambda _: s3_error(500, "InternalError"))
+    with place.cluster.connect() as connection, pytest.raises(psycopg.errors.IoError):
+        connection.execute("SET statement_timeout = '60s'")
+        connection.execute(f"SELECT count(*) FROM '{place.url}/wide.parquet'")
+
+
 def test_a_bucket_that_stays_away_holds_up_neither_a_time_limit_nor_the_list_of_tables(place):
     cluster = place.cluster
     cluster.query(f"COPY (SELECT 1 AS n) TO '{place.url}/one.parquet'")

@@ -285,6 +285,17 @@ def test_a_statement_that_waits_for_the_successor_can_be_cancelled(start_cluster
         assert wire.tags() == "C"
 
 
+def test_a_transaction_whose_beginning_ran_out_of_time_does_not_go_on(start_cluster):
+    handover = Handover(start_cluster)
+    with handover.cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '1s'")
+        with pytest.raises(psycopg.OperationalError, match="statement timeout"):
+            connection.execute("BEGIN; CREATE SCHEMA first_half")
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute("RESET statement_timeout")
+        assert connection.closed
+
+
 def test_a_statement_that_waits_for_the_successor_ends_at_its_time_limit(start_cluster):
     handover = Handover(start_cluster, prepare="ALTER ROLE ana SET max_seconds = 2")
     cluster = handover.cluster

@@ -4,46 +4,57 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| Lost data | 126 | 3 | 2 |
-| Security holes | 74 | 1 | 0 |
-| Wrong answers | 157 | 12 | 2 |
-| Crashes | 30 | 0 | 0 |
-| Hangs | 48 | 2 | 0 |
-| Other broken promises | 188 | 6 | 3 |
+| Lost data | 131 | 6 | 2 |
+| Security holes | 77 | 1 | 0 |
+| Wrong answers | 161 | 14 | 5 |
+| Crashes | 31 | 0 | 0 |
+| Hangs | 51 | 2 | 0 |
+| Other broken promises | 195 | 8 | 4 |
 
 ## Open, or only partly fixed
 
 - [Every store and the coordinator come back empty, and a new cluster is served for good](emptied-cluster-is-founded-anew.md): lost data, partly fixed
+- [Flight SQL's JDBC driver stores other values, and does not roll back](flight-jdbc-driver-stores-other-values.md): lost data, partly fixed
+- [An `INSERT` from a text file keeps only 15 digits of an amount](insert-from-a-text-file-keeps-15-digits.md): lost data, partly fixed
 - [Old disks are served while the only worker that remembers is late, and for good after a restart](late-worker-is-not-believed.md): lost data, partly fixed
 - [A `numeric` column that an earlier version made from a query still rounds](older-numeric-column-from-a-query-rounds.md): lost data, open
 - [A replaced coordinator believes a disk from before it was replaced](paused-coordinator-believes-a-disk-from-before-its-successor.md): lost data, partly fixed
+- [A coordinator that starts from a snapshot deletes an export that was acknowledged](restore-drill-deletes-an-export.md): lost data, partly fixed
 - [A table that is made from Parquet rounds to a scale that was only inferred](table-from-parquet-rounds-to-an-inferred-scale.md): lost data, open
 - [A replaced coordinator serves users who have been dropped](replaced-coordinator-serves-dropped-users.md): security hole, partly fixed
+- [After a handover, the audit trail has the old coordinator's address for a client](audit-trail-has-the-old-coordinators-address.md): wrong answer, open
 - [A `varchar(n)`, `char(n)` or `smallint` column accepts more than its type](column-accepts-more-than-its-type.md): wrong answer, partly fixed
 - [A commit is dated before anyone can see it](commit-is-dated-before-it-can-be-seen.md): wrong answer, open
 - [A coordinator that is cut off with the first store answers for good, once that store is replaced](coordinator-cut-off-with-the-first-store-answers-for-good.md): wrong answer, partly fixed
+- [Durations and variants in Parquet are read as they are stored](durations-and-variants-in-parquet-are-read-as-stored.md): wrong answer, open
+- [Keys that first appear after the sample are cut from JSON objects](late-json-keys-are-cut-off.md): wrong answer, partly fixed
 - [A sum of over 292 years of hours counts them as days](long-sum-of-hours-becomes-days.md): wrong answer, partly fixed
 - [Views and defaults that an earlier version stored are still read in their reader's zone](old-stored-sql-has-no-time-zone.md): wrong answer, open
 - [`pg_catalog` gives false owners, memberships and privileges](pg-catalog-gives-false-owners-and-memberships.md): wrong answer, partly fixed
 - [The text of a plain `numeric` has zeros that nobody wrote](plain-numeric-text-has-added-zeros.md): wrong answer, partly fixed
 - [A product is rounded when it is compared with a plain `numeric`](product-is-rounded-beside-a-plain-numeric.md): wrong answer, partly fixed
+- [A query that names a folder or an attached table in two ways reads two states of it](query-reads-two-states-of-a-folder.md): wrong answer, partly fixed
 - [A quoted number that no `numeric` holds makes a float of a sum](quoted-huge-number-makes-a-float.md): wrong answer, partly fixed
 - [A recursion's numbers that differ only after 16 places are taken for one](recursion-merges-close-numbers.md): wrong answer, partly fixed
 - [After a restore that missed a store, a table mixes the backup's rows with rows that were given up](restore-that-missed-a-store-reads-later-files.md): wrong answer, partly fixed
 - [A few values have a neighbouring type, and so another text](some-types-of-postgresql-are-missing.md): wrong answer, partly fixed
 - [A product or a sum that is stored differs in its 16th place](stored-product-is-rounded.md): wrong answer, partly fixed
 - [A stored quotient minus the same quotient is not zero](stored-quotient-differs-from-the-same-quotient.md): wrong answer, partly fixed
+- [A text parameter loses its trailing spaces beside a `char(n)`](text-parameter-loses-its-spaces-beside-a-char.md): wrong answer, open
 - [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, partly fixed
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
 - [After a commit by a coordinator whose clock was ahead, other tools cannot write to that table](clock-that-was-ahead-locks-other-tools-out.md): broken promise, partly fixed
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
+- [A coordinator that no worker reaches keeps its lease](coordinator-that-no-worker-reaches-keeps-its-lease.md): broken promise, open
 - [A file that reaches the store very late is never deleted](late-file-outlasts-the-watch.md): broken promise, partly fixed
 - [Other programs can see a part of an export to a folder](other-programs-see-part-of-an-export.md): broken promise, open
+- [An outage of a location's bucket fails new statements after 4 s](outage-of-a-location-fails-new-statements.md): broken promise, partly fixed
 - [A client that was passed on in a handover cannot cancel at the old address](passed-on-client-cannot-cancel-at-the-old-address.md): broken promise, partly fixed
 - [`REPEATABLE READ` sees an attached table or a folder as it is when first read, not at the first statement](repeatable-read-pins-other-parties-tables-late.md): broken promise, partly fixed
 - [A row past a `LIMIT` fails](row-past-a-correlated-limit-fails.md): broken promise, partly fixed
 - [One tiny quotient fails a query that does not need its digits](tiny-quotient-fails-where-its-digits-are-not-needed.md): broken promise, partly fixed
+- [A statement that waits for a handover ignores its time limits](waiting-for-a-handover-ignores-time-limits.md): broken promise, partly fixed
 
 ## Fixed: lost data
 
@@ -60,6 +71,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [Arrow values that lie outside their own type are stored](arrow-values-outside-their-type-are-stored.md)
 - [After a backup is copied over the store, the audit trail hides new rows](audit-trail-hides-rows-of-a-reused-epoch.md)
 - [After a store goes back, the audit trail keeps only one copy](audit-trail-keeps-one-copy.md)
+- [The audit trail waits in memory while one of several stores is away](audit-trail-waits-in-memory-for-one-store.md)
 - [A writer deletes a table's live file by spelling its name with a backslash](backslash-deletes-a-live-file.md)
 - [A backup that is started on new machines deletes files of another party's table, and of a finished export](backup-on-new-machines-deletes-files-of-another-party.md)
 - [A bucket that is put back still deletes another party's files, with `--standby` or an old folder](bucket-put-back-deletes-files-of-another-party.md)
@@ -90,6 +102,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`DROP TABLE` drops a materialized view](drop-table-drops-a-materialized-view.md)
 - [A drop through the Iceberg catalog deletes the files at once, though no purge was asked for](drop-without-purge-deletes-files.md)
 - [Over Flight SQL, an empty batch of parameters repeats the last ones](empty-batch-repeats-the-last-parameters.md)
+- [Over ADBC, an empty `executemany` repeats the last `execute`](empty-executemany-repeats-the-last-execute.md)
 - [`CALL expire_versions` in a transaction expired another table](expiry-in-a-transaction-hit-another-table.md)
 - [An export that is partitioned by a column whose name begins with a dot cannot be read back](export-partitioned-by-a-dotted-name-is-hidden.md)
 - [An export with `APPEND` replaces the file that it was to add to](export-with-append-replaces-a-file.md)
@@ -115,6 +128,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A single store goes back by a moment as its coordinator dies, and the standby serves it](last-commit-has-no-witness.md)
 - [On S3, a late delete takes an expired file that was restored under its old name](late-delete-takes-a-file-that-was-restored.md)
 - [A replaced coordinator's late delete takes a new file of the same name](late-delete-takes-a-new-file-of-the-same-name.md)
+- [During a handover, a timeout discards a `BEGIN`, and the rest of the transaction commits alone](latecomers-timeout-discards-its-begin.md)
 - [A file that a commit names by another spelling of its URL can be deleted while it is live](live-file-under-another-spelling-is-deleted.md)
 - [A load drops some of the columns and rows that folders hold](load-drops-what-folders-hold.md)
 - [A load into a `uuid`, `jsonb` or `timestamp(0)` column ignores that type](load-ignores-uuid-jsonb-and-precision.md)
@@ -133,14 +147,15 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [Piped JSON that begins with four blanks is loaded as CSV](piped-json-after-blanks-is-loaded-as-csv.md)
 - [Rebuilding a table from itself dropped writes that were acknowledged meanwhile](rebuilding-a-table-dropped-concurrent-writes.md)
 - [Refilling a table from its copy removed rows that were inserted meanwhile](refilling-a-table-from-its-copy-removed-newer-rows.md)
+- [A registered table that is dropped without a purge cannot be registered again](registered-table-cannot-be-registered-again.md)
 - [A replaced coordinator believes an old disk without asking the workers that it saw leave](replaced-coordinator-asks-no-worker-that-it-saw-leave.md)
 - [Replacing a table destroys a materialized view of that name](replacing-a-table-destroys-a-materialized-view.md)
 - [Restoring a backup deletes files that were committed to another party's table](restore-deletes-files-of-another-party.md)
-- [A coordinator that starts from a snapshot deletes an export that was acknowledged](restore-drill-deletes-an-export.md)
 - [The refusal of an old second store offers an option that leaves tables unreadable](restore-hint-for-lost-files.md)
 - [`--restore-revision` that is left in place gives up writes a second time](restore-option-excuses-a-later-accident.md)
 - [A restore that missed a store, or was cut short on one, leaves files with one copy for good](restore-that-missed-a-store-leaves-one-copy.md)
 - [A commit that gives a removed snapshot's id to a new one lets a reader's files be deleted](reused-snapshot-id-hides-an-expiry.md)
+- [`OPTIMIZE`, or a change of something else, rounds a time that another program wrote](rewrite-rounds-another-programs-time.md)
 - [Rewriting a manifest erases partition values whose field's name is not an Avro name](rewritten-manifest-loses-partition-values.md)
 - [A version that was current a moment ago expires in spite of `keep_seconds`](rolled-back-version-expires-early.md)
 - [A load that was saved fails if it cannot print](saved-load-fails-if-it-cannot-print.md)
@@ -169,6 +184,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [An `UPDATE` cuts a value that another program wrote in another column](update-cuts-another-programs-value.md)
 - [`UPDATE` and `DELETE` lose rows of a file that the table names twice](update-loses-rows-of-a-file-named-twice.md)
 - [With `CROSSDOCK_URL` set, the commands that `up` prints open another cluster](ups-commands-open-another-cluster.md)
+- [A UUID in a Parquet file, or inside an Iceberg column, is read as `bytea`](uuid-in-parquet-is-read-as-bytes.md)
 - [`WITH ... INSERT ... VALUES` gives the rows a common type first](values-after-with-get-a-common-type.md)
 - [A worker that serves another coordinator is not heard, and then forgets what it witnessed](worker-of-another-coordinator-forgets-what-it-witnessed.md)
 - [Workers with the same `--host` count as one witness](workers-on-one-host-count-as-one-witness.md)
@@ -215,6 +231,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [The name of a struct's member runs as SQL in SHOW CREATE TABLE](name-of-a-member-runs-as-sql.md)
 - [A new cluster secret opens a closed location](new-secret-opens-a-closed-location.md)
 - [An `ALTER TABLE` makes an old view trust whoever replaced its table](old-view-comes-to-trust-an-intruder.md)
+- [A view of an earlier version misses the replacement of what it reads](old-view-misses-the-replacement-of-its-table.md)
 - [Going back one version erases every `REVOKE`](older-version-erases-revocations.md)
 - [The order of a join's rows tells the greatest value that a view masks](order-of-rows-tells-a-masked-value.md)
 - [A password in a query's text enters the history, the log and the audit trail](password-in-a-query-enters-the-history.md)
@@ -237,6 +254,8 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [Defaults and views were printed and parsed again, and changed](stored-sql-was-printed-and-parsed-again.md)
 - [A stranger keeps a connection to a store or to port 8080 open for ever](stranger-keeps-a-connection-for-ever.md)
 - [A stranger makes a node hold gigabytes, and fills its log](stranger-makes-a-node-hold-gigabytes.md)
+- [A stranger puts a zero byte into the audit trail](stranger-puts-a-zero-byte-into-the-audit-trail.md)
+- [A user keeps the text of a change out of the audit trail](text-of-a-change-is-kept-out-of-the-audit-trail.md)
 - [The statement that SHOW CREATE VIEW prints does not end where it should](text-of-a-view-does-not-end-where-it-should.md)
 - [A token buys a new one for a full day](token-buys-another-day.md)
 - [A grant that is never committed outlasts a revocation](uncommitted-grant-outlasts-a-revocation.md)
@@ -292,6 +311,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`FOR TIMESTAMP AS OF` misses changes of columns](earlier-time-misses-changes-of-columns.md)
 - [`FOR TIMESTAMP AS OF` shows half of a transaction](earlier-time-shows-half-of-a-transaction.md)
 - [An earlier version of a table is read with today's types](earlier-version-has-todays-types.md)
+- [An earlier version of a system table is the present one](earlier-version-of-a-system-table-is-the-present-one.md)
 - [`FOR VERSION AS OF` on a view gives the present rows](earlier-version-of-a-view-is-the-present-one.md)
 - [An array's elements and a sorted subquery's rows lose their order](elements-and-sorted-subqueries-lose-their-order.md)
 - [An empty or null `numeric` gives 16 zeros to the values beside it](empty-numeric-array-pads-its-neighbours.md)
@@ -301,6 +321,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A `timestamptz` without an offset in a CSV or JSON file is read as UTC in any session](file-times-ignore-the-sessions-zone.md)
 - [Files that are read in place lose their nanoseconds](files-in-place-lose-nanoseconds.md)
 - [A filter skips a file outside the sample that contradicts its folder](filter-skips-a-file-that-contradicts-its-folder.md)
+- [A filter skips an exported file whose folder the user named](filter-skips-an-export-that-contradicts-its-folder.md)
 - [A filter skips a file that has values of its own in the folder for null](filter-skips-values-in-the-folder-for-null.md)
 - [The delimiter and the format of the first file are used for all](first-files-format-used-for-all.md)
 - [A time of day that Flight SQL's JDBC driver sends is stored as another](flight-jdbc-stores-another-time-of-day.md)
@@ -381,6 +402,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A commit that waits over 30 s for a store gives its tables several dates](slow-commit-gives-its-tables-several-dates.md)
 - [`ILIKE`, `initcap`, `split_part` and others differ from PostgreSQL](small-differences-in-functions.md)
 - [Sorting rows that are in order already loses their finer order](sorting-sorted-rows-loses-their-finer-order.md)
+- [Spark's timestamps are local times unless their type is declared](sparks-timestamps-are-inferred-as-local-times.md)
 - [A coordinator whose machine slept gives stale reads](stale-read-after-the-machine-slept.md)
 - [A literal in a default or a view was read in the zone of whoever used it](stored-literals-were-read-in-the-readers-zone.md)
 - [Views read other columns, and `REFRESH` shifted and rounded values](stored-queries-followed-names-and-positions.md)
@@ -392,6 +414,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A subquery reads a key that its grouping set lacks](subquery-reads-a-key-that-its-set-lacks.md)
 - [Templates, patterns and the text of floats differ from PostgreSQL on odd input](templates-and-patterns-differ-on-odd-input.md)
 - [A temporary table hides another although the search path puts `pg_temp` last](temporary-schema-always-comes-first.md)
+- [CSV of another dialect is read as other values, and rows vanish](text-after-a-closing-quote-is-accepted.md)
 - [A text parameter in `VALUES`, a set operation or an aggregate loses its zeros to a later cast](text-parameter-in-values-is-read-as-a-number.md)
 - [A parameter that is first used as text loses its zeros to a later cast](text-parameter-is-read-as-a-number.md)
 - [Values in CSV and JSON that do not fit their column are cut or rounded](text-values-cut-to-fit-their-column.md)
@@ -443,6 +466,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A type that doubles at each step fills the coordinator](type-that-doubles-fills-the-coordinator.md)
 - [One worker's death ends `up` if nobody reads its output](up-ends-when-nobody-reads-its-output.md)
 - [Arrays and `jsonb` that a client sends grow without being charged](values-from-clients-grow-uncharged.md)
+- [A well-filled store cannot be refilled onto a disk of the same size](well-filled-store-cannot-be-refilled.md)
 
 ## Fixed: hangs
 
@@ -464,6 +488,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A user's endless queries hold up that user's other heavy ones](endless-queries-hold-up-their-own-user.md)
 - [Beside endless queries, a query is left on a slow worker for over ten minutes](finite-query-is-left-on-a-slow-worker.md)
 - [A query computes its inputs again for each output that the store has lost](finite-query-starves-beside-endless-ones.md)
+- [A group's `max_queries` deadlocks with a table's turn](groups-limit-deadlocks-with-a-tables-turn.md)
 - [A task that hangs on one worker is started there again for ever](hanging-task-is-preempted-before-it-is-late.md)
 - [Healthy workers are called `cut off` when the other half has lost the store](healthy-workers-called-cut-off.md)
 - [An error message of over 64 MiB throws its worker out, again and again](huge-error-message-throws-workers-out.md)
@@ -473,6 +498,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [Large tasks cost the workers their leases](large-tasks-cost-the-leases.md)
 - [A lateral recursion runs for rows that `IN` or `EXISTS` drops](lateral-recursion-runs-for-rows-that-in-drops.md)
 - [A `LIMIT` does not end a long series that a subquery filters](limit-does-not-end-a-filtered-series.md)
+- [A bucket that goes away while long footers are read holds up other users' queries](lost-bucket-holds-the-turn-for-long-footers.md)
 - [Beside endless queries, a query that needs a lost store waits for over ten minutes](lost-store-is-noticed-late-beside-endless-queries.md)
 - [`max` over a long recursion takes quadratic time](maximum-over-a-long-recursion-takes-quadratic-time.md)
 - [One user's long queries of one task each take the cluster from everyone else](one-users-long-queries-take-the-cluster.md)
@@ -483,6 +509,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A result waits two minutes for each of its outputs on a lost store](result-waits-for-a-lost-store-again-and-again.md)
 - [A Rust test that hangs uses up all of CI's time, and leaves no evidence](rust-tests-have-no-time-limit.md)
 - [After a scale-down, a restart of the stores locks everybody out](scale-down-and-a-store-restart-lock-everybody-out.md)
+- [While the second store is away, a short absence of the workers stalls queries for 2 minutes](short-absence-of-workers-stalls-queries-for-minutes.md)
 - [A few slow writes put off a failover without end](slow-writes-put-off-a-failover-without-end.md)
 - [A standby does not take over while S3 fails a few requests](standby-never-takes-over-while-s3-fails.md)
 - [A standby whose own disk fails never takes over](standby-whose-disk-fails-never-takes-over.md)
@@ -548,6 +575,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A function that copies a large constant for each row restarts a worker](function-copies-a-large-constant-for-each-row.md)
 - [Generated rows must fit in memory](generated-rows-must-fit-in-memory.md)
 - [Behind a load balancer, a handover kills the loads that are under way](handover-behind-a-load-balancer-kills-loads.md)
+- [A handover fails Flight SQL statements with 26000](handover-fails-flight-statements.md)
 - [A handover fails a Flight result that is sent in parts](handover-loses-the-parts-of-a-result.md)
 - [A load that begins as a handover does stalls, and fails](handover-strands-a-load-that-has-just-begun.md)
 - [A test of the cache's hit rate fails on a busy machine](hit-rate-test-depends-on-how-busy-workers-are.md)
@@ -590,6 +618,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [The manifest list of a try that lost stays for good if its one deletion fails](lost-manifest-list-gets-one-try.md)
 - [A write whose new file a store has lost fails as if a table were damaged](lost-new-file-is-reported-as-damage.md)
 - [A lost or damaged part of a result is never computed again](lost-result-is-not-computed-again.md)
+- [A store that loses power for a second fails a large `COPY`](lost-upload-fails-a-copy.md)
 - [The test of a mass failure may pause the workers after their query has ended](mass-failure-test-pauses-too-late.md)
 - [`MERGE` fails on a value that it does not write](merge-converts-values-for-other-clauses.md)
 - [Modes of a transaction, and some clauses, were accepted and ignored](modes-and-clauses-were-accepted-and-ignored.md)
@@ -645,6 +674,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [The shell splits scripts otherwise than the server](shell-splits-scripts-by-another-lexer.md)
 - [Half a second's pause makes outputs count as lost, if a machine is lost at the same time](short-pause-turns-one-lost-machine-into-recomputation.md)
 - [Exporting lists as CSV or JSON restarts a worker](slice-of-lists-converts-all-rows.md)
+- [After a jump of the clock, a commit that waits over a minute fails with 22023](slow-commit-fails-after-a-clock-jump.md)
 - [A small worker refuses a task memory though a larger one has room for it](small-worker-refuses-memory.md)
 - [A sort or an aggregate that could spill leaves no room for a long row](sort-leaves-no-room-for-a-long-row.md)
 - [The spool does not outlast a store's power](spool-does-not-outlast-power.md)
@@ -662,8 +692,12 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [The test of a lost machine can pause the survivors long enough to lose them too](test-of-a-lost-machine-pauses-the-survivors-too-long.md)
 - [The test of a standby's memory may kill every node before the standby has heard of the commit](test-of-a-standbys-memory-waits-for-the-wrong-commit.md)
 - [The test of an upgrade without room leaves just enough](test-of-an-upgrade-without-room-leaves-just-enough.md)
+- [A test process that returns to a file creates its table again](test-process-that-returns-to-a-file-creates-its-table-again.md)
 - [The tests of an interrupted upload can come too late](tests-of-an-interrupted-upload-can-come-too-late.md)
 - [The tests read the memory of whichever process has a dead worker's id](tests-read-the-memory-of-a-dead-workers-id.md)
+- [Tests take a store's disk away before its cluster stops](tests-take-a-stores-disk-away-before-its-cluster-stops.md)
+- [`max_scanned_mib` does not hold for CSV and JSON files](text-files-do-not-count-as-scanned.md)
+- [One throttled delete bars a file's name from its table for good](throttled-delete-bars-a-name-for-good.md)
 - [A store that throttles writes again and again causes a failover](throttled-holder-loses-its-lease.md)
 - [A time of day cannot be added to a timestamp](time-cannot-be-added-to-a-timestamp.md)
 - [A time between a rollback and its undoing is refused](time-within-an-undone-rollback-is-refused.md)

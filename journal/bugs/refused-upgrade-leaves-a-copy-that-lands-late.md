@@ -8,6 +8,6 @@ Broken promise. Fixed.
 
 **Fix.** Copies are made in groups, and all of a group end before any is taken back.
 
-**Test.** `tests/test_catching_up.py::test_an_upgrade_without_room_takes_back_a_copy_that_was_slow_to_land`
+**Test.** `tests/test_catching_up.py::test_an_upgrade_without_room_takes_back_a_copy_that_was_slow_to_land`. Its slow sync went from 2 s to 6 s, to outlast the 3 s for which a refused copy is now tried again.
 
 **Found by** a developer, reading the code.

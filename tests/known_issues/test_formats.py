@@ -5,7 +5,7 @@ import duckdb
 import psycopg
 import pyarrow as pa
 import pytest
-from lake.files import REFUSED, answer, lake, write  # noqa: F401
+from lake.files import REFUSED, answer, lake, table, write  # noqa: F401
 
 USUAL_LINES = '{"id": 1, "items": [{"n": 1}]}\n' * 20_000  # More than is sampled.
 
@@ -35,3 +35,11 @@ def test_a_variant_in_parquet_is_decoded_or_refused(lake, tmp_path):
     with duckdb.connect() as writer:
         writer.execute(f"COPY (SELECT 7::variant AS v) TO '{tmp_path}/a.parquet'")
     assert answer(lake, f"SELECT v::text FROM '{tmp_path}/a.parquet'") in (REFUSED, [("7",)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a column that goes straight from a text file into a table keeps all its digits")
+def test_a_merge_from_a_text_file_keeps_the_cents_of_an_amount(lake, table, tmp_path):
+    file = write(tmp_path / "a.csv", "k,v\n1,12345678901234.56\n")
+    lake.query(f"CREATE TABLE {table} (k bigint, v numeric(18, 2))")
+    lake.query(f"MERGE INTO {table} t USING '{file}' s ON s.k = t.k WHEN NOT MATCHED THEN INSERT VALUES (s.k, s.v)")
+    assert lake.value(f"SELECT v::text FROM {table}") == "12345678901234.56"

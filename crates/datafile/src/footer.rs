@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use arrow::array::{Array, ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
@@ -13,7 +14,7 @@ use crossdock_expression::{canonical_type, cast};
 use crossdock_plan::{FileSplit, TableColumn, marked_as_uuid};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use crossdock_resources::{blocking, blocking_with_permit, check_blocking_room};
-use crossdock_storage::Storage;
+use crossdock_storage::{Storage, with_outage_patience};
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::{ArrowBinaryType, ArrowStringType};
@@ -108,7 +109,9 @@ impl Footer {
             return EncodedFooter::in_tail(file, &tail)?.decode();
         };
         let fetching = FETCHING.acquire_many(permits((range.end - range.start) as usize)).await;
-        let (tail, file) = (storage.read_file(file, range).await?, file.clone());
+        // Others wait for the turn, so it is not kept through a long outage.
+        let read = with_outage_patience(Duration::ZERO, storage.read_file(file, range));
+        let (tail, file) = (read.await?, file.clone());
         let encoded = blocking(move || EncodedFooter::in_tail(&file, &tail)).await?;
         // The estimate leaves out the smaller parts.
         check_blocking_room(encoded.decoded_bytes / 2 * 3)?;

@@ -342,6 +342,10 @@ impl Statement {
         }
     }
 
+    pub fn begins_a_transaction(&self) -> bool {
+        matches!(self.syntax(), Some(ast::Statement::StartTransaction { .. }))
+    }
+
     pub(crate) fn inserts_only_values(&self) -> bool {
         matches!(self.syntax(), Some(ast::Statement::Insert(insert)) if !insert.overwrite)
             && self.reads_no_table()

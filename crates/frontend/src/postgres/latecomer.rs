@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_session::{Purpose, Session, TransactionState};
+use crossdock_session::{Purpose, Session, Statement, TransactionState};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
 
@@ -133,7 +133,13 @@ impl Latecomer {
         // A batch that ends in `Flush` gets no `ReadyForQuery`, and leaves its client in the middle of something.
         // Nor does a `Query` that follows a failed request of the extended protocol.
         let is_whole = matches!(messages[..], [(b'Q', _)] | [.., (b'S' | b'X', _)]);
-        let purpose = if batch.is_empty() { Purpose::Other } else { purpose_of(&messages, session).await };
+        let statements = statements_in(&messages, session).await;
+        let purpose = match &statements {
+            Some(statements) if !batch.is_empty() => {
+                statements.iter().map(Statement::purpose).fold(Purpose::SettingUp, Ord::max)
+            }
+            _ => Purpose::Other,
+        };
         if let Some(admission) = self.gate.admit_late()
             && self.accept(purpose, &batch, is_whole)
         {
@@ -151,7 +157,10 @@ impl Latecomer {
             timed_out = session.interruption() => timed_out,
             () = self.gate.until_there_is_a_successor() => return Ok(Verdict::PassOn),
         };
-        if !is_whole {
+        // Without its `BEGIN`, the rest of a transaction would commit by itself.
+        let may_begin = messages.iter().any(binds_a_named_statement)
+            || statements.is_none_or(|statements| statements.iter().any(Statement::begins_a_transaction));
+        if !is_whole || may_begin {
             return Err(reason);
         }
         input.discard(batch.len());
@@ -233,20 +242,24 @@ fn messages_in(mut batch: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
     })
 }
 
+/// The name of the portal comes first, and then that of the statement.
+fn binds_a_named_statement(&(kind, body): &(u8, &[u8])) -> bool {
+    kind == b'B' && body.split(|&byte| byte == 0).nth(1).is_some_and(|name| !name.is_empty())
+}
+
 /// Only `Query` and `Parse` are looked at. The others can run nothing that has not come in one of those.
-async fn purpose_of(messages: &[(u8, &[u8])], session: &Session) -> Purpose {
-    let mut purpose = Purpose::SettingUp;
+/// `None` if some text cannot be parsed.
+async fn statements_in(messages: &[(u8, &[u8])], session: &Session) -> Option<Vec<Statement>> {
+    let mut statements = Vec::new();
     for &(kind, body) in messages {
         let text = match kind {
-            b'Q' => Some(body),
+            b'Q' => body,
             // The statement's name comes first.
-            b'P' => body.splitn(2, |&byte| byte == 0).nth(1),
+            b'P' => body.splitn(2, |&byte| byte == 0).nth(1)?,
             _ => continue,
         };
-        let text = text.and_then(|text| CStr::from_bytes_until_nul(text).ok()?.to_str().ok());
-        let Some(text) = text else { return Purpose::Other };
-        let Ok(statements) = session.parse(text.to_owned()).await else { return Purpose::Other };
-        purpose = statements.iter().map(|statement| statement.purpose()).fold(purpose, Ord::max);
+        let text = CStr::from_bytes_until_nul(text).ok()?.to_str().ok()?;
+        statements.extend(session.parse(text.to_owned()).await.ok()?);
     }
-    purpose
+    Some(statements)
 }
