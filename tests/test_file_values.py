@@ -7,6 +7,7 @@ import time
 from datetime import datetime, timezone
 from decimal import Decimal
 
+import duckdb
 import psycopg
 import pyarrow as pa
 import pytest
@@ -277,6 +278,39 @@ def test_a_json_key_past_the_sample_is_not_cut_from_what_is_read_whole(lake, tmp
     assert lake.value(f"SELECT count(DISTINCT v) FROM '{file}'") == 2
     with pytest.raises(psycopg.errors.InvalidTextRepresentation, match='key "late"'):
         lake.query(f"SELECT * FROM read_json('{file}', union_by_name => true) WHERE id = 2")
+
+
+def test_a_star_does_not_leave_out_a_key_of_a_json_line_past_the_sample(lake, table, tmp_path):
+    write(tmp_path / "day=1/a.json", '{"id": 1}\n' * 60_000 + '{"id": 2, "late": "kept"}\n')
+    files = f"'{tmp_path}'"
+    for statement in f"SELECT * FROM {files} WHERE id = 2", f"SELECT f.* FROM (SELECT * FROM {files}) f", f"CREATE TABLE {table} AS SELECT * FROM {files}":
+        with pytest.raises(psycopg.errors.InvalidTextRepresentation, match='key "late"'):
+            lake.query(statement)
+    for named in (f"SELECT id, day FROM {files}", f"SELECT id, day FROM (SELECT * FROM {files}) f", f"SELECT * FROM (SELECT id, day FROM {files}) f",
+                  f"SELECT * FROM read_json({files}, columns => 'id int')", f"SELECT id, day FROM {files} WHERE EXISTS (SELECT * FROM {files} WHERE id = 2)"):
+        assert lake.query(f"SELECT * FROM ({named}) named WHERE id = 2") == [(2, 1)]
+    assert lake.query(f"SELECT sum(id), sum(day) FROM (SELECT * FROM {files}) f") == [(60_002, 60_001)]
+    assert lake.query(f"SELECT * FROM {files} LIMIT 1") == [(1, 1)]
+
+
+def test_a_duration_in_parquet_is_refused_unless_it_is_left_out_or_declared(lake, tmp_path):
+    for unit in "us", "ns":
+        waits = pa.array([5], pa.duration("s")).cast(pa.duration(unit))
+        write(tmp_path / f"{unit}.parquet", {"ids": pa.array([[1]], pa.large_list(pa.int64())), "wait": waits, "id": [1],
+                                             "trip": pa.StructArray.from_arrays([pa.array([2]), waits], ["stops", "wait"])})
+    for query in "SELECT count(DISTINCT wait) FROM {}", "SELECT max(wait) FROM {}", "SELECT id FROM {} WHERE wait = 5", "SELECT trip FROM {}":
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="holds a duration"):
+            lake.query(query.format(f"'{tmp_path}'"))
+    assert lake.query(f"SELECT count(*), sum(id), sum(ids[1]), sum(trip.stops) FROM '{tmp_path}'") == [(2, 2, 2, 4)]
+    assert lake.value(f"SELECT wait FROM read_parquet('{tmp_path}/us.parquet', columns => 'wait bigint')") == 5_000_000
+
+
+def test_a_variant_in_parquet_is_refused_unless_it_is_left_out(lake, tmp_path):
+    with duckdb.connect() as writer:
+        writer.execute(f"COPY (SELECT 1 AS id, 7::variant AS v) TO '{tmp_path}/a.parquet'")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match='"v" holds a variant'):
+        lake.query(f"SELECT v::text FROM '{tmp_path}/a.parquet'")
+    assert lake.query(f"SELECT * EXCLUDE (v) FROM '{tmp_path}/a.parquet'") == [(1,)]
 
 
 def test_the_keys_of_json_objects_are_found_whatever_their_case(lake, tmp_path):

@@ -5,15 +5,15 @@ import duckdb
 import psycopg
 import pyarrow as pa
 import pytest
-from lake.files import REFUSED, answer, lake, table, write  # noqa: F401
+from lake.files import REFUSED, answer, is_loaded, lake, table, write  # noqa: F401
 
 USUAL_LINES = '{"id": 1, "items": [{"n": 1}]}\n' * 20_000  # More than is sampled.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without union_by_name, a key that the sample lacks is ignored")
-def test_a_key_of_a_json_line_past_the_sample_is_not_left_out_in_silence(lake, tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with a limit, a key that the sample lacks is ignored")
+def test_a_key_of_a_json_line_past_the_sample_is_not_left_out_under_a_limit(lake, tmp_path):
     file = write(tmp_path / "a.json", USUAL_LINES + '{"id": 2, "late": "kept"}\n')
-    rows = answer(lake, f"SELECT * FROM '{file}' WHERE id = 2")
+    rows = answer(lake, f"SELECT * FROM '{file}' WHERE id = 2 LIMIT 1")
     assert rows == REFUSED or "kept" in rows[0]
 
 
@@ -23,18 +23,18 @@ def test_a_json_key_past_the_sample_does_not_fail_a_query_of_another_member_of_u
     assert lake.value(f"SELECT sum((item).n) FROM (SELECT unnest(items) AS item FROM '{file}') unnested") == 20_001
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a duration is read as a bare integer, whatever its unit")
-def test_equal_durations_in_parquet_are_equal_whatever_their_units(lake, tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a duration is loaded as a bare integer, whatever its unit")
+def test_loaded_durations_are_equal_whatever_their_units(lake, table, tmp_path):
     for unit in "us", "ns":
         write(tmp_path / f"waits/{unit}.parquet", {"wait": pa.array([timedelta(seconds=5)], pa.duration(unit))})
-    assert answer(lake, f"SELECT count(DISTINCT wait) FROM '{tmp_path}/waits'") in (REFUSED, [(1,)])
+    assert not is_loaded(lake, table, tmp_path / "waits") or lake.value(f"SELECT count(DISTINCT wait) FROM {table}") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a variant is read as the struct that encodes it")
-def test_a_variant_in_parquet_is_decoded_or_refused(lake, tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a variant is loaded as the struct that encodes it")
+def test_a_load_decodes_or_refuses_a_variant(lake, table, tmp_path):
     with duckdb.connect() as writer:
         writer.execute(f"COPY (SELECT 7::variant AS v) TO '{tmp_path}/a.parquet'")
-    assert answer(lake, f"SELECT v::text FROM '{tmp_path}/a.parquet'") in (REFUSED, [("7",)])
+    assert not is_loaded(lake, table, tmp_path / "a.parquet") or lake.value(f"SELECT v::text FROM {table}") == "7"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a column that goes straight from a text file into a table keeps all its digits")

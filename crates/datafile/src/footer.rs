@@ -47,6 +47,8 @@ pub struct Footer {
     leaves: Vec<Range<usize>>,
     /// For each top-level column, made when it is first asked for.
     bounds: Vec<OnceLock<Bounds>>,
+    /// The leaves that the writer's Arrow schema calls durations, found when they are first asked for.
+    pub(crate) durations: OnceLock<Vec<usize>>,
     memory_bytes: usize,
 }
 
@@ -160,7 +162,7 @@ impl Footer {
         let checksum_bytes = checksums.as_ref().map_or(0, BlockChecksums::memory_bytes);
         let bound_bytes = leaves.len() * (1024 + 64 * arrow.metadata().num_row_groups());
         let memory_bytes = arrow.metadata().memory_size() + checksum_bytes + bound_bytes;
-        Ok(Self { file, checksums, arrow, leaves, bounds, memory_bytes })
+        Ok(Self { file, checksums, arrow, leaves, bounds, durations: OnceLock::new(), memory_bytes })
     }
 
     /// Counts the bounds as if all had been made.

@@ -17,7 +17,7 @@ pub struct TextFormat {
     pub codec: Option<Codec>,
     /// In which a `timestamptz` that has no offset is read. `None` stands for UTC.
     pub time_zone: Option<String>,
-    /// The keys in the sample of JSON lines, if the query asked for those of all the files. A scan of them all then
+    /// The keys in the sample of JSON lines, if the query asked for all that there are. A scan of them all then
     /// refuses any other.
     pub inferred_keys: Option<Vec<String>>,
 }

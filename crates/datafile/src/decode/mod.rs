@@ -17,6 +17,7 @@ mod pages;
 mod plain;
 pub(crate) mod reopening;
 mod stream;
+mod unsupported;
 mod validation;
 
 use std::borrow::Cow;
@@ -79,6 +80,7 @@ impl Column {
             );
             return Err(ErrorKind::TypeMismatch.with(message));
         }
+        fetcher.footer.refuse_unsupported_type(field, column)?;
         let mut column = Cow::Borrowed(column);
         if column.zone_of_local_times.is_some() && !fetcher.footer.has_local_times(field) {
             column.to_mut().read_local_times_in(None);

@@ -5,6 +5,7 @@
 //! - Other Iceberg tools take `json`, `jsonb` and `char(n)` for plain strings, and write whatever they are given.
 //! - A file in a folder such as `day=1` may hold a column `day` of its own, with other values.
 //! - A file in place may hold local times where its column is a `timestamptz`. The decoders convert those.
+//! - A file in place may hold a type that is [refused](super::unsupported).
 //!
 //! The file's bounds and indexes describe what is stored, so they are not used for such a column.
 
@@ -30,6 +31,7 @@ impl Footer {
         let is_unchecked =
             || self.checksums.is_none() || self.field_id(field).is_none() || column.field_id < 0;
         match column.extension {
+            _ if self.unsupported_type(field, column).is_some() => true,
             Some(Extension::Uuid) => {
                 *self.fields()[field].data_type() != DataType::FixedSizeBinary(UUID_BYTES as i32)
             }

@@ -12,6 +12,7 @@ mod from;
 mod grouping;
 mod hypothetical;
 mod joins;
+mod late_keys;
 mod limit;
 mod parameters;
 mod patterns;
@@ -34,7 +35,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Expression, Extension, TableRef};
+use crossdock_plan::{DECLARED_TEXT, Expression, Extension, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast::Spanned;
@@ -88,6 +89,9 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
     let mut parameters = context.parameters.clone();
     let count = binder.untyped.iter().flatten().last().map_or(0, |(index, _)| index + 1);
     parameters.resize(parameters.len().max(count), ScalarValue::Null);
+    let settled =
+        binder.untyped.iter().flatten().filter(|(_, column)| binder.settled_parameters.contains(column));
+    let settled_parameters = settled.map(|(&index, _)| index).collect();
     let mut inferred_parameters = Vec::new();
     for (index, data_type) in binder.inferred_types() {
         inferred_parameters.push(index);
@@ -109,6 +113,7 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
     Ok(Description {
         parameter_types: parameters.iter().map(ScalarValue::data_type).collect(),
         inferred_parameters,
+        settled_parameters,
         column_names,
         column_types,
         declarations,
@@ -137,6 +142,8 @@ struct Binder<'a> {
     scales: BTreeMap<Column, scales::Scale>,
     /// The columns of text files that are doubles only by our guess.
     guessed_doubles: ColumnSet,
+    /// The columns that a select list has by name, or that a view has, rather than by a `*` of the statement.
+    selected_columns: ColumnSet,
     strings: strings::Strings,
     parameters: Vec<Expression>,
     /// While describing: a made-up column for each parameter whose type is to be found.
@@ -145,6 +152,8 @@ struct Binder<'a> {
     first_casts: FirstCasts,
     /// While describing: the parameters that some use passes on as text.
     text_parameters: BTreeSet<Column>,
+    /// Those of them that are as good as declared to be `text`.
+    settled_parameters: BTreeSet<Column>,
     /// While describing: expressions that were used up, and so are not in the tree.
     consumed: Vec<Expression>,
     nesting: usize,
@@ -190,11 +199,13 @@ impl<'a> Binder<'a> {
             notes_scales: false,
             scales: BTreeMap::new(),
             guessed_doubles: ColumnSet::new(),
+            selected_columns: ColumnSet::new(),
             strings: strings::Strings::default(),
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
             first_casts: FirstCasts::new(),
             text_parameters: BTreeSet::new(),
+            settled_parameters: BTreeSet::new(),
             consumed: Vec::new(),
             nesting: 0,
             clauses: 0,
@@ -208,10 +219,11 @@ impl<'a> Binder<'a> {
         self.strings.tells_varchars |= self.creates_table;
         self.notes_scales |= self.creates_table;
         let wanted = self.context.result_types.as_deref();
-        let Named { output, names } = match wanted {
+        let Named { mut output, names } = match wanted {
             Some(wanted) => self.inserted(query, wanted)?,
             None => self.query(query)?,
         };
+        self.refuse_late_keys(&mut output);
         let values = (0..names.len()).map(|position| {
             let value = self.tree.columns.value(output.columns[position]);
             match wanted.and_then(|types| types.get(position)) {
@@ -274,8 +286,20 @@ impl<'a> Binder<'a> {
             (Some(value), _) if typing::untyped_text(value).is_some_and(|text| text.contains('\0')) => {
                 Err(ErrorKind::InvalidText.with(format!("parameter {name} holds a zero byte")))
             }
-            (value, _) => value.cloned().ok_or_else(missing),
+            (value, _) => {
+                let value = value.cloned().ok_or_else(missing)?;
+                let is_text = self.is_declared_text(name) && self.meets_string(Extension::Varchar);
+                Ok(if is_text { typing::settled(value) } else { value })
+            }
         }
+    }
+
+    /// Whether a parameter has [`DECLARED_TEXT`]. As with a `varchar`, only some statements can show the difference.
+    fn is_declared_text(&self, name: &str) -> bool {
+        let index = name.strip_prefix('$').and_then(|number| number.parse::<usize>().ok()?.checked_sub(1));
+        let value = index.and_then(|index| self.context.parameters.get(index));
+        value
+            .is_some_and(|value| crossdock_plan::has_part(&value.data_type(), &|part| *part == DECLARED_TEXT))
     }
 
     /// The value of something that must be known before the query runs, such as a limit.

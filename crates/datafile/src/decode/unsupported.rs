@@ -1,0 +1,77 @@
+//! Types whose stored values mean something else than they show, and so are not inferred.
+//!
+//! A duration is stored as a bare integer, and only the writer's Arrow schema has its unit. A variant is stored as a
+//! struct of bytes. A query that declares such a column's type gets what is stored.
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{TableColumn, type_name};
+use crossdock_protocol::{ErrorKind, Result};
+use parquet::arrow::parquet_to_arrow_schema;
+use parquet::basic::{LogicalType, Type as PhysicalType};
+use parquet::schema::types::Type;
+
+use crate::Footer;
+
+impl Footer {
+    pub(super) fn refuse_unsupported_type(&self, field: usize, column: &TableColumn) -> Result<()> {
+        let Some(name) = self.unsupported_type(field, column) else { return Ok(()) };
+        let message = format!("column \"{}\" holds {name}, which is not supported", column.name);
+        let stored = type_name(&column.data_type);
+        let hint =
+            format!("Leave it out, or declare it in `columns` as {stored} to read it as it is stored.");
+        Err(ErrorKind::Unsupported.with(message).with_hint(hint))
+    }
+
+    /// Names such a type, if the part of `field` that an inferred `column` reads has one.
+    pub(super) fn unsupported_type(&self, field: usize, column: &TableColumn) -> Option<&'static str> {
+        if !column.is_inferred {
+            return None;
+        }
+        let schema = self.arrow.parquet_schema();
+        self.leaves_for(field, column).into_iter().find_map(|leaf| {
+            let stored = schema.column(leaf);
+            if is_in_variant(schema.get_column_root(leaf), &stored.path().parts()[1..]) {
+                return Some("a variant");
+            }
+            let is_bare =
+                stored.physical_type() == PhysicalType::INT64 && stored.logical_type_ref().is_none();
+            (is_bare && self.durations().binary_search(&leaf).is_ok()).then_some("a duration")
+        })
+    }
+
+    /// There are none if the Arrow schema is missing or does not fit the file.
+    fn durations(&self) -> &[usize] {
+        self.durations.get_or_init(|| {
+            let notes = self.arrow.metadata().file_metadata().key_value_metadata();
+            let Ok(schema) = parquet_to_arrow_schema(self.arrow.parquet_schema(), notes) else {
+                return Vec::new();
+            };
+            let leaves = schema.fields().iter().flat_map(|field| leaf_types(field.data_type()));
+            let durations = leaves.enumerate().filter(|(_, leaf)| matches!(leaf, DataType::Duration(_)));
+            durations.map(|(place, _)| place).collect()
+        })
+    }
+}
+
+/// Whether `node` is a variant, or any group on the `path` below it.
+fn is_in_variant(node: &Type, path: &[String]) -> bool {
+    let Some((name, rest)) = path.split_first() else { return false };
+    matches!(node.get_basic_info().logical_type_ref(), Some(LogicalType::Variant(_)))
+        || node.get_fields().iter().any(|part| part.name() == name && is_in_variant(part, rest))
+}
+
+/// In the order of Parquet's leaves.
+fn leaf_types(data_type: &DataType) -> Vec<&DataType> {
+    use DataType::*;
+    match data_type {
+        Struct(members) => members.iter().flat_map(|member| leaf_types(member.data_type())).collect(),
+        List(inner)
+        | LargeList(inner)
+        | ListView(inner)
+        | LargeListView(inner)
+        | FixedSizeList(inner, _)
+        | Map(inner, _) => leaf_types(inner.data_type()),
+        Dictionary(_, values) => leaf_types(values),
+        _ => vec![data_type],
+    }
+}
