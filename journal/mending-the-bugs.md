@@ -21,16 +21,16 @@ resuming a result in another order doubled rows, and cleaning up after a commit 
 
 The last search was by testers who saw only the code and the promises, and had to show each find on the real programs. Three of them found 30 bugs in an hour, in a build that had passed
 the check of the promises on every seed. Most needed no fault, or only an operator's ordinary mistake. Those who then attacked the fixes found over 40 more, and over a third of these were new with a fix.
-Three new testers then found over 30 others in under an hour, and those who attacked these fixes found a dozen, most of them new with a fix. So expect that more remain, most likely in restores, in what other tools read from our catalog, and in the newest fixes.
+Three new testers then found over 30 others in under an hour, and those who attacked these fixes found some fifteen, most of them new with a fix. So expect that more remain, most likely in restores, in what other tools read from our catalog, and in the newest fixes.
 
 ## What is still open
 
 | | |
 |---|---|
 | No fix is possible | What earlier versions did not store: a view's time zone, and whether a `numeric` column's scale was declared. What no node in reach can know: that empty or old disks are not the latest, or that a coordinator which is cut off from everyone has been replaced. What other parties' systems cannot give: one moment across catalogs, the date of a deleted object, an export that appears at once, and the outcome of a commit that has left no trace. What Flight SQL's JDBC driver alters before it sends it |
-| Tried, and only narrowed | The digits and text of plain `numeric`; the limits of `varchar(n)` and `smallint`; `LIMIT` above a correlated recursion, and rows past one; long tasks beside endless queries; cancelling at the old address after a handover; tables that were dated in the future; very late files; a restore that misses two stores; a coordinator that is cut off with the first store; the digits that a recursion computes; waiting for another party's bucket |
+| Tried, and only narrowed | The digits and text of plain `numeric`; the limits of `varchar(n)` and `smallint`; `LIMIT` above a correlated recursion, and rows past one; long tasks beside endless queries; cancelling at the old address after a handover; tables that were dated in the future; very late files; a restore that misses two stores; a coordinator that is cut off with the first store; the digits that a recursion computes; waiting for another party's bucket; late keys of JSON; two patterns over files that change |
 | Tried and undone | `CASCADE`, which broke dbt; deleting the files of a commit in doubt, which lost data; refusing `current_time`, which failed a plain `SELECT` of it; refusing finer values in a table made from Parquet, which failed `SET x = x * 1.1`; waiting for half of the workers without a limit, which locked everyone out after a scale-down; refusing a stored product that loses digits, which failed `SET v = v * (1 + rate)`; refusing huge literals, which failed `amount < '1e100'`; PostgreSQL's types for `sum(real)` and `round` of an integer, which lost digits and broke `REFRESH` |
-| Not attempted | Filling `pg_depend`; tiny quotients in `RANGE` frames and arrays; dating a commit by when it became visible; a failover from a coordinator that no worker reaches; a client's address and time limit across a handover; old views over Spark's timestamps, whose type has changed |
+| Not attempted | Filling `pg_depend`; tiny quotients in `RANGE` frames and arrays; dating a commit by when it became visible; a failover from a coordinator that no worker reaches; a client's address and time limit across a handover; old views over Spark's timestamps, whose type has changed; a text file's long numbers through `MERGE`; a load of durations and variants |
 
 Each bug's page has the details.
 
@@ -54,14 +54,22 @@ The ranges overlap, as they did at b67184a and c60b7657, though three runs canno
 | Fetching 40 million rows by Flight SQL | 509, 446, 450 ms | 663, 688, 677 ms |
 | `COPY` of 10 million rows to the client | 282, 276, 292 ms | 326, 309, 307 ms |
 
-The last fixes were timed only on a noisy machine, where DuckDB's own time varied by 40%. Every answer was exact, and every pair of ranges overlaps, but these runs cannot rule out 10%.
+Later fixes were timed twice. At e7231f99 the machine was noisy, and DuckDB's own time varied by 40%. At c335d427 it was quiet but for the first run of 5eb2023. Every answer was exact.
+With the latter, the whole of a run on S3 took 12 s longer outside the timed queries, and the cause was not looked for.
 
-| The main job, three runs each | 5eb2023 | e7231f99 |
+| The main job, three runs each | 5eb2023 | e7231f99 | 5eb2023 | c335d427 |
+|---|---|---|---|---|
+| Our own store, no faults | 7.11, 4.62, 5.93 s | 5.92, 5.96, 5.37 s | 6.50, 4.78, 4.34 s | 4.46, 4.38, 4.77 s |
+| Our own store, a worker killed | 5.31, 5.13, 5.56 s | 5.61, 5.75, 5.52 s | 5.21, 4.30, 4.40 s | 4.25, 4.52, 4.88 s |
+| S3, caches empty, no faults | 10.70, 9.05, 9.94 s | 9.21, 10.49, 9.79 s | 8.82, 8.99, 8.94 s | 8.85, 8.85, 8.95 s |
+| Likewise, a worker killed | 11.48, 9.61, 10.44 s | 11.41, 11.33, 10.16 s | 9.81, 9.20, 9.49 s | 10.02, 9.14, 9.67 s |
+
+| The median in each of three runs | 5eb2023 | c335d427 |
 |---|---|---|
-| Our own store, no faults | 7.11, 4.62, 5.93 s | 5.92, 5.96, 5.37 s |
-| Our own store, a worker killed | 5.31, 5.13, 5.56 s | 5.61, 5.75, 5.52 s |
-| S3, caches empty, no faults | 10.70, 9.05, 9.94 s | 9.21, 10.49, 9.79 s |
-| Likewise, a worker killed | 11.48, 9.61, 10.44 s | 11.41, 11.33, 10.16 s |
+| A short query, on one store | 2.14, 1.30, 1.47 ms | 3.32, 2.74, 2.13 ms |
+| On two | 2.14, 1.28, 1.43 ms | 2.82, 2.73, 2.14 ms |
+| A one-row `INSERT`, on one store | 19.8, 21.3, 22.2 ms | 26.0, 24.7, 22.6 ms |
+| On two | 18.9, 24.0, 18.9 ms | 34.6, 33.4, 28.8 ms |
 
 - **Time.** Every statement that uses the catalog first reads its root, which is one more round trip to the store. On several stores a one-row insert took
   134 ms where it had taken 55, in debug builds on a busy machine. The spool is synced. A load encodes again any Parquet that is not Iceberg's own.
@@ -76,7 +84,7 @@ The last fixes were timed only on a noisy machine, where DuckDB's own time varie
   or 0A000 if one of their statements has committed by itself. While most workers are away, statements need the second store too. A query over another party's bucket that has gone for good
   fails after 2 minutes, where it took 4 s. After a change of the cluster's secret, only administrators can use locations until all have been replaced or dropped.
 - **Errors in place of rounding.** A value that a plain `numeric` cannot hold is refused, and so are nanoseconds in Arrow data, and a quotient below 10⁻¹² in a table, an export or a Flight result.
-  So are text after a closing quote in CSV, and a key of a JSON object that its sample lacked.
+  So are text after a closing quote in CSV, a key of a JSON object that its sample lacked, and Parquet's durations and variants when they are read in place.
   On workers of 256 MiB, some plans refuse rows of 16 to 33 MB, which used to pass or to restart the worker.
 - **Formats.** The catalog's root has format 2. This build opens what 5eb2023 wrote, and **earlier builds cannot open it afterwards**. Tables have new properties, for the limits of their columns and for their past types and schemas. Messages between nodes
   changed too, and nodes of different builds already refuse each other. So did Flight's handles, and the hidden markers and file names of exports.

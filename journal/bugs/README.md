@@ -6,7 +6,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 |---|---|---|---|
 | Lost data | 131 | 6 | 2 |
 | Security holes | 77 | 1 | 0 |
-| Wrong answers | 161 | 14 | 5 |
+| Wrong answers | 162 | 15 | 3 |
 | Crashes | 31 | 0 | 0 |
 | Hangs | 51 | 2 | 0 |
 | Other broken promises | 195 | 8 | 4 |
@@ -26,7 +26,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A `varchar(n)`, `char(n)` or `smallint` column accepts more than its type](column-accepts-more-than-its-type.md): wrong answer, partly fixed
 - [A commit is dated before anyone can see it](commit-is-dated-before-it-can-be-seen.md): wrong answer, open
 - [A coordinator that is cut off with the first store answers for good, once that store is replaced](coordinator-cut-off-with-the-first-store-answers-for-good.md): wrong answer, partly fixed
-- [Durations and variants in Parquet are read as they are stored](durations-and-variants-in-parquet-are-read-as-stored.md): wrong answer, open
+- [Durations and variants in Parquet are read as they are stored](durations-and-variants-in-parquet-are-read-as-stored.md): wrong answer, partly fixed
 - [Keys that first appear after the sample are cut from JSON objects](late-json-keys-are-cut-off.md): wrong answer, partly fixed
 - [A sum of over 292 years of hours counts them as days](long-sum-of-hours-becomes-days.md): wrong answer, partly fixed
 - [Views and defaults that an earlier version stored are still read in their reader's zone](old-stored-sql-has-no-time-zone.md): wrong answer, open
@@ -40,7 +40,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A few values have a neighbouring type, and so another text](some-types-of-postgresql-are-missing.md): wrong answer, partly fixed
 - [A product or a sum that is stored differs in its 16th place](stored-product-is-rounded.md): wrong answer, partly fixed
 - [A stored quotient minus the same quotient is not zero](stored-quotient-differs-from-the-same-quotient.md): wrong answer, partly fixed
-- [A text parameter loses its trailing spaces beside a `char(n)`](text-parameter-loses-its-spaces-beside-a-char.md): wrong answer, open
 - [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, partly fixed
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
@@ -417,6 +416,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [CSV of another dialect is read as other values, and rows vanish](text-after-a-closing-quote-is-accepted.md)
 - [A text parameter in `VALUES`, a set operation or an aggregate loses its zeros to a later cast](text-parameter-in-values-is-read-as-a-number.md)
 - [A parameter that is first used as text loses its zeros to a later cast](text-parameter-is-read-as-a-number.md)
+- [A text parameter loses its trailing spaces beside a `char(n)`](text-parameter-loses-its-spaces-beside-a-char.md)
 - [Values in CSV and JSON that do not fit their column are cut or rounded](text-values-cut-to-fit-their-column.md)
 - [A line of three zero bytes ends the scan of a CSV file](three-zero-bytes-end-a-csv-scan.md)
 - [A `timestamptz` in a folder's name is read as UTC](time-in-a-folders-name-is-read-as-utc.md)
