@@ -21,15 +21,15 @@ resuming a result in another order doubled rows, and cleaning up after a commit 
 
 The last search was by testers who saw only the code and the promises, and had to show each find on the real programs. Three of them found 30 bugs in an hour, in a build that had passed
 the check of the promises on every seed. Most needed no fault, or only an operator's ordinary mistake. Those who then attacked the fixes found over 40 more, and over a third of these were new with a fix.
-Three new testers then found over 30 others in under an hour, and those who attacked these fixes found some fifteen, most of them new with a fix. So expect that more remain, most likely in restores, in what other tools read from our catalog, and in the newest fixes.
+Three new testers then found over 30 others in under an hour, and those who attacked these fixes found over twenty, most of them new with a fix. So expect that more remain, most likely in restores, in what other tools read from our catalog, and in the newest fixes.
 
 ## What is still open
 
 | | |
 |---|---|
 | No fix is possible | What earlier versions did not store: a view's time zone, and whether a `numeric` column's scale was declared. What no node in reach can know: that empty or old disks are not the latest, or that a coordinator which is cut off from everyone has been replaced. What other parties' systems cannot give: one moment across catalogs, the date of a deleted object, an export that appears at once, and the outcome of a commit that has left no trace. What Flight SQL's JDBC driver alters before it sends it |
-| Tried, and only narrowed | The digits and text of plain `numeric`; the limits of `varchar(n)` and `smallint`; `LIMIT` above a correlated recursion, and rows past one; long tasks beside endless queries; cancelling at the old address after a handover; tables that were dated in the future; very late files; a restore that misses two stores; a coordinator that is cut off with the first store; the digits that a recursion computes; waiting for another party's bucket; late keys of JSON; two patterns over files that change |
-| Tried and undone | `CASCADE`, which broke dbt; deleting the files of a commit in doubt, which lost data; refusing `current_time`, which failed a plain `SELECT` of it; refusing finer values in a table made from Parquet, which failed `SET x = x * 1.1`; waiting for half of the workers without a limit, which locked everyone out after a scale-down; refusing a stored product that loses digits, which failed `SET v = v * (1 + rate)`; refusing huge literals, which failed `amount < '1e100'`; PostgreSQL's types for `sum(real)` and `round` of an integer, which lost digits and broke `REFRESH` |
+| Tried, and only narrowed | The digits and text of plain `numeric`; the limits of `varchar(n)` and `smallint`; `LIMIT` above a correlated recursion, and rows past one; long tasks beside endless queries; cancelling at the old address after a handover; tables that were dated in the future; very late files; a restore that misses two stores; a coordinator that is cut off with the first store; the digits that a recursion computes; waiting for another party's bucket; late keys of JSON |
+| Tried and undone | `CASCADE`, which broke dbt; deleting the files of a commit in doubt, which lost data; refusing `current_time`, which failed a plain `SELECT` of it; refusing finer values in a table made from Parquet, which failed `SET x = x * 1.1`; waiting for half of the workers without a limit, which locked everyone out after a scale-down; refusing a stored product that loses digits, which failed `SET v = v * (1 + rate)`; refusing huge literals, which failed `amount < '1e100'`; PostgreSQL's types for `sum(real)` and `round` of an integer, which lost digits and broke `REFRESH`; keeping a text parameter's spaces beside a `char(n)`, which made some drivers delete the wrong row; making two patterns agree about a new file, which lost a moved one |
 | Not attempted | Filling `pg_depend`; tiny quotients in `RANGE` frames and arrays; dating a commit by when it became visible; a failover from a coordinator that no worker reaches; a client's address and time limit across a handover; old views over Spark's timestamps, whose type has changed; a text file's long numbers through `MERGE`; a load of durations and variants |
 
 Each bug's page has the details.

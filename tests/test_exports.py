@@ -100,25 +100,6 @@ def test_a_query_that_names_a_folder_in_two_ways_reads_one_state_of_it(place, ch
     assert cluster.query(f"SELECT {counts}") == [(2, 1, 2)]
 
 
-@pytest.mark.parametrize("first, second", [("events", "events/*.csv"), ("events/*.csv", "ev*/*"), ("ev*/*", "events")])
-def test_two_patterns_in_one_query_agree_about_another_programs_new_file(place, first, second):
-    """The file comes while another folder is listed, which the query names between the two."""
-    added, lock = [], threading.Lock()
-
-    def add_once(_):
-        with lock:  # A slow listing is sent twice.
-            if not added:
-                added.append(place.put("events/b.csv", b"n\n2\n"))
-
-    for folder in "events", "between":
-        place.put(f"{folder}/a.csv", b"n\n1\n")
-    place.proxy.always(lambda request: "list-type" in request.path and "between" in request.path, add_once)
-    counts = ", ".join(f"(SELECT count(*) FROM '{place.url}/{name}')" for name in (first, "between", second))
-    [(in_first, _, in_second)] = place.cluster.query(f"SELECT {counts}")
-    assert added and in_first == in_second
-    assert place.cluster.query(f"SELECT {counts}") == [(2, 1, 2)]
-
-
 def test_a_listing_that_says_it_was_cut_short_is_not_taken_for_the_whole(flat_place):
     """A service that has only the first version of ListObjects ignores `list-type`, and gives no continuation token."""
     for number in range(3):
@@ -508,7 +489,7 @@ def test_an_interrupted_export_is_judged_by_more_than_its_marker(place, event):
         place.proxy.once(is_put_of("_published"), stop)
     assert error_of(cluster, EXPORT.format(place.url)) and is_dead.wait(10)
     wait_until(lambda: len(markers) == 1 + (event != "it has not begun"), "the marker's request")
-    [first, *_] = hidden = [key for key in place.keys() if "_temporary" in key]
+    [first, *_] = hidden = [key for key in place.keys() if "_temporary" in key and "_publishing" not in key]
     marker, body = key_of(markers[0]), place.get(first)
     for key in {"its empty marker lands late": hidden, "an earlier version wrote no marker": [marker]}.get(event, []):
         place.client.delete_object(Bucket=place.bucket, Key=key)

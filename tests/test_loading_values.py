@@ -301,3 +301,9 @@ def test_a_folder_of_uuids_can_be_read_after_an_export_appends_to_it(lake, tmp_p
     query = f"SELECT key::text, (member).key::text, keys[1]::text FROM '{tmp_path}/in' WHERE key "
     assert lake.query(query + f"= '{UUID}'") == [(UUID,) * 3] * 2
     assert lake.query(query + "IS NULL") == [(None,) * 3] * 2
+
+
+def test_a_text_of_sixteen_letters_beside_a_file_of_uuids_is_not_taken_for_one(lake, tmp_path):
+    write(tmp_path / "a.parquet", {"key": pa.array([uuid.UUID(UUID).bytes], pa.uuid())})
+    write(tmp_path / "b.parquet", {"key": ["unknown-customer"]})
+    assert answer(lake, f"SELECT key FROM '{tmp_path}'") == REFUSED

@@ -209,19 +209,6 @@ def test_padding_does_not_count_in_a_parameter_that_is_a_char_or_meets_one(clust
         assert connection.pgconn.exec_params(f"SELECT {condition}".encode(), [b"ab "], [oid]).get_value(0, 0) == b"t"
 
 
-@pytest.mark.parametrize("condition, oid, value, expected", [
-    ("code = $1", 25, "ab ", "f"), ("code = $1", 25, "ab", "t"), ("code = $1", 0, "ab ", "t"), ("code = $1", 1043, "ab ", "t"),
-    ("$1 > code", 25, "ab ", "t"), ("code IN ($1)", 25, "ab ", "f"), ("code || ' ' = $1", 25, "ab ", "t"),
-    ("code = ANY(ARRAY[$1])", 25, "ab ", "f"), ("code = ANY(ARRAY[$1])", 0, "ab ", "f"), ("code = ANY(ARRAY[$1])", 0, "ab", "t"),
-    ("code = $1 AND code = ANY(ARRAY[$1])", 0, "ab ", "t"),
-    ("code = ANY($1)", 1009, '{"ab ",NULL}', None), ("code = ANY($1)", 1009, '{"x ",ab}', "t"), ("code = ANY($1)", 0, '{"ab "}', "t")])
-def test_the_trailing_spaces_of_a_text_parameter_count_beside_a_char(cluster, condition, oid, value, expected):
-    with cluster.connect() as connection:
-        query = f"SELECT {condition} FROM (VALUES ('ab'::char(4))) codes (code)"
-        result = connection.pgconn.exec_params(query.encode(), [value.encode()], [oid])
-        assert (result.error_message, result.get_value(0, 0)) == (b"", expected and expected.encode())
-
-
 def test_a_char_column_is_planned_as_text_is(cluster):
     def plan(name, kind):
         cluster.query(f"CREATE TABLE {name} (code {kind}, flag {kind})")

@@ -4,9 +4,9 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| Lost data | 131 | 6 | 2 |
-| Security holes | 77 | 1 | 0 |
-| Wrong answers | 162 | 15 | 3 |
+| Lost data | 130 | 7 | 2 |
+| Security holes | 76 | 2 | 0 |
+| Wrong answers | 162 | 15 | 4 |
 | Crashes | 31 | 0 | 0 |
 | Hangs | 51 | 2 | 0 |
 | Other broken promises | 195 | 8 | 4 |
@@ -21,6 +21,8 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A replaced coordinator believes a disk from before it was replaced](paused-coordinator-believes-a-disk-from-before-its-successor.md): lost data, partly fixed
 - [A coordinator that starts from a snapshot deletes an export that was acknowledged](restore-drill-deletes-an-export.md): lost data, partly fixed
 - [A table that is made from Parquet rounds to a scale that was only inferred](table-from-parquet-rounds-to-an-inferred-scale.md): lost data, open
+- [A UUID in a Parquet file, or inside an Iceberg column, is read as `bytea`](uuid-in-parquet-is-read-as-bytes.md): lost data, partly fixed
+- [A view of an earlier version misses the replacement of what it reads](old-view-misses-the-replacement-of-its-table.md): security hole, partly fixed
 - [A replaced coordinator serves users who have been dropped](replaced-coordinator-serves-dropped-users.md): security hole, partly fixed
 - [After a handover, the audit trail has the old coordinator's address for a client](audit-trail-has-the-old-coordinators-address.md): wrong answer, open
 - [A `varchar(n)`, `char(n)` or `smallint` column accepts more than its type](column-accepts-more-than-its-type.md): wrong answer, partly fixed
@@ -40,6 +42,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A few values have a neighbouring type, and so another text](some-types-of-postgresql-are-missing.md): wrong answer, partly fixed
 - [A product or a sum that is stored differs in its 16th place](stored-product-is-rounded.md): wrong answer, partly fixed
 - [A stored quotient minus the same quotient is not zero](stored-quotient-differs-from-the-same-quotient.md): wrong answer, partly fixed
+- [A text parameter loses its trailing spaces beside a `char(n)`](text-parameter-loses-its-spaces-beside-a-char.md): wrong answer, open
 - [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, partly fixed
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
@@ -183,7 +186,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [An `UPDATE` cuts a value that another program wrote in another column](update-cuts-another-programs-value.md)
 - [`UPDATE` and `DELETE` lose rows of a file that the table names twice](update-loses-rows-of-a-file-named-twice.md)
 - [With `CROSSDOCK_URL` set, the commands that `up` prints open another cluster](ups-commands-open-another-cluster.md)
-- [A UUID in a Parquet file, or inside an Iceberg column, is read as `bytea`](uuid-in-parquet-is-read-as-bytes.md)
 - [`WITH ... INSERT ... VALUES` gives the rows a common type first](values-after-with-get-a-common-type.md)
 - [A worker that serves another coordinator is not heard, and then forgets what it witnessed](worker-of-another-coordinator-forgets-what-it-witnessed.md)
 - [Workers with the same `--host` count as one witness](workers-on-one-host-count-as-one-witness.md)
@@ -230,7 +232,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [The name of a struct's member runs as SQL in SHOW CREATE TABLE](name-of-a-member-runs-as-sql.md)
 - [A new cluster secret opens a closed location](new-secret-opens-a-closed-location.md)
 - [An `ALTER TABLE` makes an old view trust whoever replaced its table](old-view-comes-to-trust-an-intruder.md)
-- [A view of an earlier version misses the replacement of what it reads](old-view-misses-the-replacement-of-its-table.md)
 - [Going back one version erases every `REVOKE`](older-version-erases-revocations.md)
 - [The order of a join's rows tells the greatest value that a view masks](order-of-rows-tells-a-masked-value.md)
 - [A password in a query's text enters the history, the log and the audit trail](password-in-a-query-enters-the-history.md)
@@ -398,6 +399,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`set_config` changed the session when it should not have](set-config-changed-the-session-when-it-should-not.md)
 - [The shell prints values under the wrong names if a table is replaced just then](shell-prints-values-under-the-wrong-names.md)
 - [`SHOW CREATE TABLE` gives a plain `numeric` a scale](show-create-declares-a-scale.md)
+- [A text of 16 letters beside a file of UUIDs is read as a made-up UUID](sixteen-letters-are-read-as-a-uuid.md)
 - [A commit that waits over 30 s for a store gives its tables several dates](slow-commit-gives-its-tables-several-dates.md)
 - [`ILIKE`, `initcap`, `split_part` and others differ from PostgreSQL](small-differences-in-functions.md)
 - [Sorting rows that are in order already loses their finer order](sorting-sorted-rows-loses-their-finer-order.md)
@@ -416,7 +418,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [CSV of another dialect is read as other values, and rows vanish](text-after-a-closing-quote-is-accepted.md)
 - [A text parameter in `VALUES`, a set operation or an aggregate loses its zeros to a later cast](text-parameter-in-values-is-read-as-a-number.md)
 - [A parameter that is first used as text loses its zeros to a later cast](text-parameter-is-read-as-a-number.md)
-- [A text parameter loses its trailing spaces beside a `char(n)`](text-parameter-loses-its-spaces-beside-a-char.md)
 - [Values in CSV and JSON that do not fit their column are cut or rounded](text-values-cut-to-fit-their-column.md)
 - [A line of three zero bytes ends the scan of a CSV file](three-zero-bytes-end-a-csv-scan.md)
 - [A `timestamptz` in a folder's name is read as UTC](time-in-a-folders-name-is-read-as-utc.md)

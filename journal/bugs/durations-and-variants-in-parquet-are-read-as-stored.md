@@ -10,7 +10,8 @@ DuckDB's `VARIANT` was a struct of `metadata`, `value` and `typed_value`, though
 **Fix.** A scan refuses such a column, or member of a struct, if its type was inferred, and does not prune by its bounds. Other columns are read as before, and `columns` gives what is stored.
 Reading a duration as an `interval` would change the type of existing views, as [the fix for Spark's timestamps](sparks-timestamps-are-inferred-as-local-times.md) did.
 
-**Cost.** `SELECT *` of such a file fails, and so does a query or a view that knew the unit, until it declares the column. A footer's Arrow schema is decoded when a `bigint` is first read from it.
+**Cost.** `SELECT *` of such a file fails, and so does a query or a view that knew the unit, until it declares the column. So does a query of the other members, if the struct is in a list or is
+read whole, as the last test of `tests/known_issues/test_formats.py` shows. A footer's Arrow schema is decoded when a `bigint` is first read from it.
 
 **What is left.** `crossdock load` still stores both as they are. Refusing there was not tried: a load cannot leave a column out, so the whole file would be refused.
 

@@ -1,6 +1,6 @@
 # A view of an earlier version misses the replacement of what it reads
 
-Security hole. Fixed.
+Security hole. Partly fixed.
 
 **How it showed.** After an upgrade, a table was rebuilt without a column, or with its columns in another order, and an old view silently read others.
 A user who might insert and delete in a schema put a table in the place of an old materialized list, and an old view showed them the rows that it hid.
@@ -14,6 +14,9 @@ A first version went by the raw text, so it missed the old views above those, an
 **Cost.** A coordinator's first drop or rename reads every table's metadata, to find the old materialized views, as its first `ALTER TABLE` already did.
 Until an old view has been told, a drop of one of its sources fails while another is away, and conflicts with a concurrent drop or replacement of that view.
 
-**Test.** `tests/test_stored_sql.py::test_a_view_of_an_earlier_version_notices_however_what_it_reads_is_replaced`, and the four after it
+**What is left.** Nobody tells an old view before a table of an attached catalog is replaced. No fix was tried: that happens without this coordinator.
+
+**Test.** `tests/test_stored_sql.py::test_a_view_of_an_earlier_version_notices_however_what_it_reads_is_replaced`, and the four after it.
+Still open: `tests/known_issues/test_views.py::test_an_old_view_notices_that_an_attached_table_has_been_replaced`
 
 **Found by** a tester of the operator's tools.

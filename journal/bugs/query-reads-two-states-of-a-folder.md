@@ -7,15 +7,14 @@ Wrong answer. Partly fixed.
 **Cause.** What a snapshot has read is remembered by its whole name, with options and version. Each spelling was listed or loaded by itself, and asked anew which exports were complete.
 
 **Fix.** The statement that takes a snapshot keeps its first listing of each URL and the first metadata of each attached table, and judges exports by the snapshot's root. Later statements go by dates, as before.
-If a later pattern finds a file that an earlier one seems to have missed, the earlier is listed again, and the files that it has gained are left out of the later.
 
-**Cost.** A second copy of each listing and of that metadata, until the statement ends. One more listing, if patterns overlap and a file has come or is hidden from one.
+**Cost.** A second copy of each listing and of that metadata, until the statement ends.
 
-**What is left.** If another program deletes or replaces a file between the listings of two patterns, only the first has the old file. The query fails if it must fetch that, but not if it has what it needs already.
-Adding the old file to the later listing has not been tried.
+**What is left.** Two different patterns are still listed one after the other, so another program's new file can be in only one of them. Leaving such a file out of the later listing was tried and undone: if the other program
+had moved it there, the scan lost a file that had been in its folder all along.
 
-**Test.** `tests/test_exports.py::test_a_query_that_names_a_folder_in_two_ways_reads_one_state_of_it` and the one after it,
+**Test.** `tests/test_exports.py::test_a_query_that_names_a_folder_in_two_ways_reads_one_state_of_it`,
 `tests/test_attached_faults.py::test_a_query_that_names_an_attached_table_in_two_ways_reads_one_version_of_it`, and expected to fail,
-`tests/known_issues/test_lake.py::test_two_patterns_in_one_query_agree_about_a_file_that_another_program_deletes`
+`tests/known_issues/test_lake.py::test_two_patterns_in_one_query_agree_about_another_programs_new_file`
 
 **Found by** a tester of the clients.

@@ -43,3 +43,9 @@ def test_a_merge_from_a_text_file_keeps_the_cents_of_an_amount(lake, table, tmp_
     lake.query(f"CREATE TABLE {table} (k bigint, v numeric(18, 2))")
     lake.query(f"MERGE INTO {table} t USING '{file}' s ON s.k = t.k WHEN NOT MATCHED THEN INSERT VALUES (s.k, s.v)")
     assert lake.value(f"SELECT v::text FROM {table}") == "12345678901234.56"
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="the structs of a list are read whole, and a duration is refused")
+def test_a_duration_in_a_list_of_structs_does_not_fail_a_query_of_another_member(lake, tmp_path):
+    file = write(tmp_path / "a.parquet", {"trips": [[{"stops": 2, "wait": timedelta(seconds=5)}]]})
+    assert lake.value(f"SELECT trips[1].stops FROM '{file}'") == 2

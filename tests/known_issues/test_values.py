@@ -1,4 +1,5 @@
 """Values that are not yet stored whole."""
+import os
 from contextlib import suppress
 from decimal import Decimal
 
@@ -141,3 +142,11 @@ def test_an_insert_from_sparks_file_agrees_with_an_earlier_versions_load(lake, t
     with lake.connect(options="-c TimeZone=Asia/Tokyo") as connection:
         connection.execute(f"INSERT INTO {table} SELECT * FROM '{file}'")
     assert lake.value(f"SELECT count(DISTINCT at) FROM {table}") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a marked UUID is not read as the text that the sampled files have")
+def test_a_file_of_uuids_can_be_read_outside_a_sample_of_their_exports(lake, tmp_path):
+    os.utime(write(tmp_path / "101.parquet", {"key": pa.array([bytes(16)], pa.uuid())}), (0, 0))
+    for number in set(range(300)) - {101}:
+        write(tmp_path / f"{number:03}.parquet", {"key": ["0" * 32]})
+    assert answer(lake, f"SELECT count(key) FROM '{tmp_path}'") == [(300,)]

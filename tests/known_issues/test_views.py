@@ -1,5 +1,6 @@
 """Stored SQL and clauses that do not yet do what they do in PostgreSQL."""
 import pytest
+from lake.files import REFUSED, answer
 from test_stored_sql import run, store_as_an_earlier_version_did  # noqa: F401
 
 
@@ -27,3 +28,13 @@ def test_the_catalog_tells_which_views_read_a_table(start_cluster):
     cluster.query("CREATE TABLE t (n int); CREATE VIEW v AS TABLE t")
     assert cluster.query("""SELECT DISTINCT relname FROM pg_depend JOIN pg_rewrite r ON r.oid = objid JOIN pg_class c ON c.oid = ev_class
                             WHERE refobjid = 't'::regclass""") == [("v",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an old view is not told of its sources when another party replaces one")
+def test_an_old_view_notices_that_an_attached_table_has_been_replaced(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query(f"CREATE CATALOG lake '{cluster.http_url}/iceberg' WITH (user = 'admin', password = '{cluster.password}')")
+    cluster.query("CREATE TABLE t AS SELECT * FROM (VALUES (1), (2)) ids (id); CREATE TABLE chosen AS SELECT 1 AS id")
+    store_as_an_earlier_version_did(cluster, "old", "SELECT id FROM t WHERE id IN (SELECT id FROM lake.public.chosen)")
+    cluster.query("CREATE OR REPLACE TABLE chosen AS SELECT 1 AS other")
+    assert answer(cluster, "TABLE old") in (REFUSED, [(1,)])

@@ -49,7 +49,3 @@ pub use types::{
     with_zone,
 };
 pub use values::{Literal, Rows};
-
-/// The type of a parameter's value that must be taken for `text`, so that its trailing spaces count beside a `char(n)`.
-/// Any other string is like a quoted literal, which becomes a `char` there.
-pub const DECLARED_TEXT: arrow::datatypes::DataType = arrow::datatypes::DataType::LargeUtf8;

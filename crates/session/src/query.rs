@@ -39,8 +39,6 @@ const PLAN_COLUMN: &str = "QUERY PLAN";
 #[derive(Default)]
 pub struct Description {
     pub parameters: Vec<DataType>,
-    /// See [`crossdock_sql::Description::settled_parameters`].
-    pub settled_parameters: Vec<usize>,
     /// `None` if the statement returns no rows.
     pub columns: Option<Vec<Column>>,
     /// For each column of a query, whether it has decimals whose scale was not declared.
@@ -87,20 +85,12 @@ impl Session {
             let table = self.table(&self.table_of(insert)?).await?;
             let Insertion { statement, types, .. } = self.insertion(statement, insert, &table).await?;
             let found = self.describe_query(&statement, declared, Some(types)).await?;
-            return Ok(Description {
-                parameters: found.parameter_types,
-                settled_parameters: found.settled_parameters,
-                ..Description::default()
-            });
+            return Ok(Description { parameters: found.parameter_types, ..Description::default() });
         }
         if let Some(change) = self.change_query(statement).await? {
             self.type_by_earlier_clauses(statement, &mut declared).await?;
             let found = self.describe_query(&change.statement, declared, Some(change.types)).await?;
-            return Ok(Description {
-                parameters: found.parameter_types,
-                settled_parameters: found.settled_parameters,
-                ..Description::default()
-            });
+            return Ok(Description { parameters: found.parameter_types, ..Description::default() });
         }
         if statement.parsed.query().is_none() {
             let columns = match statement.syntax() {
@@ -130,12 +120,7 @@ impl Session {
             _ => None,
         };
         let derived_scales = found.declarations.iter().map(|declared| declared.has_derived_scale).collect();
-        Ok(Description {
-            parameters: found.parameter_types,
-            settled_parameters: found.settled_parameters,
-            columns,
-            derived_scales,
-        })
+        Ok(Description { parameters: found.parameter_types, columns, derived_scales })
     }
 
     pub(crate) async fn describe_query(

@@ -65,8 +65,6 @@ pub struct Description {
     pub parameter_types: Vec<DataType>,
     /// The indexes of those that a use gave their type.
     pub inferred_parameters: Vec<usize>,
-    /// Those of them that count as declared to be `text`. See [`crossdock_plan::DECLARED_TEXT`].
-    pub settled_parameters: Vec<usize>,
     pub column_names: Vec<String>,
     pub column_types: Vec<DataType>,
     /// One for each column.

@@ -4,7 +4,7 @@
 //! remembered as it was first read, and is the same for as long as the snapshot lasts. If that first read comes in
 //! a later statement, the dates of commits and of files tell what has changed since. See [`Past`].
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 use super::connections::Connections;
-use super::folder::{Folder, Listing};
+use super::folder::Folder;
 use crate::history::{milliseconds_of, now_ms};
 use crate::manifest::{File, Manifest};
 use crate::names::changed_meanwhile;
@@ -38,14 +38,12 @@ pub(crate) struct Pins {
     first_statement: Mutex<Option<Arc<Statement>>>,
 }
 
-/// A pattern's fixed part, the pattern, whether that must be a folder, and whether an administrator listed it.
-type ListingKey = (String, String, bool, bool);
-
 /// What a statement first found in each place. It reads that, in however many ways it names the place.
 pub(crate) struct Statement {
     /// Says which exports are complete.
     pub root: Arc<Root>,
-    listings: Mutex<BTreeMap<ListingKey, Arc<Listing>>>,
+    /// By pattern, whether that must be a folder, and whether an administrator listed it.
+    listings: Mutex<HashMap<(String, bool, bool), Vec<ListedFile>>>,
     /// Of attached tables, by their names without a version.
     metadata: Mutex<HashMap<TableRef, Value>>,
 }
@@ -55,30 +53,14 @@ impl Statement {
         Arc::new(Self { root, listings: Mutex::default(), metadata: Mutex::default() })
     }
 
-    /// The files that the pattern of `found` had when it was first listed, less any that came too late for another.
-    pub(super) async fn first_listing(
+    pub(super) fn first_listing(
         &self,
-        mut found: Listing,
+        pattern: &str,
+        is_folder: bool,
         is_administrator: bool,
-    ) -> Result<Vec<ListedFile>> {
-        let base = found.base().to_owned();
-        let key = (base.clone(), found.pattern.clone(), found.is_folder, is_administrator);
-        let overlapping: Vec<_> = {
-            let listings = self.listings.lock();
-            if let Some(first) = listings.get(&key) {
-                return Ok(first.files.clone());
-            }
-            let from = |start: &str| listings.range((start.to_owned(), String::new(), false, false)..);
-            let folders_above = base.match_indices('/').map(|(end, _)| &base[..end]);
-            let above =
-                folders_above.flat_map(|folder| from(folder).take_while(move |(key, _)| key.0 == folder));
-            let below = from(&base).take_while(|(key, _)| key.0.starts_with(&base));
-            above.chain(below).map(|(_, listing)| listing.clone()).collect()
-        };
-        for earlier in overlapping {
-            found.leave_out_files_added_since(&earlier).await?;
-        }
-        Ok(self.listings.lock().entry(key).or_insert(Arc::new(found)).files.clone())
+        found: Vec<ListedFile>,
+    ) -> Vec<ListedFile> {
+        self.listings.lock().entry((pattern.to_owned(), is_folder, is_administrator)).or_insert(found).clone()
     }
 
     pub(super) fn first_metadata(&self, name: &TableRef, found: Value) -> Value {

@@ -54,7 +54,11 @@ pub(crate) enum Column {
     Library(Box<library::Decoder>),
     Reopening(Box<reopening::Decoder>),
     /// See [`validation`].
-    Validated(Box<Column>, TableColumn),
+    Validated {
+        decoder: Box<Column>,
+        column: TableColumn,
+        is_text: bool,
+    },
 }
 
 impl Column {
@@ -91,7 +95,8 @@ impl Column {
             None => Self::Library(Box::new(library::Decoder::open(fetcher, field, column, piece_rows)?)),
         };
         if fetcher.footer.needs_validation(field, column) {
-            return Ok(Self::Validated(Box::new(decoder), column.clone()));
+            let is_text = column.field_id < 0 && fetcher.footer.fields()[field].data_type().is_string();
+            return Ok(Self::Validated { decoder: Box::new(decoder), column: column.clone(), is_text });
         }
         Ok(decoder)
     }
@@ -103,7 +108,7 @@ impl Column {
             Self::Flat(decoder) => Ok(decoder.rows_within(first, bytes)?.min(count)),
             Self::Library(decoder) => decoder.rows_within(first, count, bytes),
             Self::Reopening(decoder) => Ok(decoder.rows_in_run(first)?.min(count)),
-            Self::Validated(decoder, _) => decoder.rows_within(first, count, bytes),
+            Self::Validated { decoder, .. } => decoder.rows_within(first, count, bytes),
         }
     }
 
@@ -120,7 +125,9 @@ impl Column {
             Self::Flat(decoder) => decoder.read(rows),
             Self::Library(decoder) => decoder.read(rows),
             Self::Reopening(decoder) => decoder.read(rows),
-            Self::Validated(decoder, column) => validation::validated(decoder.read(rows)?, column),
+            Self::Validated { decoder, column, is_text } => {
+                validation::validated(decoder.read(rows)?, column, *is_text)
+            }
         }
     }
 }

@@ -51,13 +51,16 @@ impl Footer {
     }
 }
 
-pub(super) fn validated(values: ArrayRef, column: &TableColumn) -> Result<ArrayRef> {
+/// `is_text` says that the file has strings, so that none is a UUID's bytes.
+pub(super) fn validated(values: ArrayRef, column: &TableColumn, is_text: bool) -> Result<ArrayRef> {
     let Some(extension) = column.extension.filter(|extension| !extension.is_string()) else {
         let values = if column.drops_padding() { without_padding(&values) } else { values };
         return check_against_folder(&values, column).map(|()| values);
     };
     let (stored, hint) = match extension {
-        Extension::Uuid => (parsed_uuids(&values), "UPDATE or DELETE its row, by way of other columns."),
+        Extension::Uuid => {
+            (parsed_uuids(&values, is_text), "UPDATE or DELETE its row, by way of other columns.")
+        }
         _ => (
             cast(&values, &extension.data_type()).and_then(|json| cast(&json, &column.data_type)),
             "To read it as it is, change the column's type to text.",
@@ -71,11 +74,11 @@ pub(super) fn validated(values: ArrayRef, column: &TableColumn) -> Result<ArrayR
 }
 
 /// A value that has another length than a UUID is taken for the text of one.
-fn parsed_uuids(values: &ArrayRef) -> Result<ArrayRef> {
+fn parsed_uuids(values: &ArrayRef, is_text: bool) -> Result<ArrayRef> {
     let values = values.as_binary_view();
     let texts: StringViewArray = values
         .iter()
-        .map(|value| value.filter(|bytes| bytes.len() != UUID_BYTES).map(String::from_utf8_lossy))
+        .map(|value| value.filter(|bytes| is_text || bytes.len() != UUID_BYTES).map(String::from_utf8_lossy))
         .collect();
     let uuids = cast(&(Arc::new(texts) as ArrayRef), &Extension::Uuid.data_type())?;
     let parsed = cast(&uuids, &DataType::BinaryView)?;

@@ -39,8 +39,6 @@ struct Prepared {
     statement: Option<Statement>,
     text_bytes: usize,
     parameter_types: Vec<u32>,
-    /// For each parameter, whether the client gave its type, or the statement leaves no doubt that it is `text`.
-    are_declared: Vec<bool>,
     /// Once the client has been told these, every execution must keep to them.
     described: Option<Vec<Column>>,
     announced: Announced,
@@ -130,7 +128,6 @@ impl Connection {
         let prepared = Prepared {
             statement,
             text_bytes,
-            are_declared: parameter_types.iter().map(|&oid| oid != UNSPECIFIED).collect(),
             parameter_types,
             described: None,
             announced: Announced::default(),
@@ -154,15 +151,7 @@ impl Connection {
         }
         let formats = Format::from_codes(&bind.parameter_format_codes, given)?;
         let sent = bind.parameters.into_iter().zip(&prepared.parameter_types).zip(formats);
-        let sent = sent
-            .zip(&prepared.are_declared)
-            .map(|(((bytes, &oid), format), &is_declared)| parameters::Sent {
-                bytes,
-                oid,
-                format,
-                is_declared,
-            })
-            .collect();
+        let sent = sent.map(|((bytes, &oid), format)| parameters::Sent { bytes, oid, format }).collect();
         let values = parameters::decode_all(sent, self.session.time_zone(), self.session.allowance()).await?;
         let prepared = self.extended.statement(&name)?;
         let name = bind.portal_name.unwrap_or_default();
@@ -314,7 +303,6 @@ impl Connection {
             if *oid == UNSPECIFIED {
                 let inferred = description.parameters.get(index).map_or(PostgresType::TEXT, PostgresType::of);
                 *oid = statement.special_parameter_type(index + 1).unwrap_or(inferred).oid();
-                prepared.are_declared[index] = description.settled_parameters.contains(&index);
             }
         }
         Ok(description.columns)

@@ -158,7 +158,7 @@ impl Latecomer {
             () = self.gate.until_there_is_a_successor() => return Ok(Verdict::PassOn),
         };
         // Without its `BEGIN`, the rest of a transaction would commit by itself.
-        let may_begin = messages.iter().any(binds_a_named_statement)
+        let may_begin = runs_an_earlier_statement(&messages)
             || statements.is_none_or(|statements| statements.iter().any(Statement::begins_a_transaction));
         if !is_whole || may_begin {
             return Err(reason);
@@ -242,9 +242,12 @@ fn messages_in(mut batch: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
     })
 }
 
-/// The name of the portal comes first, and then that of the statement.
-fn binds_a_named_statement(&(kind, body): &(u8, &[u8])) -> bool {
-    kind == b'B' && body.split(|&byte| byte == 0).nth(1).is_some_and(|name| !name.is_empty())
+/// Whether the messages may run a statement that was parsed before them.
+fn runs_an_earlier_statement(messages: &[(u8, &[u8])]) -> bool {
+    // In a `Bind`, the name of the portal comes first, and then that of the statement.
+    let has_name = |body: &[u8]| body.split(|&byte| byte == 0).nth(1).is_some_and(|name| !name.is_empty());
+    messages.iter().take_while(|(kind, _)| *kind != b'P').any(|(kind, _)| matches!(kind, b'B' | b'E'))
+        || messages.iter().any(|&(kind, body)| kind == b'B' && has_name(body))
 }
 
 /// Only `Query` and `Parse` are looked at. The others can run nothing that has not come in one of those.

@@ -11,7 +11,7 @@ use arrow::datatypes::{DataType, Decimal128Type, Field};
 use bytes::{Buf, Bytes};
 use crossdock_coordinator::Allowance;
 use crossdock_expression::{cast, parsing_bytes};
-use crossdock_plan::{DECLARED_TEXT, Extension, Interval};
+use crossdock_plan::{Extension, Interval};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::blocking;
 use crossdock_session::{PostgresType, ScalarType};
@@ -39,8 +39,6 @@ pub struct Sent {
     pub bytes: Option<Bytes>,
     pub oid: u32,
     pub format: Format,
-    /// Whether `oid` is the client's word, or as good as that.
-    pub is_declared: bool,
 }
 
 pub async fn decode_all(
@@ -48,7 +46,7 @@ pub async fn decode_all(
     zone: Option<String>,
     allowance: Allowance,
 ) -> Result<Vec<ScalarValue>> {
-    let needed = |Sent { bytes, oid, format, .. }: &Sent| {
+    let needed = |Sent { bytes, oid, format }: &Sent| {
         let bytes = bytes.as_deref().unwrap_or_default();
         bytes.len() + decoding_bytes(bytes, &PostgresType::from_oid(*oid).data_type(), *format)
     };
@@ -56,33 +54,13 @@ pub async fn decode_all(
     let charge = allowance.charge(needed_bytes)?;
     let work = move || {
         let _charge = charge;
-        let value = |(Sent { bytes, oid, format, is_declared }, number): (&Sent, usize)| {
+        let value = |(Sent { bytes, oid, format }, number): (&Sent, usize)| {
             decode(bytes.as_deref(), *oid, *format, zone.as_deref())
-                .and_then(|value| if *is_declared { marked_if_text(value, *oid) } else { Ok(value) })
                 .map_err(|error| error.context(format_args!("parameter ${number}")))
         };
         sent.iter().zip(1..).map(value).collect()
     };
     if needed_bytes < INLINE_BYTES { work() } else { blocking(work).await }
-}
-
-/// Tells the binder of trailing spaces that were sent as `text`. See [`crossdock_plan::DECLARED_TEXT`].
-fn marked_if_text(value: ScalarValue, oid: u32) -> Result<ScalarValue> {
-    let texts = PostgresType { is_array: true, ..PostgresType::TEXT };
-    let ends_in_space = |text: &str| text.ends_with(' ');
-    let marked = match &value {
-        ScalarValue::Utf8View(Some(text)) if oid == PostgresType::TEXT.oid() && ends_in_space(text) => {
-            DECLARED_TEXT
-        }
-        ScalarValue::List(list)
-            if oid == texts.oid()
-                && list.values().as_string_view_opt().into_iter().flatten().flatten().any(ends_in_space) =>
-        {
-            DataType::new_list(DECLARED_TEXT, true)
-        }
-        _ => return Ok(value),
-    };
-    Ok(value.cast_to(&marked)?)
 }
 
 /// What it takes to decode values of this type from `bytes`, beyond a few copies of them.

@@ -35,7 +35,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{DECLARED_TEXT, Expression, Extension, TableRef};
+use crossdock_plan::{Expression, Extension, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast::Spanned;
@@ -89,9 +89,6 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
     let mut parameters = context.parameters.clone();
     let count = binder.untyped.iter().flatten().last().map_or(0, |(index, _)| index + 1);
     parameters.resize(parameters.len().max(count), ScalarValue::Null);
-    let settled =
-        binder.untyped.iter().flatten().filter(|(_, column)| binder.settled_parameters.contains(column));
-    let settled_parameters = settled.map(|(&index, _)| index).collect();
     let mut inferred_parameters = Vec::new();
     for (index, data_type) in binder.inferred_types() {
         inferred_parameters.push(index);
@@ -113,7 +110,6 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
     Ok(Description {
         parameter_types: parameters.iter().map(ScalarValue::data_type).collect(),
         inferred_parameters,
-        settled_parameters,
         column_names,
         column_types,
         declarations,
@@ -152,8 +148,6 @@ struct Binder<'a> {
     first_casts: FirstCasts,
     /// While describing: the parameters that some use passes on as text.
     text_parameters: BTreeSet<Column>,
-    /// Those of them that are as good as declared to be `text`.
-    settled_parameters: BTreeSet<Column>,
     /// While describing: expressions that were used up, and so are not in the tree.
     consumed: Vec<Expression>,
     nesting: usize,
@@ -205,7 +199,6 @@ impl<'a> Binder<'a> {
             untyped: None,
             first_casts: FirstCasts::new(),
             text_parameters: BTreeSet::new(),
-            settled_parameters: BTreeSet::new(),
             consumed: Vec::new(),
             nesting: 0,
             clauses: 0,
@@ -286,20 +279,8 @@ impl<'a> Binder<'a> {
             (Some(value), _) if typing::untyped_text(value).is_some_and(|text| text.contains('\0')) => {
                 Err(ErrorKind::InvalidText.with(format!("parameter {name} holds a zero byte")))
             }
-            (value, _) => {
-                let value = value.cloned().ok_or_else(missing)?;
-                let is_text = self.is_declared_text(name) && self.meets_string(Extension::Varchar);
-                Ok(if is_text { typing::settled(value) } else { value })
-            }
+            (value, _) => value.cloned().ok_or_else(missing),
         }
-    }
-
-    /// Whether a parameter has [`DECLARED_TEXT`]. As with a `varchar`, only some statements can show the difference.
-    fn is_declared_text(&self, name: &str) -> bool {
-        let index = name.strip_prefix('$').and_then(|number| number.parse::<usize>().ok()?.checked_sub(1));
-        let value = index.and_then(|index| self.context.parameters.get(index));
-        value
-            .is_some_and(|value| crossdock_plan::has_part(&value.data_type(), &|part| *part == DECLARED_TEXT))
     }
 
     /// The value of something that must be known before the query runs, such as a limit.

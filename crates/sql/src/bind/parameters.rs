@@ -76,13 +76,6 @@ impl Binder<'_> {
         self.text_parameters.extend(untyped_column(value));
     }
 
-    /// The same for an element of `ANY(ARRAY[..])`. If this is its first use, it stays `text` even beside a `char`.
-    pub(super) fn note_text_in_array(&mut self, element: &Expression) {
-        self.note_text(element);
-        let is_first_use = |column: &Column| self.first_casts.get(column).is_some_and(DataType::is_null);
-        self.settled_parameters.extend(untyped_column(element).filter(is_first_use));
-    }
-
     /// For an item of a select list or of `VALUES`, and for a value that is compared with a subquery.
     pub(super) fn note_whole_item(&mut self, value: &Expression) {
         if let Some(column) = untyped_column(value).filter(|_| self.untyped.is_some()) {

@@ -226,12 +226,10 @@ impl Binder<'_> {
             typing::literals::read_as_numbers(&mut list)?;
         }
         if matches!(right, Expr::Array(_)) && strings::is_string(&value.data_type) {
-            list.operands.iter().for_each(|element| self.note_text_in_array(element));
+            list.operands.iter().for_each(|element| self.note_text(element));
         }
         // A client's array of text may have been sent without a type, or as one of `varchar`.
-        if typing::is_untyped(&list)
-            || self.is_of_loose_parameters(right) && strings::is_char(&value.data_type)
-        {
+        if typing::is_untyped(&list) || is_of_parameters(right) && strings::is_char(&value.data_type) {
             list = typing::convert(
                 list,
                 &typing::list_of(if typing::is_untyped(&value) {
@@ -248,16 +246,13 @@ impl Binder<'_> {
         let value = pending.once(&mut tree.columns, value);
         subqueries::any_element(tree, pending, value, operator, list)
     }
+}
 
-    /// Whether it is a parameter that need not be `text`, or an array of nothing else.
-    fn is_of_loose_parameters(&self, value: &Expr) -> bool {
-        match value {
-            Expr::Array(array) => array.elem.iter().all(|element| self.is_of_loose_parameters(element)),
-            Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => {
-                !self.is_declared_text(name)
-            }
-            _ => false,
-        }
+/// Whether it is a parameter, or an array of nothing else.
+fn is_of_parameters(value: &Expr) -> bool {
+    match value {
+        Expr::Array(array) => array.elem.iter().all(is_of_parameters),
+        _ => matches!(value, Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(_), .. })),
     }
 }
 

@@ -36,7 +36,7 @@ impl Strings {
 
 impl Binder<'_> {
     /// Notes that the statement has a value of this kind, and says whether that is to be told from `text`.
-    pub(super) fn meets_string(&mut self, kind: Extension) -> bool {
+    fn meets_string(&mut self, kind: Extension) -> bool {
         self.strings.shows_varchars |= kind != Varchar;
         self.strings.has_varchars |= kind == Varchar;
         kind != Varchar || self.strings.tells_varchars

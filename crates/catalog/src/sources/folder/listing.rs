@@ -47,66 +47,16 @@ pub(super) fn fixed_part(pattern: &str) -> &str {
     pattern.find(WILDCARDS).map_or(pattern, folder_before)
 }
 
-/// What a pattern matched, with the means to list it again.
-pub(crate) struct Listing {
-    storage: Storage,
-    pub pattern: String,
-    pub is_folder: bool,
-    /// For paths below the fixed part. `None` if there are no wildcards.
-    matcher: Option<Regex>,
-    /// In order of name.
-    pub files: Vec<ListedFile>,
-}
-
-impl Listing {
-    pub(super) async fn of(storage: &Storage, pattern: &str, is_folder: bool) -> Result<Self> {
-        let files = files_at(storage, pattern, is_folder).await?;
-        let matcher = pattern.get(fixed_part(pattern).len() + 1..).map(matcher_of).transpose()?;
-        Ok(Self { storage: storage.clone(), pattern: pattern.to_owned(), is_folder, matcher, files })
-    }
-
-    pub fn base(&self) -> &str {
-        fixed_part(&self.pattern)
-    }
-
-    /// If this has a file that `earlier` seems to have missed, lists that one's pattern again to be sure.
-    /// Nothing is left out if a file has gone or changed too, since the new ones may stand in its place.
-    pub async fn leave_out_files_added_since(&mut self, earlier: &Self) -> Result<()> {
-        let folder = format!("{}/", earlier.base());
-        let start = self.files.partition_point(|file| *file.id.url < *folder);
-        let mut in_folder = self.files[start..].iter().take_while(|file| file.id.url.starts_with(&folder));
-        let seems_missed = |file: &ListedFile| {
-            find(&earlier.files, file).is_none()
-                && earlier
-                    .matcher
-                    .as_ref()
-                    .is_none_or(|matcher| matcher.is_match(&file.id.url[folder.len()..]))
-        };
-        if !in_folder.any(seems_missed) {
-            return Ok(());
-        }
-        let now = files_at(&earlier.storage, &earlier.pattern, earlier.is_folder).await?;
-        if earlier.files.iter().all(|file| find(&now, file).is_some_and(|same| same.id == file.id)) {
-            self.files.retain(|file| find(&earlier.files, file).is_some() || find(&now, file).is_none());
-        }
-        Ok(())
-    }
-}
-
-/// The one of the `sorted` files that has the URL of `file`.
-fn find<'a>(sorted: &'a [ListedFile], file: &ListedFile) -> Option<&'a ListedFile> {
-    sorted.binary_search_by(|other| other.id.url.cmp(&file.id.url)).ok().map(|place| &sorted[place])
-}
-
 /// Brackets are wildcards. The URL is refused if, taken literally, they would name files that they do not match.
-async fn files_at(storage: &Storage, url: &str, is_folder: bool) -> Result<Vec<ListedFile>> {
+pub(super) async fn files_at(storage: &Storage, url: &str, is_folder: bool) -> Result<Vec<ListedFile>> {
     let files = files_matching(storage, url, is_folder).await?;
     if !url.contains('[') {
         return Ok(files);
     }
     let escaped = url.replace('[', "[[]");
     let as_folder = Some(format!("{escaped}/**")).filter(|_| !url.contains(['*', '?']));
-    let is_matched = |file: &ListedFile| find(&files, file).is_some();
+    let is_matched =
+        |file: &ListedFile| files.binary_search_by(|other| other.id.url.cmp(&file.id.url)).is_ok();
     for pattern in std::iter::once(escaped).chain(as_folder) {
         if !files_matching(storage, &pattern, false).await?.iter().all(is_matched) {
             let message = format!("the brackets in {url} are wildcards, but are also part of a name there");

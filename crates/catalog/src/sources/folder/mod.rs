@@ -22,8 +22,8 @@ use crossdock_plan::{Extension, FileFormat, FileSet, TableColumn, TextFormat};
 use crossdock_protocol::{Access, ErrorKind, FileId, FileVersion, Result};
 use crossdock_storage::{ListedFile, Object, Storage};
 use futures::future::BoxFuture;
+pub(crate) use listing::absolute_url;
 pub use listing::is_hidden;
-pub(crate) use listing::{Listing, absolute_url};
 use options::{Given, format_of_name};
 use shape::Shape;
 
@@ -157,8 +157,9 @@ impl Folder {
         let mut listed = Vec::new();
         let exports = Exports::as_of(&self.catalog, statement.root.clone());
         for (pattern, given) in patterns.iter().zip(&self.set.patterns) {
-            let found = Listing::of(&files.storage, pattern, given.ends_with('/')).await?;
-            let mut found = statement.first_listing(found, self.is_administrator).await?;
+            let found = listing::files_at(&files.storage, pattern, given.ends_with('/')).await?;
+            let mut found =
+                statement.first_listing(pattern, given.ends_with('/'), self.is_administrator, found);
             exports.check_settled(&found)?;
             found.retain(|file| !exports.is_unfinished(file));
             if let Some(past) = past.filter(|past| past.listed.is_none()) {
