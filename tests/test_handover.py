@@ -296,13 +296,14 @@ def test_a_transaction_whose_beginning_ran_out_of_time_does_not_go_on(start_clus
         assert connection.closed
 
 
-def test_nor_does_one_whose_beginning_was_parsed_earlier(start_cluster):
+@pytest.mark.parametrize("first", [b"", message(b"P", "other", "SELECT 1", bytes(2))], ids=["at once", "after a named parse"])
+def test_nor_does_one_whose_beginning_was_parsed_earlier(start_cluster, first):
     bind_and_execute = message(b"B", "", "", bytes(6)) + message(b"E", "", bytes(4))
     with Wire(Handover(start_cluster).cluster) as wire:
         for request in message(b"Q", "SET statement_timeout = '1s'"), message(b"P", "", "BEGIN", bytes(2)) + message(b"S"):
             wire.send(request)
             assert "[" not in wire.tags()
-        wire.send(bind_and_execute, message(b"P", "", "CREATE SCHEMA first_half", bytes(2)), bind_and_execute, message(b"S"))
+        wire.send(first, bind_and_execute, message(b"P", "", "CREATE SCHEMA first_half", bytes(2)), bind_and_execute, message(b"S"))
         assert wire.tags() == "[57014]"
         with suppress(ConnectionError):
             wire.send(message(b"Q", "RESET statement_timeout"))

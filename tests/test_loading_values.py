@@ -303,7 +303,9 @@ def test_a_folder_of_uuids_can_be_read_after_an_export_appends_to_it(lake, tmp_p
     assert lake.query(query + "IS NULL") == [(None,) * 3] * 2
 
 
-def test_a_text_of_sixteen_letters_beside_a_file_of_uuids_is_not_taken_for_one(lake, tmp_path):
-    write(tmp_path / "a.parquet", {"key": pa.array([uuid.UUID(UUID).bytes], pa.uuid())})
-    write(tmp_path / "b.parquet", {"key": ["unknown-customer"]})
+@pytest.mark.parametrize("nest", [lambda keys: keys, lambda keys: pa.StructArray.from_arrays([keys], ["id"]),
+                                  lambda keys: pa.ListArray.from_arrays([0, 1], keys)], ids=["column", "struct", "list"])
+def test_a_text_of_sixteen_letters_beside_a_file_of_uuids_is_not_taken_for_one(lake, tmp_path, nest):
+    write(tmp_path / "a.parquet", {"key": nest(pa.array([uuid.UUID(UUID).bytes], pa.uuid()))})
+    write(tmp_path / "b.parquet", {"key": nest(pa.array(["unknown-customer"]))})
     assert answer(lake, f"SELECT key FROM '{tmp_path}'") == REFUSED

@@ -6,7 +6,7 @@ Wrong answer. Fixed.
 
 **Cause.** [Text is accepted beside a file that marks its UUIDs](uuid-in-parquet-is-read-as-bytes.md), and every value of 16 bytes was taken for a UUID's own.
 
-**Fix.** In a file in place, every string is parsed.
+**Fix.** In a file in place, every string of such a column is parsed. Inside a struct, a list or a map, which the first fix missed, text is refused.
 
 **Test.** `tests/test_loading_values.py::test_a_text_of_sixteen_letters_beside_a_file_of_uuids_is_not_taken_for_one`
 

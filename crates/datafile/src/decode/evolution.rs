@@ -112,15 +112,20 @@ fn place_of(member: &TableColumn, stored: &Fields) -> Option<usize> {
 
 /// Whether a stored column can be read as `column` exactly. Iceberg sees to that itself, but a folder may hold anything.
 pub(crate) fn fits(stored: &DataType, column: &TableColumn) -> bool {
+    // Only a whole column's text is parsed as UUIDs.
+    let part_fits = |stored: &DataType, part: &TableColumn| {
+        !(stored.is_string() && part.extension == Some(Extension::Uuid) && part.field_id < 0)
+            && fits(stored, part)
+    };
     match (stored, column.children.as_slice()) {
         _ if column.field_id >= 0 => true,
         _ if column.extension == Some(Extension::Uuid) && may_be_exported_uuid(stored) => true,
         (DataType::Struct(fields), members @ [_, ..]) => members.iter().all(|member| {
-            place_of(member, fields).is_none_or(|place| fits(fields[place].data_type(), member))
+            place_of(member, fields).is_none_or(|place| part_fits(fields[place].data_type(), member))
         }),
-        (DataType::List(field), [element]) => fits(field.data_type(), element),
+        (DataType::List(field), [element]) => part_fits(field.data_type(), element),
         (DataType::Map(entries, _), [key, value]) if let DataType::Struct(pair) = entries.data_type() => {
-            pair.iter().zip([key, value]).all(|(field, child)| fits(field.data_type(), child))
+            pair.iter().zip([key, value]).all(|(field, child)| part_fits(field.data_type(), child))
         }
         _ => widens(&canonical_type(stored), &column.data_type),
     }

@@ -246,7 +246,11 @@ fn messages_in(mut batch: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
 fn runs_an_earlier_statement(messages: &[(u8, &[u8])]) -> bool {
     // In a `Bind`, the name of the portal comes first, and then that of the statement.
     let has_name = |body: &[u8]| body.split(|&byte| byte == 0).nth(1).is_some_and(|name| !name.is_empty());
-    messages.iter().take_while(|(kind, _)| *kind != b'P').any(|(kind, _)| matches!(kind, b'B' | b'E'))
+    let parses_the_unnamed = |&&(kind, body): &&(u8, &[u8])| kind == b'P' && body.first() == Some(&0);
+    messages
+        .iter()
+        .take_while(|message| !parses_the_unnamed(message))
+        .any(|(kind, _)| matches!(kind, b'B' | b'E'))
         || messages.iter().any(|&(kind, body)| kind == b'B' && has_name(body))
 }
 
