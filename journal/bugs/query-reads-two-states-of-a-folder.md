@@ -15,6 +15,6 @@ had moved it there, the scan lost a file that had been in its folder all along.
 
 **Test.** `tests/test_exports.py::test_a_query_that_names_a_folder_in_two_ways_reads_one_state_of_it`,
 `tests/test_attached_faults.py::test_a_query_that_names_an_attached_table_in_two_ways_reads_one_version_of_it`, and expected to fail,
-`tests/known_issues/test_lake.py::test_two_patterns_in_one_query_agree_about_another_programs_new_file`
+`tests/known_issues/test_lake.py::test_two_patterns_in_one_query_agree_about_another_programs_new_file` and the one after it
 
 **Found by** a tester of the clients.

@@ -1,11 +1,15 @@
 """Known issues of other parties' catalogs and buckets."""
+import io
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from harness import wait_until
+from lake.files import REFUSED, answer
 from lake.parties import admits_doubt, error_of, kill_coordinator
 from lake.proxy import is_commit, s3_error
 from lake.spark import attach_crossdock
@@ -106,6 +110,22 @@ def test_two_patterns_in_one_query_agree_about_another_programs_new_file(place):
     counts = ", ".join(f"(SELECT count(*) FROM '{place.url}/{name}')" for name in ("events", "between", "events/*.csv"))
     [(in_folder, _, matching)] = place.cluster.query(f"SELECT {counts}")
     assert in_folder == matching
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="each pattern is listed by itself, one after the other")
+def test_two_patterns_in_one_query_agree_about_a_file_that_another_program_deletes(place):
+    """The file goes while another folder is listed. It is a race in whether the worker that counts its rows has it cached."""
+    def delete(_):
+        place.client.delete_object(Bucket=place.bucket, Key="events/b.parquet")
+
+    file = io.BytesIO()
+    pq.write_table(pa.table({"n": [1]}), file)
+    for name in "events/a", "events/b", "between/a":
+        place.put(f"{name}.parquet", file.getvalue())
+    counts = ", ".join(f"(SELECT count(*) FROM '{place.url}/{name}')" for name in ("events", "between", "events/*.parquet"))
+    place.cluster.query(f"SELECT {counts}")
+    place.proxy.always(lambda request: "list-type" in request.path and "between" in request.path, delete)
+    assert answer(place.cluster, f"SELECT {counts}") in (REFUSED, [(1, 1, 1)], [(2, 1, 2)])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cluster that starts from a snapshot cannot tell that the export's writer is alive")
