@@ -15,6 +15,7 @@ mod format;
 mod inequality;
 mod interval;
 mod join;
+mod numeric;
 mod quoting;
 mod relation;
 mod table;
@@ -32,6 +33,9 @@ pub use format::{Codec, CsvDialect, FileFormat, TextFormat};
 pub use inequality::{Inequality, Margin};
 pub use interval::Interval;
 pub use join::{Join, JoinKey, JoinKind, Side};
+pub use numeric::{
+    Exactness, Numeric, is_decimal_or_numeric, is_number, with_fixed_scales, with_parts_replaced,
+};
 pub use quoting::{always_quoted, quoted};
 pub use relation::{
     Aggregate, AggregatePhase, Query, Recursion, Relation, SeriesColumns, SharedId, Shortlist, SourceId,

@@ -9,6 +9,8 @@ use std::sync::Arc;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field};
 use serde::{Deserialize, Serialize};
 
+use crate::Numeric;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Extension {
     /// Valid JSON, as it was written.
@@ -23,6 +25,8 @@ pub enum Extension {
     Char(Option<u64>),
     /// Text that differs from `text` in one way: it loses its trailing spaces when it is compared with a `char`.
     Varchar,
+    /// A number with a scale of its own.
+    Numeric(Numeric),
 }
 
 impl Extension {
@@ -38,7 +42,7 @@ impl Extension {
             _ if let Some(length) = label.strip_prefix("char(") => {
                 Some(Self::Char(Some(length.strip_suffix(')')?.parse().ok()?)))
             }
-            _ => Self::named(label),
+            _ => Numeric::labelled(label).map(Self::Numeric).or_else(|| Self::named(label)),
         }
     }
 
@@ -56,12 +60,17 @@ impl Extension {
             Self::Uuid => "uuid",
             Self::Char(_) => "bpchar",
             Self::Varchar => "varchar",
+            Self::Numeric(_) => "numeric",
         }
     }
 
     /// Its name, with its length if it has one.
     pub fn label(self) -> String {
-        if let Self::Char(Some(length)) = self { format!("char({length})") } else { self.name().to_owned() }
+        match self {
+            Self::Char(Some(length)) => format!("char({length})"),
+            Self::Numeric(numeric) => numeric.label(),
+            _ => self.name().to_owned(),
+        }
     }
 
     /// Whether it is one of the types that stand beside `text`, and are converted to that wherever it is needed.
@@ -71,7 +80,7 @@ impl Extension {
 
     /// The type of its one member, and of a table's column that holds it.
     pub fn storage(self) -> DataType {
-        if self == Self::Uuid { DataType::BinaryView } else { DataType::Utf8View }
+        if matches!(self, Self::Uuid | Self::Numeric(_)) { DataType::BinaryView } else { DataType::Utf8View }
     }
 
     pub fn member(self) -> Field {

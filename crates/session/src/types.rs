@@ -198,6 +198,7 @@ impl ScalarType {
                 Some(Extension::Json) => Self::Json,
                 Some(Extension::Jsonb) => Self::Jsonb,
                 Some(Extension::Uuid) => Self::Uuid,
+                Some(Extension::Numeric(_)) => Self::Numeric,
                 Some(Extension::Char(_) | Extension::Varchar) | None => Self::Text,
             },
         }

@@ -36,7 +36,7 @@ impl Footer {
                 *self.fields()[field].data_type() != DataType::FixedSizeBinary(UUID_BYTES as i32)
             }
             Some(Extension::Json | Extension::Jsonb) => is_unchecked(),
-            Some(Extension::Char(_) | Extension::Varchar) | None => {
+            Some(Extension::Char(_) | Extension::Varchar | Extension::Numeric(_)) | None => {
                 column.folder_value().is_some()
                     || column.drops_padding() && is_unchecked()
                     || column.zone_of_local_times.is_some() && self.has_local_times(field)

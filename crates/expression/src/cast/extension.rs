@@ -87,6 +87,7 @@ pub(super) fn to_extension(array: &ArrayRef, target: Extension, on_failure: OnFa
         Extension::Char(Some(length)) => Arc::new(padded(texts, length as usize)?),
         Extension::Char(None) | Extension::Varchar => Arc::new(texts.clone()),
         Extension::Uuid => Arc::new(valid.map(|text| parse_uuid(text?)).collect::<BinaryViewArray>()),
+        Extension::Numeric(_) => return Err(super::cannot_cast(array.data_type(), &target.data_type())),
         Extension::Json => Arc::new(valid.collect::<StringViewArray>()),
         Extension::Jsonb => {
             let canonical = |text: &str| {

@@ -433,6 +433,7 @@ fn is_assignable(sent: &DataType, wanted: &DataType) -> bool {
         (sent, _) if let Some(extension) = Extension::of(wanted) => match extension {
             Extension::Uuid => matches!(sent, Utf8View | BinaryView),
             Extension::Char(_) | Extension::Varchar => *sent == Utf8View,
+            Extension::Numeric(_) => sent.is_numeric(),
             Extension::Json | Extension::Jsonb => *sent == Utf8View || sent.is_nested(),
         },
         (List(sent), List(wanted)) => is_assignable(sent.data_type(), wanted.data_type()),
