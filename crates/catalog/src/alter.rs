@@ -3,8 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
-use crossdock_plan::{Extension, type_name};
+use crossdock_plan::{Extension, SqlType, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{
     Literal, NestedField, NestedFieldRef, PrimitiveLiteral, TableMetadata, UnboundPartitionSpec,
@@ -12,11 +11,11 @@ use iceberg::spec::{
 
 use crate::fit::widens;
 use crate::layout::{
-    NewColumn, built, changing, children_of, extension_of, name_mapping, schema_of, type_property_names,
-    varchar_property, with_name_mapping, with_structs_marked,
+    NewColumn, built, changing, children_of, columns_of, name_mapping, schema_of, with_name_mapping,
+    with_structs_marked,
 };
-use crate::past_types;
 use crate::types::{from_iceberg, to_iceberg};
+use crate::{column_types, past_types};
 
 /// Properties are in the metadata, which is rewritten by each of the table's commits.
 const LONGEST_TEXT_BYTES: usize = 256 << 10;
@@ -43,9 +42,9 @@ pub enum TableChange {
 pub enum ColumnChange {
     Rename(String),
     Drop,
-    /// Only to a type that every reader can give the existing files. The column no longer rounds times, and no
-    /// longer holds JSON unless the type is that.
-    Widen(DataType),
+    /// The new type must be stored as one that every reader can give the existing files. The caller checks that
+    /// their rows fit its modifier.
+    Retype(SqlType),
     AllowNulls,
     /// Removes the default for new rows that another engine has put into the schema.
     DropWriteDefault,
@@ -65,21 +64,19 @@ impl TableChange {
             Self::AddColumn(column) => {
                 crate::layout::check_column_count(fields.len() + 1)?;
                 let mut last_id = metadata.last_column_id() + 1;
-                properties.extend(column.type_properties(last_id));
+                properties.extend(column_types::encode(last_id, &column.sql_type));
                 fields.push(column.to_field(last_id, &mut last_id)?);
             }
-            Self::Column { name, change: ColumnChange::Widen(wider) } => {
-                let is_varchar = Extension::of(wider) == Some(Extension::Varchar);
-                let stored = if is_varchar { DataType::Utf8View } else { wider.clone() };
-                let keeps_extension = Extension::of(&stored).is_some();
-                ColumnChange::Widen(stored).apply(name, &mut fields, &metadata)?;
-                if !keeps_extension && let Some(field) = fields.iter().find(|field| field.name == *name) {
-                    removed.extend(type_property_names(field.id));
+            Self::Column { name, change } => {
+                change.apply(name, &mut fields, &metadata)?;
+                if let ColumnChange::Retype(sql_type) = change
+                    && let Some(field) = fields.iter().find(|field| field.name == *name)
+                {
+                    removed.extend(column_types::property_names(field.id));
                     properties.extend(past_types::record(&metadata, field.id));
-                    properties.extend(is_varchar.then(|| varchar_property(field.id)));
+                    properties.extend(column_types::encode(field.id, sql_type));
                 }
             }
-            Self::Column { name, change } => change.apply(name, &mut fields, &metadata)?,
             Self::Property { key, value: Some(value) } => {
                 check_length(value)?;
                 let property = HashMap::from([(key.clone(), value.clone())]);
@@ -124,7 +121,10 @@ impl ColumnChange {
                 text.as_deref().map_or(Ok(()), check_length)?;
                 field.doc = text.clone();
             }
-            Self::Widen(wider) => widen(&mut field, wider, metadata)?,
+            Self::Retype(wider) => {
+                let column = &columns_of(metadata, metadata.current_schema())?[index];
+                widen(&mut field, column, wider, metadata)?;
+            }
             Self::Drop => {
                 refuse_partition_source(&field, metadata)?;
                 refuse_identifier(&field, metadata)?;
@@ -138,20 +138,27 @@ impl ColumnChange {
     }
 }
 
-fn widen(field: &mut NestedField, wider: &DataType, metadata: &TableMetadata) -> Result<()> {
-    let stored = to_iceberg(wider, &mut 0)?;
+fn widen(
+    field: &mut NestedField,
+    column: &TableColumn,
+    wider: &SqlType,
+    metadata: &TableMetadata,
+) -> Result<()> {
+    if column.sql_type.data_type == wider.data_type {
+        return Ok(());
+    }
+    let stored = to_iceberg(&wider.lowered(), &mut 0)?;
     let new_type = from_iceberg(&stored)?;
-    let old_type = match extension_of(field, metadata) {
-        Some(Extension::Json | Extension::Jsonb) if new_type == DataType::Utf8View => DataType::Utf8View,
+    let old_type = match column.extension() {
+        Some(Extension::Json | Extension::Jsonb) | None => column.data_type.clone(),
         Some(extension) => extension.data_type(),
-        None => from_iceberg(&field.field_type)?,
     };
     if old_type == new_type {
         return Ok(());
     }
     if !widens(&old_type, &new_type) {
-        let (from, to) = (type_name(&old_type), type_name(wider));
-        let message = format!("column \"{}\" cannot be changed from {from} to {to}", field.name);
+        let message =
+            format!("column \"{}\" cannot be changed from {} to {wider}", field.name, column.sql_type);
         let hint = "A column can only be widened: integer to bigint, real to double precision, or numeric to \
                     more digits of the same scale. For anything else, use CREATE OR REPLACE TABLE ... AS.";
         return Err(ErrorKind::Unsupported.with(message).with_hint(hint));

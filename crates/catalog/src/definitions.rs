@@ -43,7 +43,7 @@ fn bare_query(properties: &HashMap<String, String>) -> Option<&String> {
 fn changes_what_views_read(change: &TableChange) -> bool {
     use ColumnChange::*;
     match change {
-        TableChange::Column { change: Rename(_) | Drop | Widen(_), .. } => true,
+        TableChange::Column { change: Rename(_) | Drop | Retype(_), .. } => true,
         TableChange::Column { change: AllowNulls | DropWriteDefault | Comment(_), .. } => false,
         TableChange::Property { .. } | TableChange::MapNames | TableChange::AllowUnpartitioned => false,
         // Few views see it. The caller, who can parse views, looks for one.

@@ -7,7 +7,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use crossdock_plan::TableRef;
+use crossdock_plan::{TableRef, TypeModifier};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use iceberg::spec::{DataFile, PartitionSpecRef, SchemaRef, TableMetadata};
 use parking_lot::Mutex;
@@ -15,14 +15,13 @@ use serde_json::Value;
 
 use crate::files::{Files, METADATA_SUFFIX};
 use crate::history::{Retention, now_ms};
-use crate::layout::{LIMIT_PREFIX, limits_of};
 use crate::names::{changed_meanwhile, quoted};
 use crate::past_types::DatedColumns;
 use crate::root::Pointer;
 use crate::snapshot::{NewSnapshot, Reading};
 use crate::sweep::Writer;
 use crate::version::Version;
-use crate::{Catalog, ColumnChange, Rewrite, Table, TableChange, Transaction};
+use crate::{Catalog, ColumnChange, Rewrite, Table, TableChange, Transaction, column_types};
 
 /// Each has a folder, which is noted in the root.
 const MAX_BATCHES: usize = 2000;
@@ -111,7 +110,7 @@ impl Draft {
             created: None,
             base_schema: base.current_schema().clone(),
             base_spec: base.default_partition_spec().clone(),
-            base_limits: limits_of(base),
+            base_limits: column_types::limits(base.properties()),
             base_last_column_id: base.last_column_id(),
             changes: Vec::new(),
             has_snapshot: false,
@@ -143,7 +142,9 @@ impl Draft {
                 freed.insert(name);
                 freed.contains(new_name)
             }
-            TableChange::Property { key, .. } => key.starts_with(LIMIT_PREFIX),
+            TableChange::Column { change: ColumnChange::Retype(new), .. } => {
+                matches!(new.modifier, Some(TypeModifier::Length(_) | TypeModifier::Smallint))
+            }
             TableChange::AddColumn(column) => freed.contains(&column.name),
             _ => false,
         })
@@ -190,7 +191,7 @@ impl Draft {
     fn check_layout(&self, base: &TableMetadata, name: &TableRef) -> Result<()> {
         let adds_columns = self.changes.iter().any(|change| matches!(change, TableChange::AddColumn(_)));
         if adds_columns && base.last_column_id() != self.base_last_column_id
-            || limits_of(base) != self.base_limits
+            || column_types::limits(base.properties()) != self.base_limits
         {
             return Err(columns_changed(name));
         }

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use arrow::datatypes::{DataType, Field};
 use crossdock_plan::{
-    Assignment, Extension, Limit, Literal, PartitionKey, TableColumn, Transform, has_part, has_plain_numeric,
+    Assignment, Extension, Literal, PartitionKey, SqlType, TableColumn, Transform, has_part,
     is_marked_as_uuid, is_numbered_struct,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -19,6 +19,7 @@ use iceberg::spec::{
 };
 
 use crate::KEEP_VERSIONS;
+use crate::column_types::{self, NUMBERED_STRUCT};
 use crate::files::refused;
 use crate::history::{milliseconds_of, now_ms};
 use crate::types::{from_iceberg, from_literal, to_iceberg};
@@ -38,146 +39,42 @@ pub struct TableDefinition {
 #[derive(Clone, Debug)]
 pub struct NewColumn {
     pub name: String,
-    pub data_type: DataType,
+    pub sql_type: SqlType,
     pub not_null: bool,
-    /// See [`TableColumn::second_digits`].
-    pub second_digits: Option<u8>,
-    /// See [`TableColumn::char_length`].
-    pub char_length: Option<u64>,
-    pub limit: Option<Limit>,
-    /// See [`Extension::Varchar`].
-    pub is_varchar: bool,
-    /// See [`TableColumn::has_derived_scale`].
-    pub has_derived_scale: bool,
 }
 
 impl NewColumn {
-    pub fn new(name: impl Into<String>, data_type: DataType) -> Self {
-        Self {
-            name: name.into(),
-            has_derived_scale: has_plain_numeric(&data_type),
-            data_type,
-            not_null: false,
-            second_digits: None,
-            char_length: None,
-            limit: None,
-            is_varchar: false,
-        }
+    pub fn new(name: impl Into<String>, sql_type: impl Into<SqlType>) -> Self {
+        Self { name: name.into(), sql_type: sql_type.into().for_column(), not_null: false }
     }
 
     /// For a field of a file, or of a client's rows.
     pub fn of_field(field: &Field) -> Self {
         let data_type =
             if is_marked_as_uuid(field) { Extension::Uuid.data_type() } else { field.data_type().clone() };
-        Self::new(field.name(), data_type)
+        Self { name: field.name().clone(), sql_type: SqlType::of_stored(data_type), not_null: false }
     }
 
     pub fn assignment(&self) -> Assignment {
-        Assignment { data_type: self.data_type.clone(), may_round: !self.has_derived_scale }
+        Assignment { data_type: self.sql_type.lowered(), may_round: !self.sql_type.has_derived_scale() }
     }
 
     /// Fields inside it get ids after `last_id`.
     pub(crate) fn to_field(&self, id: i32, last_id: &mut i32) -> Result<NestedFieldRef> {
-        let stored = match Extension::of(&self.data_type) {
+        let stored = match Extension::of(&self.sql_type.data_type) {
             Some(Extension::Uuid) => Ok(Type::Primitive(PrimitiveType::Uuid)),
-            Some(json) => to_iceberg(&json.storage(), last_id),
-            None => to_iceberg(&self.data_type, last_id),
+            _ => to_iceberg(&self.sql_type.stored(), last_id),
         };
         let stored = stored.map_err(|error| error.context(format_args!("column \"{}\"", self.name)))?;
         Ok(Arc::new(NestedField::new(id, &self.name, stored, self.not_null)))
     }
-
-    pub(crate) fn type_properties(&self, id: i32) -> impl Iterator<Item = (String, String)> {
-        self.type_property(id).into_iter().chain(self.limit.map(|limit| limit_property(id, limit)))
-    }
-
-    /// Iceberg has no type for JSON, for a rounded time or for a number without a declared scale. So a property
-    /// says what such a column is to us.
-    fn type_property(&self, id: i32) -> Option<(String, String)> {
-        if self.has_derived_scale != has_plain_numeric(&self.data_type) {
-            return Some((scale_property_name(id), self.has_derived_scale.to_string()));
-        }
-        if let Some(length) = self.char_length {
-            return Some(char_length_property(id, length));
-        }
-        if self.is_varchar {
-            return Some(varchar_property(id));
-        }
-        if let Some(digits) = self.second_digits {
-            return Some((digits_property_name(id), digits.to_string()));
-        }
-        let json = Extension::of(&self.data_type).filter(|&extension| extension != Extension::Uuid)?;
-        Some((type_property_name(id), json.name().to_owned()))
-    }
-}
-
-pub(crate) fn varchar_property(field_id: i32) -> (String, String) {
-    (type_property_name(field_id), Extension::Varchar.label())
-}
-
-/// The table property that makes a column of text a `char(length)`.
-pub fn char_length_property(field_id: i32, length: u64) -> (String, String) {
-    (length_property_name(field_id), length.to_string())
-}
-
-const SMALLINT: &str = "smallint";
-pub(crate) const LIMIT_PREFIX: &str = "crossdock.limit.";
-
-/// The table property that records a column's limit.
-pub fn limit_property(field_id: i32, limit: Limit) -> (String, String) {
-    let value = match limit {
-        Limit::Characters(most) => most.to_string(),
-        Limit::Smallint => SMALLINT.to_owned(),
-    };
-    (limit_property_name(field_id), value)
-}
-
-/// Another program may have widened the column since, and left the property.
-fn limit_of(column: &TableColumn, metadata: &TableMetadata) -> Option<Limit> {
-    match metadata.properties().get(&limit_property_name(column.field_id))?.as_str() {
-        SMALLINT => is_of(&column.data_type, &DataType::Int32).then_some(Limit::Smallint),
-        most => {
-            most.parse().ok().filter(|_| is_of(&column.data_type, &DataType::Utf8View)).map(Limit::Characters)
-        }
-    }
-}
-
-fn limit_property_name(field_id: i32) -> String {
-    format!("{LIMIT_PREFIX}{field_id}")
-}
-
-/// The properties that hold the limits of a table's columns.
-pub(crate) fn limits_of(metadata: &TableMetadata) -> HashMap<String, String> {
-    let limits = metadata.properties().iter().filter(|(key, _)| key.starts_with(LIMIT_PREFIX));
-    limits.map(|(key, value)| (key.clone(), value.clone())).collect()
-}
-
-fn type_property_name(field_id: i32) -> String {
-    format!("crossdock.type.{field_id}")
-}
-
-fn digits_property_name(field_id: i32) -> String {
-    format!("crossdock.second-digits.{field_id}")
-}
-
-fn length_property_name(field_id: i32) -> String {
-    format!("crossdock.char-length.{field_id}")
-}
-
-fn scale_property_name(field_id: i32) -> String {
-    format!("crossdock.derived-scale.{field_id}")
-}
-
-fn struct_property_name(field_id: i32) -> String {
-    format!("crossdock.numbered-struct.{field_id}")
 }
 
 fn has_numbered_struct(field: &NestedField) -> bool {
     from_iceberg(&field.field_type).is_ok_and(|data_type| has_part(&data_type, &is_numbered_struct))
 }
 
-/// Earlier versions stored a row value as a struct of `c0`, `c1` and so on. So each column that comes to hold such a
-/// struct now gets a property, which says that it is no row. `before` is `None` for a new table.
+/// Gives [`NUMBERED_STRUCT`] to each column that has come to hold such a struct. `before` is `None` for a new table.
 pub(crate) fn with_structs_marked(
     before: Option<&TableMetadata>,
     after: TableMetadata,
@@ -189,36 +86,9 @@ pub(crate) fn with_structs_marked(
     let fields = after.current_schema().as_struct().fields().iter();
     let marks: HashMap<_, _> = fields
         .filter(|field| has_numbered_struct(field) && !had_one(field.id))
-        .map(|field| (struct_property_name(field.id), "true".to_owned()))
+        .map(|field| (format!("{NUMBERED_STRUCT}{}", field.id), "true".to_owned()))
         .collect();
     if marks.is_empty() { Ok(after) } else { built(changing(after, None)?.set_properties(marks)) }
-}
-
-/// All that [`NewColumn::type_properties`] may have set.
-pub(crate) fn type_property_names(field_id: i32) -> [String; 5] {
-    [type_property_name, digits_property_name, length_property_name, scale_property_name, limit_property_name]
-        .map(|name_of| name_of(field_id))
-}
-
-fn second_digits_of(field: &NestedField, metadata: &TableMetadata) -> Option<u8> {
-    use PrimitiveType::{Time, Timestamp, Timestamptz};
-    let digits = metadata.properties().get(&digits_property_name(field.id))?.parse().ok()?;
-    let mut element = &*field.field_type;
-    while let Type::List(list) = element {
-        element = &list.element_field.field_type;
-    }
-    matches!(element.as_primitive_type()?, Time | Timestamp | Timestamptz).then_some(digits)
-}
-
-pub(crate) fn extension_of(field: &NestedField, metadata: &TableMetadata) -> Option<Extension> {
-    match field.field_type.as_primitive_type()? {
-        PrimitiveType::Uuid => Some(Extension::Uuid),
-        PrimitiveType::String => {
-            Extension::labelled(metadata.properties().get(&type_property_name(field.id))?)
-                .filter(|named| matches!(named, Extension::Json | Extension::Jsonb | Extension::Char(None)))
-        }
-        _ => None,
-    }
 }
 
 impl TableDefinition {
@@ -236,7 +106,7 @@ impl TableDefinition {
         let mut spec = UnboundPartitionSpec::builder();
         for key in &self.partitioning {
             let (transform, column) = (to_iceberg_transform(key.transform), &self.columns[key.column].name);
-            if Extension::of(&self.columns[key.column].data_type).is_some() {
+            if Extension::of(&self.columns[key.column].sql_type.lowered()).is_some() {
                 return Err(ErrorKind::Unsupported
                     .with(format!("a table cannot be partitioned by \"{column}\", for its type")));
             }
@@ -248,7 +118,9 @@ impl TableDefinition {
         }
         let order = SortOrder::unsorted_order();
         let mut properties = self.properties.clone();
-        properties.extend((1..).zip(&self.columns).flat_map(|(id, column)| column.type_properties(id)));
+        properties.extend(
+            (1..).zip(&self.columns).flat_map(|(id, column)| column_types::encode(id, &column.sql_type)),
+        );
         properties.entry(KEEP_VERSIONS.to_owned()).or_insert_with(|| USUAL_VERSIONS_KEPT.to_string());
         let builder =
             TableMetadataBuilder::new(schema, spec.build(), order, location, FormatVersion::V2, properties);
@@ -363,33 +235,13 @@ pub(crate) fn schema_of(fields: Vec<NestedFieldRef>, identifier_ids: Vec<i32>) -
     Schema::builder().with_fields(fields).with_identifier_field_ids(identifier_ids).build().map_err(refused)
 }
 
-/// Whether it is the `plain` type, or an array of that.
-fn is_of(data_type: &DataType, plain: &DataType) -> bool {
-    match data_type {
-        DataType::List(element) => is_of(element.data_type(), plain),
-        other => other == plain,
-    }
-}
-
 pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Vec<TableColumn>> {
     let mapping = name_mapping(metadata)?;
     let mapped: Option<Vec<_>> = mapping.as_ref().map(|mapping| mapping.fields().iter().collect());
     let columns = schema.as_struct().fields().iter().map(|field| {
         column_of(field, mapped.as_deref())
             .map(|column| TableColumn {
-                extension: extension_of(field, metadata),
-                second_digits: second_digits_of(field, metadata),
-                char_length: (metadata.properties().get(&length_property_name(field.id)))
-                    .filter(|_| is_of(&column.data_type, &DataType::Utf8View))
-                    .and_then(|length| length.parse().ok()),
-                limit: limit_of(&column, metadata),
-                has_numbered_rows: has_part(&column.data_type, &is_numbered_struct)
-                    && !metadata.properties().contains_key(&struct_property_name(field.id)),
-                is_varchar: is_of(&column.data_type, &DataType::Utf8View)
-                    && metadata.properties().get(&type_property_name(field.id))
-                        == Some(&Extension::Varchar.label()),
-                has_derived_scale: (metadata.properties().get(&scale_property_name(field.id)))
-                    .map_or(column.has_derived_scale, |is_derived| is_derived == "true"),
+                sql_type: column_types::decode(&column, metadata.properties()),
                 ..column
             })
             .map_err(|error| error.context(format_args!("column \"{}\"", field.name)))
@@ -425,8 +277,6 @@ pub(crate) fn key_columns(metadata: &TableMetadata, read: &Schema) -> Result<Has
 fn column_of(field: &NestedField, siblings: Option<&[&MappedField]>) -> Result<TableColumn> {
     let mut column = TableColumn::new(field.id, &field.name, from_iceberg(&field.field_type)?);
     column.is_required = field.required;
-    column.extension =
-        (field.field_type.as_primitive_type() == Some(&PrimitiveType::Uuid)).then_some(Extension::Uuid);
     column.fixed_bytes = match field.field_type.as_primitive_type() {
         Some(PrimitiveType::Uuid) => Some(16),
         Some(&PrimitiveType::Fixed(length)) => length.try_into().ok(),
@@ -440,6 +290,10 @@ fn column_of(field: &NestedField, siblings: Option<&[&MappedField]>) -> Result<T
     }
     let children = children_of(field).into_iter().map(|child| column_of(child, members.as_deref()));
     column.children = children.collect::<Result<_>>()?;
+    column.sql_type.data_type = match field.field_type.as_primitive_type() {
+        Some(PrimitiveType::Uuid) => Extension::Uuid.data_type(),
+        _ => column.input_type(),
+    };
     let default = field.initial_default.as_ref().map(|value| from_literal(value, &column.data_type));
     column.initial_default = default.transpose()?.map(Literal);
     Ok(column)

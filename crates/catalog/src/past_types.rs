@@ -12,8 +12,8 @@ use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{SchemaRef, TableMetadata};
 use serde::{Deserialize, Serialize};
 
-use crate::TableChange;
-use crate::layout::{built, changing, type_property_names};
+use crate::layout::{built, changing};
+use crate::{TableChange, column_types};
 
 /// A field id follows, and the sequence number of the last snapshot in which the field had that type.
 const PAST_TYPE: &str = "crossdock.past-type.";
@@ -67,13 +67,13 @@ impl DatedColumns {
 }
 
 fn type_properties_of(schema: &SchemaRef) -> impl Iterator<Item = String> {
-    schema.as_struct().fields().iter().flat_map(|field| type_property_names(field.id))
+    schema.as_struct().fields().iter().flat_map(|field| column_types::property_names(field.id))
 }
 
 /// The property that preserves a column's present type, if it needs one.
 pub(crate) fn record(metadata: &TableMetadata, field_id: i32) -> Option<(String, String)> {
     let properties = metadata.properties();
-    let names = type_property_names(field_id);
+    let names = column_types::property_names(field_id);
     let present: BTreeMap<_, _> = names.iter().filter_map(|name| properties.get_key_value(name)).collect();
     let key = format!("{PAST_TYPE}{field_id}.{}", metadata.last_sequence_number());
     // If the type has changed since the last snapshot, no snapshot has the present one.
@@ -101,7 +101,7 @@ pub(crate) fn restored(metadata: &TableMetadata, sequence: i64) -> Result<Option
     let builder = records.into_iter().try_fold(
         changing(metadata.clone(), None)?,
         |builder, (_, field_id, properties)| {
-            builder.remove_properties(&type_property_names(field_id))?.set_properties(properties)
+            builder.remove_properties(&column_types::property_names(field_id))?.set_properties(properties)
         },
     );
     built(builder).map(Some)

@@ -154,8 +154,8 @@ pub(crate) fn from_literal(value: &Literal, data_type: &DataType) -> Result<Scal
 
 pub(crate) fn sql_literal(value: &Literal, column: &TableColumn) -> Result<String> {
     let mut value = from_literal(value, &column.data_type)?.to_array()?;
-    if column.extension == Some(Extension::Uuid) {
-        value = cast(&value, &column.sql_type())?;
+    if column.extension() == Some(Extension::Uuid) {
+        value = cast(&value, &column.input_type())?;
     }
     let text = shown(&value)?;
     Ok(format!("'{}'", text.value(0).replace('\'', "''")))

@@ -69,7 +69,7 @@ impl LocalFile {
         let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, self.footer.arrow.clone());
         let batches =
             builder.with_batch_size(BATCH_ROWS).build().map_err(|error| damaged(error.to_string()))?;
-        let is_exact = |column: &TableColumn| !drops_nanoseconds && column.second_digits.is_none();
+        let is_exact = |column: &TableColumn| !drops_nanoseconds && !column.sql_type.rounds_seconds();
         let convert = |field: usize, values: &ArrayRef| {
             let column = &columns[field];
             refuse_invalid_values(values)?;

@@ -34,7 +34,7 @@ pub use functions::{
     AS_CHAR, AS_NAME, AS_NUMERIC, AS_OID, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_CAST,
     EXACT_FORM, Function, Functions, NEAR_FRACTION, ORDER_BUCKET, RANK_MARGIN, ROUGH_AVERAGE, ROUGH_EXP,
     ROUGH_POWER, ROUGH_QUOTIENT, Resolved, SERIES_PART, SERIES_PART_VALUES, TO_CHAR_IN_FIXED_ZONE,
-    WITH_PADDING, WITH_SECOND_DIGITS, WITHIN_LIMIT, functions, with_second_digits, within,
+    WITH_PADDING, WITH_SECOND_DIGITS, WITHIN_LIMIT, functions, within,
 };
 pub use kernels::decimal::MIN_SIGNIFICANT_DIGITS;
 pub use kernels::membership::pack_long_list;

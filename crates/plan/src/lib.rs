@@ -18,6 +18,7 @@ mod join;
 mod numeric;
 mod quoting;
 mod relation;
+mod sql_type;
 mod table;
 mod task;
 mod types;
@@ -41,8 +42,9 @@ pub use relation::{
     Aggregate, AggregatePhase, Query, Recursion, Relation, SeriesColumns, SharedId, Shortlist, SourceId,
     Window,
 };
+pub use sql_type::{SqlType, TypeModifier, innermost, with_innermost};
 pub use table::{
-    AsOf, DeleteFile, FileSet, FileSplit, KeyFilter, Limit, Origin, PartitionKey, Scan, TableColumn,
+    AsOf, DeleteFile, FileSet, FileSplit, KeyFilter, Origin, PartitionKey, Scan, ScanOptions, TableColumn,
     TableFiles, TableRef, Transform, WriteTarget,
 };
 pub use task::{KeyRange, Partitioning, Source, Task};

@@ -9,7 +9,7 @@ use datafusion_common::ScalarValue;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Assignment, Expression, Extension, FileFormat, Literal, SourceId, has_instants, has_plain_numeric,
+    Assignment, Expression, Extension, FileFormat, Literal, SourceId, SqlType, has_instants,
     is_marked_as_uuid,
 };
 
@@ -61,10 +61,7 @@ pub struct FileSet {
     /// As the user gave them, but with their names in lower case.
     pub options: BTreeMap<String, String>,
     /// Empty if they are to be inferred.
-    pub columns: Vec<(String, DataType)>,
-    /// By name, those of `columns` that are declared as a `char` or a `varchar`, or as an array of one.
-    #[serde(default)]
-    pub string_types: BTreeMap<String, Extension>,
+    pub columns: Vec<(String, SqlType)>,
 }
 
 /// Picks one version of a table.
@@ -85,62 +82,36 @@ pub struct TableColumn {
     pub name: String,
     /// As it is stored.
     pub data_type: DataType,
-    /// What its text or bytes are to SQL, if they are more than that.
-    #[serde(default)]
-    pub extension: Option<Extension>,
-    /// For `timestamp(0)` and its like, the digits after the point to which new values are rounded.
-    #[serde(default)]
-    pub second_digits: Option<u8>,
-    /// The `n` of `char(n)`, or of an array of that. Trailing spaces count for nothing there, so they need not be stored.
-    #[serde(default)]
-    pub char_length: Option<u64>,
-    /// What its declared type allows of new values, or of the elements of arrays.
-    #[serde(default)]
-    pub limit: Option<Limit>,
-    /// Whether the [numbered structs](crate::is_numbered_struct) in it are row values that an earlier version stored.
-    #[serde(default)]
-    pub has_numbered_rows: bool,
-    /// See [`Extension::Varchar`].
-    #[serde(default)]
-    pub is_varchar: bool,
-    /// Whether the scale of its numbers was not declared, but came from a query or is that of plain `numeric`. See [`Assignment`].
-    #[serde(default)]
-    pub has_derived_scale: bool,
+    /// As queries see it.
+    pub sql_type: SqlType,
     /// The length of every value, for Iceberg's `fixed` and `uuid`.
     #[serde(default)]
     pub fixed_bytes: Option<i32>,
     /// Whether it may not be null, unless what it is a part of is.
     #[serde(default)]
     pub is_required: bool,
-    /// Whether a file that lacks its name may have it in another case.
-    #[serde(default)]
-    pub ignores_case: bool,
-    /// Whether its type is our guess from a sample of files, which a later value may prove wrong.
-    #[serde(default)]
-    pub is_inferred: bool,
-    /// Whether the query looks only at members that it names, and so would not miss others.
-    #[serde(default)]
-    pub is_narrowed: bool,
-    /// Whether files are skipped by what their folders' names say of it. See [`Self::folder_value`].
-    #[serde(default)]
-    pub is_pruned_by_folders: bool,
-    /// The zone of those times that a Parquet file stores without one, where this column has a `timestamptz`. `None` stands for UTC.
-    #[serde(default)]
-    pub zone_of_local_times: Option<String>,
     /// The names to look for in a file that carries no ids. A rename adds one.
     pub stored_names: Vec<String>,
     /// The members of a struct, the element of a list, or the key and the value of a map.
     pub children: Vec<TableColumn>,
     /// The value in files that are older than the column. `None` stands for null.
     pub initial_default: Option<Literal>,
+    pub scan: ScanOptions,
 }
 
-/// What a column may not hold, though the type that Iceberg stores it as could.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Serialize, Deserialize)]
-pub enum Limit {
-    /// The `n` of `varchar(n)` or `char(n)`.
-    Characters(u64),
-    Smallint,
+/// How a scan treats a column of a folder's files.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanOptions {
+    /// Whether a file that lacks the column's name may have it in another case.
+    pub ignores_case: bool,
+    /// Whether its type is our guess from a sample of files, which a later value may prove wrong.
+    pub is_inferred: bool,
+    /// Whether the query looks only at members that it names, and so would not miss others.
+    pub is_narrowed: bool,
+    /// Whether files are skipped by what their folders' names say of it. See [`TableColumn::folder_value`].
+    pub is_pruned_by_folders: bool,
+    /// The zone of those times that a Parquet file stores without one, where this column has a `timestamptz`. `None` stands for UTC.
+    pub zone_of_local_times: Option<String>,
 }
 
 /// The fields that a column of this type has [children](TableColumn::children) for.
@@ -154,11 +125,12 @@ fn parts_of(data_type: &DataType) -> &[FieldRef] {
 }
 
 impl TableColumn {
-    /// The type that queries see, and that new values must have.
-    pub fn sql_type(&self) -> DataType {
-        let typed = |(field, child): (&FieldRef, &Self)| Field::clone(field).with_data_type(child.sql_type());
+    /// The type in which its writer takes values: the stored one, but with JSON and UUIDs as such.
+    pub fn input_type(&self) -> DataType {
+        let typed =
+            |(field, child): (&FieldRef, &Self)| Field::clone(field).with_data_type(child.input_type());
         let parts = || parts_of(&self.data_type).iter().zip(&self.children).map(typed);
-        match (self.extension, &self.data_type) {
+        match (self.extension(), &self.data_type) {
             (Some(extension), _) => extension.data_type(),
             (_, plain) if !self.has_extension_inside() => plain.clone(),
             (_, DataType::List(element)) => DataType::List(typed((element, &self.children[0])).into()),
@@ -170,57 +142,50 @@ impl TableColumn {
         }
     }
 
+    /// What its stored text or bytes are converted to. A `char(n)` or a `varchar` needs no conversion.
+    pub fn extension(&self) -> Option<Extension> {
+        let extension = Extension::of(&self.sql_type.data_type)?;
+        let is_plain_text = matches!(extension, Extension::Char(Some(_)) | Extension::Varchar);
+        (!is_plain_text && self.sql_type.data_type != self.data_type).then_some(extension)
+    }
+
     /// Whether a member, an element or a key is more to SQL than it is as stored.
     pub fn has_extension_inside(&self) -> bool {
-        self.children.iter().any(|child| child.extension.is_some() || child.has_extension_inside())
+        self.children.iter().any(|child| child.extension().is_some() || child.has_extension_inside())
     }
 
     /// Makes UUIDs of the bytes that `field`, which has the same shape, [marks so](is_marked_as_uuid).
     pub fn take_uuids_from(&mut self, field: &Field) {
         if is_marked_as_uuid(field) {
-            self.extension = Some(Extension::Uuid);
+            self.sql_type = Extension::Uuid.data_type().into();
             self.fixed_bytes = Some(16);
         }
         for (child, part) in self.children.iter_mut().zip(parts_of(field.data_type())) {
             child.take_uuids_from(part);
         }
-    }
-
-    /// The kind of `char` or `varchar` that it is, or that its elements are.
-    pub fn string_type(&self) -> Option<Extension> {
-        let kind = self.char_length.map(|length| Extension::Char(Some(length)));
-        kind.or(self.is_varchar.then_some(Extension::Varchar))
-            .or(self.extension.filter(|kind| kind.is_string()))
-    }
-
-    /// The inverse of [`Self::string_type`], for a column of text or of arrays of it.
-    pub fn with_string_type(self, kind: Option<Extension>) -> Self {
-        match kind {
-            Some(Extension::Char(char_length @ Some(_))) => Self { char_length, ..self },
-            Some(Extension::Varchar) => Self { is_varchar: true, ..self },
-            _ => Self { extension: kind, ..self },
-        }
+        self.sql_type.data_type = self.input_type();
     }
 
     pub fn assignment(&self) -> Assignment {
-        Assignment { data_type: self.sql_type(), may_round: !self.has_derived_scale }
+        Assignment { data_type: self.input_type(), may_round: !self.sql_type.has_derived_scale() }
     }
 
     /// Whether it is a `char(n)`, whose values are held without their trailing spaces.
     pub fn drops_padding(&self) -> bool {
-        self.char_length.is_some() && self.children.is_empty()
+        matches!(Extension::of(&self.sql_type.data_type), Some(Extension::Char(Some(_))))
+            && self.children.is_empty()
     }
 
     /// Whether a scan may give other values than a file stores. Other tools, and earlier loads, have written `jsonb`
     /// and `char(n)` as it came.
     pub fn is_normalized_when_read(&self) -> bool {
-        self.extension == Some(Extension::Jsonb) || self.drops_padding()
+        self.extension() == Some(Extension::Jsonb) || self.drops_padding()
     }
 
     /// The value that every row of a file must have, for a column that [`FileSplit::in_file`] gave.
     pub fn folder_value(&self) -> Option<&ScalarValue> {
         let value = &self.initial_default.as_ref()?.0;
-        (self.is_pruned_by_folders && !value.is_null()).then_some(value)
+        (self.scan.is_pruned_by_folders && !value.is_null()).then_some(value)
     }
 
     /// The ids that Iceberg reserves for two columns that no file stores, and every scan can give.
@@ -249,21 +214,11 @@ impl TableColumn {
         Self {
             field_id,
             name,
-            has_derived_scale: has_plain_numeric(&data_type),
+            sql_type: SqlType::of_stored(data_type.clone()),
             data_type,
-            extension: None,
-            second_digits: None,
-            char_length: None,
-            limit: None,
-            has_numbered_rows: false,
-            is_varchar: false,
             fixed_bytes: None,
             is_required: false,
-            ignores_case: false,
-            is_inferred: false,
-            is_narrowed: false,
-            is_pruned_by_folders: false,
-            zone_of_local_times: None,
+            scan: ScanOptions::default(),
             stored_names,
             children: Vec::new(),
             initial_default: None,
@@ -279,14 +234,15 @@ impl TableColumn {
         Self { children, ..Self::new(-1 - place as i32, name, data_type.clone()) }
     }
 
-    /// Sets [`Self::zone_of_local_times`], at every depth.
+    /// Sets [`ScanOptions::zone_of_local_times`], at every depth.
     pub fn read_local_times_in(&mut self, zone: Option<&str>) {
-        self.zone_of_local_times = zone.filter(|_| has_instants(&self.data_type)).map(str::to_owned);
+        self.scan.zone_of_local_times = zone.filter(|_| has_instants(&self.data_type)).map(str::to_owned);
         self.children.iter_mut().for_each(|child| child.read_local_times_in(zone));
     }
 
-    pub fn inferred(self) -> Self {
-        Self { is_inferred: true, children: self.children.into_iter().map(Self::inferred).collect(), ..self }
+    pub fn inferred(mut self) -> Self {
+        self.scan.is_inferred = true;
+        Self { children: self.children.into_iter().map(Self::inferred).collect(), ..self }
     }
 
     /// Lets each of `columns` and of their members ignore case, unless a sibling differs from it in nothing else.
@@ -294,7 +250,7 @@ impl TableColumn {
         let mut counts = BTreeMap::new();
         columns.iter().for_each(|column| *counts.entry(column.name.to_ascii_lowercase()).or_insert(0) += 1);
         for column in columns {
-            column.ignores_case = counts[&column.name.to_ascii_lowercase()] == 1;
+            column.scan.ignores_case = counts[&column.name.to_ascii_lowercase()] == 1;
             Self::ignore_case(&mut column.children);
         }
     }
@@ -307,7 +263,7 @@ impl TableColumn {
                 Some(id) if self.field_id >= 0 && id == self.field_id => return Some(place),
                 Some(_) if self.field_id >= 0 => {}
                 _ if self.stored_names.iter().any(|stored| stored == name) => return Some(place),
-                _ if self.ignores_case
+                _ if self.scan.ignores_case
                     && self.stored_names.iter().any(|it| it.eq_ignore_ascii_case(name)) =>
                 {
                     in_another_case = in_another_case.or(Some(place));

@@ -55,14 +55,17 @@ impl Relation {
     /// A tool that copies a column's type must not declare a scale for it, or the copy would round.
     pub(crate) fn has_derived_scale(&self, position: usize) -> bool {
         match (&self.table, &self.view) {
-            (Some(table), None) => table.columns()[position].has_derived_scale,
+            (Some(table), None) => table.columns()[position].sql_type.has_derived_scale(),
             _ => self.derived_scales.get(position) == Some(&true),
         }
     }
 
     /// For `timestamp(0)` and its like.
     pub(crate) fn second_digits(&self, position: usize) -> Option<u8> {
-        self.table.as_ref()?.columns()[position].second_digits
+        match self.table.as_ref()?.columns()[position].sql_type.modifier? {
+            crossdock_plan::TypeModifier::SecondDigits(digits) => Some(digits),
+            _ => None,
+        }
     }
 
     pub(crate) fn default_of(&self, position: usize) -> Option<&str> {
@@ -134,8 +137,8 @@ impl Session {
             }
             (None, Some(table)) => {
                 let columns = table.columns().iter();
-                let columns =
-                    columns.map(|column| Column { name: column.name.clone(), data_type: column.sql_type() });
+                let columns = columns
+                    .map(|column| Column { name: column.name.clone(), data_type: column.input_type() });
                 let size = table.statistics();
                 (
                     RelationKind::Table { rows: size.rows, files: size.files, bytes: size.bytes },

@@ -10,7 +10,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use sqlparser::ast::{self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, Value};
 
 use crate::references::name_parts;
-use crate::{StatementKind, data_type, identifier, parse};
+use crate::{StatementKind, identifier, parse};
 
 /// It takes the format from an option, or else from the files' names. A path in quotes stands for a call of it.
 pub const READ_FILES: &str = "read_files";
@@ -46,7 +46,7 @@ pub(crate) fn table_of_call(
     let mut options: BTreeMap<_, _> = options.iter().map(option).collect::<Option<_>>().ok_or_else(usage)?;
     options.extend(format.map(|format| ("format".to_owned(), format.to_owned())));
     let (name, declared) = (patterns[0].clone(), options.remove("columns"));
-    let mut files = FileSet { patterns, options, columns: Vec::new(), string_types: BTreeMap::new() };
+    let mut files = FileSet { patterns, options, columns: Vec::new() };
     declared.map_or(Ok(()), |text| declare_columns(&mut files, &text))?;
     let origin = Origin::Files(Arc::new(files));
     Ok(Some(TableRef { origin, schema: function, name, version: None }))
@@ -113,14 +113,15 @@ fn declare_columns(files: &mut FileSet, text: &str) -> Result<()> {
             return Err(invalid());
         }
         // The types are part of the table's name, which must be the same in any session's time zone.
-        let declared = crate::typing::zone::within(None, || data_type(&column.data_type));
-        let declared = declared.map_err(|error| Error { position: None, ..error })?;
-        match crate::string_type(&column.data_type) {
-            Some(Extension::Char(None)) if !declared.is_string() => {
-                return Err(ErrorKind::Unsupported.with("an array of bpchar in a file is not supported"));
-            }
-            kind => files.string_types.extend(kind.map(|kind| (name.clone(), kind))),
+        let declared = crate::typing::zone::within(None, || crate::sql_type(&column.data_type));
+        let mut declared = declared.map_err(|error| Error { position: None, ..error })?;
+        if declared.string_kind() == Some(Extension::Char(None))
+            && Extension::of(&declared.data_type).is_none()
+        {
+            return Err(ErrorKind::Unsupported.with("an array of bpchar in a file is not supported"));
         }
+        // A scan neither cuts text nor rounds times, so the column cannot promise that its values fit.
+        declared.modifier = declared.modifier.filter(|modifier| modifier.holds(None));
         files.columns.push((name, declared));
     }
     Ok(())

@@ -26,9 +26,7 @@ use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
 pub use bind::Declaration;
-pub use bind::{
-    Resolutions, check_resolutions, declares_scale, may_use_column, may_use_whole_row, meaning_has_changed,
-};
+pub use bind::{Resolutions, check_resolutions, may_use_column, may_use_whole_row, meaning_has_changed};
 pub use context::{ColumnStatistics, Context, ReadRights, Table, TableStatistics, View};
 pub use files::{READ_FILES, arguments_of_stored_call};
 pub use references::{DATABASE_NAME, any_table_name, identifier, table_name, table_references};
@@ -41,7 +39,7 @@ pub use syntax::{
     without_comments,
 };
 pub use syntax::{default_placeholder, position_of_default, written_text};
-pub use typing::names::{data_type, limit, second_digits, string_type};
+pub use typing::names::{data_type, sql_type};
 pub use typing::zone::in_zone;
 
 #[derive(Clone, Debug)]

@@ -112,7 +112,7 @@ fn parse(
         let values = if is_json {
             conversion.of_json(texts, column)
         } else {
-            conversion.of_text(texts, &column.sql_type())
+            conversion.of_text(texts, &column.input_type())
         };
         as_stored(&values?, column)
     };
@@ -242,7 +242,7 @@ fn sources_of(file: &TextFile, columns: &[TableColumn], folders: &Folders) -> Re
             Layout::WithHeader => bail!("line {first_line} names no column \"{}\"", column.name),
             Layout::WithoutHeader => bail!("line {first_line} has no field for \"{}\"", column.name),
         };
-        let is_text = matches!(column.sql_type(), DataType::Utf8View | DataType::Null);
+        let is_text = matches!(column.input_type(), DataType::Utf8View | DataType::Null);
         Ok(Source { place, is_text, from_folder })
     };
     let sources = columns.iter().map(source).collect::<Result<Vec<_>>>()?;

@@ -76,7 +76,8 @@ impl Folders {
 
 /// The one value that `key` gives to `column`, as it is stored.
 pub fn value_of(key: &Key, column: &TableColumn) -> Result<ArrayRef> {
-    let value = hive::values_of([Some(key)].into_iter(), &column.sql_type(), Conversion::into_column(column));
+    let value =
+        hive::values_of([Some(key)].into_iter(), &column.input_type(), Conversion::into_column(column));
     let folder = || format!("the folder {}={}", key.name, key.value.as_deref().unwrap_or_default());
     value.and_then(|value| as_stored(&value, column)).with_context(folder)
 }

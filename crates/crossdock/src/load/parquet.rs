@@ -80,10 +80,8 @@ impl ParquetFile {
             }
         }
         let changes_values = |column: &TableColumn| {
-            column.extension == Some(Extension::Jsonb)
-                || column.second_digits.is_some()
-                || column.char_length.is_some()
-                || column.limit.is_some()
+            column.extension() == Some(Extension::Jsonb)
+                || column.sql_type.modifier.is_some_and(|modifier| !modifier.holds(None))
         };
         let must_be_encoded = !local.footer.is_data_file_of(columns)
             || own.iter().any(changes_values)
@@ -136,7 +134,7 @@ impl ParquetFile {
         let as_read = as_read.collect::<Result<Vec<_>>>()?;
         let outcome = self.local.read(&as_read, self.drops_nanoseconds, |values, rows| {
             let stored = values.iter().zip(&self.own).map(|(values, column)| {
-                let data_type = column.sql_type();
+                let data_type = column.input_type();
                 let typed = if data_type == NUMERIC {
                     cast_exactly(values, &data_type, false)
                 } else {
@@ -173,9 +171,9 @@ fn open(path: &Path) -> Result<LocalFile> {
 /// An export writes a UUID as text or, inside another value, as a struct. It writes a computed column with a scale
 /// that a copy of its table need not have.
 fn is_converted(own: &TableColumn, column: &TableColumn) -> bool {
-    own.data_type.is_string() && column.extension == Some(Extension::Uuid)
-        || column.has_extension_inside() && own.data_type == column.sql_type()
-        || own.data_type.is_decimal() && column.data_type == NUMERIC && column.has_derived_scale
+    own.data_type.is_string() && column.extension() == Some(Extension::Uuid)
+        || column.has_extension_inside() && own.data_type == column.input_type()
+        || own.data_type.is_decimal() && column.data_type == NUMERIC && column.sql_type.has_derived_scale()
 }
 
 fn own_column(field: &Field) -> Result<TableColumn> {

@@ -114,12 +114,12 @@ fn place_of(member: &TableColumn, stored: &Fields) -> Option<usize> {
 pub(crate) fn fits(stored: &DataType, column: &TableColumn) -> bool {
     // Only a whole column's text is parsed as UUIDs.
     let part_fits = |stored: &DataType, part: &TableColumn| {
-        !(stored.is_string() && part.extension == Some(Extension::Uuid) && part.field_id < 0)
+        !(stored.is_string() && part.extension() == Some(Extension::Uuid) && part.field_id < 0)
             && fits(stored, part)
     };
     match (stored, column.children.as_slice()) {
         _ if column.field_id >= 0 => true,
-        _ if column.extension == Some(Extension::Uuid) && may_be_exported_uuid(stored) => true,
+        _ if column.extension() == Some(Extension::Uuid) && may_be_exported_uuid(stored) => true,
         (DataType::Struct(fields), members @ [_, ..]) => members.iter().all(|member| {
             place_of(member, fields).is_none_or(|place| part_fits(fields[place].data_type(), member))
         }),

@@ -56,7 +56,8 @@ impl Decoder {
         let source = Source(Arc::new(Mutex::new(state)));
         let schema = footer.arrow.parquet_schema();
         let mask = ProjectionMask::leaves(schema, footer.leaves_for(field, column));
-        let group = OneRowGroup { fetcher, source: &source, batch_rows, is_inferred: column.is_inferred };
+        let group =
+            OneRowGroup { fetcher, source: &source, batch_rows, is_inferred: column.scan.is_inferred };
         let batches = parquet_to_arrow_field_levels(schema, mask, Some(footer.fields()))
             .and_then(|levels| {
                 ParquetRecordBatchReader::try_new_with_row_groups(&levels, &group, batch_rows, None)
@@ -158,7 +159,7 @@ struct OneRowGroup<'a> {
     fetcher: &'a Fetcher<'a>,
     source: &'a Source,
     batch_rows: usize,
-    /// See [`TableColumn::is_inferred`].
+    /// See [`crossdock_plan::ScanOptions::is_inferred`].
     is_inferred: bool,
 }
 

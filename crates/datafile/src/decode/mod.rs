@@ -86,7 +86,7 @@ impl Column {
         }
         fetcher.footer.refuse_unsupported_type(field, column)?;
         let mut column = Cow::Borrowed(column);
-        if column.zone_of_local_times.is_some() && !fetcher.footer.has_local_times(field) {
+        if column.scan.zone_of_local_times.is_some() && !fetcher.footer.has_local_times(field) {
             column.to_mut().read_local_times_in(None);
         }
         let column = &*column;
@@ -133,10 +133,10 @@ impl Column {
 }
 
 fn converted(array: ArrayRef, column: &TableColumn, calendar: Option<LegacyCalendar>) -> Result<ArrayRef> {
-    if column.is_inferred {
+    if column.scan.is_inferred {
         refuse_finer_times(&array).map_err(|error| too_fine(error, &column.name))?;
     }
-    let array = match &column.zone_of_local_times {
+    let array = match &column.scan.zone_of_local_times {
         Some(zone) => cast(&array, &with_zone(&column.data_type, zone))?,
         None => array,
     };

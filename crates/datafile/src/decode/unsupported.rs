@@ -24,7 +24,7 @@ impl Footer {
 
     /// Names such a type, if the part of `field` that an inferred `column` reads has one.
     pub(super) fn unsupported_type(&self, field: usize, column: &TableColumn) -> Option<&'static str> {
-        if !column.is_inferred {
+        if !column.scan.is_inferred {
             return None;
         }
         let schema = self.arrow.parquet_schema();

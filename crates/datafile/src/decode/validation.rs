@@ -30,7 +30,7 @@ impl Footer {
         // A column without an id may be declared as anything, whoever wrote the file.
         let is_unchecked =
             || self.checksums.is_none() || self.field_id(field).is_none() || column.field_id < 0;
-        match column.extension {
+        match column.extension() {
             _ if self.unsupported_type(field, column).is_some() => true,
             Some(Extension::Uuid) => {
                 *self.fields()[field].data_type() != DataType::FixedSizeBinary(UUID_BYTES as i32)
@@ -39,7 +39,7 @@ impl Footer {
             Some(Extension::Char(_) | Extension::Varchar | Extension::Numeric(_)) | None => {
                 column.folder_value().is_some()
                     || column.drops_padding() && is_unchecked()
-                    || column.zone_of_local_times.is_some() && self.has_local_times(field)
+                    || column.scan.zone_of_local_times.is_some() && self.has_local_times(field)
             }
         }
     }
@@ -53,7 +53,7 @@ impl Footer {
 
 /// `is_text` says that the file has strings, so that none is a UUID's bytes.
 pub(super) fn validated(values: ArrayRef, column: &TableColumn, is_text: bool) -> Result<ArrayRef> {
-    let Some(extension) = column.extension.filter(|extension| !extension.is_string()) else {
+    let Some(extension) = column.extension().filter(|extension| !extension.is_string()) else {
         let values = if column.drops_padding() { without_padding(&values) } else { values };
         return check_against_folder(&values, column).map(|()| values);
     };

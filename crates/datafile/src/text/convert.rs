@@ -60,7 +60,7 @@ impl Conversion<'_> {
 
     fn of_json_values(self, mut values: Vec<Option<&str>>, column: &TableColumn) -> Result<ArrayRef> {
         values.iter_mut().for_each(|value| *value = value.filter(|value| Kind::of(value) != Kind::Null));
-        let target = &column.sql_type();
+        let target = &column.input_type();
         let all_are = |kind| values.iter().flatten().all(|value| Kind::of(value) == kind);
         let nulls = || Some(NullBuffer::from_iter(values.iter().map(Option::is_some)));
         let present = || values.iter().map(|value| value.unwrap_or_default());
@@ -112,7 +112,7 @@ impl Conversion<'_> {
                     ErrorKind::TypeMismatch.with(format!("{object:.200} has a key that the column has not"))
                 );
             }
-            if self == Self::Inferred && !column.is_narrowed {
+            if self == Self::Inferred && !column.scan.is_narrowed {
                 keys.refuse_others(object)?;
             }
             columns.iter_mut().zip(values).for_each(|(column, value)| column.push(value));
@@ -129,7 +129,7 @@ impl Conversion<'_> {
     ) -> Result<StructArray> {
         let (keys, values): (Vec<_>, Vec<_>) =
             objects.flat_map(json::members).map(|(key, value)| (key, Some(value))).unzip();
-        let keys = self.of_text(&StringViewArray::from_iter_values(keys), &key.sql_type())?;
+        let keys = self.of_text(&StringViewArray::from_iter_values(keys), &key.input_type())?;
         Ok(StructArray::try_new(pair.clone(), vec![keys, self.of_json_values(values, value)?], None)?)
     }
 

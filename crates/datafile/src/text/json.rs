@@ -91,7 +91,7 @@ pub(super) struct Keys {
 impl Keys {
     pub fn of(columns: &[TableColumn]) -> Self {
         let stored = columns.iter().enumerate().filter(|(_, column)| !column.stored_names.is_empty());
-        let loose = stored.clone().filter(|(_, column)| column.ignores_case);
+        let loose = stored.clone().filter(|(_, column)| column.scan.ignores_case);
         Self {
             count: columns.len(),
             is_stored: columns.iter().map(|column| !column.stored_names.is_empty()).collect(),

@@ -137,9 +137,9 @@ impl Scanner {
             let Some(texts) = texts else { return defaults(&column, parsed.rows) };
             let zone = self.format.time_zone.as_deref();
             let conversion =
-                if column.is_inferred { Conversion::Inferred } else { Conversion::Declared { zone } };
+                if column.scan.is_inferred { Conversion::Inferred } else { Conversion::Declared { zone } };
             let values = match self.format.csv {
-                Some(_) => conversion.of_text(&texts, &column.sql_type()),
+                Some(_) => conversion.of_text(&texts, &column.input_type()),
                 None => conversion.of_json(&texts, &column),
             };
             let mut values =

@@ -9,25 +9,28 @@ use arrow::array::{
 };
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
-use crossdock_expression::{cast, unwrapped, with_second_digits, within};
+use crossdock_expression::{cast, unwrapped, within};
 use crossdock_plan::{Extension, TableColumn, batch_of, has_part, marked_as_uuid};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
 /// Takes the text or the bytes out of the values of extension types, and rounds times or drops padding as their column asks.
-/// `values` have the column's SQL type.
+/// `values` have the column's [input type](TableColumn::input_type).
 pub fn as_stored(values: &ArrayRef, column: &TableColumn) -> Result<ArrayRef> {
-    let stored = match (column.extension, column.second_digits) {
-        (Some(Extension::Char(_)), _) => unwrapped(values)?,
-        (Some(_), _) => cast(values, &column.data_type)?,
-        _ if column.has_extension_inside() => cast(values, &column.data_type)?,
-        (_, Some(digits)) => with_second_digits(values, digits)?,
-        _ if column.drops_padding() => without_padding(values),
-        _ => values.clone(),
+    let in_column = |error: Error| error.context(format_args!("column \"{}\"", column.name));
+    let values = match column.sql_type.modifier {
+        Some(modifier) => &within(values, modifier).map_err(in_column)?,
+        None => values,
     };
-    check_required_parts(&stored, column, &BooleanBuffer::new_set(stored.len()))
-        .and_then(|()| column.limit.map_or(Ok(stored.clone()), |limit| within(&stored, limit)))
-        .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))
+    let stored = match column.extension() {
+        Some(Extension::Char(_)) => unwrapped(values)?,
+        Some(_) => cast(values, &column.data_type)?,
+        None if column.has_extension_inside() => cast(values, &column.data_type)?,
+        None if column.drops_padding() => without_padding(values),
+        None => values.clone(),
+    };
+    check_required_parts(&stored, column, &BooleanBuffer::new_set(stored.len())).map_err(in_column)?;
+    Ok(stored)
 }
 
 pub(crate) fn without_padding(texts: &ArrayRef) -> ArrayRef {
@@ -102,7 +105,7 @@ fn with_ids(field: &Field, column: &TableColumn) -> Field {
         (column.field_id >= 0).then(|| (PARQUET_FIELD_ID_META_KEY.to_owned(), column.field_id.to_string()));
     let field =
         field.clone().with_data_type(data_type).with_metadata(id.into_iter().collect::<HashMap<_, _>>());
-    if column.extension == Some(Extension::Uuid) && column.fixed_bytes.is_some() {
+    if column.extension() == Some(Extension::Uuid) && column.fixed_bytes.is_some() {
         marked_as_uuid(field)
     } else {
         field

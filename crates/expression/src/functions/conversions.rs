@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray, StructArray, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Int64Type};
-use crossdock_plan::Limit;
+use crossdock_plan::TypeModifier;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::Arguments;
@@ -95,13 +95,19 @@ pub(super) fn map_elements(
     Ok(Arc::new(ListArray::try_new(field, offsets, map_elements(&values, apply)?, nulls)?))
 }
 
-/// Fails for a value that breaks the limit, unless it does so only by trailing spaces, which are cut off.
-pub fn within(values: &ArrayRef, limit: Limit) -> Result<ArrayRef> {
+/// Fits values to a column's modifier. Times are rounded and trailing spaces cut off. Any other misfit is an error.
+pub fn within(values: &ArrayRef, limit: TypeModifier) -> Result<ArrayRef> {
+    if limit.holds(None) {
+        return Ok(values.clone());
+    }
     if let Some(lists) = values.as_list_opt::<i32>() {
         // The elements of other rows, and those under a null, are no values.
         let present = take(lists, &UInt32Array::from_iter_values(0..lists.len() as u32), None)?;
         let (field, offsets, elements, nulls) = present.as_list::<i32>().clone().into_parts();
         return Ok(Arc::new(ListArray::try_new(field, offsets, within(&elements, limit)?, nulls)?));
+    }
+    if let TypeModifier::SecondDigits(digits) = limit {
+        return with_second_digits(values, digits);
     }
     // A `char` or a `varchar` wraps its text in a struct.
     if let Some(wrapper) = values.as_struct_opt() {
@@ -112,7 +118,7 @@ pub fn within(values: &ArrayRef, limit: Limit) -> Result<ArrayRef> {
             values.nulls().cloned(),
         )?));
     }
-    let Limit::Characters(most) = limit else {
+    let TypeModifier::Length(most) = limit else {
         return cast(values, &DataType::Int16).map(|_| values.clone());
     };
     let texts = values.as_string_view();
@@ -133,8 +139,8 @@ fn cut_to(text: &str, characters: u64) -> Result<&str> {
 
 fn within_column_limit(arguments: &Arguments) -> Result<ArrayRef> {
     let limit = match arguments.values.len() {
-        2 => Limit::Smallint,
-        _ => Limit::Characters(arguments.read::<Int64Type>(2)(0) as u64),
+        2 => TypeModifier::Smallint,
+        _ => TypeModifier::Length(arguments.read::<Int64Type>(2)(0) as u64),
     };
     within(&whole(arguments)?, limit)
         .map_err(|error| error.context(format_args!("column \"{}\"", arguments.text(1)(0))))

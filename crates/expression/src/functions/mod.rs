@@ -36,7 +36,6 @@ mod words;
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
-pub use calendar::with_second_digits;
 pub(crate) use call::Call;
 pub use conversions::{
     AS_CHAR, AS_NAME, AS_NUMERIC, AS_OID, AS_VARCHAR, EXACT_CAST, WITH_PADDING, WITH_SECOND_DIGITS,

@@ -3,14 +3,11 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_catalog::{
-    ColumnChange, Object, Privilege, TEMPORARY_SCHEMA, Table, TableChange, View, char_length_property,
-    limit_property,
-};
-use crossdock_plan::{Extension, Limit, TableColumn, TableRef};
+use crossdock_catalog::{ColumnChange, Object, Privilege, TEMPORARY_SCHEMA, Table, TableChange, View};
+use crossdock_plan::{Extension, SqlType, TableColumn, TableRef, TypeModifier};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, ObjectType};
-use crossdock_sql::{RenameView, data_type, identifier};
+use crossdock_sql::{RenameView, identifier, sql_type};
 
 use super::changes::full_name;
 use super::declarations::{
@@ -85,8 +82,8 @@ impl Session {
             return Ok(());
         };
         let column = column_of(table, column_name)?;
-        let Some(limit @ Limit::Characters(most)) = crossdock_sql::limit(data_type) else { return Ok(()) };
-        if column.limit.is_some_and(|present| present <= limit)
+        let Some(limit @ TypeModifier::Length(most)) = sql_type(data_type)?.modifier else { return Ok(()) };
+        if limit.holds(column.sql_type.modifier)
             || !self.has_value(statement, table, column, &format!("length(v::text) > {most}")).await?
         {
             return Ok(());
@@ -179,34 +176,10 @@ impl Session {
         use ast::AlterColumnOperation::{DropDefault, DropNotNull, SetDataType, SetDefault};
         let change = |change| vec![TableChange::Column { name: column.name.clone(), change }];
         Ok(match operation {
-            SetDataType { data_type: wider, using: None, .. } => {
-                let string = crossdock_sql::string_type(wider);
-                let char_length = match string {
-                    Some(Extension::Char(length)) => length.filter(|_| column.char_length.is_some()),
-                    _ => None,
-                };
-                let string = string.filter(|_| char_length.is_none());
-                if crossdock_sql::second_digits(wider).is_some() || matches!(string, Some(Extension::Char(_)))
-                {
-                    return Err(unsupported(format_args!("changing a column's type to {wider}")));
-                }
-                let stored = data_type(wider)?;
-                let mut changes = change(ColumnChange::Widen(
-                    string.filter(|_| stored.is_string()).map_or(stored, Extension::data_type),
-                ));
-                if let Some(length) = char_length {
-                    let (key, value) = char_length_property(column.field_id, length);
-                    changes.push(TableChange::Property { key, value: Some(value) });
-                }
-                if let Some(limit) = crossdock_sql::limit(wider) {
-                    if column.limit.is_none_or(|present| present > limit) {
-                        self.catalog.note_read(name);
-                        self.check_rows_fit(statement, table, column, limit).await?;
-                    }
-                    let (key, value) = limit_property(column.field_id, limit);
-                    changes.push(TableChange::Property { key, value: Some(value) });
-                }
-                changes
+            SetDataType { data_type, using: None, .. } => {
+                let new_type = sql_type(data_type)?.for_column();
+                self.check_rows_fit(statement, name, table, column, &new_type).await?;
+                change(ColumnChange::Retype(new_type))
             }
             DropNotNull => change(ColumnChange::AllowNulls),
             DropDefault => {
@@ -223,17 +196,33 @@ impl Session {
         })
     }
 
+    /// Fails unless the column's stored values are values of `new_type`. The catalog checks their base type.
     async fn check_rows_fit(
         &self,
         statement: &Statement,
+        name: &TableRef,
         table: &Arc<Table>,
         column: &TableColumn,
-        limit: Limit,
+        new_type: &SqlType,
     ) -> Result<()> {
-        let (kind, misfit) = match limit {
-            Limit::Characters(most) => (ErrorKind::TextTooLong, format!("length(rtrim(v::text)) > {most}")),
-            Limit::Smallint => (ErrorKind::OutOfRange, "v NOT BETWEEN -32768 AND 32767".to_owned()),
+        let refusal =
+            || unsupported(format_args!("changing a column's type from {} to {new_type}", column.sql_type));
+        let is_char = |of: &SqlType| matches!(of.string_kind(), Some(Extension::Char(_)));
+        // A `char` is stored without the trailing spaces that other strings may have.
+        if is_char(new_type) && !is_char(&column.sql_type) {
+            return Err(refusal());
+        }
+        let (kind, misfit) = match new_type.modifier.filter(|new| !new.holds(column.sql_type.modifier)) {
+            None => return Ok(()),
+            Some(TypeModifier::Length(most)) => {
+                (ErrorKind::TextTooLong, format!("length(rtrim(v::text)) > {most}"))
+            }
+            Some(TypeModifier::Smallint) => {
+                (ErrorKind::OutOfRange, "v NOT BETWEEN -32768 AND 32767".to_owned())
+            }
+            Some(_) => return Err(refusal()),
         };
+        self.catalog.note_read(name);
         if self.has_value(statement, table, column, &misfit).await? {
             return Err(
                 kind.with(format!("column \"{}\" has a value that its new type cannot hold", column.name))

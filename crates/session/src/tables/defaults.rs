@@ -42,7 +42,7 @@ impl Session {
         let zone = table.properties().get(&default_zone_property(column.field_id));
         match default_of(table, column) {
             Some(text) => self.bind_default(text, zone.cloned(), column).await,
-            None => Ok(Expression::literal(ScalarValue::try_new_null(&column.sql_type())?)),
+            None => Ok(Expression::literal(ScalarValue::try_new_null(&column.input_type())?)),
         }
     }
 

@@ -4,11 +4,10 @@ use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{NewColumn, TableDefinition};
-use crossdock_plan::Extension;
-use crossdock_plan::{PartitionKey, TableColumn, Transform, has_part};
+use crossdock_plan::{PartitionKey, SqlType, TableColumn, Transform, TypeModifier, has_part, with_innermost};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
-use crossdock_sql::{Bound, ast, data_type, declares_scale, identifier, limit, second_digits, string_type};
+use crossdock_sql::{Bound, ast, identifier, sql_type};
 
 use super::declarations::{Key, KeyKind, REFUSE_ROUNDING, properties_of};
 use super::unsupported;
@@ -37,12 +36,12 @@ pub(super) fn declared_columns(create: &ast::CreateTable) -> Result<Vec<NewColum
     let mut columns = create.columns.iter().map(column).collect::<Result<Vec<_>>>()?;
     if let ast::CreateTableOptions::With(options) = &create.table_options {
         for name in options.iter().filter_map(column_that_refuses_rounding) {
-            let named = columns
-                .iter_mut()
-                .find(|column| column.name == name && has_part(&column.data_type, &DataType::is_decimal));
+            let named = columns.iter_mut().find(|column| {
+                column.name == name && has_part(&column.sql_type.data_type, &DataType::is_decimal)
+            });
             let unknown =
                 || format!("{REFUSE_ROUNDING} names \"{name}\", which is not declared as a numeric column");
-            named.ok_or_else(|| ErrorKind::InvalidArgument.with(unknown()))?.has_derived_scale = true;
+            named.ok_or_else(|| ErrorKind::InvalidArgument.with(unknown()))?.sql_type.modifier = None;
         }
     }
     Ok(columns)
@@ -56,31 +55,23 @@ fn column_that_refuses_rounding(option: &ast::SqlOption) -> Option<String> {
 /// The columns of a table that is made from a query.
 pub(super) fn derived_columns(bound: &Bound) -> Vec<NewColumn> {
     let columns = bound.column_names.iter().zip(bound.query.root.types()).zip(&bound.declarations);
-    columns
-        .map(|((name, data_type), declared)| NewColumn {
-            has_derived_scale: declared.has_derived_scale,
-            ..new_column(name.clone(), data_type, declared.string_type)
-        })
-        .collect()
+    columns.map(|((name, data_type), declared)| new_column(name, data_type, declared)).collect()
 }
 
-/// A `char(n)` or a `varchar` is stored as plain text, so that files can be skipped and partitioned by it.
-pub(super) fn new_column(name: String, data_type: DataType, string_type: Option<Extension>) -> NewColumn {
-    let plain = NewColumn::new(name, data_type);
-    match string_type {
-        Some(bpchar @ Extension::Char(None)) => {
-            NewColumn { data_type: with_elements_as(&plain.data_type, bpchar), ..plain }
+pub(super) fn new_column(
+    name: &str,
+    mut data_type: DataType,
+    declared: &crossdock_sql::Declaration,
+) -> NewColumn {
+    let is_declared = has_part(&data_type, &DataType::is_decimal) && !declared.has_derived_scale;
+    let mut modifier = is_declared.then_some(TypeModifier::Scale);
+    if let Some(kind) = declared.string_type {
+        data_type = with_innermost(&data_type, kind.data_type());
+        if let crossdock_plan::Extension::Char(length) = kind {
+            modifier = length.map(TypeModifier::Length);
         }
-        Some(Extension::Char(char_length)) => NewColumn { char_length, ..plain },
-        other => NewColumn { is_varchar: other == Some(Extension::Varchar), ..plain },
     }
-}
-
-fn with_elements_as(data_type: &DataType, kind: Extension) -> DataType {
-    match data_type {
-        DataType::List(element) => DataType::new_list(with_elements_as(element.data_type(), kind), true),
-        _ => kind.data_type(),
-    }
+    NewColumn::new(name, SqlType { data_type, modifier })
 }
 
 /// Its default and its keys are left to the caller.
@@ -99,15 +90,7 @@ pub(super) fn column(column: &ast::ColumnDef) -> Result<NewColumn> {
     if not_null && is_nullable || defaults > 1 {
         return Err(ErrorKind::Syntax.with(format!("conflicting declarations for column {}", column.name)));
     }
-    let typed =
-        new_column(identifier(&column.name), data_type(&column.data_type)?, string_type(&column.data_type));
-    Ok(NewColumn {
-        not_null,
-        has_derived_scale: typed.has_derived_scale && !declares_scale(&column.data_type),
-        second_digits: second_digits(&column.data_type),
-        limit: limit(&column.data_type),
-        ..typed
-    })
+    Ok(NewColumn { not_null, ..NewColumn::new(identifier(&column.name), sql_type(&column.data_type)?) })
 }
 
 /// A key as a statement declares it.
@@ -168,7 +151,10 @@ impl Session {
         // A new table numbers its columns from 1.
         let numbered: Vec<_> = (1..)
             .zip(&columns)
-            .map(|(id, column)| TableColumn::new(id, &column.name, column.data_type.clone()))
+            .map(|(id, column)| TableColumn {
+                sql_type: column.sql_type.clone(),
+                ..TableColumn::new(id, &column.name, column.sql_type.stored())
+            })
             .collect();
         let mut declared = Vec::new();
         for (column, syntax) in numbered.iter().zip(&create.columns) {

@@ -212,7 +212,7 @@ impl Session {
             let given = positions_of(columns, table.columns())?;
             let sent: Vec<_> = given.iter().map(|&position| table.columns()[position].clone()).collect();
             let ingestion = self.begin_ingestion(name, table.clone(), handle.id()).await?;
-            let types: Vec<_> = sent.iter().map(TableColumn::sql_type).collect();
+            let types: Vec<_> = sent.iter().map(TableColumn::input_type).collect();
             let values = self.whole_row(&table, &given, &types).await?;
             Ok((sent, values.iter().map(Evaluator::new).collect::<Result<_>>()?, ingestion))
         });
@@ -221,7 +221,7 @@ impl Session {
         let local = |column: TableColumn| {
             let Assignment { data_type, may_round } = column.assignment();
             LoadColumn {
-                rounds_seconds: column.second_digits.is_some(),
+                rounds_seconds: column.sql_type.rounds_seconds(),
                 name: column.name,
                 data_type: in_zone(&data_type, zone.as_deref()),
                 may_round,
@@ -268,9 +268,10 @@ impl Session {
                 self.drop_relation(ObjectType::Table, name, true).await?;
             }
             // Clients infer a decimal's scale from the values at hand, so nobody has asked for later ones to be rounded.
-            let columns = schema.fields().iter().map(|field| NewColumn {
-                has_derived_scale: has_part(&canonical_type(field.data_type()), &DataType::is_decimal),
-                ..NewColumn::of_field(field)
+            let columns = schema.fields().iter().map(|field| {
+                let mut column = NewColumn::of_field(field);
+                column.sql_type.modifier = None;
+                column
             });
             self.catalog.create_table(
                 name,
@@ -343,7 +344,7 @@ impl Ingestion {
                 return Err(ErrorKind::NotNull.with(message));
             }
         }
-        let schema = schema_of(self.target.columns.iter().map(|column| column.sql_type()));
+        let schema = schema_of(self.target.columns.iter().map(|column| column.input_type()));
         let rows = arrays.first().map_or(0, |array| array.len());
         // A slice would keep all of its batch alive, and be charged for it.
         let batch = batch_of(&schema, arrays.iter().map(detach_column).collect::<Result<_>>()?, rows)?;

@@ -402,9 +402,8 @@ fn columns_to_export(names: &[String], rows: &Relation) -> Result<Vec<TableColum
         if names[..place].contains(name) {
             return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
         }
-        let extension = Extension::of(&data_type);
-        let stored = if extension.is_some() { DataType::Utf8View } else { data_type };
-        Ok(TableColumn { extension, ..TableColumn::by_name(place, name, &stored) })
+        let stored = if Extension::of(&data_type).is_some() { DataType::Utf8View } else { data_type.clone() };
+        Ok(TableColumn { sql_type: data_type.into(), ..TableColumn::by_name(place, name, &stored) })
     });
     columns.collect()
 }

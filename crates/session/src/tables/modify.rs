@@ -15,8 +15,8 @@ use crossdock_coordinator::{Pinned, QueryHandle, Tuning};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::{WITH_SECOND_DIGITS, WITHIN_LIMIT};
 use crossdock_plan::{
-    BinaryOperator, DeleteFile, Expression, ExpressionKind, Limit, Literal, PartitionKey, Query, Relation,
-    Scan, SortKey, TableColumn, TableRef, Transform, WriteTarget,
+    BinaryOperator, DeleteFile, Expression, ExpressionKind, Literal, PartitionKey, Query, Relation, Scan,
+    SortKey, TableColumn, TableRef, Transform, TypeModifier, WriteTarget,
 };
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast;
@@ -314,16 +314,17 @@ fn scratch_values(change: &ChangeQuery) -> Vec<Expression> {
 
 /// The same column, whose writer neither checks nor rounds a value.
 fn taking_any_value(column: &TableColumn) -> TableColumn {
-    TableColumn { limit: None, second_digits: None, ..column.clone() }
+    TableColumn { sql_type: column.sql_type.data_type.clone().into(), ..column.clone() }
 }
 
 /// What the writer of `column` would make of `value`. `None` if it would take it as it is.
 fn fitted(value: &Expression, column: &TableColumn) -> Option<Expression> {
     let name = ScalarValue::Utf8View(Some(column.name.clone()));
-    let (function, constants) = match column.limit {
-        Some(Limit::Characters(most)) => (WITHIN_LIMIT, vec![name, (most as i64).into()]),
-        Some(Limit::Smallint) => (WITHIN_LIMIT, vec![name]),
-        None => (WITH_SECOND_DIGITS, vec![i64::from(column.second_digits?).into()]),
+    let (function, constants) = match column.sql_type.modifier? {
+        TypeModifier::Length(most) => (WITHIN_LIMIT, vec![name, (most as i64).into()]),
+        TypeModifier::Smallint => (WITHIN_LIMIT, vec![name]),
+        TypeModifier::SecondDigits(digits) => (WITH_SECOND_DIGITS, vec![i64::from(digits).into()]),
+        TypeModifier::Scale => return None,
     };
     Some(Expression {
         kind: ExpressionKind::Call { function: function.to_owned(), volatile: false },

@@ -4,8 +4,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_catalog::{TEMPORARY_SCHEMA, Table, View};
 use crossdock_plan::{
-    Limit, NUMERIC, PLAIN_SCALE, PartitionKey, TableColumn, TableRef, Transform, has_part, has_plain_numeric,
-    type_name,
+    PLAIN_SCALE, PartitionKey, SqlType, TableColumn, TableRef, Transform, TypeModifier, has_part,
 };
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
@@ -62,28 +61,8 @@ fn external_clauses(query: &str) -> Result<String> {
 }
 
 fn declared_type(column: &TableColumn) -> String {
-    let mut name = type_name(&column.sql_type()).to_string();
-    if let Some(length) = column.char_length {
-        return name.replace("text", &format!("character({length})"));
-    }
-    match column.limit {
-        Some(Limit::Characters(most)) => return name.replace("text", &format!("character varying({most})")),
-        Some(Limit::Smallint) => return name.replace("integer", "smallint"),
-        None => {}
-    }
-    if column.is_varchar {
-        return name.replace("text", "character varying");
-    }
-    if column.has_derived_scale && has_plain_numeric(&column.data_type) {
-        return without_scales(name, &NUMERIC);
-    }
-    if column.has_derived_scale && !needs_refuse_rounding(column) {
-        return without_scales(name, &column.data_type);
-    }
-    if let Some(digits) = column.second_digits {
-        name.insert_str(name.find([' ', '[']).unwrap_or(name.len()), &format!("({digits})"));
-    }
-    name
+    let digits = needs_refuse_rounding(column).then_some(TypeModifier::Scale);
+    SqlType { modifier: column.sql_type.modifier.or(digits), ..column.sql_type.clone() }.to_string()
 }
 
 /// Whether a computed column must be shown with its digits, since a plain `numeric` could not hold all its values.
@@ -93,21 +72,7 @@ fn needs_refuse_rounding(column: &TableColumn) -> bool {
         matches!(*part, DataType::Decimal128(precision, scale)
             if scale > PLAIN_SCALE || precision as i8 - scale > PLAIN_WHOLE_DIGITS)
     };
-    column.has_derived_scale
-        && !has_plain_numeric(&column.data_type)
-        && has_part(&column.data_type, &exceeds_plain)
-}
-
-/// The `name` of a type, with a plain `numeric` for each decimal that is in `data_type`.
-fn without_scales(name: String, data_type: &DataType) -> String {
-    match data_type {
-        DataType::Decimal128(..) => name.replace(&*type_name(data_type), "numeric"),
-        DataType::List(part) | DataType::Map(part, _) => without_scales(name, part.data_type()),
-        DataType::Struct(parts) => {
-            parts.iter().fold(name, |name, part| without_scales(name, part.data_type()))
-        }
-        _ => name,
-    }
+    column.sql_type.has_derived_scale() && has_part(&column.data_type, &exceeds_plain)
 }
 
 fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {

@@ -7,11 +7,11 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{
-    ForeignCommit, NewColumn, Object, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA,
-    Table, TableDefinition, Transaction, View,
+    ForeignCommit, Object, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA, Table,
+    TableDefinition, Transaction, View,
 };
 use crossdock_coordinator::{Allowance, Pinned, planning};
-use crossdock_plan::{Origin, Relation, TableColumn, TableRef, has_part, is_row, with_strings_as};
+use crossdock_plan::{Origin, Relation, TableColumn, TableRef, is_row, with_strings_as};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{
     ast, check_resolutions, identifier, may_use_column, may_use_whole_row, meaning_has_changed,
@@ -226,9 +226,9 @@ impl Session {
     async fn table_for(&self, source: &Statement) -> Result<TableDefinition> {
         let found = self.describe_query(source, Vec::new(), None).await.map_err(without_position)?;
         let columns = found.column_names.into_iter().zip(found.column_types).zip(found.declarations);
-        let columns = columns.map(|((name, data_type), declared)| NewColumn {
-            has_derived_scale: has_part(&data_type, &DataType::is_decimal),
-            ..new_column(name, declared.type_with_chars.unwrap_or(data_type), declared.string_type)
+        let columns = columns.map(|((name, data_type), mut declared)| {
+            declared.has_derived_scale = true;
+            new_column(&name, declared.type_with_chars.take().unwrap_or(data_type), &declared)
         });
         Ok(TableDefinition { columns: columns.collect(), ..TableDefinition::default() })
     }
@@ -385,7 +385,7 @@ fn check_result_fits(
             // The view's own column may have been renamed since.
             let first_name = environment.column_names.get(position).unwrap_or(&kept.name);
             (new.field_id, &new.name) == (kept.field_id, first_name)
-                && is_kept_exactly(&new.sql_type(), &kept.sql_type())
+                && is_kept_exactly(&new.input_type(), &kept.input_type())
         });
     if fits {
         return Ok(());

@@ -225,7 +225,7 @@ impl Session {
                 Some(position) => Expression::column(position, types[position].clone()),
                 None => self.default_value(table, column).await?,
             };
-            values.push(converted(value, &column.sql_type()));
+            values.push(converted(value, &column.input_type()));
         }
         Ok(values)
     }

@@ -159,11 +159,14 @@ impl Binder<'_> {
                         .columns
                         .iter()
                         .zip(columns)
-                        .filter(|(_, stored)| stored.is_inferred && stored.data_type.is_floating());
+                        .filter(|(_, stored)| stored.scan.is_inferred && stored.data_type.is_floating());
                     self.guessed_doubles.extend(guessed.map(|(&column, _)| column));
                 }
-                let declared =
-                    output.columns.iter().zip(columns).filter(|(_, stored)| !stored.has_derived_scale);
+                let declared = output
+                    .columns
+                    .iter()
+                    .zip(columns)
+                    .filter(|(_, stored)| !stored.sql_type.has_derived_scale());
                 self.scales.extend(declared.map(|(&column, _)| (column, Scale::Declared)));
                 Named { output, names: columns.iter().map(|column| column.name.clone()).collect() }
             }

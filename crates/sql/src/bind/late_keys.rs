@@ -21,7 +21,7 @@ impl Binder<'_> {
                 // A look at the first rows would fail or not, by how far the scan had run ahead.
                 Operator::Limit { .. } => continue,
                 Operator::Read { source: Source::Table(table), columns }
-                    if table.columns.iter().all(|column| column.is_inferred)
+                    if table.columns.iter().all(|column| column.scan.is_inferred)
                         && columns.iter().all(|(column, _)| shown.contains(column))
                         && !columns.iter().all(|(column, _)| self.selected_columns.contains(column)) =>
                 {

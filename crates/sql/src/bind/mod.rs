@@ -48,7 +48,6 @@ use crate::{Context, Description, Statement, StatementKind, limits, syntax};
 pub use added_columns::{may_use_column, may_use_whole_row};
 use parameters::FirstCasts;
 pub use resolutions::{Resolutions, check_resolutions, meaning_has_changed};
-pub use scales::declares_scale;
 use scope::Level;
 
 /// As in PostgreSQL's protocol.

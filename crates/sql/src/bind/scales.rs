@@ -113,11 +113,6 @@ pub(super) fn written_scale(value: &ast::Expr) -> Scale {
     }
 }
 
-/// Whether a type is `numeric(precision, scale)`, or an array of that.
-pub fn declares_scale(name: &ast::DataType) -> bool {
-    scale_of_type(name) == Scale::Declared
-}
-
 fn scale_of_type(name: &ast::DataType) -> Scale {
     use ast::DataType::{Array, Dec, Decimal, Numeric};
     match name {

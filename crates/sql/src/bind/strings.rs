@@ -9,7 +9,7 @@ use arrow::datatypes::DataType;
 use crossdock_plan::Extension::{self, Char, Varchar};
 use crossdock_plan::{
     Expression, ExpressionKind, TableColumn, UnaryOperator, WindowFunction, batch_of, has_part, schema_of,
-    with_numbered_structs_as_rows, with_strings_as,
+    with_strings_as,
 };
 use crossdock_protocol::Result;
 
@@ -62,7 +62,8 @@ impl Binder<'_> {
     pub(super) fn type_as_read(&mut self, column: &TableColumn) -> DataType {
         self.strings.shows_varchars |= has_part(&column.data_type, &is_char);
         let kind = column
-            .string_type()
+            .sql_type
+            .string_kind()
             .filter(|kind| column.data_type == TEXT && is_held_as_text(&kind.data_type()));
         kind.filter(|&kind| self.meets_string(kind))
             .map_or_else(|| column.data_type.clone(), Extension::data_type)
@@ -70,12 +71,9 @@ impl Binder<'_> {
 
     /// The value of a column that was read [so](Self::type_as_read).
     pub(super) fn typed_column(&mut self, stored: Expression, column: &TableColumn) -> Expression {
-        match (column.string_type(), column.extension) {
+        match (column.sql_type.string_kind(), column.extension()) {
             _ if is_held_as_text(&stored.data_type) => stored,
-            _ if column.has_numbered_rows => {
-                scalar::cast(stored, &with_numbered_structs_as_rows(&column.sql_type()))
-            }
-            _ if column.has_extension_inside() => scalar::cast(stored, &column.sql_type()),
+            (None, None) => scalar::cast(stored, &column.sql_type.data_type),
             (None, Some(extension)) => extensions::wrap(stored, extension),
             (kind, _) => self.with_string_type(stored, kind),
         }

@@ -186,7 +186,7 @@ impl Forms<'_> {
                 Source::Shared(id) => {
                     self.shared.get(id.0).map(|columns| columns[position]).unwrap_or_default()
                 }
-                Source::Table(table) if !table.columns[position].has_derived_scale => continue,
+                Source::Table(table) if !table.columns[position].sql_type.has_derived_scale() => continue,
                 _ if has_plain_numeric(&fixed.data_type) => (Difference::PADDED, None),
                 _ => continue,
             };

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Expression, ExpressionKind, TableColumn, UnaryOperator, has_part};
+use crossdock_plan::{Expression, ExpressionKind, ScanOptions, TableColumn, UnaryOperator, has_part};
 
 use crate::tree::{Column, ColumnSet, Operator, Scalar, Source, StoredTable, Tree};
 
@@ -23,7 +23,7 @@ pub fn narrow_scans(tree: &mut Tree) {
     tree.for_each_operator(&mut |operator| {
         let Operator::Read { source: Source::Table(table), columns } = operator else { return };
         for (_, position) in columns.iter().filter(|(column, _)| !exposed.contains(column)) {
-            if table.columns[*position].is_inferred && has_struct(&table.columns[*position].data_type) {
+            if table.columns[*position].scan.is_inferred && has_struct(&table.columns[*position].data_type) {
                 mark_narrowed(&mut Arc::<StoredTable>::make_mut(table).columns[*position]);
             }
         }
@@ -81,7 +81,7 @@ fn has_struct(data_type: &DataType) -> bool {
 }
 
 fn mark_narrowed(column: &mut TableColumn) {
-    column.is_narrowed = true;
+    column.scan.is_narrowed = true;
     column.children.iter_mut().for_each(mark_narrowed);
 }
 
@@ -93,7 +93,7 @@ fn with_only(column: &TableColumn, names: &BTreeSet<String>) -> Option<TableColu
         pairs.filter(|(field, _)| names.contains(field.name())).unzip();
     (children.len() == names.len() && column.initial_default.is_none()).then(|| TableColumn {
         data_type: DataType::Struct(fields.into()),
-        is_narrowed: true,
+        scan: ScanOptions { is_narrowed: true, ..column.scan.clone() },
         children,
         ..column.clone()
     })

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 pub use crossdock_plan::NUMERIC;
-use crossdock_plan::{Extension, Limit, map_of, type_name};
+use crossdock_plan::{Extension, SqlType, TypeModifier, has_part, map_of, type_name, with_innermost};
 use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo, TimezoneInfo};
 
@@ -38,12 +38,23 @@ pub fn char_length(name: &ast::DataType) -> Option<u64> {
     written.as_ref().map_or(Some(1), length)
 }
 
-/// What a column of this type may not hold, though a table could store it.
-pub fn limit(name: &ast::DataType) -> Option<Limit> {
-    let element = element_name(name);
-    let is_smallint = data_type(element).is_ok_and(|element| element == DataType::Int16);
-    let length = varchar_length(element).or(char_length(element));
-    length.map(Limit::Characters).or(is_smallint.then_some(Limit::Smallint))
+/// The type that a name declares, with its modifier.
+pub fn sql_type(name: &ast::DataType) -> Result<SqlType> {
+    use ast::DataType::{Interval, Time, Timestamp};
+    let mut data_type = data_type(name)?;
+    if let Some(kind) = string_type(name) {
+        data_type = with_innermost(&data_type, kind.data_type());
+    }
+    let modifier = match element_name(name) {
+        Timestamp(digits, _) | Time(digits, _) | Interval { precision: digits, .. } => {
+            digits.map(|digits| TypeModifier::SecondDigits(digits.min(6) as u8))
+        }
+        _ if has_part(&data_type, &DataType::is_decimal) => {
+            (!has_plain_numeric(name)).then_some(TypeModifier::Scale)
+        }
+        element => varchar_length(element).or(char_length(element)).map(TypeModifier::Length),
+    };
+    Ok(SqlType { data_type, modifier })
 }
 
 /// The name of an array's elements. Any other name is handed back as it is.

@@ -18,7 +18,7 @@ use crossdock_datafile::Footer;
 use crossdock_datafile::prune::Bounds;
 use crossdock_datafile::text::{Conversion, infer};
 use crossdock_expression::cast;
-use crossdock_plan::{Extension, FileFormat, FileSet, TableColumn, TextFormat};
+use crossdock_plan::{Extension, FileFormat, FileSet, TableColumn, TextFormat, with_strings_as};
 use crossdock_protocol::{Access, ErrorKind, FileId, FileVersion, Result};
 use crossdock_storage::{ListedFile, Object, Storage};
 use futures::future::BoxFuture;
@@ -91,7 +91,7 @@ impl Folder {
             }
             let manifest = manifest_of(listed, &shape, &columns, &from_paths, self.time_zone.as_deref())?;
             for column in &mut columns {
-                column.is_pruned_by_folders = manifest.columns.contains_key(&column.field_id);
+                column.scan.is_pruned_by_folders = manifest.columns.contains_key(&column.field_id);
             }
             let statistics = statistics_of(&manifest, &shape, &columns);
             let version =
@@ -250,7 +250,10 @@ impl Folder {
     /// takes the spelling of its column's name.
     fn columns(&self, shape: &mut Shape, from_paths: &mut [PathColumn]) -> Result<Vec<TableColumn>> {
         let is_declared = !self.set.columns.is_empty();
-        let mut named = if is_declared { self.set.columns.clone() } else { shape.columns.clone() };
+        let declared = self.set.columns.iter().map(|(name, sql_type)| {
+            (name.clone(), with_strings_as(&sql_type.data_type, &Extension::storage))
+        });
+        let mut named = if is_declared { declared.collect() } else { shape.columns.clone() };
         for column in from_paths.iter_mut() {
             let names = named.iter().map(|(name, _)| name);
             let loosely = names.clone().find(|name| name.eq_ignore_ascii_case(&column.name));
@@ -277,14 +280,15 @@ impl Folder {
         let mut columns = Vec::new();
         for (name, data_type) in &named {
             let place = if is_field(name) { field_places.next() } else { other_places.next() };
-            let mut column = TableColumn::by_name(place.unwrap_or_default(), name, data_type)
-                .with_string_type(self.set.string_types.get(name).copied());
+            let mut column = TableColumn::by_name(place.unwrap_or_default(), name, data_type);
+            if let Some((_, declared)) = self.set.columns.iter().find(|(declared, _)| declared == name) {
+                column.sql_type = declared.clone();
+            }
             if !is_declared && let Some(field) = shape.fields.iter().find(|field| field.name() == name) {
                 column.take_uuids_from(field);
             }
             if shape.format == FileFormat::Parquet && Extension::of(data_type) == Some(Extension::Uuid) {
                 column.data_type = Extension::Uuid.storage();
-                column.extension = Some(Extension::Uuid);
                 column.children.clear();
             }
             if is_by_place && !is_field(name) {
@@ -361,8 +365,8 @@ fn manifest_of(
         let Some(given) = from_paths.iter().find(|given| given.name == column.name) else { continue };
         let values = hive::values_of(
             given.keys.iter().map(Option::as_ref),
-            &if column.extension == Some(Extension::Uuid) {
-                column.sql_type()
+            &if column.extension() == Some(Extension::Uuid) {
+                column.input_type()
             } else {
                 column.data_type.clone()
             },

@@ -83,8 +83,13 @@ impl AttachedCatalog {
         });
         let ids: Vec<_> = ids.collect::<Result<_>>()?;
         let mut properties = renumber(&definition.properties, &ids);
-        properties
-            .extend(definition.columns.iter().zip(ids).flat_map(|(column, id)| column.type_properties(id)));
+        properties.extend(
+            definition
+                .columns
+                .iter()
+                .zip(ids)
+                .flat_map(|(column, id)| crate::column_types::encode(id, &column.sql_type)),
+        );
         let append = AttachedAppend::begin(self, target, loaded, creation, properties, staging).await?;
         Ok((created.uuid(), Some(append)))
     }

@@ -17,7 +17,7 @@ use crossdock_storage::Storage;
 
 pub(crate) use client::Client;
 use client::escaped;
-use crossdock_plan::TableRef;
+use crossdock_plan::{TableRef, has_part, is_numbered_struct};
 use crossdock_protocol::{ErrorKind, FileVersion, Result};
 use futures::future::BoxFuture;
 use iceberg::spec::TableMetadata;
@@ -99,7 +99,11 @@ impl AttachedCatalog {
                     }
                 };
                 // Other catalogs do not mark their structs.
-                version.columns.iter_mut().for_each(|column| column.has_numbered_rows = false);
+                for column in &mut version.columns {
+                    if has_part(&column.data_type, &is_numbered_struct) {
+                        column.sql_type.data_type = column.input_type();
+                    }
+                }
                 Ok(Arc::new(version))
             };
             // The metadata's location would not do as a key: a table that is made again may use the same one.

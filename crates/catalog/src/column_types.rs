@@ -1,0 +1,90 @@
+//! The table properties that make an [`SqlType`] of a column's Iceberg type.
+//!
+//! Iceberg has no lengths, no `smallint` and no JSON, and every decimal there has a scale. Each property's name ends
+//! in a field id. Another program may widen a column and leave its properties, so one that does not fit is ignored.
+
+use std::collections::HashMap;
+
+use arrow::datatypes::DataType;
+use crossdock_plan::Extension::{self, Char, Uuid, Varchar};
+use crossdock_plan::TypeModifier::{Length, Scale, SecondDigits, Smallint};
+use crossdock_plan::{
+    SqlType, TableColumn, has_part, has_plain_numeric, innermost, is_numbered_struct, with_innermost,
+    with_numbered_structs_as_rows,
+};
+
+type Properties = HashMap<String, String>;
+
+/// The name of the type that a string stands for.
+const TYPE: &str = "crossdock.type.";
+const CHAR_LENGTH: &str = "crossdock.char-length.";
+/// A number of characters, or `smallint`.
+const LIMIT: &str = "crossdock.limit.";
+const SECOND_DIGITS: &str = "crossdock.second-digits.";
+/// It is set only where [`SqlType::of_stored`] would be wrong.
+const DERIVED_SCALE: &str = "crossdock.derived-scale.";
+/// Earlier versions stored a row value as a struct of `c0`, `c1` and so on. This marks such a struct that is no row.
+pub(crate) const NUMBERED_STRUCT: &str = "crossdock.numbered-struct.";
+
+/// The names of all the properties that [`encode`] may give.
+pub(crate) fn property_names(field_id: i32) -> [String; 5] {
+    [TYPE, CHAR_LENGTH, LIMIT, SECOND_DIGITS, DERIVED_SCALE].map(|prefix| format!("{prefix}{field_id}"))
+}
+
+/// The properties against which a write has checked its rows.
+pub(crate) fn limits(properties: &Properties) -> Properties {
+    let limits = properties.iter().filter(|(key, _)| key.starts_with(LIMIT));
+    limits.map(|(key, value)| (key.clone(), value.clone())).collect()
+}
+
+pub(crate) fn encode(field_id: i32, sql_type: &SqlType) -> Properties {
+    let base = match sql_type.string_kind().or(Extension::of(&sql_type.data_type)) {
+        Some(Char(Some(length))) => Some((CHAR_LENGTH, length.to_string())),
+        Some(other) if *innermost(&sql_type.stored()) == DataType::Utf8View => Some((TYPE, other.label())),
+        _ => None,
+    };
+    let modifier = match (sql_type.modifier, has_plain_numeric(&sql_type.stored())) {
+        (Some(Length(length)), _) => Some((LIMIT, length.to_string())),
+        (Some(Smallint), _) => Some((LIMIT, "smallint".to_owned())),
+        (Some(SecondDigits(digits)), _) => Some((SECOND_DIGITS, digits.to_string())),
+        (Some(Scale), true) => Some((DERIVED_SCALE, "false".to_owned())),
+        (None, false) if sql_type.has_derived_scale() => Some((DERIVED_SCALE, "true".to_owned())),
+        (Some(Scale) | None, _) => None,
+    };
+    base.into_iter().chain(modifier).map(|(prefix, value)| (format!("{prefix}{field_id}"), value)).collect()
+}
+
+/// Completes the type that `column` has from the table's schema.
+pub(crate) fn decode(column: &TableColumn, properties: &Properties) -> SqlType {
+    let property = |prefix: &str| properties.get(&format!("{prefix}{}", column.field_id)).map(String::as_str);
+    let length = |prefix| property(prefix)?.parse::<u64>().ok();
+    let plain = &column.sql_type.data_type;
+    let mut sql_type = column.sql_type.clone();
+    match innermost(plain) {
+        DataType::Utf8View => {
+            let most = length(CHAR_LENGTH).or(length(LIMIT));
+            let named = property(TYPE).and_then(Extension::labelled);
+            let kind = match length(CHAR_LENGTH) {
+                Some(length) => Some(Char(Some(length))),
+                None if most.is_some() || named == Some(Varchar) => Some(Varchar),
+                None => named.filter(|named| !plain.is_nested() && !matches!(named, Uuid | Char(Some(_)))),
+            };
+            sql_type.data_type = with_innermost(plain, kind.map_or(DataType::Utf8View, Extension::data_type));
+            sql_type.modifier = most.map(Length);
+        }
+        DataType::Int32 if property(LIMIT) == Some("smallint") => sql_type.modifier = Some(Smallint),
+        DataType::Time64(_) | DataType::Timestamp(..) => {
+            sql_type.modifier = property(SECOND_DIGITS).and_then(|text| text.parse().ok()).map(SecondDigits);
+        }
+        _ if has_part(plain, &DataType::is_decimal)
+            && let Some(is_derived) = property(DERIVED_SCALE) =>
+        {
+            sql_type.modifier = (is_derived != "true").then_some(Scale);
+        }
+        _ => {}
+    }
+    if has_part(plain, &is_numbered_struct) && property(NUMBERED_STRUCT).is_none() {
+        sql_type.data_type = with_numbered_structs_as_rows(plain);
+    }
+    sql_type
+}

@@ -1,0 +1,153 @@
+//! A type as SQL declares it, and as clients are told it.
+//!
+//! As in PostgreSQL, it has two parts. The base type decides what operators and functions do with a value. The
+//! modifier only says what a column of the type accepts, so plans do without it.
+
+use std::fmt;
+
+use arrow::datatypes::DataType;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::Extension::{self, Char, Varchar};
+use crate::{
+    has_part, has_plain_numeric, map_parts, member_names, quoted, type_name, with_strings_as, with_zone,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SqlType {
+    /// The base type, with an [`Extension`] wherever Arrow has no type of its own.
+    pub data_type: DataType,
+    /// An array's modifier applies to its elements.
+    pub modifier: Option<TypeModifier>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TypeModifier {
+    /// The `n` of `varchar(n)` or `char(n)`.
+    Length(u64),
+    /// The digits after the point that `timestamp(0)` and its like keep.
+    SecondDigits(u8),
+    /// The digits of the decimals in the base type were declared, so a new value is rounded to them.
+    Scale,
+    /// Iceberg has no `smallint`, so a column of that type is an `integer` whose values fit in 16 bits.
+    Smallint,
+}
+
+impl TypeModifier {
+    /// Whether every value that fits `other` fits this too.
+    pub fn holds(self, other: Option<Self>) -> bool {
+        match (self, other) {
+            (Self::Length(most), Some(Self::Length(length))) => length <= most,
+            (Self::SecondDigits(most), Some(Self::SecondDigits(digits))) => digits <= most,
+            (Self::SecondDigits(6..) | Self::Scale, _) => true,
+            _ => Some(self) == other,
+        }
+    }
+}
+
+impl From<DataType> for SqlType {
+    fn from(data_type: DataType) -> Self {
+        Self { data_type, modifier: None }
+    }
+}
+
+impl SqlType {
+    /// The type of a file's or another engine's column. Its digits count as declared, unless they are a plain `numeric`'s.
+    pub fn of_stored(data_type: DataType) -> Self {
+        let is_declared = has_part(&data_type, &DataType::is_decimal) && !has_plain_numeric(&data_type);
+        Self { data_type, modifier: is_declared.then_some(TypeModifier::Scale) }
+    }
+
+    /// The type that a new table gives to a column of these values.
+    pub fn for_column(&self) -> Self {
+        let (element, modifier) = match (innermost(&self.data_type), self.string_kind()) {
+            (DataType::Int16, _) => (DataType::Int32, Some(TypeModifier::Smallint)),
+            (_, Some(Char(_))) if self.modifier.is_none() => (Char(None).data_type(), None),
+            // No property describes a member of a struct. A `char` there is stored as it is held.
+            (compound @ (DataType::Struct(_) | DataType::Map(..)), None) => {
+                let stored =
+                    |kind: Extension| if kind == Varchar { kind.storage() } else { kind.data_type() };
+                (with_strings_as(compound, &stored), self.modifier)
+            }
+            (other, _) => (other.clone(), self.modifier),
+        };
+        Self { data_type: with_zone(&with_innermost(&self.data_type, element), "UTC"), modifier }
+    }
+
+    /// The type in which a column's writer takes values. A `char(n)` or a `varchar` is plain text there, so that files
+    /// can be skipped and partitioned by it.
+    pub fn lowered(&self) -> DataType {
+        match self.string_kind() {
+            Some(Char(Some(_)) | Varchar) => with_innermost(&self.data_type, DataType::Utf8View),
+            _ => self.data_type.clone(),
+        }
+    }
+
+    /// The type in which a table's files hold values.
+    pub fn stored(&self) -> DataType {
+        Extension::of(&self.data_type).map_or_else(|| self.lowered(), Extension::storage)
+    }
+
+    /// The kind of `char` or `varchar` that this is, or that its elements are.
+    pub fn string_kind(&self) -> Option<Extension> {
+        Extension::of(innermost(&self.data_type)).filter(|kind| kind.is_string())
+    }
+
+    /// Whether it keeps fewer digits of a second than a time has.
+    pub fn rounds_seconds(&self) -> bool {
+        matches!(self.modifier, Some(TypeModifier::SecondDigits(..6)))
+    }
+
+    /// Whether it has decimals whose scale nobody declared. A column of such a type refuses a number with more places.
+    pub fn has_derived_scale(&self) -> bool {
+        self.modifier != Some(TypeModifier::Scale) && has_part(&self.data_type, &DataType::is_decimal)
+    }
+}
+
+/// Writes the type as `CREATE TABLE` would declare it.
+impl fmt::Display for SqlType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let part = |data_type: &DataType| Self { data_type: data_type.clone(), modifier: self.modifier };
+        let name = match (&self.data_type, Extension::of(&self.data_type)) {
+            (DataType::List(element), _) => return write!(formatter, "{}[]", part(element.data_type())),
+            (DataType::Struct(members), None) => {
+                let members = member_names(&self.data_type).into_iter().zip(members);
+                let members =
+                    members.map(|(name, member)| format!("{} {}", quoted(&name), part(member.data_type())));
+                format!("struct({})", members.format(", "))
+            }
+            (map, _) if let Some([key, value]) = map_parts(map) => {
+                format!("map({}, {})", part(key), part(value))
+            }
+            (_, Some(Varchar)) => "character varying".to_owned(),
+            (_, Some(Char(Some(length)))) => return write!(formatter, "character({length})"),
+            (DataType::Decimal128(..), _) if self.has_derived_scale() => "numeric".to_owned(),
+            (other, _) => type_name(other),
+        };
+        match self.modifier {
+            Some(TypeModifier::Length(length)) => write!(formatter, "{name}({length})"),
+            Some(TypeModifier::SecondDigits(digits)) => {
+                let (first_word, zone) = name.split_at(name.find(' ').unwrap_or(name.len()));
+                write!(formatter, "{first_word}({digits}){zone}")
+            }
+            Some(TypeModifier::Smallint) => formatter.write_str("smallint"),
+            Some(TypeModifier::Scale) | None => formatter.write_str(&name),
+        }
+    }
+}
+
+/// The type of an array's elements, past all its dimensions. Any other type is returned as it is.
+pub fn innermost(data_type: &DataType) -> &DataType {
+    match data_type {
+        DataType::List(element) => innermost(element.data_type()),
+        other => other,
+    }
+}
+
+/// The same type with `element` in the place of its [`innermost`].
+pub fn with_innermost(data_type: &DataType, element: DataType) -> DataType {
+    let DataType::List(inner) = data_type else { return element };
+    let replaced = with_innermost(inner.data_type(), element);
+    DataType::List(inner.as_ref().clone().with_data_type(replaced).into())
+}
