@@ -2,9 +2,10 @@
 
 use std::borrow::Cow;
 
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::check_blocking_room;
-use iceberg::spec::ManifestStatus;
+use iceberg::spec::{ManifestStatus, PartitionField};
+use serde_json::Value;
 
 use crate::avro::{Container, Input, Shape, damaged};
 
@@ -71,6 +72,23 @@ pub(crate) fn entries<'a>(container: &'a Container, ids: &[i64]) -> Result<Vec<R
         entries.push(RawEntry { status, snapshot_id, sequence, file_sequence, ..entry });
     }
     if input.0.is_empty() { Ok(entries) } else { Err(damaged()) }
+}
+
+/// Where each field of `spec` is among an entry's partition values. They go by their ids, if the writer gave those.
+pub(crate) fn partition_places(container: &Container, spec: &[PartitionField]) -> Result<Vec<usize>> {
+    fn members_of<'a>(fields: &'a Value, name: &str) -> Option<&'a Value> {
+        fields.as_array()?.iter().find(|field| field["name"] == name)?.pointer("/type/fields")
+    }
+    let schema: Value = container.property("avro.schema")?;
+    let partition = members_of(&schema["fields"], "data_file").and_then(|file| members_of(file, "partition"));
+    let in_order = || (0..spec.len()).collect();
+    let Some(stored) = partition.and_then(Value::as_array) else { return Ok(in_order()) };
+    if stored.len() < spec.len() {
+        return Err(ErrorKind::Corrupt.with("its files lack values for fields of their partition spec"));
+    }
+    let by_id =
+        spec.iter().map(|field| stored.iter().position(|member| member["field-id"] == field.field_id));
+    Ok(by_id.collect::<Option<_>>().unwrap_or_else(in_order))
 }
 
 impl<'a> RawEntry<'a> {

@@ -9,7 +9,9 @@ use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Grant, R
 use crossdock_storage::Storage;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::io::FileIO;
-use iceberg::spec::{FormatVersion, ManifestFile, ManifestListWriter, Snapshot, TableMetadata, Type};
+use iceberg::spec::{
+    FormatVersion, ManifestFile, ManifestListWriter, PartitionField, SchemaRef, Snapshot, TableMetadata, Type,
+};
 use parking_lot::Mutex;
 use serde_json::Value;
 use uuid::Uuid;
@@ -17,6 +19,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::avro::Container;
 use crate::manifest::Manifest;
+use crate::manifest_list::LiveCounts;
+use crate::manifest_schema::ManifestSchema;
 use crate::manifest_writer::{self, Entry, Header};
 use crate::sources::connections::Connections;
 use crate::version::CONCURRENT_READS;
@@ -30,13 +34,16 @@ pub(crate) const LARGEST_METADATA_BYTES: u64 = 256 << 20;
 const CONCURRENT_DELETIONS: usize = 16;
 const MANIFEST_CACHE_BYTES: usize = 1 << 30;
 
+/// A manifest's version and URL, and the fingerprint of the schema that it was decoded by.
+type ManifestKey = (FileVersion, String, u128);
+
 #[derive(Clone)]
 pub(crate) struct Files {
     pub storage: Storage,
     pub reader: Reader,
     /// What the ids of the table's files have in common.
     pub version: FileVersion,
-    manifests: Arc<Cache<(FileVersion, String), Arc<Manifest>>>,
+    manifests: Arc<Cache<ManifestKey, Arc<Manifest>>>,
     /// The locations in which any table may have files. `Catalog::connections` keeps this current.
     pub connections: Arc<Mutex<Arc<Connections>>>,
     /// If set, what is written stays here, by path. It is how a transaction reads its own writes.
@@ -271,25 +278,37 @@ impl Files {
         self.write(url, checksum::add(&encode.await.map_err(refused)?)).await
     }
 
+    /// A manifest without its bounds and partitions, for those who ask only which files it names.
     pub async fn manifest(&self, listed: &ManifestFile) -> Result<Arc<Manifest>> {
-        self.manifest_at(&listed.manifest_path, listed.added_snapshot_id).await
+        self.manifest_at(&listed.manifest_path, listed.added_snapshot_id, &Arc::default()).await
     }
 
     /// `added_by` is the snapshot that added it. That does not matter for a manifest that we wrote ourselves.
-    pub async fn manifest_at(&self, url: &str, added_by: i64) -> Result<Arc<Manifest>> {
-        let load = self.decode(url, |bytes| Manifest::decode(bytes).map(Arc::new));
-        self.manifests.get_or_load((self.version_of(url, Uuid::nil(), added_by), url.to_owned()), load).await
+    pub async fn manifest_at(
+        &self,
+        url: &str,
+        added_by: i64,
+        schema: &Arc<ManifestSchema>,
+    ) -> Result<Arc<Manifest>> {
+        let key = (self.version_of(url, Uuid::nil(), added_by), url.to_owned(), schema.fingerprint);
+        let schema = schema.clone();
+        let load = self.decode(url, move |bytes| Manifest::decode(bytes, &schema).map(Arc::new));
+        self.manifests.get_or_load(key, load).await
     }
 
     /// The whole entries of a manifest's live files, for rewriting them.
-    pub async fn live_entries(&self, listed: &ManifestFile) -> Result<(Header, Vec<Entry>)> {
-        let (url, inherited) = (listed.manifest_path.as_str(), listed.clone());
-        let (header, entries) =
-            self.decode(url, move |bytes| manifest_writer::existing_entries(bytes, &inherited)).await?;
-        let counts = listed.added_files_count.zip(listed.existing_files_count);
-        if counts.is_some_and(|(added, existing)| added as usize + existing as usize != entries.len()) {
-            return Err(damaged(url, "it names fewer or more files than its list says"));
-        }
+    pub async fn live_entries(
+        &self,
+        listed: &ManifestFile,
+        schema: SchemaRef,
+        spec: Vec<PartitionField>,
+    ) -> Result<(Header, Vec<Entry>)> {
+        let url = &listed.manifest_path;
+        let inherited = listed.clone();
+        let decode = move |bytes: &[u8]| manifest_writer::existing_entries(bytes, &inherited, &schema, spec);
+        let (header, entries) = self.decode(url, decode).await?;
+        let rows = entries.iter().map(|entry| entry.rows).fold(0, u64::saturating_add);
+        LiveCounts::of(listed).check(url, entries.len() as u64, rows)?;
         Ok((header, entries))
     }
 

@@ -125,6 +125,10 @@ pub(crate) fn describe(
         let (id, bounds) = (column.field_id, footer.bounds(column).merged());
         sizes.insert(id, footer.bytes_of(field));
         values.insert(id, footer.rows());
+        // Our manifests vouch for their statistics.
+        if !footer.has_checked_statistics() {
+            continue;
+        }
         nulls.extend(footer.nulls_of(field).map(|count| (id, count)));
         let datum = |bound: Option<ScalarValue>| {
             let is_short =

@@ -25,7 +25,7 @@ use crate::history::{milliseconds_of, now_ms};
 use crate::types::{from_iceberg, from_literal, to_iceberg};
 
 /// The property that gives field ids to the columns of files that have none.
-const NAME_MAPPING: &str = "schema.name-mapping.default";
+pub(crate) const NAME_MAPPING: &str = "schema.name-mapping.default";
 /// The metadata names every version that is kept, and is written anew by every commit.
 const USUAL_VERSIONS_KEPT: usize = 100;
 

@@ -6,18 +6,19 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
 use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{DeleteFile, Literal, Scan, TableColumn, Transform};
 use crossdock_protocol::{FileVersion, Result};
 use datafusion_common::ScalarValue;
-use iceberg::spec::{
-    ManifestStatus, NestedField, NestedFieldRef, PartitionField, PrimitiveType, Schema, Type,
-};
+use iceberg::spec::{ManifestStatus, NestedFieldRef, PartitionField, PrimitiveType, Type};
 
 use crate::avro::{Container, damaged};
-use crate::entry::{RawEntry, entries};
+use crate::entry::{RawEntry, entries, partition_places};
 use crate::layout::from_iceberg_transform;
+use crate::manifest_schema::ManifestSchema;
 use crate::partitions::PartitionBounds;
+use crate::provenance::{CHECKED_PROPERTY, Provenance, TRUNCATED_BOUND_BYTES, allowing_for_truncation};
 use crate::types::{decode_values, from_iceberg};
 
 pub(crate) struct Manifest {
@@ -42,6 +43,7 @@ pub(crate) struct File {
     /// Equal for two files of one partition spec exactly when they are in the same partition.
     pub partition: Box<[u8]>,
     pub erasure: Option<Erasure>,
+    pub provenance: Provenance,
     pub content: Content,
     /// Set if it is one that cannot be read, such as ORC.
     pub foreign_format: Option<Box<str>>,
@@ -73,8 +75,10 @@ pub(crate) enum Content {
 }
 
 pub(crate) struct ManifestColumn {
-    /// For each file.
+    /// What is believed of each file.
     pub bounds: Bounds,
+    /// What is stated of all the files together, if less than that is believed. It serves only for estimates.
+    pub doubted: Option<Bounds>,
     pub nulls: Option<u64>,
     pub bytes: u64,
 }
@@ -88,38 +92,41 @@ pub(crate) struct Constants {
 }
 
 impl Manifest {
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
+    pub fn decode(bytes: &[u8], schema: &ManifestSchema) -> Result<Self> {
+        let ManifestSchema { fields, spec, .. } = schema;
         let container = Container::decode(bytes)?;
-        let schema: Schema = container.property("schema")?;
-        let spec: Vec<PartitionField> = container.property("partition-spec")?;
-        let mut fields: Vec<_> =
-            schema.as_struct().fields().iter().filter(|field| is_ordered(field)).collect();
-        fields.sort_by_key(|field| field.id);
         // The bounds of a position delete file's paths come last, since no field has a greater id.
         let ids = fields.iter().map(|field| field.id).chain([DeleteFile::PATH_FIELD_ID]);
         let mut entries = entries(&container, &ids.map(i64::from).collect::<Vec<_>>())?;
         entries.retain(|entry| !entry.is(ManifestStatus::Deleted));
+        let places = partition_places(&container, spec)?;
+        for entry in &mut entries {
+            entry.partition =
+                places.iter().filter_map(|&place| entry.partition.get(place).cloned()).collect();
+        }
 
         let erasures: Vec<_> =
-            entries.iter_mut().map(|entry| restore_partition(entry, &spec, &fields)).collect();
+            entries.iter_mut().map(|entry| restore_partition(entry, spec, fields)).collect();
         let is_lost: BooleanBuffer = erasures.iter().map(|&erasure| erasure == Some(Erasure::Lost)).collect();
-        let columns = fields.iter().enumerate();
-        let columns =
-            columns.filter_map(|(index, field)| Some((field.id, column_of(&entries, index, field)?)));
-        let partition_types: Vec<_> = spec.iter().map(|field| partition_type(field, &schema)).collect();
+        let is_checked = container.properties.contains_key(CHECKED_PROPERTY);
         let files = entries.iter().zip(erasures);
+        let files =
+            files.map(|(entry, erasure)| File::of(entry, erasure, &schema.partition_types, is_checked));
+        let files = files.collect::<Result<Vec<_>>>()?;
+        let columns = fields.iter().enumerate();
+        let columns = columns
+            .filter_map(|(index, field)| Some((field.id, column_of(&entries, &files, index, schema)?)));
         let mut manifest = Self {
-            files: files
-                .map(|(entry, erasure)| File::of(entry, erasure, &partition_types))
-                .collect::<Result<_>>()?,
             columns: columns.collect(),
+            files,
             partitions: Vec::new(),
             constants: Vec::new(),
             is_unpartitioned: spec.iter().all(|field| field.transform == iceberg::spec::Transform::Void),
         };
         for (index, field) in spec.iter().enumerate() {
-            let values =
-                partition_types[index].as_ref().and_then(|kind| partition_values(&entries, index, kind));
+            let values = schema.partition_types[index]
+                .as_ref()
+                .and_then(|kind| partition_values(&entries, index, kind));
             let Some((values, transform)) = values.zip(from_iceberg_transform(field.transform)) else {
                 continue;
             };
@@ -138,13 +145,17 @@ impl Manifest {
         Ok(manifest)
     }
 
+    pub fn rows(&self) -> u64 {
+        self.files.iter().map(|file| file.rows).fold(0, u64::saturating_add)
+    }
+
     /// Which of `files` may hold rows for `scan`.
     pub fn files_for(&self, scan: &Scan) -> Vec<usize> {
         let bounds = |column: usize| self.bounds(&scan.columns[column]);
         let wanted = Outcomes::of_filter(scan.filter.as_ref(), self.files.len(), &bounds).may_be_true;
         let wanted =
             self.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan, bounds));
-        wanted.set_indices().filter(|&index| self.files[index].rows > 0).collect()
+        wanted.set_indices().collect()
     }
 
     /// For each file.
@@ -182,7 +193,12 @@ impl Manifest {
 }
 
 impl File {
-    fn of(entry: &RawEntry, erasure: Option<Erasure>, partition_types: &[Option<Type>]) -> Result<Self> {
+    fn of(
+        entry: &RawEntry,
+        erasure: Option<Erasure>,
+        partition_types: &[Option<Type>],
+        is_checked: bool,
+    ) -> Result<Self> {
         let text = |bytes: Option<&[u8]>| Some(Arc::<str>::from(str::from_utf8(bytes?).ok()?));
         let is_in = |format: &str| entry.format.eq_ignore_ascii_case(format.as_bytes());
         let content = match entry.content {
@@ -195,7 +211,8 @@ impl File {
             1 => {
                 let paths = entry.columns.last().ok_or_else(damaged)?;
                 let named = entry.referenced_data_file;
-                Content::Positions { first: text(named.or(paths.min)), last: text(named.or(paths.max)) }
+                let last = paths.max.filter(|last| last.len() != TRUNCATED_BOUND_BYTES);
+                Content::Positions { first: text(named.or(paths.min)), last: text(named.or(last)) }
             }
             2 if !entry.equality_ids.is_empty() => {
                 Content::Equality { field_ids: entry.equality_ids.clone() }
@@ -203,8 +220,10 @@ impl File {
             _ => return Err(damaged()),
         };
         let is_readable = is_in("parquet") || matches!(content, Content::Vector { .. });
+        let url = text(entry.url).ok_or_else(damaged)?;
         Ok(Self {
-            url: text(entry.url).ok_or_else(damaged)?,
+            provenance: Provenance::of(&url, is_checked),
+            url,
             bytes: entry.bytes.ok_or_else(damaged)?,
             rows: entry.rows.ok_or_else(damaged)?,
             version: None,
@@ -222,7 +241,7 @@ impl File {
 fn restore_partition(
     entry: &mut RawEntry,
     spec: &[PartitionField],
-    fields: &[&NestedFieldRef],
+    fields: &[NestedFieldRef],
 ) -> Option<Erasure> {
     let mut erasure = None;
     for (value, field) in entry.partition.iter_mut().zip(spec).filter(|_| entry.content == 0) {
@@ -242,38 +261,46 @@ fn restore_partition(
     erasure
 }
 
-/// Writers disagree on how UUIDs are ordered and spelled.
-fn is_ordered(field: &NestedField) -> bool {
-    matches!(&*field.field_type, Type::Primitive(primitive) if *primitive != PrimitiveType::Uuid)
-}
-
-fn column_of(entries: &[RawEntry], index: usize, field: &NestedField) -> Option<ManifestColumn> {
-    let data_type = from_iceberg(&field.field_type).ok()?;
+fn column_of(
+    entries: &[RawEntry],
+    files: &[File],
+    index: usize,
+    schema: &ManifestSchema,
+) -> Option<ManifestColumn> {
+    let data_type = from_iceberg(&schema.fields[index].field_type).ok()?;
     let each = || entries.iter().map(|entry| &entry.columns[index]);
-    let bounds = Bounds {
+    let has_values = |entry: &RawEntry| entry.columns[index].nulls != entry.rows || entry.rows == Some(0);
+    let stated = Bounds {
         min: decode_values(each().map(|metrics| metrics.min), &data_type),
         max: decode_values(each().map(|metrics| metrics.max), &data_type),
         may_have_nulls: each().map(|metrics| metrics.nulls != Some(0)).collect(),
-        may_have_values: entries.iter().map(|entry| entry.columns[index].nulls != entry.rows).collect(),
+        may_have_values: entries.iter().map(has_values).collect(),
     };
+    let mut stated = stated.believable(&each().map(|metrics| metrics.nans != Some(0)).collect());
+    if files.iter().any(|file| file.provenance != Provenance::Checked) {
+        stated.max = allowing_for_truncation(stated.max);
+    }
+    let is_doubted = |file: &File| !file.provenance.is_believed_for(&data_type, schema.has_imported_files);
     Some(ManifestColumn {
-        bounds: bounds.believable(&each().map(|metrics| metrics.nans != Some(0)).collect()),
+        doubted: files.iter().any(is_doubted).then(|| stated.merged()),
+        bounds: stated.forgetting(&files.iter().map(is_doubted).collect()),
         nulls: each().try_fold(0u64, |sum, metrics| sum.checked_add(metrics.nulls?)),
         bytes: each().filter_map(|metrics| metrics.bytes).fold(0, u64::saturating_add),
     })
-}
-
-/// `None` if the field's values cannot be trusted to prune.
-pub(crate) fn partition_type(field: &PartitionField, schema: &Schema) -> Option<Type> {
-    let source = schema.field_by_id(field.source_id).filter(|source| is_ordered(source))?;
-    field.transform.result_type(&source.field_type).ok()
 }
 
 /// Each file's value of the partition field at `index`. `None` unless all of them parse.
 fn partition_values(entries: &[RawEntry], index: usize, kind: &Type) -> Option<ArrayRef> {
     let encoded = entries.iter().map(|entry| entry.partition.get(index).map(Option::as_deref));
     let encoded: Vec<_> = encoded.collect::<Option<_>>()?;
-    let values = decode_values(encoded.iter().copied(), &from_iceberg(kind).ok()?);
+    // The values keep the width that they were written with, which says where a truncation wrapped around.
+    let data_type = match from_iceberg(kind).ok()? {
+        DataType::Int64 if encoded.iter().flatten().all(|value| value.len() == size_of::<i32>()) => {
+            DataType::Int32
+        }
+        data_type => data_type,
+    };
+    let values = decode_values(encoded.iter().copied(), &data_type);
     (values.null_count() == encoded.iter().filter(|value| value.is_none()).count()).then_some(values)
 }
 
@@ -286,8 +313,10 @@ fn partition_key(entry: &RawEntry, types: &[Option<Type>]) -> Box<[u8]> {
             continue;
         };
         let widened = match (kind.as_ref().and_then(Type::as_primitive_type), <[u8; 4]>::try_from(&**value)) {
-            (Some(PrimitiveType::Int), Ok(int)) => i64::from(i32::from_le_bytes(int)).to_le_bytes().to_vec(),
-            (Some(PrimitiveType::Float), Ok(float)) => {
+            (Some(PrimitiveType::Int | PrimitiveType::Long), Ok(int)) => {
+                i64::from(i32::from_le_bytes(int)).to_le_bytes().to_vec()
+            }
+            (Some(PrimitiveType::Float | PrimitiveType::Double), Ok(float)) => {
                 f64::from(f32::from_le_bytes(float)).to_le_bytes().to_vec()
             }
             (Some(PrimitiveType::Decimal { .. }), _) => {

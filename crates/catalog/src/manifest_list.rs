@@ -3,7 +3,7 @@
 //! A list keeps the form in which it was written when its table is upgraded, so what it holds is decided by
 //! its own Avro schema and not by the table's version.
 
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{FieldSummary, ManifestContentType, ManifestFile, Snapshot};
 
 use crate::avro::{Container, Input, Shape, damaged};
@@ -19,6 +19,38 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<Vec<ManifestFile>> {
     let manifests = (0..container.count).map(|_| read_manifest(&mut input, &container.shape));
     let manifests = manifests.collect::<Result<_>>()?;
     if input.0.is_empty() { Ok(manifests) } else { Err(damaged()) }
+}
+
+/// What a list says of the live files in one of its manifests.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LiveCounts {
+    pub files: Option<u64>,
+    pub rows: Option<u64>,
+}
+
+impl LiveCounts {
+    pub fn of(listed: &ManifestFile) -> Self {
+        let files = listed.added_files_count.zip(listed.existing_files_count);
+        let rows = listed.added_rows_count.zip(listed.existing_rows_count);
+        Self {
+            files: files.map(|(added, existing)| u64::from(added) + u64::from(existing)),
+            rows: rows.map(|(added, existing)| added.saturating_add(existing)),
+        }
+    }
+
+    /// Fails unless the manifest at `url` agrees. Avro that is cut at the end of a block is still Avro, and would
+    /// look like a smaller table. A false count of rows would end a `LIMIT` early.
+    pub fn check(self, url: &str, files: u64, rows: u64) -> Result<()> {
+        // A writer that does not count rows leaves zero, on which nothing relies.
+        let counted_rows = self.rows.filter(|&rows| rows > 0);
+        for (what, listed, found) in [("files", self.files, files), ("rows", counted_rows, rows)] {
+            if let Some(listed) = listed.filter(|&listed| listed != found) {
+                let message = format!("{url} is damaged: it should name {listed} {what}, and names {found}");
+                return Err(ErrorKind::Corrupt.with(message));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// An entry with the values that version 1 implies for the fields that it lacks.
@@ -109,10 +141,8 @@ pub(crate) fn is_cut_short(manifests: &[ManifestFile], snapshot: &Snapshot) -> b
     let falls_short = |content, files: u64, rows: u64| {
         let mut listed = manifests.iter().filter(|manifest| manifest.content == content);
         let counts = listed.try_fold((0u64, 0u64), |(files, rows), manifest| {
-            let more_files =
-                u64::from(manifest.added_files_count?) + u64::from(manifest.existing_files_count?);
-            let more_rows = manifest.added_rows_count?.saturating_add(manifest.existing_rows_count?);
-            Some((files + more_files, rows.saturating_add(more_rows)))
+            let more = LiveCounts::of(manifest);
+            Some((files + more.files?, rows.saturating_add(more.rows?)))
         });
         counts.is_some_and(|(listed_files, listed_rows)| listed_files < files && listed_rows < rows)
     };

@@ -14,16 +14,17 @@ use iceberg::spec::{
 use serde_json::{Value, json};
 
 use crate::avro::{Container, Input, Output, Shape, damaged};
-use crate::entry::{RawEntry, entries};
+use crate::entry::{RawEntry, entries, partition_places};
 use crate::files::refused;
 use crate::manifest_list;
+use crate::provenance::CHECKED_PROPERTY;
 
 /// How a manifest describes its files. Entries can share a manifest only if their headers agree.
 #[derive(Clone)]
 pub(crate) struct Header {
     /// The Avro schema of the `data_file` record.
     file_schema: Value,
-    /// The table's schema and partition spec, and whatever else the writer noted.
+    /// Whatever the writer noted. The schema and the partition spec are written anew.
     properties: BTreeMap<String, Vec<u8>>,
     schema: Schema,
     spec: Vec<PartitionField>,
@@ -34,6 +35,7 @@ pub(crate) struct Header {
 pub(crate) struct Entry {
     pub status: ManifestStatus,
     pub url: String,
+    pub rows: u64,
     /// The snapshot that added the file. `None` for a new one, as are the sequence numbers.
     snapshot_id: Option<i64>,
     sequence: Option<i64>,
@@ -42,11 +44,17 @@ pub(crate) struct Entry {
     file: Vec<u8>,
 }
 
-/// The live entries of a stored manifest, with what they inherit from `listed` filled in.
-pub(crate) fn existing_entries(bytes: &[u8], listed: &ManifestFile) -> Result<(Header, Vec<Entry>)> {
+/// The live entries of a stored manifest, with what they inherit from `listed` filled in. `schema` and `spec`
+/// are the table's.
+pub(crate) fn existing_entries(
+    bytes: &[u8],
+    listed: &ManifestFile,
+    schema: &Schema,
+    spec: Vec<PartitionField>,
+) -> Result<(Header, Vec<Entry>)> {
     let container = Container::decode(bytes)?;
-    let schema: Value = container.property("avro.schema")?;
-    let fields = schema["fields"].as_array().ok_or_else(damaged)?;
+    let avro_schema: Value = container.property("avro.schema")?;
+    let fields = avro_schema["fields"].as_array().ok_or_else(damaged)?;
     let mut file_schema =
         fields.iter().find(|field| field["name"] == "data_file").ok_or_else(damaged)?["type"].clone();
     let fields = file_schema.get_mut("fields").and_then(Value::as_array_mut).ok_or_else(damaged)?;
@@ -66,6 +74,7 @@ pub(crate) fn existing_entries(bytes: &[u8], listed: &ManifestFile) -> Result<(H
         Ok(Entry {
             status: ManifestStatus::Existing,
             url: raw.url.and_then(|url| str::from_utf8(url).ok()).ok_or_else(damaged)?.to_owned(),
+            rows: raw.rows.ok_or_else(damaged)?,
             snapshot_id: raw.snapshot_id.or(Some(listed.added_snapshot_id)),
             sequence: raw.sequence.or(Some(listed.sequence_number)),
             file_sequence: raw.file_sequence.or(inherits.then_some(listed.sequence_number)),
@@ -73,13 +82,15 @@ pub(crate) fn existing_entries(bytes: &[u8], listed: &ManifestFile) -> Result<(H
         })
     });
     let live = live.collect::<Result<_>>()?;
-    let (schema, spec) = (container.property("schema")?, container.property("partition-spec")?);
     let mut properties: BTreeMap<_, _> = container.properties.into_iter().collect();
     // These describe the old file's own bytes.
     properties.retain(|name, _| {
         !name.starts_with("avro.") && !matches!(&**name, "iceberg.schema" | "crossdock.crc32")
     });
-    Ok((Header { file_schema, properties, schema, spec, spec_id: listed.partition_spec_id }, live))
+    Ok((
+        Header { file_schema, properties, schema: schema.clone(), spec, spec_id: listed.partition_spec_id },
+        live,
+    ))
 }
 
 /// Entries for files of ours, which take their sequence number from whichever snapshot adds the manifest.
@@ -114,18 +125,9 @@ pub(crate) fn added_entries<'a>(
         map("lower_bounds", 125, 126, "bytes"),
         map("upper_bounds", 128, 129, "bytes"),
     ];
-    let properties = [
-        ("schema", json!(schema)),
-        ("schema-id", json!(schema.schema_id())),
-        ("partition-spec", json!(spec.fields())),
-        ("partition-spec-id", json!(spec.spec_id())),
-    ];
     let header = Header {
         file_schema: json!({"type": "record", "name": "r2", "fields": fields}),
-        properties: properties
-            .into_iter()
-            .map(|(name, value)| (name.into(), value.to_string().into()))
-            .collect(),
+        properties: [(CHECKED_PROPERTY.into(), "true".into())].into(),
         schema: schema.clone(),
         spec: spec.fields().to_vec(),
         spec_id: spec.spec_id(),
@@ -134,6 +136,7 @@ pub(crate) fn added_entries<'a>(
         Ok(Entry {
             status: ManifestStatus::Added,
             url: file.file_path().to_owned(),
+            rows: file.record_count(),
             snapshot_id: None,
             sequence: None,
             file_sequence: None,
@@ -240,7 +243,8 @@ impl Entry {
 
 impl Header {
     pub fn agrees_with(&self, other: &Self) -> bool {
-        self.file_schema == other.file_schema && self.schema.as_struct() == other.schema.as_struct()
+        self.file_schema == other.file_schema
+            && self.properties.get(CHECKED_PROPERTY) == other.properties.get(CHECKED_PROPERTY)
     }
 
     /// The manifest that `snapshot_id` adds at `url`, and its entry in a manifest list.
@@ -263,15 +267,25 @@ impl Header {
         }
         fields.push(field("data_file", 2, self.file_schema.clone()));
         let schema = json!({"type": "record", "name": "manifest_entry", "fields": fields});
-        properties.insert("avro.schema".into(), schema.to_string().into());
+        let described = [
+            ("avro.schema", schema),
+            ("schema", json!(self.schema)),
+            ("schema-id", json!(self.schema.schema_id())),
+            ("partition-spec", json!(self.spec)),
+            ("partition-spec-id", json!(self.spec_id)),
+            ("format-version", json!(format as u8)),
+        ];
+        properties.extend(described.map(|(name, value)| (name.into(), value.to_string().into())));
         // PyIceberg does not take a missing codec for this one, as Avro says it should.
         properties.insert("avro.codec".into(), "null".into());
-        properties.insert("format-version".into(), (format as u8).to_string().into());
         let bytes = Container::encode(&properties, &records);
         // Describing what a reader finds in the bytes also proves that they can be read.
-        let listed =
-            self.describe(&crate::entry::entries(&Container::decode(&bytes)?, &[])?, url, snapshot_id);
-        Ok((listed, bytes))
+        let container = Container::decode(&bytes)?;
+        let written = crate::entry::entries(&container, &[])?;
+        let fields = self.spec.iter().zip(partition_places(&container, &self.spec)?);
+        // Readers take a summary without bounds to mean that all values are null, so it is all or none.
+        let partitions = fields.map(|(field, place)| self.summarize(&written, field, place)).collect();
+        Ok((ManifestFile { partitions, ..self.describe(&written, url, snapshot_id) }, bytes))
     }
 
     fn describe(&self, entries: &[RawEntry], url: String, snapshot_id: i64) -> ManifestFile {
@@ -283,8 +297,6 @@ impl Header {
             sequence_number: UNASSIGNED_SEQUENCE_NUMBER,
             min_sequence_number: oldest.unwrap_or(UNASSIGNED_SEQUENCE_NUMBER),
             added_snapshot_id: snapshot_id,
-            // Readers take a summary without bounds to mean that all values are null, so it is all or none.
-            partitions: (0..self.spec.len()).map(|index| self.summarize(entries, index)).collect(),
             ..manifest_list::blank()
         };
         count(entries, &mut listed);
@@ -292,8 +304,7 @@ impl Header {
     }
 
     /// `None` if the values of that partition field have no order on which all engines agree.
-    fn summarize(&self, entries: &[RawEntry], index: usize) -> Option<FieldSummary> {
-        let field = &self.spec[index];
+    fn summarize(&self, entries: &[RawEntry], field: &PartitionField, place: usize) -> Option<FieldSummary> {
         let source = self.schema.field_by_id(field.source_id);
         let kind = source.and_then(|source| field.transform.result_type(&source.field_type).ok());
         let kind =
@@ -301,7 +312,7 @@ impl Header {
         let mut summary = FieldSummary { contains_nan: Some(false), ..FieldSummary::default() };
         let mut values = Vec::new();
         for entry in entries {
-            match entry.partition.get(index)? {
+            match entry.partition.get(place)? {
                 None => summary.contains_null = true,
                 Some(bytes) => match Datum::try_from_bytes(bytes, kind?.clone()).ok()? {
                     value if value.is_nan() => summary.contains_nan = Some(true),

@@ -12,14 +12,17 @@ use crossdock_protocol::Result;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use iceberg::spec::{ManifestFile, Snapshot, TableMetadata};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::files::{Files, beside, path_of};
-use crate::manifest::Manifest;
+use crate::manifest_list::LiveCounts;
+use crate::manifest_schema::ManifestSchemas;
 use crate::types::{decode_values, encode_value};
 use crate::version::CONCURRENT_READS;
 
 pub const SUFFIX: &str = "outline";
+/// It seeds the checksum, so a file of another format is made again. Those of format 0 hold unchecked bounds.
+const FORMAT: u64 = 1;
 /// Other writers' commits have no outline until they are first read.
 const ANCESTORS_TRIED: usize = 8;
 /// Manifests of this size, about 20,000 files, are decoded in a few tenths of a second.
@@ -34,14 +37,22 @@ pub(crate) struct Outline {
     pub columns: BTreeMap<i32, ColumnOutline>,
 }
 
-/// The bounds are in Iceberg's binary form.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ColumnOutline {
-    min: Option<Vec<u8>>,
-    max: Option<Vec<u8>>,
-    may_have_values: bool,
+    believed: Span,
+    /// See [`crate::manifest::ManifestColumn::doubted`].
+    doubted: Option<Span>,
     pub nulls: Option<u64>,
     pub bytes: u64,
+}
+
+/// The bounds of one column in a whole manifest, in Iceberg's binary form.
+#[derive(Clone, Serialize, Deserialize)]
+struct Span {
+    min: Option<Vec<u8>>,
+    max: Option<Vec<u8>>,
+    may_have_nulls: bool,
+    may_have_values: bool,
 }
 
 /// One for each of `manifests`.
@@ -50,9 +61,10 @@ pub(crate) async fn of_snapshot(
     metadata: &TableMetadata,
     snapshot: &Snapshot,
     manifests: &[ManifestFile],
+    schemas: &ManifestSchemas,
 ) -> Result<Vec<Outline>> {
     if files.own_path(snapshot.manifest_list()).is_none() {
-        return of_sample(files, manifests).await;
+        return of_sample(files, manifests, schemas).await;
     }
     let parent = |child: &&Snapshot| metadata.snapshot_by_id(child.parent_snapshot_id()?).map(AsRef::as_ref);
     let lineage: Vec<_> = std::iter::successors(Some(snapshot), parent).take(ANCESTORS_TRIED).collect();
@@ -73,13 +85,13 @@ pub(crate) async fn of_snapshot(
         let url = manifest.manifest_path.as_str();
         match known.get(url) {
             Some(outline) => Ok((url, outline.clone())),
-            None => files.manifest(manifest).await.map(|manifest| (url, Outline::of(&manifest))),
+            None => Outline::read(files, manifest, schemas).await.map(|outline| (url, outline)),
         }
     });
     let outlines: Vec<_> =
         stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await?;
     if !is_saved && let Ok(mut bytes) = postcard::to_stdvec(&outlines) {
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes.extend(xxh3_64_with_seed(&bytes, FORMAT).to_le_bytes());
         if let Err(error) = files.put(&path(files, snapshot)?, bytes.into()).await {
             tracing::warn!(%error, "cannot save a snapshot's outline");
         }
@@ -89,18 +101,20 @@ pub(crate) async fn of_snapshot(
 
 /// For a snapshot that lies elsewhere, beside which nothing can be saved. Of a large one only a few manifests are
 /// read, for the sake of the statistics. The others' outlines have no columns, and their bytes are a guess.
-async fn of_sample(files: &Files, manifests: &[ManifestFile]) -> Result<Vec<Outline>> {
+async fn of_sample(
+    files: &Files,
+    manifests: &[ManifestFile],
+    schemas: &ManifestSchemas,
+) -> Result<Vec<Outline>> {
     let stored_bytes: i64 = manifests.iter().map(|manifest| manifest.manifest_length).sum();
     let is_small = manifests.len() <= 2 * CONCURRENT_READS && stored_bytes <= WHOLLY_READ_BYTES;
     let reads = manifests.iter().enumerate().map(|(index, listed)| async move {
         let is_sampled = is_small || index == 0 || index == manifests.len() - 1;
-        let counts = listed.added_files_count.zip(listed.existing_files_count);
-        match counts.zip(listed.added_rows_count.zip(listed.existing_rows_count)) {
-            Some(((added, existing), (added_rows, existing_rows))) if !is_sampled => {
-                let files = u64::from(added) + u64::from(existing);
-                Ok(Outline { files, rows: added_rows + existing_rows, bytes: 0, columns: BTreeMap::new() })
+        match LiveCounts::of(listed) {
+            LiveCounts { files: Some(files), rows: Some(rows) } if !is_sampled => {
+                Ok(Outline { files, rows, bytes: 0, columns: BTreeMap::new() })
             }
-            _ => files.manifest(listed).await.map(|manifest| Outline::of(&manifest)),
+            _ => Outline::read(files, listed, schemas).await,
         }
     });
     // The first and the last must not wait for each other.
@@ -115,41 +129,51 @@ async fn of_sample(files: &Files, manifests: &[ManifestFile]) -> Result<Vec<Outl
     Ok(outlines)
 }
 
-/// For each of `outlines`.
+/// What is believed of `column` in each of `outlines`.
 pub(crate) fn bounds(outlines: &[Outline], column: &TableColumn) -> Bounds {
-    let each = || outlines.iter().map(|outline| outline.columns.get(&column.field_id));
+    gather(outlines, column, |found| &found.believed)
+}
+
+/// The same as it was stated, which may be false.
+pub(crate) fn estimated_bounds(outlines: &[Outline], column: &TableColumn) -> Bounds {
+    gather(outlines, column, |found| found.doubted.as_ref().unwrap_or(&found.believed))
+}
+
+fn gather(outlines: &[Outline], column: &TableColumn, span_of: fn(&ColumnOutline) -> &Span) -> Bounds {
+    let each = || outlines.iter().map(|outline| outline.columns.get(&column.field_id).map(span_of));
     Bounds {
         min: decode_values(each().map(|found| found?.min.as_deref()), &column.data_type),
         max: decode_values(each().map(|found| found?.max.as_deref()), &column.data_type),
-        may_have_nulls: each().map(|found| found.is_none_or(|found| found.nulls != Some(0))).collect(),
+        may_have_nulls: each().map(|found| found.is_none_or(|found| found.may_have_nulls)).collect(),
         may_have_values: each().map(|found| found.is_none_or(|found| found.may_have_values)).collect(),
     }
 }
 
 impl Outline {
-    fn of(manifest: &Manifest) -> Self {
+    async fn read(files: &Files, listed: &ManifestFile, schemas: &ManifestSchemas) -> Result<Self> {
+        let manifest =
+            files.manifest_at(&listed.manifest_path, listed.added_snapshot_id, schemas.of(listed)?).await?;
         let columns = manifest.columns.iter().map(|(&id, column)| {
-            let bounds = column.bounds.merged();
-            let (min, max) = (
-                bounds.least().as_ref().and_then(encode_value),
-                bounds.greatest().as_ref().and_then(encode_value),
-            );
-            (
-                id,
-                ColumnOutline {
-                    min,
-                    max,
-                    may_have_values: bounds.may_have_values.value(0),
-                    nulls: column.nulls,
-                    bytes: column.bytes,
-                },
-            )
+            let believed = Span::of(&column.bounds.merged());
+            let doubted = column.doubted.as_ref().map(Span::of);
+            (id, ColumnOutline { believed, doubted, nulls: column.nulls, bytes: column.bytes })
         });
-        Self {
+        Ok(Self {
             files: manifest.files.len() as u64,
-            rows: manifest.files.iter().map(|file| file.rows).sum(),
+            rows: manifest.rows(),
             bytes: manifest.files.iter().map(|file| file.bytes).sum(),
             columns: columns.collect(),
+        })
+    }
+}
+
+impl Span {
+    fn of(merged: &Bounds) -> Self {
+        Self {
+            min: merged.least().as_ref().and_then(encode_value),
+            max: merged.greatest().as_ref().and_then(encode_value),
+            may_have_nulls: merged.may_have_nulls.value(0),
+            may_have_values: merged.may_have_values.value(0),
         }
     }
 }
@@ -161,5 +185,6 @@ fn path(files: &Files, snapshot: &Snapshot) -> Result<String> {
 /// By the manifests' URLs.
 fn decode(bytes: &[u8]) -> Option<HashMap<String, Outline>> {
     let (body, checksum) = bytes.split_last_chunk()?;
-    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| postcard::from_bytes(body).ok())?
+    (xxh3_64_with_seed(body, FORMAT) == u64::from_le_bytes(*checksum))
+        .then(|| postcard::from_bytes(body).ok())?
 }

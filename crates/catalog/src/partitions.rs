@@ -13,8 +13,9 @@ use datafusion_common::ScalarValue;
 use iceberg::spec::{ManifestFile, Schema, TableMetadata};
 
 use crate::layout::from_iceberg_transform;
-use crate::manifest::partition_type;
+use crate::manifest_schema::partition_type;
 use crate::manifest_writer::avro_name;
+use crate::provenance::allowing_for_truncation;
 use crate::types::{decode_values, from_iceberg};
 
 /// One field of a partition spec.
@@ -59,10 +60,10 @@ pub(crate) fn of_manifests(
                 summaries().map(|summary| Some(summary?.lower_bound.as_ref()?.as_slice())),
                 &data_type,
             ),
-            max: decode_values(
+            max: allowing_for_truncation(decode_values(
                 summaries().map(|summary| Some(summary?.upper_bound.as_ref()?.as_slice())),
                 &data_type,
-            ),
+            )),
             may_have_nulls: summaries()
                 .map(|summary| summary.is_none_or(|summary| summary.contains_null))
                 .collect(),

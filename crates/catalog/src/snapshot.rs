@@ -21,6 +21,7 @@ use crate::draft::Draft;
 use crate::files::{Files, METADATA_SUFFIX, beside};
 use crate::history::{LAST_ROLLBACK, STORE_TIME, milliseconds_of};
 use crate::layout::{built, changing};
+use crate::manifest_schema::{ManifestSchemas, schema_with_sources};
 use crate::manifest_writer::{Entry, Header, added_entries};
 use crate::names::quoted;
 use crate::outline;
@@ -50,6 +51,8 @@ pub(crate) struct NewSnapshot<'a> {
 /// Writes the manifests of one snapshot.
 struct ManifestWriter<'a> {
     files: &'a Files,
+    base: &'a TableMetadata,
+    schemas: ManifestSchemas,
     folder: &'a str,
     format: FormatVersion,
     snapshot_id: i64,
@@ -90,14 +93,15 @@ impl<'a> NewSnapshot<'a> {
         let snapshot_id = new_snapshot_id();
         let writer = ManifestWriter {
             files,
+            base,
+            schemas: ManifestSchemas::new(base, base.current_schema()),
             folder,
             format: base.format_version(),
             snapshot_id,
             removed: &draft.removed,
             last_read_sequence: draft.readings.last().map_or(0, |reading| reading.last_sequence),
         };
-        let (mut manifests, added) =
-            tokio::try_join!(writer.carry_over(inherited, name), writer.add(draft, base))?;
+        let (mut manifests, added) = tokio::try_join!(writer.carry_over(inherited, name), writer.add(draft))?;
         let added_manifests = added.iter().map(|manifest| manifest.manifest_path.clone()).collect();
         manifests.extend(added);
 
@@ -127,10 +131,11 @@ impl<'a> NewSnapshot<'a> {
         let path = beside(list_path, METADATA_SUFFIX);
         let mut live = manifests.clone();
         live.retain(|manifest| manifest.content == ManifestContentType::Data && live_files(manifest) > 0);
+        let schemas = ManifestSchemas::new(&metadata, metadata.current_schema());
         tokio::try_join!(
             files.write_manifest_list(snapshot, metadata.format_version(), manifests.clone()),
             files.write_metadata(&path, &metadata, previous),
-            outline::of_snapshot(files, &with_parent, snapshot, &live),
+            outline::of_snapshot(files, &with_parent, snapshot, &live, &schemas),
         )?;
         Ok((path, metadata))
     }
@@ -232,7 +237,8 @@ impl ManifestWriter<'_> {
     }
 
     /// Manifests for the draft's new files, which take their sequence number from the snapshot.
-    async fn add(&self, draft: &Draft, base: &TableMetadata) -> Result<Vec<ManifestFile>> {
+    async fn add(&self, draft: &Draft) -> Result<Vec<ManifestFile>> {
+        let base = self.base;
         let mut writes = Vec::new();
         for is_partitioned in [true, false] {
             let batches = draft.batches.iter().filter(|batch| batch.is_partitioned == is_partitioned);
@@ -295,7 +301,9 @@ impl ManifestWriter<'_> {
         if self.removed.is_empty() {
             return Ok(Vec::new());
         }
-        let manifest = self.files.manifest(listed).await?;
+        let schema = self.schemas.of(listed)?;
+        let manifest =
+            self.files.manifest_at(&listed.manifest_path, listed.added_snapshot_id, schema).await?;
         let found = manifest.files.iter().filter(|file| self.removed.contains(&file.url));
         // Someone has added a file of that name since, and the draft has not read those rows.
         if found.clone().any(|file| file.sequence.unwrap_or(listed.sequence_number) > self.last_read_sequence)
@@ -306,11 +314,14 @@ impl ManifestWriter<'_> {
     }
 
     /// Merges manifests of one partition spec, and marks the removed files as deleted. Each entry keeps
-    /// its sequence number, which decides the delete files that apply to it, and the schema of its bounds.
+    /// its sequence number, which decides the delete files that apply to it.
     async fn rewrite(&self, group: &[ManifestFile]) -> Result<Vec<ManifestFile>> {
-        let reads =
-            stream::iter(group.iter().map(|manifest| self.files.live_entries(manifest)).collect::<Vec<_>>());
-        let mut reads = reads.buffered(CONCURRENT_READS);
+        let reads = group.iter().map(|manifest| async move {
+            let spec = self.schemas.of(manifest)?.spec.clone();
+            let schema = schema_with_sources(self.base, self.base.current_schema(), &spec).clone();
+            self.files.live_entries(manifest, schema, spec).await
+        });
+        let mut reads = stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS);
         let mut merged: Vec<(Header, Vec<Entry>)> = Vec::new();
         while let Some((header, mut entries)) = reads.try_next().await? {
             for entry in entries.iter_mut().filter(|entry| self.removed.contains(entry.url.as_str())) {

@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::Table;
 use crate::deletes::DeleteIndex;
 use crate::manifest::File;
+use crate::provenance::Provenance;
 use crate::table::Entry;
 use crate::version::CONCURRENT_READS;
 
@@ -25,8 +26,10 @@ pub struct DataFile {
     /// Equal for files of one partition. `None` if the file was not cut up as new files are.
     pub partition: Option<Box<[u8]>>,
     pub has_deletes: bool,
-    /// Whether its bounds prove that all its rows pass the filter.
+    /// Whether bounds that Crossdock has computed or checked prove that all its rows pass the filter.
     pub matches_wholly: bool,
+    /// Whether an earlier version loaded it, so that its statistics are not used until it is written anew.
+    pub is_of_earlier_load: bool,
 }
 
 /// Rows of a data file that a scan is to leave out.
@@ -52,7 +55,7 @@ impl Subset {
     pub fn contains(&self, file: &File) -> bool {
         match self {
             Self::All => true,
-            Self::Only(files) => files.get(&file.url).is_some_and(|skipped| skipped.count < file.rows),
+            Self::Only(files) => files.get(&file.url).is_some_and(|skipped| skipped.count < file.rows.max(1)),
             Self::Without(files) => !files.contains(&file.url),
             Self::Scratch(_) => false,
         }
@@ -89,13 +92,15 @@ impl Table {
             let outcomes = Outcomes::of_filter(scan.filter.as_ref(), manifest.files.len(), &bounds);
             for position in manifest.files_for(scan) {
                 let file = &manifest.files[position];
+                let can_prove = file.provenance == Provenance::Checked || scan.filter.is_none();
                 files.push(DataFile {
                     url: file.url.clone(),
                     bytes: file.bytes,
                     rows: file.rows,
                     partition: (listed.spec_id == self.version.spec_id).then(|| file.partition.clone()),
                     has_deletes: !deletes.files_for(Entry { listed, manifest, position }).is_empty(),
-                    matches_wholly: outcomes.is_always_true(position),
+                    matches_wholly: can_prove && outcomes.is_always_true(position),
+                    is_of_earlier_load: file.provenance == Provenance::EarlierLoad,
                 });
             }
         }

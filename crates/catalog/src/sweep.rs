@@ -436,7 +436,9 @@ impl Sweeper {
 pub(crate) async fn committed_files(files: &Files, manifests: &[String]) -> Result<Option<HashSet<String>>> {
     let mut wanted = HashSet::new();
     for url in manifests {
-        let Some(manifest) = unless_gone(files.manifest_at(url, 0).await)? else { return Ok(None) };
+        let Some(manifest) = unless_gone(files.manifest_at(url, 0, &Arc::default()).await)? else {
+            return Ok(None);
+        };
         wanted.extend(
             manifest.files.iter().filter_map(|file| files.storage.path_of(&file.url)).map(str::to_owned),
         );

@@ -215,8 +215,8 @@ impl Table {
             if let Some(manifest) = &listed.in_memory {
                 return Ok((listed, manifest.clone()));
             }
-            let manifest = self.files.manifest_at(&listed.url, listed.added_by).await?;
-            listed.check_count(manifest.files.len() as u64)?;
+            let manifest = self.files.manifest_at(&listed.url, listed.added_by, &listed.schema).await?;
+            listed.counts.check(&listed.url, manifest.files.len() as u64, manifest.rows())?;
             Ok((listed, manifest))
         });
         stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await
@@ -259,7 +259,13 @@ impl Table {
             _ => &[],
         });
         let constants = entry.manifest.constants_of(entry.position, scan.columns.iter().chain(compared))?;
-        Ok(FileSplit { constants, deletes, ..FileSplit::whole(self.file_id(entry)?, entry.file().rows) })
+        let file_rows = entry.counted_rows();
+        Ok(FileSplit {
+            file_rows,
+            constants,
+            deletes,
+            ..FileSplit::whole(self.file_id(entry)?, entry.file().rows)
+        })
     }
 
     async fn open(
@@ -276,6 +282,7 @@ impl Table {
             let whole = self.whole(entry, scan, deletes)?;
             let footer = self.files.reader.footer(&whole.file).await;
             let footer = footer.map_err(|error| error.context(format_args!("cannot read {}", whole.file)))?;
+            footer.check_rows(&whole)?;
             let bounds =
                 compared.iter().map(|&column| (column.clone(), footer.bounds(&whole.in_file(column))));
             let splits = (0..footer.group_rows().len()).map(|group| footer.split(group));
@@ -304,6 +311,11 @@ impl<'a> Entry<'a> {
         &self.manifest.files[self.position]
     }
 
+    /// Returns `None` for a file that was listed in a folder, whose rows are only estimated.
+    fn counted_rows(&self) -> Option<u64> {
+        self.file().version.is_none().then_some(self.file().rows)
+    }
+
     /// Iceberg's data sequence number, which says whether a delete came after the file's rows.
     pub fn sequence(&self) -> i64 {
         self.file().sequence.unwrap_or(self.listed.sequence)
@@ -316,9 +328,8 @@ fn tighten_by_files(tops: &mut [Top], scan: &Scan, manifests: &Manifests, delete
     for top in tops {
         let files = manifests.iter().map(|(listed, manifest)| {
             let entries = (0..manifest.files.len()).map(|position| Entry { listed, manifest, position });
-            let is_counted = |entry: Entry| entry.file().version.is_none();
             let rows = entries
-                .map(|entry| if is_counted(entry) { deletes.surviving_rows(entry) } else { 0 })
+                .map(|entry| entry.counted_rows().map_or(0, |_| deletes.surviving_rows(entry)))
                 .collect();
             containers(scan, rows, |column| manifest.bounds(column))
         });

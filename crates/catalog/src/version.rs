@@ -15,6 +15,8 @@ use crate::files::{Files, refused};
 use crate::history::milliseconds_of;
 use crate::layout::{columns_of, key_columns, partitioning_of};
 use crate::manifest::Manifest;
+use crate::manifest_list::LiveCounts;
+use crate::manifest_schema::{ManifestSchema, ManifestSchemas};
 use crate::metadata::references;
 use crate::outline::{self, Outline};
 use crate::partitions::{self, PartitionBounds};
@@ -63,7 +65,8 @@ pub(crate) struct ListedManifest {
     pub url: String,
     /// Set for the listing of a folder, which has no URL.
     pub in_memory: Option<Arc<Manifest>>,
-    files: Option<u64>,
+    pub schema: Arc<ManifestSchema>,
+    pub counts: LiveCounts,
     /// How many of its files' rows are sure not to have been deleted.
     pub surviving_rows: u64,
     pub spec_id: i32,
@@ -111,8 +114,10 @@ impl Version {
         manifests.iter().try_for_each(|manifest| files.resolve(&manifest.manifest_path).map(drop))?;
         let (data, deletes): (Vec<_>, Vec<_>) =
             manifests.into_iter().partition(|manifest| manifest.content == ManifestContentType::Data);
+        let schemas = ManifestSchemas::new(metadata, schema);
+        let list_of = |manifests: &[ManifestFile]| ManifestList::of(manifests, metadata, schema, &schemas);
         let outlines = match snapshot {
-            Some(snapshot) => outline::of_snapshot(files, metadata, snapshot, &data).await?,
+            Some(snapshot) => outline::of_snapshot(files, metadata, snapshot, &data, &schemas).await?,
             None => Vec::new(),
         };
         let bounds =
@@ -120,9 +125,9 @@ impl Version {
         let statistics = statistics_of(&outlines, columns);
 
         let newest_delete = deletes.iter().map(|manifest| manifest.sequence_number).max();
-        let mut data_list = ManifestList { bounds, ..ManifestList::of(&data, metadata, schema) };
+        let mut data_list = ManifestList { bounds, ..list_of(&data)? };
         for ((listed, manifest), outline) in data_list.manifests.iter_mut().zip(&data).zip(&outlines) {
-            listed.check_count(outline.files)?;
+            listed.counts.check(&listed.url, outline.files, outline.rows)?;
             if newest_delete.is_none_or(|newest| newest < manifest.min_sequence_number) {
                 listed.surviving_rows = outline.rows;
             }
@@ -130,7 +135,7 @@ impl Version {
         Ok(Self {
             snapshot_id: snapshot.map(|snapshot| snapshot.snapshot_id()),
             data: data_list,
-            deletes: ManifestList::of(&deletes, metadata, schema),
+            deletes: list_of(&deletes)?,
             key_columns: if deletes.is_empty() { HashMap::new() } else { key_columns(metadata, schema)? },
             statistics,
             ..layout
@@ -186,12 +191,20 @@ impl Version {
 }
 
 impl ManifestList {
-    fn of(manifests: &[ManifestFile], metadata: &TableMetadata, schema: &SchemaRef) -> Self {
-        Self {
-            manifests: manifests.iter().map(ListedManifest::of).collect(),
+    fn of(
+        manifests: &[ManifestFile],
+        metadata: &TableMetadata,
+        schema: &SchemaRef,
+        schemas: &ManifestSchemas,
+    ) -> Result<Self> {
+        Ok(Self {
+            manifests: manifests
+                .iter()
+                .map(|listed| ListedManifest::of(listed, schemas))
+                .collect::<Result<_>>()?,
             bounds: HashMap::new(),
             partitions: partitions::of_manifests(manifests, metadata, schema),
-        }
+        })
     }
 
     /// Which of the manifests may have files for `scan`.
@@ -214,28 +227,17 @@ impl ManifestList {
 }
 
 impl ListedManifest {
-    fn of(listed: &ManifestFile) -> Self {
-        let counts = listed.added_files_count.zip(listed.existing_files_count);
-        Self {
+    fn of(listed: &ManifestFile, schemas: &ManifestSchemas) -> Result<Self> {
+        Ok(Self {
             url: listed.manifest_path.clone(),
             in_memory: None,
-            files: counts.map(|(added, existing)| u64::from(added) + u64::from(existing)),
+            schema: schemas.of(listed)?.clone(),
+            counts: LiveCounts::of(listed),
             surviving_rows: 0,
             spec_id: listed.partition_spec_id,
             sequence: listed.sequence_number,
             added_by: listed.added_snapshot_id,
-        }
-    }
-
-    /// Avro that is cut at the end of a block is still Avro, and would look like a smaller table.
-    pub fn check_count(&self, found: u64) -> Result<()> {
-        match self.files {
-            Some(files) if files != found => {
-                Err(ErrorKind::Corrupt
-                    .with(format!("{} should name {files} files, and names {found}", self.url)))
-            }
-            _ => Ok(()),
-        }
+        })
     }
 }
 
@@ -246,7 +248,7 @@ fn statistics_of(outlines: &[Outline], columns: &[TableColumn]) -> TableStatisti
         |outlines: &[Outline]| outlines.iter().map(|outline| outline.rows).sum::<u64>().max(1) as f64;
     let scaled = |count: u64| (count as f64 * (rows_in(outlines) / rows_in(&known))) as u64;
     let columns = columns.iter().map(|column| {
-        let all = outline::bounds(&known, column).merged();
+        let all = outline::estimated_bounds(&known, column).merged();
         let each = || known.iter().map(|outline| outline.columns.get(&column.field_id));
         let nulls: Option<u64> = each().map(|found| found?.nulls).sum();
         let bytes = each().flatten().map(|found| found.bytes).sum();

@@ -22,7 +22,10 @@ use crc32fast::Hasher;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use parquet::file::FOOTER_SIZE;
 
-const MAGIC: &[u8; 8] = b"XDCKCRC1";
+/// It also says that Crossdock has computed the file's statistics, or checked them.
+const MAGIC: &[u8; 8] = b"XDCKCRC2";
+/// Earlier versions wrote this, and their loads did not check statistics.
+const EARLIER_MAGIC: &[u8; 8] = b"XDCKCRC1";
 /// What follows the blocks' CRCs, to the end of the file.
 const TRAILER_BYTES: usize = 12 + MAGIC.len() + FOOTER_SIZE;
 
@@ -34,6 +37,7 @@ const WANTED_BLOCKS: usize = 2048;
 
 /// The checksums of one file.
 pub(crate) struct BlockChecksums {
+    pub vouch_for_statistics: bool,
     block_bytes: u64,
     covered_bytes: u64,
     crcs: Vec<u32>,
@@ -42,7 +46,7 @@ pub(crate) struct BlockChecksums {
 impl BlockChecksums {
     /// Whether the file that ends in `tail` has checksums.
     pub fn are_in(tail: &[u8]) -> bool {
-        tail.len() >= TRAILER_BYTES && tail[..tail.len() - FOOTER_SIZE].ends_with(MAGIC)
+        has_magic(tail, MAGIC) || has_magic(tail, EARLIER_MAGIC)
     }
 
     /// No block of a file of this size is larger.
@@ -77,7 +81,7 @@ impl BlockChecksums {
         {
             return Err(damaged());
         }
-        Ok(Self { block_bytes, covered_bytes, crcs })
+        Ok(Self { vouch_for_statistics: has_magic(tail, MAGIC), block_bytes, covered_bytes, crcs })
     }
 
     /// Where the original footer ends.
@@ -116,6 +120,10 @@ impl BlockChecksums {
     }
 }
 
+fn has_magic(tail: &[u8], magic: &[u8]) -> bool {
+    tail.len() >= TRAILER_BYTES && tail[..tail.len() - FOOTER_SIZE].ends_with(magic)
+}
+
 fn crc_of_table(table: &[u8], file_ending: &[u8]) -> u32 {
     let mut hasher = Hasher::new();
     hasher.update(table);
@@ -127,7 +135,8 @@ fn mismatch(what: impl std::fmt::Display) -> Error {
     ErrorKind::Corrupt.with(format!("the file is damaged: {what} fails its checksum"))
 }
 
-/// Passes a Parquet file on to `output`, and adds the checksums in [`Self::finish`].
+/// Passes a Parquet file on to `output`, and adds the checksums in [`Self::finish`]. They vouch for the file's
+/// statistics too, so another program's file must first have passed a [`crate::StatisticsCheck`].
 pub struct ChecksumWriter<W> {
     output: W,
     /// The latest bytes, held back because the file's last [`FOOTER_SIZE`] are replaced.

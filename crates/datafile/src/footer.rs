@@ -5,20 +5,16 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use arrow::array::{Array, ArrayRef, BooleanArray};
-use arrow::buffer::BooleanBuffer;
-use arrow::compute::nullif;
+use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, TimeUnit};
 use bytes::Bytes;
-use crossdock_expression::{canonical_type, cast};
 use crossdock_plan::{FileSplit, TableColumn, marked_as_uuid};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use crossdock_resources::{blocking, blocking_with_permit, check_blocking_room};
 use crossdock_storage::{Storage, with_outage_patience};
-use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::{ArrowBinaryType, ArrowStringType};
-use parquet::basic::{LogicalType, SortOrder, Type as PhysicalType};
+use parquet::basic::{LogicalType, Type as PhysicalType};
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{
     ColumnChunkMetaData, FileMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
@@ -27,10 +23,10 @@ use tokio::sync::Semaphore;
 
 use crate::calendar::LegacyCalendar;
 use crate::checksums::BlockChecksums;
-use crate::decode::{defaults, fits};
 use crate::fetch::tail_of;
 use crate::limits::{check_chunk_paths, check_footer_limits};
 use crate::prune::Bounds;
+use crate::statistics::Trust;
 
 const LARGEST_FOOTER_BYTES: u64 = 64 << 20;
 /// What the footers that are being fetched for planning may take together, and again those being decoded.
@@ -42,11 +38,12 @@ pub struct Footer {
     pub file: FileId,
     /// Only files that Crossdock wrote or loaded have them.
     pub(crate) checksums: Option<BlockChecksums>,
+    pub(crate) trust: Trust,
     pub(crate) arrow: ArrowReaderMetadata,
     /// For each top-level column, the Parquet leaves that hold it.
-    leaves: Vec<Range<usize>>,
+    pub(crate) leaves: Vec<Range<usize>>,
     /// For each top-level column, made when it is first asked for.
-    bounds: Vec<OnceLock<Bounds>>,
+    pub(crate) bounds: Vec<OnceLock<Bounds>>,
     /// The leaves that the writer's Arrow schema calls durations, found when they are first asked for.
     pub(crate) durations: OnceLock<Vec<usize>>,
     memory_bytes: usize,
@@ -141,6 +138,11 @@ impl Footer {
         if checksums.is_none() {
             check_chunk_paths(bytes, metadata.file_metadata().schema_descr().columns())?;
         }
+        let trust = match &checksums {
+            Some(checksums) if checksums.vouch_for_statistics => Trust::Checked,
+            Some(_) => Trust::in_earlier_file(&metadata),
+            None => Trust::in_writer_of(&metadata),
+        };
         // A writer's Arrow schema would bring dictionaries and other spellings that we only undo.
         let options = ArrowReaderOptions::new()
             .with_skip_arrow_metadata(true)
@@ -162,7 +164,7 @@ impl Footer {
         let checksum_bytes = checksums.as_ref().map_or(0, BlockChecksums::memory_bytes);
         let bound_bytes = leaves.len() * (1024 + 64 * arrow.metadata().num_row_groups());
         let memory_bytes = arrow.metadata().memory_size() + checksum_bytes + bound_bytes;
-        Ok(Self { file, checksums, arrow, leaves, bounds, durations: OnceLock::new(), memory_bytes })
+        Ok(Self { file, checksums, trust, arrow, leaves, bounds, durations: OnceLock::new(), memory_bytes })
     }
 
     /// Counts the bounds as if all had been made.
@@ -215,10 +217,16 @@ impl Footer {
         chunks.map(|chunk| chunk.compressed_size() as u64).sum()
     }
 
-    /// `None` unless every row group has counted them.
-    pub fn nulls_of(&self, field: usize) -> Option<u64> {
-        let leaf = self.plain_leaf(field)?;
-        self.row_groups().iter().try_fold(0u64, |sum, group| sum.checked_add(null_count(group.column(leaf))?))
+    /// Fails if the manifest from which `split` was planned is wrong about the file's number of rows.
+    pub fn check_rows(&self, split: &FileSplit) -> Result<()> {
+        match split.file_rows {
+            Some(expected) if expected != self.rows() => Err(ErrorKind::Corrupt.with(format!(
+                "{} has {} rows, and its manifest says {expected}",
+                self.file,
+                self.rows()
+            ))),
+            _ => Ok(()),
+        }
     }
 
     pub fn split(&self, group: usize) -> FileSplit {
@@ -275,49 +283,6 @@ impl Footer {
 
     pub(crate) fn chunks(&self, group: usize, field: usize) -> &[ColumnChunkMetaData] {
         &self.row_groups()[group].columns()[self.leaves[field].clone()]
-    }
-
-    /// For each row group, in the column's type.
-    pub fn bounds(&self, column: &TableColumn) -> Bounds {
-        let count = self.row_groups().len();
-        if column.field_id == TableColumn::ROW_POSITION_ID {
-            return Bounds::unknown(&column.data_type, count);
-        }
-        let Some(field) = self.locate(column).filter(|_| column.folder_value().is_none()) else {
-            return defaults(column, count)
-                .map_or_else(|_| Bounds::unknown(&column.data_type, count), Bounds::exactly);
-        };
-        if !fits(self.fields()[field].data_type(), column) || self.needs_validation(field, column) {
-            return Bounds::unknown(&column.data_type, count);
-        }
-        let stored = self.bounds[field].get_or_init(|| {
-            let data_type = canonical_type(self.fields()[field].data_type());
-            self.read_bounds(field, &data_type).unwrap_or_else(|| Bounds::unknown(&data_type, count))
-        });
-        stored.widened_to(&column.data_type)
-    }
-
-    fn read_bounds(&self, field: usize, data_type: &DataType) -> Option<Bounds> {
-        let (leaf, groups) = (self.plain_leaf(field)?, self.row_groups());
-        let converter =
-            StatisticsConverter::from_column_index(leaf, &self.fields()[field], self.arrow.parquet_schema())
-                .ok()?;
-        let each = |test: &dyn Fn(&ColumnChunkMetaData) -> bool| {
-            groups.iter().map(|group| test(group.column(leaf))).collect::<BooleanBuffer>()
-        };
-        let untrusted = BooleanArray::from(each(&has_misordered_bounds));
-        let convert = |values: ArrayRef| {
-            self.rebased(field, cast(&nullif(&values, &untrusted).ok()?, data_type).ok()?).ok()
-        };
-        let bounds = Bounds {
-            min: convert(converter.row_group_mins(groups).ok()?)?,
-            max: convert(converter.row_group_maxes(groups).ok()?)?,
-            may_have_nulls: each(&|chunk| null_count(chunk) != Some(0)),
-            may_have_values: each(&|chunk| null_count(chunk) != Some(chunk.num_values() as u64)),
-        };
-        let may_have_nans =
-            each(&|chunk| chunk.statistics().and_then(|found| found.nan_count_opt()) != Some(0));
-        (bounds.min.len() == groups.len()).then(|| bounds.believable(&may_have_nans))
     }
 
     pub(crate) fn legacy_calendar(&self, field: usize) -> Option<LegacyCalendar> {
@@ -411,18 +376,6 @@ fn check_names(fields: &[FieldRef]) -> Result<()> {
     })
 }
 
-fn null_count(chunk: &ColumnChunkMetaData) -> Option<u64> {
-    if chunk.column_descr().max_def_level() == 0 { Some(0) } else { chunk.statistics()?.null_count_opt() }
-}
-
-/// Early writers compared everything as signed, bytes included.
-fn has_misordered_bounds(chunk: &ColumnChunkMetaData) -> bool {
-    let is_bytes =
-        matches!(chunk.column_type(), PhysicalType::BYTE_ARRAY | PhysicalType::FIXED_LEN_BYTE_ARRAY);
-    let is_unsigned = chunk.column_descr().sort_order() == SortOrder::UNSIGNED;
-    (is_bytes || is_unsigned) && chunk.statistics().is_some_and(|found| found.is_min_max_deprecated())
-}
-
 /// Some writers give the dictionary's offset as zero when there is none.
 pub(crate) fn range_of(chunk: &ColumnChunkMetaData) -> Range<u64> {
     let start =
@@ -470,6 +423,7 @@ fn check_layout(metadata: &ParquetMetaData, file_bytes: u64) -> Result<()> {
     spans.sort_unstable_by_key(|span| span.start);
     let rows = groups.iter().try_fold(0i64, |sum, group| sum.checked_add(group.num_rows()));
     let sound = groups.iter().all(|group| group.num_rows() >= 0 && group.columns().iter().all(is_sound))
+        && groups.iter().all(has_a_value_for_each_row)
         && rows == Some(metadata.file_metadata().num_rows())
         && spans.iter().all(|span| !span.is_empty())
         && spans.is_sorted_by(|earlier, later| earlier.end <= later.start);
@@ -478,6 +432,12 @@ fn check_layout(metadata: &ParquetMetaData, file_bytes: u64) -> Result<()> {
     } else {
         Err(ErrorKind::Corrupt.with("its footer describes data that the file does not hold"))
     }
+}
+
+/// `count(*)` decodes nothing, and a scan stops at the stated number of rows, so nothing else would notice a false one.
+fn has_a_value_for_each_row(group: &RowGroupMetaData) -> bool {
+    let mut flat = group.columns().iter().filter(|chunk| chunk.column_descr().max_rep_level() == 0);
+    flat.all(|chunk| chunk.num_values() == group.num_rows())
 }
 
 fn bad_file(reason: impl Into<String>) -> Error {

@@ -18,6 +18,7 @@ mod limits;
 mod memory;
 pub mod prune;
 mod scan;
+mod statistics;
 pub mod text;
 mod values;
 mod write;
@@ -36,6 +37,7 @@ pub use footer::Footer;
 pub use import::LocalFile;
 pub use limits::check_column_count;
 pub use scan::RARE_VALUE_BYTES;
+pub use statistics::StatisticsCheck;
 pub use write::{
     ParquetWriter, WrittenFile, as_stored, file_batch, file_schema, parquet_writer, transform, write,
 };

@@ -2,6 +2,17 @@
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::DataType;
+use parquet::basic::Type as PhysicalType;
+
+/// Whether such values have the bytes that a file's own filter hashed. Floats are left out, since equal ones may differ in bits.
+pub(crate) fn is_hashed_as_stored(physical_type: PhysicalType, data_type: &DataType) -> bool {
+    matches!(
+        (physical_type, data_type),
+        (PhysicalType::INT32, DataType::Int32 | DataType::Date32)
+            | (PhysicalType::INT64, DataType::Int64 | DataType::Timestamp(..))
+            | (PhysicalType::BYTE_ARRAY, DataType::Utf8View | DataType::BinaryView)
+    )
+}
 
 /// Whatever lies under a null is visited too, which can only let more values pass.
 pub(crate) fn for_each_value(array: &ArrayRef, mut visit: impl FnMut(&[u8])) {

@@ -302,6 +302,8 @@ pub struct FileSplit {
     pub range: Range<u64>,
     /// An estimate, for sizing tasks.
     pub rows: u64,
+    /// How many rows the whole file has, if a manifest says so. The plan may rely on that, so a scan checks it.
+    pub file_rows: Option<u64>,
     /// By field id, the values that the file's partition gives to columns which the file may leave out.
     pub constants: Arc<[(i32, Literal)]>,
     pub deletes: Arc<[DeleteFile]>,
@@ -309,7 +311,14 @@ pub struct FileSplit {
 
 impl FileSplit {
     pub fn whole(file: FileId, rows: u64) -> Self {
-        Self { range: 0..file.bytes, file, rows, constants: Arc::default(), deletes: Arc::default() }
+        Self {
+            range: 0..file.bytes,
+            file,
+            rows,
+            file_rows: None,
+            constants: Arc::default(),
+            deletes: Arc::default(),
+        }
     }
 
     /// `column`, with this file's constant, if there is one, as its default.

@@ -111,8 +111,7 @@ impl Transport {
         if let Some(identity) = self.identity.get() {
             request.headers_mut().insert(IDENTITY_HEADER, HeaderValue::from(*identity));
         }
-        let is_listing =
-            request.uri().query().is_some_and(|query| query.split('&').any(|pair| pair == "list-type=2"));
+        let expected = expected_result(&request);
         let response =
             self.client.call(request).await.map_err(|error| match is_ours && has_wrong_key(&error) {
                 true => HttpError::new(HttpErrorKind::Unknown, unproven(self.identity.get().is_some())),
@@ -131,7 +130,10 @@ impl Transport {
         let status = response.status();
         if !status.is_client_error() && !status.is_server_error() {
             self.contact.hear();
-            return if is_listing && !is_ours { checked_listing(response).await } else { Ok(response) };
+            return match expected {
+                Some(result) if status.is_success() => checked(response, result).await,
+                _ => Ok(response),
+            };
         }
         let (head, body) = response.into_parts();
         let body = body.bytes().await?;
@@ -147,21 +149,47 @@ impl Transport {
     }
 }
 
-/// `object_store` takes any XML for a listing, and any listing without a continuation token for the last.
-async fn checked_listing(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+/// The XML element that says that a request has succeeded, if its status does not. S3 sends the status 200 as soon as
+/// it begins a long operation, and may follow that with an error or with nothing.
+fn expected_result(request: &HttpRequest) -> Option<&'static str> {
+    let query = request.uri().query().unwrap_or_default();
+    let has = |name: &str| query.split('&').any(|pair| pair.split('=').next() == Some(name));
+    match *request.method() {
+        Method::GET if has("list-type") => Some("ListBucketResult"),
+        Method::PUT if request.headers().contains_key("x-amz-copy-source") => Some("CopyObjectResult"),
+        // Some services end this element's name in `Response`.
+        Method::POST if has("uploadId") => Some("CompleteMultipartUploadRes"),
+        Method::POST if has("delete") => Some("DeleteResult"),
+        _ => None,
+    }
+}
+
+/// `object_store` takes any answer for a finished copy, any XML for a listing or a deletion, and any listing without a
+/// continuation token for the last.
+async fn checked(response: HttpResponse, result: &str) -> Result<HttpResponse, HttpError> {
     let (head, body) = response.into_parts();
     let body = body.bytes().await?;
     let text = String::from_utf8_lossy(&body);
     let is_truncated =
         element(&text, "IsTruncated").is_some_and(|flag| flag.trim().eq_ignore_ascii_case("true"));
-    let error = if !text.contains("ListBucketResult") {
-        ErrorKind::StoreUnavailable.with(element(&text, "Message").unwrap_or("its answer is not a listing"))
+    let error = if !ends_with_element(&text, result) {
+        let is_throttled = element(&text, "Code") == Some("SlowDown");
+        let kind = if is_throttled { ErrorKind::Overloaded } else { ErrorKind::StoreUnavailable };
+        kind.with(element(&text, "Message").unwrap_or("its answer ended without a result"))
     } else if is_truncated && element(&text, "NextContinuationToken").is_none_or(str::is_empty) {
         ErrorKind::Unsupported.with("it gives only the start of a listing, since it lacks ListObjectsV2")
     } else {
         return Ok(HttpResponse::from_parts(head, body.into()));
     };
     Err(HttpError::new(HttpErrorKind::Unknown, error))
+}
+
+/// Whether the last tag closes an element of that name. An answer that was cut short has another.
+fn ends_with_element(xml: &str, name: &str) -> bool {
+    let Some((_, tag)) = xml.trim_end().strip_suffix('>').and_then(|xml| xml.rsplit_once('<')) else {
+        return false;
+    };
+    tag.strip_prefix('/').or(tag.strip_suffix('/')).is_some_and(|closed| closed.contains(name))
 }
 
 /// The text of the first XML element of that name.

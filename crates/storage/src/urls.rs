@@ -224,7 +224,8 @@ impl Storage {
         *self.shards[0].contact.clock.lock()
     }
 
-    /// Has the store copy a file within its bucket, so that none of it passes through this node.
+    /// Has the store copy a file within its bucket, so that none of it passes through this node. It succeeds only
+    /// if the store has confirmed the copy, so the source may then be deleted.
     pub async fn copy_file(&self, from: &str, to: &str) -> Result<()> {
         let (store, path) = self.resolve(from)?;
         let (shard, source) = store.locate(path)?;

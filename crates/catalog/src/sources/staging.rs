@@ -412,7 +412,9 @@ async fn abort_uploads(storage: &Storage, folder: &str) -> Result<()> {
 async fn unnamed_files(files: &Files, folder: &str, manifests: &[String]) -> Result<Vec<String>> {
     let mut wanted = HashSet::new();
     for url in manifests {
-        let Some(manifest) = unless_gone(files.manifest_at(url, 0).await)? else { return Ok(Vec::new()) };
+        let Some(manifest) = unless_gone(files.manifest_at(url, 0, &Arc::default()).await)? else {
+            return Ok(Vec::new());
+        };
         wanted.extend(manifest.files.iter().map(|file| file_name(&file.url).to_owned()));
     }
     let listed =

@@ -13,7 +13,9 @@ use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::{Field, FieldRef};
 use crossdock_catalog::table_type;
-use crossdock_datafile::{ChecksumWriter, LocalFile, as_stored, file_batch, file_schema, parquet_writer};
+use crossdock_datafile::{
+    ChecksumWriter, LocalFile, StatisticsCheck, as_stored, file_batch, file_schema, parquet_writer,
+};
 use crossdock_expression::{cast, cast_exactly, finer_than_microseconds};
 use crossdock_plan::{Extension, NUMERIC, TableColumn};
 use crossdock_protocol::Error;
@@ -87,9 +89,11 @@ impl ParquetFile {
             || own.iter().any(changes_values)
             || !added.is_empty()
                 && (local.footer.has_field_ids() || added.iter().any(|(it, _)| !it.children.is_empty()));
-        let file = Self { local, own, added, must_be_encoded, drops_nanoseconds };
+        let mut file = Self { local, own, added, must_be_encoded, drops_nanoseconds };
         if !must_be_encoded {
-            file.read(|_, _| Ok(()))?;
+            let mut check = StatisticsCheck::new(&file.local.file, &file.local.footer);
+            file.read(|values, _| Ok(check.add(&values)?))?;
+            file.must_be_encoded = !check.passed();
         }
         Ok(file)
     }

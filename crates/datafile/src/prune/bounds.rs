@@ -48,6 +48,16 @@ impl Bounds {
         self.allowing_for_nans(may_have_nans).without_crossed()
     }
 
+    /// Forgets all that is known of the `doubted` containers.
+    pub fn forgetting(self, doubted: &BooleanBuffer) -> Self {
+        Self {
+            min: without(&self.min, doubted),
+            max: without(&self.max, doubted),
+            may_have_nulls: &self.may_have_nulls | doubted,
+            may_have_values: &self.may_have_values | doubted,
+        }
+    }
+
     /// A lower bound above the upper one shows damage, or a writer that sorts in another order.
     fn without_crossed(self) -> Self {
         let Ok(order) = make_comparator(&self.min, &self.max, SortOptions::default()) else { return self };
@@ -61,16 +71,7 @@ impl Bounds {
 
     /// Writers leave NaN out of their bounds, or let it spoil them. To us it is the greatest number.
     fn allowing_for_nans(self, may_have_nans: &BooleanBuffer) -> Self {
-        let is_nan = |values: &ArrayRef| match values.data_type() {
-            DataType::Float32 => {
-                Some(BooleanArray::from_unary(values.as_primitive::<Float32Type>(), f32::is_nan))
-            }
-            DataType::Float64 => {
-                Some(BooleanArray::from_unary(values.as_primitive::<Float64Type>(), f64::is_nan))
-            }
-            _ => None,
-        };
-        let (Some(min_is_nan), Some(max_is_nan)) = (is_nan(&self.min), is_nan(&self.max)) else {
+        let (Some(min_is_nan), Some(max_is_nan)) = (nans_among(&self.min), nans_among(&self.max)) else {
             return self;
         };
         let spoiled = min_is_nan.values() | max_is_nan.values();
@@ -157,6 +158,19 @@ impl Bounds {
 
     pub fn memory_bytes(&self) -> usize {
         self.min.get_array_memory_size() + self.max.get_array_memory_size() + self.min.len() / 4
+    }
+}
+
+/// Returns `None` unless the values are floats.
+pub(crate) fn nans_among(values: &ArrayRef) -> Option<BooleanArray> {
+    match values.data_type() {
+        DataType::Float32 => {
+            Some(BooleanArray::from_unary(values.as_primitive::<Float32Type>(), f32::is_nan))
+        }
+        DataType::Float64 => {
+            Some(BooleanArray::from_unary(values.as_primitive::<Float64Type>(), f64::is_nan))
+        }
+        _ => None,
     }
 }
 

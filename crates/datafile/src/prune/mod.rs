@@ -11,6 +11,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp;
 use arrow::datatypes::DataType;
 pub use bounds::Bounds;
+pub(crate) use bounds::nans_among;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, UnaryOperator};
 use datafusion_common::ScalarValue;
 

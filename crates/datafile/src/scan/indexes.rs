@@ -5,20 +5,12 @@
 
 use std::ops::Range;
 
-use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
-use crossdock_expression::cast;
 use crossdock_plan::Expression;
 use crossdock_protocol::{FileId, Result};
 use datafusion_common::ScalarValue;
-use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
-use parquet::basic::Type as PhysicalType;
 use parquet::bloom_filter::Sbbf;
 use parquet::file::metadata::ColumnChunkMetaData;
-use parquet::file::metadata::page_index::PageIndexProvider;
-use parquet::file::page_index::column_index::ColumnIndexMetaData;
-use parquet::file::page_index::index_reader::{decode_column_index, decode_offset_index};
-use parquet::file::page_index::offset_index::OffsetIndexMetaData;
 
 use super::group::Selected;
 use super::summary::Summary;
@@ -27,7 +19,9 @@ use crate::cache::ScanKind;
 use crate::decode::fits;
 use crate::fetch::{Block, Origin, ReadAhead};
 use crate::memory::Held;
-use crate::prune::{Bounds, Outcomes};
+use crate::prune::Outcomes;
+use crate::statistics::{PageIndex, bloom_filter_range};
+use crate::values::{for_each_value, is_hashed_as_stored};
 
 const LARGEST_INDEX_BYTES: u64 = 2 << 20;
 
@@ -75,7 +69,6 @@ struct Probe<'a> {
     predicate: &'a Expression,
     column: usize,
     field: usize,
-    leaf: usize,
     chunk: &'a ColumnChunkMetaData,
 }
 
@@ -195,9 +188,9 @@ impl<'a> Probe<'a> {
         if selected.footer.needs_validation(field, &described) {
             return None;
         }
-        let (leaf, chunk) =
-            (selected.footer.plain_leaf(field)?, &selected.footer.chunks(selected.group, field)[0]);
-        Some(Self { job, selected, predicate, column, field, leaf, chunk })
+        let leaf = selected.footer.plain_leaf(field)?;
+        let chunk = selected.footer.row_groups()[selected.group].column(leaf);
+        Some(Self { job, selected, predicate, column, field, chunk })
     }
 
     /// `None` unless the predicate passes only rows that equal one of some constants.
@@ -217,16 +210,16 @@ impl<'a> Probe<'a> {
 
     /// `None` unless the file has a filter that may rule the row group out.
     fn bloom_filter_range(&self) -> Option<Range<u64>> {
-        let start = self.chunk.bloom_filter_offset()? as u64;
-        let length = self.chunk.bloom_filter_length()? as u64;
+        let is_believed = self.selected.footer.trust.covers_counts_and_filters();
+        let range = bloom_filter_range(self.chunk).filter(|_| is_believed)?;
         // A tiny filter holds few values, each of which is probably there. That is not worth a short
         // query's round trip.
-        let is_tiny = length < self.selected.rows() as u64 / 256;
+        let is_tiny = range.end - range.start < self.selected.rows() as u64 / 256;
         if is_tiny && self.job.blocks.kind() == ScanKind::Short {
             return None;
         }
         self.sought_bytes()?;
-        self.sound(start..start.saturating_add(length))
+        self.sound(range)
     }
 
     fn page_index_ranges(&self) -> Option<(Range<u64>, Range<u64>)> {
@@ -244,91 +237,31 @@ impl<'a> Probe<'a> {
         !values.iter().any(|value| filter.check(value.as_slice()))
     }
 
-    /// The bytes that the writer hashed. Floats are left out, since equal ones may differ in bits.
+    /// The bytes that the writer hashed.
     fn as_stored(&self, value: &ScalarValue) -> Option<Vec<u8>> {
-        use ScalarValue::*;
         let footer = &self.selected.footer;
-        let is_rebased = value.data_type().is_temporal() && footer.legacy_calendar(self.field).is_some();
-        if is_rebased || *footer.fields()[self.field].data_type() != value.data_type() {
+        let data_type = value.data_type();
+        let is_rebased = data_type.is_temporal() && footer.legacy_calendar(self.field).is_some();
+        let is_converted = is_rebased || *footer.fields()[self.field].data_type() != data_type;
+        if is_converted || value.is_null() || !is_hashed_as_stored(self.chunk.column_type(), &data_type) {
             return None;
         }
-        match (self.chunk.column_type(), value) {
-            (PhysicalType::INT32, Int32(value) | Date32(value)) => Some((*value)?.to_le_bytes().into()),
-            (PhysicalType::INT64, Int64(value) | TimestampMicrosecond(value, _)) => {
-                Some((*value)?.to_le_bytes().into())
-            }
-            (PhysicalType::BYTE_ARRAY, Utf8View(value)) => value.clone().map(String::into_bytes),
-            (PhysicalType::BYTE_ARRAY, BinaryView(value)) => value.clone(),
-            _ => None,
-        }
+        let mut stored = Vec::new();
+        for_each_value(&value.to_array().ok()?, |bytes| stored.extend(bytes));
+        Some(stored)
     }
 
     /// The rows of those pages. `None` if the index does not make sense.
     fn pages_that_may_match(&self, values: &[u8], places: &[u8]) -> Option<Vec<Range<usize>>> {
-        let values = decode_column_index(values, self.chunk.column_type()).ok()?;
-        let index = PageIndex { values, places: decode_offset_index(places).ok()? };
-        let mut starts: Vec<_> =
-            index.places.page_locations().iter().map(|page| page.first_row_index as usize).collect();
-        starts.push(self.selected.rows());
-        let bounds = self.page_bounds(&index).filter(|bounds| bounds.min.len() + 1 == starts.len())?;
-        let wanted =
-            Outcomes::of_filter(Some(self.predicate), starts.len() - 1, &|_| bounds.clone()).may_be_true;
-        (starts[0] == 0 && starts.is_sorted())
-            .then(|| wanted.set_indices().map(|page| starts[page]..starts[page + 1]).collect())
-    }
-
-    fn page_bounds(&self, index: &PageIndex) -> Option<Bounds> {
         let footer = &self.selected.footer;
-        if !fits(footer.fields()[self.field].data_type(), &self.job.columns[self.column]) {
+        let column = &self.job.columns[self.column];
+        if !fits(footer.fields()[self.field].data_type(), column) {
             return None;
         }
-        let converter = StatisticsConverter::from_column_index(
-            self.leaf,
-            &footer.fields()[self.field],
-            footer.arrow.parquet_schema(),
-        )
-        .ok()?;
-        let count = index.values.num_pages() as usize;
-        let convert = |values: ArrayRef| {
-            let values = cast(&values, &self.job.columns[self.column].data_type).ok()?;
-            footer.rebased(self.field, values).ok().filter(|values| values.len() == count)
-        };
-        let bounds = Bounds {
-            min: convert(converter.data_page_mins(index, &[0]).ok()?)?,
-            max: convert(converter.data_page_maxes(index, &[0]).ok()?)?,
-            // Some writers' null counts, and their flags for pages of nulls, are known to be wrong.
-            may_have_nulls: BooleanBuffer::new_set(count),
-            may_have_values: BooleanBuffer::new_set(count),
-        };
-        Some(bounds.believable(&BooleanBuffer::new_set(count)))
-    }
-}
-
-/// The index of a single chunk, in the form that the `parquet` crate converts.
-#[derive(Debug)]
-struct PageIndex {
-    values: ColumnIndexMetaData,
-    places: OffsetIndexMetaData,
-}
-
-impl PageIndexProvider for PageIndex {
-    fn has_offset_indexes(&self) -> bool {
-        true
-    }
-
-    fn has_column_indexes(&self) -> bool {
-        true
-    }
-
-    fn column_index(&self, _: usize, _: usize) -> Option<&ColumnIndexMetaData> {
-        Some(&self.values)
-    }
-
-    fn offset_index(&self, _: usize, _: usize) -> Option<&OffsetIndexMetaData> {
-        Some(&self.places)
-    }
-
-    fn as_any(&self) -> &dyn std::any::Any {
-        self
+        let index = PageIndex::decode(values, places, self.chunk, self.selected.rows())?;
+        let bounds = footer.page_bounds(self.field, &index)?.widened_to(&column.data_type);
+        let wanted =
+            Outcomes::of_filter(Some(self.predicate), index.rows.len(), &|_| bounds.clone()).may_be_true;
+        Some(wanted.set_indices().map(|page| index.rows[page].clone()).collect())
     }
 }

@@ -165,6 +165,7 @@ impl Prefetcher {
             Some(shared) => shared,
             None => load_footer(&split.file, tail, job)?,
         };
+        footer.check_rows(&split)?;
         self.footer_bytes = footer.memory_bytes();
         self.selected = job.select(&footer, &held, &split);
         let is_needed_again = self.footers.front().is_some_and(|(next, _)| next.file == split.file);

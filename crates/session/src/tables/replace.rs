@@ -171,7 +171,7 @@ impl Session {
     }
 }
 
-/// Files that have deletes, files that belong to no partition, and small files that have company in theirs.
+/// Files that have deletes or unchecked statistics, files that belong to no partition, and small files that have company in theirs.
 fn worth_compacting(mut files: Vec<DataFile>) -> Vec<DataFile> {
     let mut small_counts = HashMap::new();
     for file in files.iter().filter(|file| file.bytes < SMALL_FILE_BYTES) {
@@ -179,6 +179,7 @@ fn worth_compacting(mut files: Vec<DataFile>) -> Vec<DataFile> {
     }
     files.retain(|file| {
         file.has_deletes
+            || file.is_of_earlier_load
             || file.partition.is_none()
             || (file.bytes < SMALL_FILE_BYTES && small_counts[&file.partition] > 1)
     });

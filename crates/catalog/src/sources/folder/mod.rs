@@ -32,6 +32,7 @@ use super::pins::{Past, Statement, changed_since_snapshot};
 use crate::files::Files;
 use crate::foreign_snapshots::is_in;
 use crate::manifest::{Constants, Content, File, Manifest, ManifestColumn};
+use crate::provenance::Provenance;
 use crate::version::Version;
 use crate::{Catalog, ColumnStatistics, Table, TableStatistics};
 
@@ -379,7 +380,7 @@ fn manifest_of(
                 .with_hint("To ignore the folders, give hive_partitioning => false.")
         })?;
         if let Some(bounds) = bounds_of(&values, column, &listed, shape) {
-            bounded.insert(column.field_id, ManifestColumn { bounds, nulls: None, bytes: 0 });
+            bounded.insert(column.field_id, ManifestColumn { bounds, doubted: None, nulls: None, bytes: 0 });
         }
         constants.push(Constants {
             field_id: column.field_id,
@@ -396,6 +397,7 @@ fn manifest_of(
         added_by: None,
         partition: Box::default(),
         erasure: None,
+        provenance: Provenance::Unchecked,
         content: Content::Data,
         foreign_format: None,
     });
