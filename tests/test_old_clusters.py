@@ -4,7 +4,16 @@ import tarfile
 
 import psycopg
 import pytest
-from old_clusters.make import HERE, MATERIALIZED_VIEWS, TABLES, answer, answers, load_files, use_known_secrets, write_lake
+from old_clusters.make import (
+    HERE,
+    MATERIALIZED_VIEWS,
+    TABLES,
+    answer,
+    answers,
+    load_files,
+    use_known_secrets,
+    write_lake,
+)
 
 ARCHIVES = ["5eb2023-1", "5eb2023-3", "a7173281-1", "a7173281-3"]
 

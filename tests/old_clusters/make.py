@@ -16,7 +16,8 @@ from pathlib import Path
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
-from harness import Cluster, cluster as harness, wait_until
+from harness import Cluster, wait_until
+from harness import cluster as harness
 
 HERE = Path(__file__).parent
 # A location is stored by its full path, so it must have the same one on every machine.
