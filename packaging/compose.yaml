@@ -1,6 +1,7 @@
 # A small cluster on one machine:
-#   CROSSDOCK_SECRET=$(openssl rand -hex 32) CROSSDOCK_PASSWORD=... docker compose --file packaging/compose.yaml up
-# Once it serves, add `--empty-stores, refuse` to the coordinator's command, so that lost volumes are never taken for new ones.
+#   export CROSSDOCK_SECRET=$(openssl rand -hex 32) CROSSDOCK_PASSWORD=...
+#   docker compose --file packaging/compose.yaml up --detach
+#   docker compose --file packaging/compose.yaml run --rm init      # only once, to create the cluster
 x-node: &node
   image: crossdock
   restart: unless-stopped
@@ -13,6 +14,13 @@ services:
     <<: *node
     command: [store]
     volumes: [tables:/var/lib/crossdock]
+
+  # The profile keeps it out of `up`, so a volume that is lost is never taken for a new one.
+  init:
+    <<: *node
+    command: [init, --store, "http://store:9000"]
+    profiles: [init]
+    restart: "no"
 
   coordinator:
     <<: *node

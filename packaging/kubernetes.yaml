@@ -3,7 +3,8 @@
 #     --from-literal=CROSSDOCK_PASSWORD=... --from-literal=AWS_ACCESS_KEY_ID=... \
 #     --from-literal=AWS_SECRET_ACCESS_KEY=... --from-literal=AWS_REGION=...
 #   kubectl apply --filename packaging/kubernetes.yaml
-# Once it serves, add `--empty-stores, refuse` to the coordinators' args, so that an emptied bucket is never taken for a new one.
+#   kubectl exec crossdock-coordinator-0 -- crossdock init --store s3://YOUR-BUCKET/crossdock
+# The last line creates the cluster. Run it only once, by hand, so that an emptied bucket is never taken for a new one.
 
 # For clients. Only the coordinator that serves is ready, so they reach that one.
 apiVersion: v1

@@ -10,7 +10,6 @@ import pytest
 
 from harness import Relay, wait_until
 from harness.clients import http
-from harness.clock import ShiftedClock
 from harness.cluster import preloading
 from harness.tap import cluster_behind_a_tap
 
@@ -515,104 +514,39 @@ def test_a_write_that_finds_its_own_new_file_gone_reports_no_damage(start_cluste
     assert errors[-1].sqlstate == "58030" and "has lost" in str(errors[-1])
 
 
-def emptied_but_for_an_absent_worker(start_cluster, witness_seconds, workers=1, empty_stores="wait"):
-    cluster = start_cluster(workers=workers)
-    cluster.query("CREATE TABLE t AS SELECT 1 AS id")
-    cluster.coordinator.options += ["--witness-seconds", witness_seconds, "--empty-stores", empty_stores]
-    *emptied, witness = cluster.nodes
-    witness.kill()
-    for node in emptied:
-        node.kill(wipe_disk=True)
-    for node in emptied:
-        node.start()
-    return cluster
+def init(cluster):
+    return cluster.command("init", "--store", ",".join(cluster.store_urls), timeout=60)
 
 
-@pytest.mark.parametrize("workers", [1, 2])
-def test_empty_stores_are_not_taken_for_new_before_a_worker_that_remembers_is_heard(start_cluster, workers):
-    cluster = emptied_but_for_an_absent_worker(start_cluster, witness_seconds=600, workers=workers)
-    *emptied, witness = cluster.workers
-    wait_until(lambda: WAITING in this_life_of(cluster.coordinator), "the coordinator to say what it waits for")
-    wait_until(lambda: all("did not answer the registration" in this_life_of(worker) for worker in emptied), "the others to be heard")
-    witness.start()
-    assert cluster.coordinator.wait() != 0 and "came back empty" in this_life_of(cluster.coordinator)
-    assert not list((cluster.stores[0].dir / "objects").iterdir())
-
-
-def test_empty_stores_are_new_once_the_time_for_witnesses_is_up(start_cluster):
-    cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 4, "--empty-stores", "wait"])
-    assert "taking the stores as they are" in cluster.coordinator.log() and "a worker left" not in cluster.coordinator.log()
-
-
-@pytest.mark.parametrize("rule", ["the option", "no password"])
-def test_founding_can_be_ruled_out(start_cluster, rule):
-    cluster = start_cluster(workers=1)
-    coordinator, [store] = cluster.coordinator, cluster.stores
-    if rule == "the option":
-        coordinator.options += ["--empty-stores", "refuse"]
-    else:
-        del coordinator.environment["CROSSDOCK_PASSWORD"]
-    coordinator.restart(wipe_disk=True)
-    cluster.wait_for_workers(1)
-    for node in cluster.nodes:
-        node.kill(wipe_disk=True)
-    for node in cluster.nodes:
-        node.start()
-    assert coordinator.wait() != 0 and "may not found one" in this_life_of(coordinator)
-    assert not list((store.dir / "objects").iterdir())
-
-
-def test_a_cluster_that_no_worker_has_joined_gives_way_to_one_that_a_worker_remembers(start_cluster):
-    cluster = emptied_but_for_an_absent_worker(start_cluster, witness_seconds=0)
-    cluster.wait_for_workers(0)
-    cluster.query("CREATE TABLE t (id int)")
-    cluster.workers[0].start()
-    assert cluster.coordinator.wait() != 0 and "a worker remembers cluster" in this_life_of(cluster.coordinator)
-
-
-@pytest.mark.parametrize("founded_at, judged_at", [(-60, -60), (0, 3 * 24 * 60)], ids=["set back", "jumps ahead"])
-def test_a_young_cluster_gives_way_whatever_its_clock_says(start_cluster, tmp_path, founded_at, judged_at):
-    clock, cluster = ShiftedClock(tmp_path), start_cluster(workers=2)
-    *emptied, witness = cluster.nodes
-    wait_until_it_knows(witness, cluster)
-    for node in cluster.nodes:
-        node.kill(wipe_disk=node in emptied)
-    cluster.coordinator.environment |= clock.environment
-    clock.move_to(founded_at)
-    for node in emptied:
-        node.start()
-    cluster.wait_for_workers(1)
-    cluster.query("CREATE TABLE t (id int)")
-    clock.move_to(judged_at)
-    witness.start()
-    assert cluster.coordinator.wait() != 0 and "a worker remembers cluster" in this_life_of(cluster.coordinator)
-
-
-def test_a_young_cluster_gives_way_to_one_that_was_on_its_stores_before_it(start_cluster, tmp_path):
-    cluster = start_cluster(workers=2)
+@pytest.mark.parametrize("stores", [1, 2])
+def test_emptied_stores_are_not_served_however_late_the_only_witness_is(start_cluster, tmp_path, stores):
+    cluster = start_cluster(workers=2, stores=stores)
     cluster.query("CREATE TABLE t AS SELECT 1 AS id")
     *emptied, witness = cluster.nodes
     for node in cluster.nodes:
         node.kill()
     for node in emptied:
         node.dir.rename(tmp_path / node.name)
+        node.log_path.unlink()
         node.start()
-    cluster.wait_for_workers(1)
-    cluster.query("CREATE TABLE u (id int)")
-    cluster.coordinator.restart()
-    cluster.wait_for_workers(1)
-    witness.start()
-    assert cluster.coordinator.wait() != 0 and "a worker remembers cluster" in this_life_of(cluster.coordinator)
-    assert cluster.coordinator.start().wait() != 0
-
-    # The worker that joined the accidental cluster cannot stop the true one.
-    for node in cluster.coordinator, cluster.stores[0]:
+    advice = f"crossdock init --store {','.join(cluster.store_urls)}"
+    wait_until(lambda: advice in this_life_of(cluster.coordinator), "the coordinator to say what it waits for")
+    assert not any(list((store.dir / "objects").iterdir()) for store in cluster.stores)
+    for node in emptied:
         node.swap_disk(tmp_path / node.name)
-    for node in cluster.stores[0], cluster.coordinator, *cluster.workers:
-        node.restart()
-    wait_until(lambda: "refused a worker" in this_life_of(cluster.coordinator), "that worker to be heard")
-    cluster.wait_for_workers(1)
-    assert cluster.value("SELECT id FROM t") == 1
+    assert cluster.restore().value("SELECT id FROM t") == 1
+
+
+@pytest.mark.parametrize("emptied", [0, 1, 2])
+def test_init_leaves_stores_alone_if_any_of_them_holds_a_cluster(start_cluster, emptied):
+    cluster = start_cluster(workers=0, stores=3)
+    cluster.coordinator.kill()
+    for store in cluster.stores[:emptied]:
+        store.restart(wipe_disk=True)
+    files = lambda: {path: path.read_bytes() for store in cluster.stores for path in store.dir.glob("objects/**/*.json")}
+    before, done = files(), init(cluster)
+    assert done.returncode == 1 and "already hold cluster" in done.stderr
+    assert files() == before
 
 
 def with_a_standby(start_cluster, tmp_path):

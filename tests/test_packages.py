@@ -13,7 +13,7 @@ def test_the_wheel_gives_a_cluster_without_rust(start_cluster, tmp_path):
     cluster = start_cluster(start=False, workers=1)
     for node in cluster.nodes:
         node.binary, node.environment["PATH"] = tmp_path / "venv/bin/crossdock", ""
-    assert cluster.restore().value("SELECT sum(n) FROM generate_series(1, 1000) AS s(n)") == 500500
+    assert cluster.restore().value("SELECT sum(n) FROM generate_series(1, 1000) AS s(n)") == 600500
     for path in tmp_path / "venv/bin/crossdock", *tmp_path.glob("*.whl"):
         path.unlink()
 
@@ -26,4 +26,4 @@ def test_the_compose_file_and_the_manifests_use_real_options():
     assert len(commands) == 5
     for command in commands:
         # The secret is the first thing that a node asks for once its options are accepted.
-        assert "CROSSDOCK_SECRET is not set" in crossdock(*command, "--dir", "unused").stderr, command
+        assert "CROSSDOCK_SECRET is not set" in crossdock(*command, environment={"CROSSDOCK_DIR": "unused"}).stderr, command

@@ -72,8 +72,22 @@ class Node:
         self.process, self.should_run, self.peak_bytes = None, False, 0
         self.binary = BINARY
         self.launcher = []  # A command that sets something up and then becomes the node, such as nsenter.
+        self.creates_cluster, self.init = False, None
+
+    def start_init(self):
+        """`crossdock init` runs beside the first start of a cluster's first coordinator, and waits for the stores as that does."""
+        command = [*self.launcher, self.binary, "init", "--store", self.options[self.options.index("--store") + 1]]
+        with open(self.log_path.with_name("init.log"), "a") as log:
+            self.init = subprocess.Popen(command, env=self.environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def stop_init(self):
+        if self.init:
+            self.init.kill()
+            self.init.wait()
 
     def start(self):
+        if self.creates_cluster and not self.init:
+            self.start_init()
         command = [*self.launcher, self.binary, self.role, "--host", self.host, "--dir", self.dir, *map(str, self.options)]
         with open(self.log_path, "a") as log:
             self.process = subprocess.Popen(command, env=self.environment, stdin=subprocess.DEVNULL,
@@ -187,8 +201,6 @@ class Cluster:
         self.secret, self.password = secrets.token_hex(24), secrets.token_hex(12)
         self.environment = (base_environment() | (environment or {})
                             | {"CROSSDOCK_SECRET": self.secret, "CROSSDOCK_PASSWORD": self.password})
-        # Or every first start would wait for a worker that remembers an earlier cluster.
-        self.environment["CROSSDOCK_EMPTY_STORES"] = "found"
         if not workers:
             self.environment.setdefault("CROSSDOCK_WITNESS_SECONDS", "0")
         self._hosts = network
@@ -202,6 +214,7 @@ class Cluster:
             "--store", ",".join(self.store_urls), "--postgres-port", self.postgres_port,
             "--http-port", self.http_port, "--flight-port", self.flight_port, "--worker-port", self.worker_port,
             *coordinator_options])
+        self.coordinator.creates_cluster = True
         self.stores = [] if store_urls else [self.add_node("store", ["--port", self.store_port]) for _ in range(stores)]
         for _ in range(workers):
             self.add_worker()
@@ -243,9 +256,6 @@ class Cluster:
                 return self.value("SELECT count(*) FROM system.workers WHERE state = 'active'") == count
 
         wait_until(are_active, f"{count} active workers (logs in {self.dir})")
-        # The cluster exists now, and later starts make of empty stores what they do by default.
-        for holder in self, *self.nodes:
-            holder.environment.pop("CROSSDOCK_EMPTY_STORES", None)
 
     def url(self, user="admin", password=None):
         return f"postgresql://{user}:{password or self.password}@{self.host}:{self.postgres_port}/crossdock"
@@ -307,4 +317,5 @@ class Cluster:
             for node in filter(Node.is_running, self.nodes):
                 node.kill()
             for node in self.nodes:
+                node.stop_init()
                 shutil.rmtree(node.dir, ignore_errors=True)

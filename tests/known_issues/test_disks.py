@@ -7,20 +7,6 @@ from test_catching_up import restore_after_names_were_reused
 from test_replaced_coordinator import replace_one_that_is_cut_off_with_the_first_store
 
 
-@pytest.mark.xfail(strict=True, reason="unless founding is ruled out, emptied stores are taken for new once the time for witnesses is up")
-def test_emptied_stores_are_not_served_however_late_the_only_witness_is(start_cluster):
-    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 1, "--empty-stores", "wait"])
-    cluster.query("CREATE TABLE t AS SELECT 1 AS id")
-    *emptied, witness = cluster.nodes
-    witness.kill()
-    for node in emptied:
-        node.kill(wipe_disk=True)
-    for node in emptied:
-        node.start()
-    with pytest.raises(AssertionError):
-        wait_until(lambda: cluster.coordinator.log().count("coordinating") > 1, "a new cluster", timeout_s=30)
-
-
 @pytest.mark.xfail(strict=True, reason="old snapshots of all nodes in reach are served once the time for witnesses is up")
 @pytest.mark.parametrize("workers", [2, 1], ids=["half of the workers", "no worker"])
 def test_old_snapshots_are_not_served_however_late_the_other_workers_are(start_cluster, tmp_path, workers):

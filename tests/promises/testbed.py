@@ -43,8 +43,8 @@ class Testbed:
         self.own_stores = self.stores[:stores]
         urls = ",".join(f"http://{store.host}:9000" for store in self.own_stores) or self.bucket.cluster_options["store_urls"][0]
         self._coordinator_options = ["--store", urls, *["--standby"] * has_standby]
-        self.coordinators = [self._add("coordinator", number, [*self._coordinator_options, "--empty-stores", "found"])
-                             for number in range(2)]
+        self.coordinators = [self._add("coordinator", number, self._coordinator_options) for number in range(2)]
+        self.coordinators[0].creates_cluster = True
         hosts = [node.host for node in self.coordinators] if has_standby else [COORDINATOR_NAME]
         options = ["--coordinator", ",".join(f"{host}:7400" for host in hosts), "--cores", cores, "--memory", f"{memory_mib}MiB"]
         self.workers = [self._add("worker", number, options) for number in range(workers)]
@@ -92,14 +92,12 @@ class Testbed:
     def start(self):
         for node in self.members():
             node.start()
-        # Only the first start may take empty stores for a new cluster without waiting.
-        for node in self.coordinators:
-            node.options = self._coordinator_options
 
     def stop(self):
         for node in self.nodes:
             if node.is_running():
                 node.kill()
+            node.stop_init()
             shutil.rmtree(node.dir, ignore_errors=True)
         if self.bucket:
             self.bucket.stop()

@@ -16,6 +16,7 @@ mod added_columns;
 mod alter;
 mod append;
 mod avro;
+mod bootstrap;
 mod catch_up;
 mod checksum;
 mod column_types;
@@ -30,7 +31,6 @@ mod fit;
 mod foreign;
 mod foreign_files;
 mod foreign_snapshots;
-mod founding;
 mod history;
 mod interruption;
 mod late_files;
@@ -72,6 +72,7 @@ use std::sync::Arc;
 
 pub use alter::{ColumnChange, TableChange};
 pub use append::{Append, Rewrite};
+pub use bootstrap::bootstrap;
 use crossdock_datafile::{Cache, Reader};
 use crossdock_plan::{AsOf, TableRef};
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Result};
@@ -185,7 +186,6 @@ impl Catalog {
         let background = join(background, sources::staging::keep_cleaning(shared.clone()));
         let background = join(background, late_files::keep_deleting(shared.clone()));
         let background = join(background, catch_up::keep_history_copied(shared.clone()));
-        let background = join(background, founding::serve_probation(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
         let writer = shared.clone();
         let commits =

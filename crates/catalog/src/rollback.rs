@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result};
+use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result};
 use crossdock_resources::CheckpointFile;
 use crossdock_storage::Storage;
 use crossdock_storage::wire::Restart;
@@ -23,7 +23,7 @@ use crate::root::Root;
 use crate::root_store::{Latest, RootStore};
 use crate::sources::staging::Leftovers;
 use crate::stores::Marks;
-use crate::{Catalog, Shared, founding};
+use crate::{Catalog, Shared};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
@@ -56,9 +56,8 @@ pub(crate) struct Witnesses {
 pub enum Awaited {
     /// The stores cannot have gone back.
     Nobody,
-    /// The stores are empty. A worker that remembers a cluster can say that they are not new. One that remembers
-    /// nothing says nothing, since it may have lost its disk too.
-    AnyWorker,
+    /// The stores hold no root, so the coordinator waits for `crossdock init`.
+    Bootstrap,
     /// The stores have restarted, and the workers that their root lists may remember more.
     Workers(RollCall),
 }
@@ -216,29 +215,20 @@ impl Catalog {
         }
     }
 
-    /// Whether the cluster was founded without any worker's word that the stores were new, and has had none since.
-    pub fn has_had_no_worker(&self) -> bool {
-        let ledger = &self.shared.ledger;
-        ledger.root().has_had_no_worker && ledger.witnesses.workers.lock().is_empty()
-    }
-
-    /// Whether the `worker`, which remembers the `other` cluster, shows that our stores were not new, but emptied.
-    pub fn must_give_way_to(&self, other: ClusterId, worker: &str) -> bool {
-        self.has_had_no_worker()
-            || self.epoch() == Epoch(1) && self.tables().is_empty()
-            || founding::may_have_displaced(&self.shared.ledger.root(), other, Some(worker))
-    }
-
     /// `own` is what this node remembers.
     pub async fn awaited_witnesses(storage: &Storage, own: Option<Checkpoint>) -> Result<Awaited> {
+        let marks = Marks::read(storage).await?;
         let mut call = match RootStore::new(storage).latest().await? {
-            None => return Ok(Awaited::AnyWorker),
+            // If the cluster is remembered, the takeover says that the stores have lost it.
+            None if own.is_some() || marks.checkpoints().next().is_some() => return Ok(Awaited::Nobody),
+            None => return Ok(Awaited::Bootstrap),
+            Some(Latest { root, .. }) if root.revision == 0 => return Ok(Awaited::Nobody),
             Some(Latest { is_certain: true, .. }) => return Ok(Awaited::Nobody),
             Some(Latest { root, version, restart, .. }) => {
                 RollCall::new(&root, version.and_then(|version| version.incarnation()), restart)
             }
         };
-        Marks::read(storage).await?.checkpoints().chain(own).for_each(|remembered| call.note(remembered));
+        marks.checkpoints().chain(own).for_each(|remembered| call.note(remembered));
         Ok(Awaited::Workers(call))
     }
 
@@ -246,9 +236,7 @@ impl Catalog {
     pub async fn is_contradicted_by(storage: &Storage, commit: Checkpoint) -> Result<bool> {
         Ok(match RootStore::new(storage).read_first().await? {
             Some((root, _)) if root.cluster == commit.cluster => !root.includes(commit),
-            Some((root, _)) => {
-                root.has_had_no_worker || founding::may_have_displaced(&root, commit.cluster, None)
-            }
+            Some(_) => false,
             None => true,
         })
     }

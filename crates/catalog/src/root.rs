@@ -27,7 +27,6 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 use uuid::Uuid;
 
-use crate::founding::Probation;
 use crate::lineage::Lineage;
 use crate::locks::{TableLock, TableLocks};
 use crate::names::{already_exists, changed_meanwhile, missing_schema};
@@ -42,7 +41,7 @@ use crate::{Candidate, DEFAULT_SCHEMA, View, checksum, takeover};
 
 /// Members that this version does not know are refused, since writing the root again would erase them. The versions
 /// that wrote format 1 passed over them instead, and the number keeps those out.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 /// A swap loses only to a late write of our own, or because the store has restarted.
 const TRIES: usize = 8;
 pub(crate) const IN_DOUBT: &str = "The change may have been saved. Look before you repeat it.";
@@ -81,10 +80,11 @@ pub(crate) struct Root {
     /// The hosts of the workers, which remember later commits if this root is an old one.
     #[serde(default)]
     pub workers: BTreeSet<String>,
-    #[serde(default)]
-    pub has_had_no_worker: bool,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub probation: Option<Probation>,
+    /// Format 2 had these two members.
+    #[serde(rename = "has_had_no_worker", default, skip_serializing)]
+    _has_had_no_worker: IgnoredAny,
+    #[serde(rename = "probation", default, skip_serializing)]
+    _probation: IgnoredAny,
     /// Where the latest coordinators listened for workers, each `host:port` once, oldest first.
     #[serde(default)]
     pub addresses: Vec<String>,
@@ -147,8 +147,8 @@ impl Root {
             incarnation: None,
             marked_revision: 0,
             workers: BTreeSet::new(),
-            has_had_no_worker: true,
-            probation: Some(Probation::default()),
+            _has_had_no_worker: IgnoredAny,
+            _probation: IgnoredAny,
             addresses: Vec::new(),
             commit: Uuid::nil(),
             coordinator: Uuid::nil(),
@@ -552,8 +552,6 @@ impl Ledger {
         root.revision = queue.last_revision + 1;
         root.sequence = Some(self.stores.reached());
         root.workers = self.witnesses.workers.lock().clone();
-        root.has_had_no_worker &= root.workers.is_empty();
-        root.probation.iter_mut().for_each(|probation| probation.note_workers(&root.workers));
         root.commit = Uuid::new_v4();
         root
     }

@@ -12,7 +12,7 @@ use crate::root::Root;
 use crate::root_store::{Latest, RootStore};
 use crate::sources::staging::Leftovers;
 use crate::stores::{self, Marks, Sequence};
-use crate::{catch_up, founding, rollback};
+use crate::{catch_up, rollback};
 
 /// After losing this many races, a successor asks its predecessor to stop committing.
 const TRIES_BEFORE_ASKING: u32 = 3;
@@ -78,8 +78,9 @@ async fn take_next_epoch(
     }
     let location = storage.store(0).url_of("");
     let (root, version) = match (roots.latest().await?, witnesses.first()) {
-        (Some(Latest { is_certain: false, version, .. }), _)
-            if !candidate.witness_patience.is_zero()
+        (Some(Latest { is_certain: false, version, root, .. }), _)
+            if root.revision > 0
+                && !candidate.witness_patience.is_zero()
                 && version.as_ref().and_then(Version::incarnation) != candidate.heard_in =>
         {
             return Ok(None);
@@ -93,7 +94,7 @@ async fn take_next_epoch(
             (root, version)
         }
         (None, Some(witness)) => return Err(stores::lost(0, witness.cluster)),
-        (None, None) => (Root::first(founding::new_cluster(storage)), None),
+        (None, None) => return Err(ErrorKind::StoreLostData.with("the stores hold no cluster")),
     };
     check_location(storage, &root, &location).await?;
     if let Some(witness) = witnesses.iter().find(|witness| witness.cluster != root.cluster) {

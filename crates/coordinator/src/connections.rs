@@ -228,9 +228,6 @@ impl Reception {
             Awaited::Workers(call) if !self.has_heard_a_witness() || call.may_miss_unlisted_workers() => {
                 (vec!["any that remembers more of this cluster"], patience.min(UNLISTED_WORKER_WAIT))
             }
-            Awaited::AnyWorker if !self.has_heard_a_witness() => {
-                (vec!["any that remembers a cluster on these empty stores"], patience)
-            }
             _ => (Vec::new(), patience),
         }
     }
@@ -288,7 +285,7 @@ impl Host {
                 };
                 match self.check_remembered(theirs).await {
                     Ok(()) => _ = connection.sender.send(&ToWorker::Remember(ours)).await,
-                    Err(refusal) => self.doubt_the_stores(theirs, &worker.name, refusal).await,
+                    Err(refusal) => self.doubt_the_stores(theirs, refusal),
                 }
             }
             Some(ToCoordinator::Announce(theirs)) => {
@@ -317,7 +314,7 @@ impl Host {
             tracing::error!(%peer, %refusal, "refused a worker");
             // Whether or not it hears why, the worker is not let in.
             sender.send(&ToWorker::Refused(refusal.clone())).await.ok();
-            return self.doubt_the_stores(remembered, &registration.name, refusal).await;
+            return self.doubt_the_stores(remembered, refusal);
         }
         let name = registration.name.clone();
         self.catalog.add_witness(name.clone());
@@ -354,13 +351,9 @@ impl Host {
     }
 
     /// Stops this coordinator if the refused worker's memory is better evidence than the stores.
-    async fn doubt_the_stores(&self, remembered: Checkpoint, worker: &str, refusal: Error) {
-        if remembered.cluster == self.catalog.cluster() {
-            if matches!(refusal.kind, ErrorKind::StoreLostData | ErrorKind::Superseded) {
-                self.control.close(refusal);
-            }
-        } else if self.catalog.must_give_way_to(remembered.cluster, worker) {
-            self.catalog.record_last_checkpoint(remembered).await;
+    fn doubt_the_stores(&self, remembered: Checkpoint, refusal: Error) {
+        let is_ours = remembered.cluster == self.catalog.cluster();
+        if is_ours && matches!(refusal.kind, ErrorKind::StoreLostData | ErrorKind::Superseded) {
             self.control.close(refusal);
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crossdock_catalog::{Awaited, Candidate, Catalog};
 use crossdock_protocol::messages::Registration;
-use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result};
+use crossdock_protocol::{Checkpoint, ClusterId, Error, ErrorKind, Result, Secret};
 use crossdock_resources::CheckpointFile;
 use crossdock_storage::Storage;
 
@@ -16,38 +16,30 @@ const PROBES_BETWEEN_REMINDERS: u64 = 200;
 /// How long a worker that has left may still be listed as a witness.
 const WITNESS_LIST_INTERVAL: Duration = Duration::from_secs(60);
 
-/// What a coordinator makes of stores that are all empty. They may be new, or have lost their disks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum EmptyStores {
-    /// They are new, unless a worker that remembers a cluster is heard within the time for witnesses.
-    Wait,
-    /// The operator knows that they are new.
-    Found,
-    /// The operator knows that they are not.
-    Refuse,
+/// Creates a cluster on the `stores`, once they answer. See [`crossdock_catalog::bootstrap`].
+pub async fn init(stores: &[String], secret: &Secret) -> Result<ClusterId> {
+    let storage = Storage::connect(stores, secret)?;
+    wait_for_stores(&storage).await?;
+    crossdock_catalog::bootstrap(&storage).await
 }
 
-/// The workers that must be heard before the stores are believed.
-pub(crate) async fn awaited_workers(
-    storage: &Storage,
-    file: &CheckpointFile,
-    empty_stores: EmptyStores,
-) -> Result<Awaited> {
-    let awaited = Catalog::awaited_witnesses(storage, file.latest()).await?;
-    if awaited != Awaited::AnyWorker {
-        return Ok(awaited);
-    }
-    match empty_stores {
-        // We know for ourselves that the stores are not new, and the takeover will say so.
-        _ if file.latest().is_some() => Ok(Awaited::Nobody),
-        EmptyStores::Wait => Ok(awaited),
-        EmptyStores::Found => Ok(Awaited::Nobody),
-        EmptyStores::Refuse => Err(ErrorKind::Configuration
-            .with("the stores hold no cluster, and this coordinator may not found one")
-            .with_hint(
-                "If they came back empty, give them their disks. A new cluster needs a password for the user admin \
-                 in CROSSDOCK_PASSWORD, and is founded at once with --empty-stores found.",
-            )),
+/// Waits until the stores hold a cluster. Returns the workers that must be heard before they are believed.
+pub(crate) async fn awaited_workers(storage: &Storage, file: &CheckpointFile) -> Result<Awaited> {
+    let mut probes = 0;
+    loop {
+        let awaited = Catalog::awaited_witnesses(storage, file.latest()).await?;
+        if awaited != Awaited::Bootstrap {
+            return Ok(awaited);
+        }
+        if probes % PROBES_BETWEEN_REMINDERS == 0 {
+            tracing::info!(
+                "waiting, since the stores hold no cluster. If they came back empty, give them their disks. \
+                 If they are new, run: crossdock init --store {}",
+                storage.urls().collect::<Vec<_>>().join(",")
+            );
+        }
+        probes += 1;
+        tokio::time::sleep(PROBE_INTERVAL).await;
     }
 }
 

@@ -67,7 +67,7 @@ use crossdock_storage::Storage;
 pub use explain::ExplainFormat;
 use futures::future::BoxFuture;
 pub use handle::{QueryControl, QueryHandle, Results};
-pub use identity::EmptyStores;
+pub use identity::init;
 use janitor::Janitor;
 pub use limits::{Floor, Limits, Permits, Seat};
 pub use load::Load;
@@ -104,7 +104,6 @@ pub struct CoordinatorConfig {
     pub restore_revision: Option<u64>,
     /// How long to wait for workers that may remember more than the stores.
     pub witness_patience: Duration,
-    pub empty_stores: EmptyStores,
     /// By which other coordinators reach this one. It is the host of `address`, unless that stands for all.
     pub host_name: String,
 }
@@ -162,7 +161,6 @@ impl Coordinator {
             client_memory_bytes,
             restore_revision,
             witness_patience,
-            empty_stores,
             host_name,
         } = config;
         // Nobody else can take over what is done here, so it waits for a store as long as a task may.
@@ -175,7 +173,7 @@ impl Coordinator {
 
         let open = async {
             identity::wait_for_stores(&storage).await?;
-            let awaited = identity::awaited_workers(&storage, &file, empty_stores).await?;
+            let awaited = identity::awaited_workers(&storage, &file).await?;
             let candidate = Candidate {
                 address: Some(known_as.clone()),
                 witness_patience,

@@ -211,7 +211,7 @@ impl Tenure {
     fn has_lost_its_workers(&self) -> bool {
         let present =
             self.control.workers().iter().filter(|worker| worker.state != WorkerState::Silent).count();
-        !self.catalog.has_had_no_worker() && 2 * present < self.catalog.witness_count().max(1)
+        2 * present < self.catalog.witness_count()
     }
 
     async fn until_it_has_its_workers(&self) {

@@ -11,6 +11,7 @@ mod generate;
 mod load;
 mod local;
 mod node;
+mod operate;
 mod process;
 mod progress;
 mod settings;
@@ -41,6 +42,8 @@ enum Command {
     Sql(shell::Options),
     /// Run a store, which keeps tables and the exchange spool
     Store(node::StoreOptions),
+    /// Create a cluster on empty stores. Run it once, with the nodes' CROSSDOCK_SECRET
+    Init(operate::Stores),
     /// Run the coordinator, which serves clients and schedules their queries
     Coordinator(node::CoordinatorOptions),
     /// Run a worker
@@ -60,6 +63,7 @@ fn main() {
         Command::Down(options) => local::down(options),
         Command::Sql(options) => shell::run(options),
         Command::Store(options) => node::store(options),
+        Command::Init(stores) => operate::init(stores),
         Command::Coordinator(options) => node::coordinator(options),
         Command::Worker(options) => node::worker(options),
         Command::Load(options) => load::run(options),

@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
-use crossdock_coordinator::{CoordinatorConfig, EmptyStores};
+use crossdock_coordinator::CoordinatorConfig;
 use crossdock_frontend::{FrontendConfig, Handover, Tls};
 use crossdock_link::RUNNING_EXECUTABLE;
 use crossdock_protocol::{Error, ErrorKind, Secret};
@@ -21,6 +20,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
 use crate::coordinate;
+use crate::operate::Stores;
 use crate::process::{self, LogFormat};
 use crate::settings::{self, parse_bytes};
 
@@ -68,9 +68,8 @@ pub struct StoreOptions {
 pub struct CoordinatorOptions {
     #[command(flatten)]
     node: NodeOptions,
-    /// The stores, always in the same order: http://IP:9000, https://IP:9000 for TLS, or s3://bucket/prefix
-    #[arg(long, env = "CROSSDOCK_STORE", value_name = "URL,...", value_delimiter = ',', required = true)]
-    store: Vec<String>,
+    #[command(flatten)]
+    stores: Stores,
     /// For PostgreSQL clients
     #[arg(long, env = "CROSSDOCK_POSTGRES_PORT", value_name = "PORT", default_value_t = 5432)]
     postgres_port: u16,
@@ -120,12 +119,6 @@ pub struct CoordinatorOptions {
     /// Unless it is 0, the wait after a restart is at least 45 s while under half of the workers are back
     #[arg(long, env = "CROSSDOCK_WITNESS_SECONDS", value_name = "SECONDS", default_value_t = 12)]
     witness_seconds: u32,
-    // `refuse` keeps lost disks from being taken for a new cluster. It is off because no cluster could then
-    // be founded: turn it on once the cluster exists. `found` saves the wait of 12 s. It is off because it
-    // hears no witness: use it for the first start only. See journal/bugs/emptied-cluster-is-founded-anew.md.
-    /// If the stores are empty: wait for --witness-seconds and then found a cluster, found one at once, or refuse to start
-    #[arg(long, env = "CROSSDOCK_EMPTY_STORES", value_name = "ACTION", default_value = "wait", value_parser = parse_empty_stores())]
-    empty_stores: EmptyStores,
 }
 
 #[derive(Args)]
@@ -185,13 +178,11 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         address,
         checkpoint_file: CheckpointFile::open(&dir)?,
         folder: dir,
-        stores: options.store,
+        stores: options.stores.store,
         secret: node.secret.clone(),
         spool_limit_bytes: options.spool_limit,
         restore_revision: options.restore_revision,
         witness_patience: Duration::from_secs(options.witness_seconds.into()),
-        // A cluster that was founded without a password could never be served.
-        empty_stores: if admin_password.is_some() { options.empty_stores } else { EmptyStores::Refuse },
         host_name: coordinate::host_name(host),
         client_memory_bytes: options.client_memory.unwrap_or_else(|| process::memory_bytes() / 2) as usize,
     };
@@ -334,14 +325,6 @@ impl Node {
         tracing::info!(role, build, host = %options.host, %folder, "starting");
         Ok(Self { secret, shutdown: process::shutdown_signal()? })
     }
-}
-
-fn parse_empty_stores() -> impl TypedValueParser<Value = EmptyStores> {
-    PossibleValuesParser::new(["wait", "found", "refuse"]).map(|action| match action.as_str() {
-        "wait" => EmptyStores::Wait,
-        "found" => EmptyStores::Found,
-        _ => EmptyStores::Refuse,
-    })
 }
 
 fn parse_bytes_or_zero(text: &str) -> Result<u64, String> {

@@ -28,6 +28,7 @@ fn table() -> TableRef {
 
 async fn make_table() -> Result<Vec<(String, Bytes)>> {
     let storage = Storage::in_memory();
+    crossdock_catalog::bootstrap(&storage).await?;
     let mut load = Catalog::open(storage.clone(), None).await?.begin_load(&table()).await?;
     let batch = RecordBatch::try_from_iter(
         rows::columns()

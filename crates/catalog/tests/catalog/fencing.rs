@@ -43,6 +43,7 @@ async fn a_successor_has_every_table_and_value_and_its_predecessor_commits_nothi
 #[tokio::test(flavor = "multi_thread")]
 async fn coordinators_that_start_together_agree_on_the_cluster_and_differ_in_epoch() {
     let (first, second) = (TestStore::start().await, TestStore::start().await);
+    crossdock_catalog::bootstrap(&storage_of(&[&first, &second])).await.unwrap();
     let opened = join_all((0..5).map(|_| Catalog::open(storage_of(&[&first, &second]), None))).await;
     let catalogs: Vec<_> = opened.into_iter().map(Result::unwrap).collect();
     let mut epochs: Vec<_> = catalogs.iter().map(|catalog| catalog.epoch().0).collect();
@@ -184,7 +185,7 @@ async fn no_version_rewrites_a_root_that_it_does_not_wholly_understand() {
     root["format"] = 1.into();
     storage.put(PATH, root.to_string().into()).await.unwrap();
     assert_eq!(open(&storage).await.schemas(), ["public", "s"]);
-    assert_eq!(stored().await["format"], 2);
+    assert_eq!(stored().await["format"], 3);
 
     root["policies"] = "of a later version".into();
     storage.put(PATH, root.to_string().into()).await.unwrap();

@@ -12,7 +12,11 @@ pub fn name(name: &str) -> TableRef {
     TableRef::current("public", name)
 }
 
+/// Creates the cluster first, unless it exists.
 pub async fn open(storage: &Storage) -> Catalog {
+    if let Err(error) = crossdock_catalog::bootstrap(storage).await {
+        assert_eq!(error.kind, crossdock_protocol::ErrorKind::AlreadyExists, "{error}");
+    }
     Catalog::open(storage.clone(), None).await.unwrap()
 }
 

@@ -30,7 +30,7 @@ struct Seen {
 #[tokio::test(flavor = "multi_thread")]
 async fn every_extent_of_a_wide_exchange_is_given_to_one_task() {
     let workers: u64 = std::env::var("WORKERS").map_or(50, |text| text.parse().unwrap());
-    let (store, folder) = (TestStore::start().await, tempfile::tempdir().unwrap());
+    let (store, folder) = (crate::rig::new_store().await, tempfile::tempdir().unwrap());
     let config = CoordinatorConfig { spool_limit_bytes: Some(u64::MAX), ..config(&store, &folder) };
     let (coordinator, seen) =
         (Coordinator::start(config).await.unwrap(), Arc::new(Mutex::new(Seen::default())));

@@ -31,11 +31,17 @@ pub struct Rig {
     pub folder: TempDir,
 }
 
+/// A store that holds a new cluster.
+pub async fn new_store() -> TestStore {
+    let store = TestStore::start().await;
+    crossdock_coordinator::init(&[store.url()], &TestStore::secret()).await.unwrap();
+    store
+}
+
 pub fn config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
     CoordinatorConfig {
         restore_revision: None,
         witness_patience: Duration::ZERO,
-        empty_stores: crossdock_coordinator::EmptyStores::Found,
         host_name: "127.0.0.1".into(),
         address: (store.address().ip(), 0).into(),
         folder: folder.path().into(),
@@ -49,7 +55,7 @@ pub fn config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
 
 impl Rig {
     pub async fn start() -> Self {
-        let (store, folder) = (TestStore::start().await, tempfile::tempdir().unwrap());
+        let (store, folder) = (new_store().await, tempfile::tempdir().unwrap());
         Self { coordinator: Coordinator::start(config(&store, &folder)).await.unwrap(), store, folder }
     }
 

@@ -70,10 +70,11 @@ async fn a_coordinator_that_remembers_refuses_an_empty_store() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_worker_that_remembers_stops_a_coordinator_that_took_emptied_stores_for_new() {
-    let earlier = *Rig::start().await.coordinator.catalog().checkpoints().borrow();
+async fn a_worker_of_another_cluster_is_refused_and_stops_nothing() {
+    let other = *Rig::start().await.coordinator.catalog().checkpoints().borrow();
     let rig = Rig::start().await;
-    let refusal = Puppet::join(&rig.coordinator, registration(Some(earlier))).await.err().unwrap();
-    assert_eq!(rig.coordinator.deposed().await, refusal);
-    assert!(Coordinator::start(config(&rig.store, &rig.folder)).await.is_err(), "a restart does not forget");
+    let refusal = Puppet::join(&rig.coordinator, registration(Some(other))).await.err().unwrap();
+    assert!(refusal.message.contains(&other.cluster.to_string()), "{refusal}");
+    rig.coordinator.confirm_epoch().await.unwrap();
+    rig.worker().await;
 }

@@ -7,6 +7,8 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use crossdock_protocol::{ErrorKind, Secret};
+use crossdock_resources::CheckpointFile;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 
 use super::Shape;
@@ -69,7 +71,13 @@ impl LocalCluster {
             );
             cluster.add(&format!("worker{number}"), &worker)?;
         }
-        cluster.restore().await?;
+        let has_served = CheckpointFile::open(&cluster.nodes[COORDINATOR].folder)?.latest().is_some();
+        if unfinished.exists() && !has_served {
+            let secret = Secret::new(&cluster.access.secret);
+            tokio::try_join!(cluster.restore(), init(format!("http://{HOST}:{store_port}"), &secret))?;
+        } else {
+            cluster.restore().await?;
+        }
         if unfinished.exists() && cluster.has_generated_password {
             cluster.allow_local_files().await?;
             fs::remove_file(unfinished)?;
@@ -204,6 +212,14 @@ impl Drop for LocalCluster {
         if let Some(coordinator) = self.nodes.get_mut(COORDINATOR) {
             coordinator.terminate();
         }
+    }
+}
+
+/// An earlier start may have created the cluster, and then been interrupted.
+async fn init(store: String, secret: &Secret) -> Result<()> {
+    match crossdock_coordinator::init(&[store], secret).await {
+        Err(error) if error.kind != ErrorKind::AlreadyExists => Err(error.into()),
+        _ => Ok(()),
     }
 }
 
