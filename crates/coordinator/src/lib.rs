@@ -73,7 +73,7 @@ pub use limits::{Floor, Limits, Permits, Seat};
 pub use load::Load;
 pub use meter::Meter;
 use parking_lot::Mutex;
-pub use planning::planning;
+pub use planning::{STATEMENT_STACK_BYTES, planning};
 pub use standby::{ClientAddresses, Lease};
 pub use status::{
     AttemptStatus, OperatorStatus, QueryDetail, QueryState, QueryStatus, StageStatus, WorkerStatus,

@@ -9,6 +9,10 @@ use parking_lot::Mutex;
 
 use crate::{Allowance, Charge, Meter};
 
+/// The stack of a thread that handles statements. Syntax trees and plans are copied, printed and dropped by
+/// recursion, and unused stack costs no memory.
+pub const STATEMENT_STACK_BYTES: usize = 32 << 20;
+
 /// A plan is copied as it is optimised, cut into stages and sent.
 const COPIES_OF_A_PLAN: usize = 4;
 /// Its charge grows by this much at a time.

@@ -29,9 +29,6 @@ const SECRET_HELP: &str = "Every node needs the same CROSSDOCK_SECRET in its env
 /// One step of a statement may allocate what one user may hold, but at least this, which a query that reads no table can need.
 const MIN_STATEMENT_BYTES: usize = 512 << 20;
 
-/// Syntax trees and plans are copied, printed and dropped by recursion. Unused stack costs no memory.
-const COORDINATOR_STACK_BYTES: usize = 32 << 20;
-
 #[derive(Args)]
 struct NodeOptions {
     /// The address to listen on, and by which others know this node
@@ -200,8 +197,10 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         handover: Handover::new(&node.secret),
     };
     crossdock_resources::limit_blocking_work(MIN_STATEMENT_BYTES.max(config.client_memory_bytes / 2));
-    let runtime =
-        Builder::new_multi_thread().enable_all().thread_stack_size(COORDINATOR_STACK_BYTES).build()?;
+    let runtime = Builder::new_multi_thread()
+        .enable_all()
+        .thread_stack_size(crossdock_coordinator::STATEMENT_STACK_BYTES)
+        .build()?;
     let leave = node.shutdown.child_token();
     let _watch = AbortOnDropHandle::new(runtime.spawn(leave_if_starved(leave.clone())));
     let outcome = if options.standby {

@@ -27,11 +27,20 @@ impl TestStore {
 
     /// Behaves as if its disk had only that much room for the spool.
     pub async fn with_spool_limit(spool_limit_bytes: u64) -> Self {
+        Self::under(&std::env::temp_dir(), spool_limit_bytes).await
+    }
+
+    /// Keeps its folder in memory, where a sync costs nothing.
+    pub async fn in_memory() -> Self {
+        Self::under(Path::new("/dev/shm"), u64::MAX).await
+    }
+
+    async fn under(parent: &Path, spool_limit_bytes: u64) -> Self {
         // An address of its own, so that nobody else can take the port while the store is stopped.
         let [first, second, ..] = uuid::Uuid::new_v4().into_bytes();
         let own = Ipv4Addr::new(127, 250, first, second.clamp(1, 254));
         let host = if cfg!(target_os = "linux") { own } else { Ipv4Addr::LOCALHOST };
-        let folder = tempfile::tempdir().expect("a temporary folder can be made");
+        let folder = tempfile::tempdir_in(parent).expect("a temporary folder can be made");
         let mut store = Self { running: None, address: (host, 0).into(), folder, spool_limit_bytes };
         store.restart().await;
         store

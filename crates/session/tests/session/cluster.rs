@@ -1,0 +1,93 @@
+//! A store, a coordinator and a worker inside the test's own process.
+
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use crossdock_coordinator::{Coordinator, CoordinatorConfig};
+use crossdock_protocol::Secret;
+use crossdock_resources::CheckpointFile;
+use crossdock_session::{Database, Session};
+use crossdock_store::TestStore;
+use crossdock_worker::WorkerConfig;
+use tempfile::TempDir;
+use tokio_util::sync::CancellationToken;
+
+pub struct Cluster {
+    database: Database,
+    drain: CancellationToken,
+    worker: Option<JoinHandle<()>>,
+    _store: TestStore,
+    _folders: [TempDir; 2],
+}
+
+impl Cluster {
+    pub async fn start() -> Self {
+        let store = TestStore::in_memory().await;
+        crossdock_coordinator::init(&[store.url()], &TestStore::secret()).await.unwrap();
+        let folders = [tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap()];
+        let coordinator = Coordinator::start(coordinator_config(&store, &folders[0])).await.unwrap();
+
+        let drain = CancellationToken::new();
+        let worker = std::thread::spawn({
+            let config = worker_config(&coordinator, &folders[1]);
+            let drain = drain.clone();
+            move || {
+                crossdock_worker::run(config, &drain).unwrap();
+            }
+        });
+        while coordinator.workers().is_empty() {
+            assert!(!worker.is_finished(), "the worker did not start");
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+
+        let password = Secret::new("the password of a test");
+        let history_retention = Duration::from_secs(3600);
+        let database = Database::open(coordinator, Some(&password), None, history_retention).await.unwrap();
+        Self { database, drain, worker: Some(worker), _store: store, _folders: folders }
+    }
+
+    pub fn session(&self, name: &str) -> Session {
+        let (user, _) = self.database.users().challenge(name);
+        self.database.session(user.unwrap_or_else(|| panic!("there is no user {name}")))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.drain.cancel();
+        if let Some(worker) = self.worker.take() {
+            worker.join().unwrap();
+        }
+    }
+}
+
+fn coordinator_config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
+    CoordinatorConfig {
+        restore_revision: None,
+        witness_patience: Duration::ZERO,
+        host_name: store.address().ip().to_string(),
+        address: (store.address().ip(), 0).into(),
+        folder: folder.path().into(),
+        checkpoint_file: CheckpointFile::open(folder.path()).unwrap(),
+        stores: vec![store.url()],
+        client_memory_bytes: 1 << 30,
+        secret: TestStore::secret(),
+        spool_limit_bytes: None,
+    }
+}
+
+/// The memory ceiling is not enforced here, since this process lacks the worker's allocator.
+fn worker_config(coordinator: &Coordinator, folder: &TempDir) -> WorkerConfig {
+    WorkerConfig {
+        host: coordinator.address().ip().to_string(),
+        name: "worker".into(),
+        machine: "machine".into(),
+        folder: folder.path().into(),
+        coordinators: vec![coordinator.address().to_string()],
+        memory_bytes: 2 << 30,
+        spill_bytes: None,
+        cache_bytes: None,
+        cores: 2,
+        secret: TestStore::secret(),
+    }
+}
