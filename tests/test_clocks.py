@@ -237,6 +237,7 @@ def test_other_iceberg_tools_read_through_a_coordinator_whose_clock_is_wrong(sta
     client.get_object(Bucket=bucket, Key=key)
 
 
+@pytest.mark.long
 def test_a_commit_that_waits_over_a_minute_after_a_jump_gives_its_tables_one_date(start_cluster, seaweedfs, tmp_path):
     clock, tap, stalled = ShiftedClock(tmp_path), Tap(seaweedfs), {}
     cluster = start_cluster(start=False, workers=1, store_urls=[f"s3://{tap.bucket}/crossdock"], environment=tap.environment)

@@ -66,6 +66,7 @@ def test_a_pause_that_outlasts_every_lease_costs_only_time(start_cluster):
     assert client.read_all().complete and [n for n, _ in client.rows] == list(range(1, ROWS + 1))
 
 
+@pytest.mark.long
 def test_a_pause_is_not_held_against_the_store(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")

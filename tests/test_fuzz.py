@@ -14,6 +14,7 @@ def postgres():
 
 
 @pytest.mark.parametrize("round", range(3))
+@pytest.mark.long
 def test_random_queries_have_the_answers_of_duckdb_or_postgresql(postgres, round):
     first = round * rounds.SEEDS_PER_ROUND
     counts, reports = rounds.run(range(first, first + rounds.SEEDS_PER_ROUND), postgres)

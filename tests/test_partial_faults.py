@@ -101,6 +101,7 @@ def test_the_spool_moves_on_from_a_store_whose_disk_hangs(start_cluster, tmp_pat
     assert job.rows() == ANSWER and hit.exists()
 
 
+@pytest.mark.long
 def test_spooled_data_on_a_store_whose_disk_hangs_is_computed_again(start_cluster, tmp_path):
     cluster = start_cluster(workers=2, cores=1, stores=3, worker_options=["--machine", "one"], start=False)
     store = cluster.stores[2]
@@ -155,6 +156,7 @@ def test_large_tasks_do_not_cost_the_workers_their_leases(network, start_cluster
     assert tasks(cluster, "state = 'lost'") == 0
 
 
+@pytest.mark.long
 def test_large_reports_do_not_cost_the_workers_their_leases(network, start_cluster):
     """Each query's rows travel inside its one task's report. The coordinator's link carries them all in 8 s."""
     cluster = start_cluster(workers=3, cores=8, memory_mib=2048, network=network)
@@ -166,6 +168,7 @@ def test_large_reports_do_not_cost_the_workers_their_leases(network, start_clust
     assert tasks(cluster, "state = 'lost'") == 0
 
 
+@pytest.mark.long
 def test_large_reports_do_not_cost_the_workers_their_leases_on_a_very_slow_link(network, start_cluster):
     """What TCP alone would queue for this link takes longer to drain than a lease lasts."""
     cluster = start_cluster(workers=3, cores=8, memory_mib=2048, network=network)
@@ -205,6 +208,7 @@ def test_a_draining_worker_keeps_its_lease_while_it_sends_large_reports(network,
     assert cluster.workers[0].wait() == 0
 
 
+@pytest.mark.long
 def test_our_clients_notice_a_coordinator_whose_machine_went_while_they_were_sending(network, start_cluster, tmp_path):
     """The shell sends a statement just after the loss, and a load is in the middle of its upload. They share the wait."""
     cluster, (keyboard, terminal), screen = start_cluster(workers=1, network=network), pty.openpty(), bytearray()

@@ -6,6 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from harness import require
 from promises.bank import rows_after
 from promises.judge import CHECKS, Event, History, breaches
@@ -21,10 +23,12 @@ def check_promises(*arguments):
     assert done.returncode == 0
 
 
+@pytest.mark.long
 def test_no_loss_of_exchange_data_breaks_a_promise(tmp_path):
     check_promises("exchange", tmp_path / "record")
 
 
+@pytest.mark.long
 def test_no_fault_breaks_a_promise(tmp_path):
     check_promises("local", tmp_path / "record")
 

@@ -6,6 +6,8 @@ import subprocess
 import sys
 import time
 
+import pytest
+
 from harness import ROOT, Reference, Running, harrowgate_query, require, wait_until
 from harness.cluster import BINARY, PROFILE, base_environment
 
@@ -110,6 +112,7 @@ def test_an_idle_cluster_sends_almost_no_requests(start_cluster, bucket):
     assert cluster.query("SELECT n FROM t") == [(1,)]
 
 
+@pytest.mark.long
 def test_the_main_job_is_exact_over_capped_links_while_s3_fails_and_throttles_and_a_worker_dies(large_harrowgate):
     require(shutil.which("tc") and subprocess.run(["unshare", "--map-root-user", "--net", "true"]).returncode == 0,
             "iproute2, and leave to make namespaces")

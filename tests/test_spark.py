@@ -26,6 +26,7 @@ def spark(tmp_path_factory):
 
 
 @pytest.mark.timeout(600 + 60 * len(SEEDS))
+@pytest.mark.long
 def test_random_histories_are_read_as_spark_reads_them_at_every_snapshot(spark, start_cluster, seaweedfs):
     cluster, warehouse = start_cluster(), Warehouse(seaweedfs)
     warehouse.attach(cluster, "theirs")

@@ -124,6 +124,7 @@ def test_spooled_data_on_a_store_that_is_gone_is_computed_again(start_cluster):
     assert tasks(cluster, "cause = 'recomputation'")
 
 
+@pytest.mark.long
 def test_a_result_waits_for_a_store_that_is_gone_only_once(start_cluster):
     """That takes two minutes, since rows that are made again might contradict those that were sent."""
     cluster = start_cluster(workers=2, cores=1, stores=2)
