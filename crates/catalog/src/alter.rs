@@ -150,7 +150,7 @@ fn widen(
     let stored = to_iceberg(&wider.lowered(), &mut 0)?;
     let new_type = from_iceberg(&stored)?;
     let old_type = match column.extension() {
-        Some(Extension::Json | Extension::Jsonb) | None => column.data_type.clone(),
+        Some(Extension::Json | Extension::Jsonb | Extension::TimeTz) | None => column.data_type.clone(),
         Some(extension) => extension.data_type(),
     };
     if old_type == new_type {

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::Extension::{self, Char, Uuid, Varchar};
+use crossdock_plan::Extension::{self, Char, Json, Jsonb, TimeTz, Varchar};
 use crossdock_plan::TypeModifier::{Length, Scale, SecondDigits, Smallint};
 use crossdock_plan::{
     SqlType, TableColumn, has_part, has_plain_numeric, innermost, is_numbered_struct, with_innermost,
@@ -58,6 +58,7 @@ pub(crate) fn encode(field_id: i32, sql_type: &SqlType) -> Properties {
 pub(crate) fn decode(column: &TableColumn, properties: &Properties) -> SqlType {
     let property = |prefix: &str| properties.get(&format!("{prefix}{}", column.field_id)).map(String::as_str);
     let length = |prefix| property(prefix)?.parse::<u64>().ok();
+    let second_digits = property(SECOND_DIGITS).and_then(|text| text.parse().ok()).map(SecondDigits);
     let plain = &column.sql_type.data_type;
     let mut sql_type = column.sql_type.clone();
     match innermost(plain) {
@@ -67,15 +68,15 @@ pub(crate) fn decode(column: &TableColumn, properties: &Properties) -> SqlType {
             let kind = match length(CHAR_LENGTH) {
                 Some(length) => Some(Char(Some(length))),
                 None if most.is_some() || named == Some(Varchar) => Some(Varchar),
-                None => named.filter(|named| !plain.is_nested() && !matches!(named, Uuid | Char(Some(_)))),
+                None => named.filter(|named| {
+                    !plain.is_nested() && matches!(named, Json | Jsonb | TimeTz | Char(None))
+                }),
             };
             sql_type.data_type = with_innermost(plain, kind.map_or(DataType::Utf8View, Extension::data_type));
-            sql_type.modifier = most.map(Length);
+            sql_type.modifier = if kind == Some(TimeTz) { second_digits } else { most.map(Length) };
         }
         DataType::Int32 if property(LIMIT) == Some("smallint") => sql_type.modifier = Some(Smallint),
-        DataType::Time64(_) | DataType::Timestamp(..) => {
-            sql_type.modifier = property(SECOND_DIGITS).and_then(|text| text.parse().ok()).map(SecondDigits);
-        }
+        DataType::Time64(_) | DataType::Timestamp(..) => sql_type.modifier = second_digits,
         _ if has_part(plain, &DataType::is_decimal)
             && let Some(is_derived) = property(DERIVED_SCALE) =>
         {

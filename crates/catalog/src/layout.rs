@@ -6,8 +6,8 @@ use std::time::SystemTime;
 
 use arrow::datatypes::{DataType, Field};
 use crossdock_plan::{
-    Assignment, Extension, Literal, PartitionKey, SqlType, TableColumn, Transform, has_part,
-    is_marked_as_uuid, is_numbered_struct,
+    Extension, Literal, PartitionKey, SqlType, TableColumn, Transform, has_part, is_marked_as_uuid,
+    is_numbered_struct,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::clock;
@@ -53,10 +53,6 @@ impl NewColumn {
         let data_type =
             if is_marked_as_uuid(field) { Extension::Uuid.data_type() } else { field.data_type().clone() };
         Self { name: field.name().clone(), sql_type: SqlType::of_stored(data_type), not_null: false }
-    }
-
-    pub fn assignment(&self) -> Assignment {
-        Assignment { data_type: self.sql_type.lowered(), may_round: !self.sql_type.has_derived_scale() }
     }
 
     /// Fields inside it get ids after `last_id`.

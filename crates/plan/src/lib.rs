@@ -21,6 +21,7 @@ mod relation;
 mod sql_type;
 mod table;
 mod task;
+mod time_tz;
 mod types;
 mod values;
 
@@ -48,6 +49,7 @@ pub use table::{
     TableFiles, TableRef, Transform, WriteTarget,
 };
 pub use task::{KeyRange, Partitioning, Source, Task};
+pub use time_tz::TimeTz;
 pub use types::{
     Assignment, Extension, NUMERIC, PLAIN_SCALE, has_instants, has_part, has_plain_numeric,
     is_marked_as_uuid, is_numbered_struct, is_row, map_of, map_parts, marked_as_uuid, matching_members,

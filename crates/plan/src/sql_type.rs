@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Extension::{self, Char, Varchar};
 use crate::{
-    has_part, has_plain_numeric, map_parts, member_names, quoted, type_name, with_strings_as, with_zone,
+    Assignment, has_part, has_plain_numeric, map_parts, member_names, quoted, type_name, with_fixed_scales,
+    with_strings_as, with_zone,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -72,7 +73,10 @@ impl SqlType {
             }
             (other, _) => (other.clone(), self.modifier),
         };
-        Self { data_type: with_zone(&with_innermost(&self.data_type, element), "UTC"), modifier }
+        Self {
+            data_type: with_zone(&with_fixed_scales(&with_innermost(&self.data_type, element)), "UTC"),
+            modifier,
+        }
     }
 
     /// The type in which a column's writer takes values. A `char(n)` or a `varchar` is plain text there, so that files
@@ -86,7 +90,27 @@ impl SqlType {
 
     /// The type in which a table's files hold values.
     pub fn stored(&self) -> DataType {
-        Extension::of(&self.data_type).map_or_else(|| self.lowered(), Extension::storage)
+        match Extension::of(&self.data_type) {
+            Some(Extension::TimeTz) => DataType::Utf8View,
+            Some(extension) => extension.storage(),
+            None => self.lowered(),
+        }
+    }
+
+    /// The base type that clients are told.
+    pub fn described(&self) -> DataType {
+        match self.modifier {
+            Some(TypeModifier::Smallint) => with_innermost(&self.data_type, DataType::Int16),
+            _ => self.data_type.clone(),
+        }
+    }
+
+    pub fn assignment(&self) -> Assignment {
+        Assignment {
+            data_type: self.lowered(),
+            may_round: !self.has_derived_scale(),
+            parameter_type: self.described(),
+        }
     }
 
     /// The kind of `char` or `varchar` that this is, or that its elements are.
@@ -108,7 +132,14 @@ impl SqlType {
 /// Writes the type as `CREATE TABLE` would declare it.
 impl fmt::Display for SqlType {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let part = |data_type: &DataType| Self { data_type: data_type.clone(), modifier: self.modifier };
+        let part = |data_type: &DataType| {
+            // The members beside a plain `numeric` have the digits that they were declared with.
+            let is_declared = has_plain_numeric(&self.data_type) && !has_plain_numeric(data_type);
+            Self {
+                data_type: data_type.clone(),
+                modifier: self.modifier.or(is_declared.then_some(TypeModifier::Scale)),
+            }
+        };
         let name = match (&self.data_type, Extension::of(&self.data_type)) {
             (DataType::List(element), _) => return write!(formatter, "{}[]", part(element.data_type())),
             (DataType::Struct(members), None) => {

@@ -167,7 +167,7 @@ impl TableColumn {
     }
 
     pub fn assignment(&self) -> Assignment {
-        Assignment { data_type: self.input_type(), may_round: !self.sql_type.has_derived_scale() }
+        Assignment { data_type: self.input_type(), ..self.sql_type.assignment() }
     }
 
     /// Whether it is a `char(n)`, whose values are held without their trailing spaces.

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, TimeUnit};
 use serde::{Deserialize, Serialize};
 
 use crate::Numeric;
@@ -25,13 +25,18 @@ pub enum Extension {
     Char(Option<u64>),
     /// Text that differs from `text` in one way: it loses its trailing spaces when it is compared with a `char`.
     Varchar,
+    /// A [packed](crate::TimeTz::packed) time with its offset. The member is typed as a `timestamptz`, only so that it
+    /// is given the session's zone as those are. A table holds its text.
+    TimeTz,
     /// A number with a scale of its own.
     Numeric(Numeric),
 }
 
 impl Extension {
     pub fn named(name: &str) -> Option<Self> {
-        [Self::Json, Self::Jsonb, Self::Uuid].into_iter().find(|extension| extension.name() == name)
+        [Self::Json, Self::Jsonb, Self::Uuid, Self::TimeTz]
+            .into_iter()
+            .find(|extension| extension.name() == name)
     }
 
     /// The inverse of [`Self::label`].
@@ -50,7 +55,7 @@ impl Extension {
         let DataType::Struct(members) = data_type else { return None };
         let [member] = &members[..] else { return None };
         Self::labelled(member.name().strip_prefix('$')?)
-            .filter(|found| found.storage() == *member.data_type())
+            .filter(|found| found.storage() == with_zone(member.data_type(), "UTC"))
     }
 
     pub fn name(self) -> &'static str {
@@ -60,6 +65,7 @@ impl Extension {
             Self::Uuid => "uuid",
             Self::Char(_) => "bpchar",
             Self::Varchar => "varchar",
+            Self::TimeTz => "timetz",
             Self::Numeric(_) => "numeric",
         }
     }
@@ -78,9 +84,13 @@ impl Extension {
         matches!(self, Self::Char(_) | Self::Varchar)
     }
 
-    /// The type of its one member, and of a table's column that holds it.
+    /// The type of its one member.
     pub fn storage(self) -> DataType {
-        if matches!(self, Self::Uuid | Self::Numeric(_)) { DataType::BinaryView } else { DataType::Utf8View }
+        match self {
+            Self::Uuid | Self::Numeric(_) => DataType::BinaryView,
+            Self::TimeTz => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+            _ => DataType::Utf8View,
+        }
     }
 
     pub fn member(self) -> Field {
@@ -184,6 +194,8 @@ pub struct Assignment {
     /// Whether a number is rounded to the column's scale, which is so only if the user chose that scale. If not, a
     /// number with more digits is an error.
     pub may_round: bool,
+    /// What a client is asked to send for the column.
+    pub parameter_type: DataType,
 }
 
 /// Whether a type has the digits of plain `numeric` anywhere in it.

@@ -41,8 +41,6 @@ pub struct Description {
     pub parameters: Vec<DataType>,
     /// `None` if the statement returns no rows.
     pub columns: Option<Vec<Column>>,
-    /// For each column of a query, whether it has decimals whose scale was not declared.
-    pub(crate) derived_scales: Vec<bool>,
 }
 
 /// A statement that is being planned waits for another party's bucket as long as for the cluster's own stores.
@@ -110,17 +108,14 @@ impl Session {
         let found = self.describe_query(statement, declared, None).await?;
         let columns = match statement.syntax() {
             Some(ast::Statement::Query(_)) => {
-                let mut columns = Column::zip(found.column_names, found.column_types);
+                let mut columns = Column::zip(found.column_names, found.column_types, found.sql_types);
                 statement.catalog_query.iter().for_each(|query| query.signals.describe(&mut columns));
                 Some(columns)
             }
-            Some(ast::Statement::Explain { .. }) => {
-                Some(Column::zip(vec![PLAN_COLUMN.into()], vec![DataType::Utf8View]))
-            }
+            Some(ast::Statement::Explain { .. }) => Some(vec![Column::new(PLAN_COLUMN, DataType::Utf8View)]),
             _ => None,
         };
-        let derived_scales = found.declarations.iter().map(|declared| declared.has_derived_scale).collect();
-        Ok(Description { parameters: found.parameter_types, columns, derived_scales })
+        Ok(Description { parameters: found.parameter_types, columns })
     }
 
     pub(crate) async fn describe_query(
@@ -146,7 +141,8 @@ impl Session {
         let (bound, pinned) = handle
             .attend(self.bind_as(&handle, statement, parameters, None, self.shows_exact_numbers))
             .await?;
-        let (query, columns) = (Some(handle.id()), Column::zip(bound.column_names, bound.column_types));
+        let (query, columns) =
+            (Some(handle.id()), Column::zip(bound.column_names, bound.column_types, bound.sql_types));
         let held = (deadline, self.backend.clone());
         let batches = handle.run(bound.query, pinned).inspect(move |_| {
             let _held_until_the_last_row = &held;
@@ -352,6 +348,7 @@ impl Session {
             zone_abbreviation: self.settings.zone_abbreviation(),
             zone_of_literals: statement.zone_of_literals.clone(),
             defaults: statement.defaults.clone(),
+            parameter_types: statement.parameter_types.to_vec(),
             may_omit_last_columns: statement.may_omit_last_columns,
             search_path: self.search_path(),
             ..Context::default()

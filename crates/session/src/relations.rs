@@ -21,8 +21,6 @@ pub struct Relation {
     pub kind: RelationKind,
     /// Empty if it cannot be read, such as a view of a dropped table. That hides no other relation.
     pub columns: Vec<Column>,
-    /// For each column of a view, whether it has decimals whose scale was not declared.
-    derived_scales: Vec<bool>,
     pub(crate) table: Option<Arc<Table>>,
     pub(crate) view: Option<Arc<View>>,
 }
@@ -50,22 +48,6 @@ impl Relation {
 
     pub fn is_not_null(&self, position: usize) -> bool {
         self.table.as_ref().is_some_and(|table| table.is_not_null(&table.columns()[position]))
-    }
-
-    /// A tool that copies a column's type must not declare a scale for it, or the copy would round.
-    pub(crate) fn has_derived_scale(&self, position: usize) -> bool {
-        match (&self.table, &self.view) {
-            (Some(table), None) => table.columns()[position].sql_type.has_derived_scale(),
-            _ => self.derived_scales.get(position) == Some(&true),
-        }
-    }
-
-    /// For `timestamp(0)` and its like.
-    pub(crate) fn second_digits(&self, position: usize) -> Option<u8> {
-        match self.table.as_ref()?.columns()[position].sql_type.modifier? {
-            crossdock_plan::TypeModifier::SecondDigits(digits) => Some(digits),
-            _ => None,
-        }
     }
 
     pub(crate) fn default_of(&self, position: usize) -> Option<&str> {
@@ -110,7 +92,6 @@ impl Session {
                 name,
                 kind: RelationKind::System,
                 columns,
-                derived_scales: Vec::new(),
                 table: None,
                 view: None,
             });
@@ -122,14 +103,12 @@ impl Session {
     async fn relation(&self, name: TableRef) -> Relation {
         let view = self.catalog.view(&name);
         let table = self.catalog.pin(&name).await.ok().flatten();
-        let mut derived_scales = Vec::new();
         let (kind, columns) = match (&view, &table) {
             (Some(view), _) => {
                 // One bucket that is away must not hold up everyone who lists the tables.
                 let found =
                     with_outage_patience(Duration::ZERO, self.describe_view(&name)).await.unwrap_or_default();
                 let columns = found.columns.unwrap_or_default();
-                derived_scales = found.derived_scales;
                 match view.is_external_table {
                     true => (RelationKind::Table { rows: 0, files: 0, bytes: 0 }, columns),
                     false => (RelationKind::View { definition: view.query.clone() }, columns),
@@ -137,8 +116,11 @@ impl Session {
             }
             (None, Some(table)) => {
                 let columns = table.columns().iter();
-                let columns = columns
-                    .map(|column| Column { name: column.name.clone(), data_type: column.input_type() });
+                let columns = columns.map(|column| Column {
+                    name: column.name.clone(),
+                    data_type: column.input_type(),
+                    sql_type: column.sql_type.clone(),
+                });
                 let size = table.statistics();
                 (
                     RelationKind::Table { rows: size.rows, files: size.files, bytes: size.bytes },
@@ -147,7 +129,7 @@ impl Session {
             }
             (None, None) => (RelationKind::Table { rows: 0, files: 0, bytes: 0 }, Vec::new()),
         };
-        Relation { schema: name.schema, name: name.name, kind, columns, derived_scales, table, view }
+        Relation { schema: name.schema, name: name.name, kind, columns, table, view }
     }
 
     pub(crate) async fn view_columns(&self, view: &TableRef) -> Option<Vec<Column>> {

@@ -5,6 +5,7 @@ use std::task::{Context, Poll};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
+use crossdock_plan::SqlType;
 use crossdock_protocol::{QueryId, Result};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
@@ -12,18 +13,27 @@ use futures::{Stream, StreamExt};
 #[derive(Clone, Debug, PartialEq)]
 pub struct Column {
     pub name: String,
+    /// The type of its values in a batch.
     pub data_type: DataType,
+    pub sql_type: SqlType,
 }
 
 impl Column {
-    pub(crate) fn zip(names: Vec<String>, types: Vec<DataType>) -> Vec<Self> {
-        names.into_iter().zip(types).map(|(name, data_type)| Self { name, data_type }).collect()
+    pub fn new(name: impl Into<String>, data_type: DataType) -> Self {
+        Self { name: name.into(), sql_type: data_type.clone().into(), data_type }
+    }
+
+    pub(crate) fn zip(names: Vec<String>, types: Vec<DataType>, sql_types: Vec<SqlType>) -> Vec<Self> {
+        let columns = names.into_iter().zip(types).zip(sql_types);
+        columns.map(|((name, data_type), sql_type)| Self { name, data_type, sql_type }).collect()
     }
 
     pub(crate) fn all_of(batch: &RecordBatch) -> Vec<Self> {
-        let fields = batch.schema_ref().fields().iter();
-        fields
-            .map(|field| Self { name: field.name().clone(), data_type: field.data_type().clone() })
+        batch
+            .schema_ref()
+            .fields()
+            .iter()
+            .map(|field| Self::new(field.name(), field.data_type().clone()))
             .collect()
     }
 }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use crossdock_catalog::{QueryEnvironment, TEMPORARY_SCHEMA, Table};
 use crossdock_coordinator::{Allowance, Charge, Meter};
 use crossdock_plan::{Expression, TableColumn, TableRef};
@@ -23,6 +24,8 @@ pub struct Statement {
     /// Its text, if that had secrets to mask.
     masked_text: Option<Arc<str>>,
     parameter_count: usize,
+    /// See [`Context::parameter_types`].
+    pub(crate) parameter_types: Arc<[DataType]>,
     pub(crate) set_config: Vec<set_config::Call>,
     /// For all the statements of one text.
     pub(crate) charge: Arc<Charge>,
@@ -103,6 +106,7 @@ impl Statement {
                 charge: charge.clone(),
                 private_tables: Vec::new(),
                 defaults: HashMap::new(),
+                parameter_types: Arc::default(),
                 may_omit_last_columns: false,
                 zone_of_literals: None,
                 environment: None,
@@ -146,10 +150,19 @@ impl Statement {
         Ok(statement)
     }
 
+    /// Declares the types of its parameters. One of a type that we do not know is read like a quoted literal.
+    pub fn with_parameter_types(self, oids: &[u32]) -> Self {
+        let declared = |&oid: &u32| match PostgresType::is_known(oid) {
+            true => PostgresType::from_oid(oid).declared_type(),
+            false => DataType::Null,
+        };
+        Self { parameter_types: oids.iter().map(declared).collect(), ..self }
+    }
+
     /// The type that a client is to be told one of the result's columns has.
     pub fn column_type(&self, column: &Column) -> PostgresType {
         let special = self.catalog_query.as_ref().and_then(|query| query.wire_types.of_column(column));
-        special.unwrap_or_else(|| PostgresType::of(&column.data_type))
+        special.unwrap_or_else(|| PostgresType::of(&column.sql_type.described()))
     }
 
     /// The type of `$number`, if it is one that the engine's types cannot tell from another.

@@ -1,7 +1,7 @@
 //! The PostgreSQL type that each of our types is shown as, on the wire and in the catalog views.
 
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
-use crossdock_plan::{Extension, PLAIN_SCALE};
+use crossdock_plan::{Extension, SqlType, TypeModifier, innermost, with_innermost};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PostgresType {
@@ -28,6 +28,9 @@ pub enum ScalarType {
     Json,
     Jsonb,
     Uuid,
+    Bpchar,
+    Varchar,
+    TimeTz,
     /// This and those after it are only in queries of the catalog.
     Oid,
     Char,
@@ -76,12 +79,13 @@ const DEFINITIONS: &[Definition] = &[
     define(ScalarType::Json, [114, 199], ["json", "json"], -1, "U"),
     define(ScalarType::Jsonb, [3802, 3807], ["jsonb", "jsonb"], -1, "U"),
     define(ScalarType::Uuid, [2950, 2951], ["uuid", "uuid"], 16, "U"),
+    define(ScalarType::Bpchar, [1042, 1014], ["bpchar", "character"], -1, "S"),
+    define(ScalarType::Varchar, [1043, 1015], ["varchar", "character varying"], -1, "S"),
+    define(ScalarType::TimeTz, [1266, 1270], ["timetz", "time with time zone"], 12, "D"),
     define(ScalarType::Oid, [26, 1028], ["oid", "oid"], 4, "N"),
     define(ScalarType::Char, [18, 1002], ["char", "\"char\""], 1, "Z"),
     define(ScalarType::Int2Vector, [22, 1006], ["int2vector", "int2vector"], -1, "A"),
     define(ScalarType::Text, [19, 1003], ["name", "name"], 64, "S"),
-    define(ScalarType::Text, [PostgresType::BPCHAR_OID, 1014], ["bpchar", "character"], -1, "S"),
-    define(ScalarType::Text, [1043, 1015], ["varchar", "character varying"], -1, "S"),
 ];
 
 /// The types that `pg_type` lists, in order of oid.
@@ -96,8 +100,6 @@ fn definition_of(oid: u32) -> Option<&'static Definition> {
 }
 
 impl PostgresType {
-    /// A parameter of this type is a `char`, whose trailing spaces count for nothing. Other strings are taken as quoted literals.
-    pub const BPCHAR_OID: u32 = 1042;
     pub const TEXT: Self = Self { scalar: ScalarType::Text, is_array: false };
 
     /// What PostgreSQL has no match for, such as a struct or a list of lists, is text.
@@ -130,25 +132,38 @@ impl PostgresType {
         if self.is_array { -1 } else { self.definition().size }
     }
 
-    /// A decimal's precision and scale, packed as `atttypmod`. -1 for other types.
-    pub fn modifier(data_type: &DataType) -> i32 {
-        match *data_type {
-            DataType::Decimal128(precision, scale @ 0..) => {
-                (i32::from(precision) << 16 | i32::from(scale)) + 4
+    /// A type's modifier, packed as `atttypmod`. -1 stands for none.
+    pub fn modifier(sql_type: &SqlType) -> i32 {
+        /// PostgreSQL adds the size of a value's header to a length, and to a number's digits.
+        const HEADER_BYTES: i32 = 4;
+        const ALL_INTERVAL_FIELDS: i32 = 0x7fff << 16;
+        match (sql_type.modifier, innermost(&sql_type.data_type)) {
+            _ if Self::of(&sql_type.data_type) == Self::TEXT => -1,
+            (Some(TypeModifier::Length(length)), _) => {
+                i32::try_from(length.saturating_add(HEADER_BYTES as u64)).unwrap_or(-1)
+            }
+            (Some(TypeModifier::SecondDigits(digits)), DataType::Interval(_)) => {
+                ALL_INTERVAL_FIELDS | i32::from(digits)
+            }
+            (Some(TypeModifier::SecondDigits(digits)), _) => digits.into(),
+            (Some(TypeModifier::Scale), &DataType::Decimal128(precision, scale @ 0..)) => {
+                (i32::from(precision) << 16 | i32::from(scale)) + HEADER_BYTES
             }
             _ => -1,
         }
     }
 
-    /// The same for a column of a result. In one that may hold quotients or plain `numeric`, each value is sent with a
-    /// scale of its own. JDBC would round them to the column's, and DuckDB would move their points.
-    pub fn result_modifier(data_type: &DataType) -> i32 {
-        match *data_type {
-            DataType::Decimal128(_, PLAIN_SCALE..) => -1,
-            _ => Self::modifier(data_type),
-        }
+    /// The type that the binder gives a parameter. Unlike [`Self::data_type`], it tells the kinds of string apart.
+    pub fn declared_type(self) -> DataType {
+        let kind = match self.scalar {
+            ScalarType::Bpchar => Extension::Char(None),
+            ScalarType::Varchar => Extension::Varchar,
+            _ => return self.data_type(),
+        };
+        with_innermost(&self.data_type(), kind.data_type())
     }
 
+    /// The type in which values are sent and received.
     /// For `numeric` this is only a usual choice: each value and column has a scale of its own.
     pub fn data_type(self) -> DataType {
         let scalar = match self.scalar {
@@ -159,7 +174,11 @@ impl PostgresType {
             ScalarType::Float4 => DataType::Float32,
             ScalarType::Float8 => DataType::Float64,
             ScalarType::Numeric => DataType::Decimal128(38, 10),
-            ScalarType::Text | ScalarType::Char | ScalarType::Int2Vector => DataType::Utf8View,
+            ScalarType::Text
+            | ScalarType::Bpchar
+            | ScalarType::Varchar
+            | ScalarType::Char
+            | ScalarType::Int2Vector => DataType::Utf8View,
             ScalarType::Bytes => DataType::BinaryView,
             ScalarType::Date => DataType::Date32,
             ScalarType::Time => DataType::Time64(TimeUnit::Microsecond),
@@ -168,6 +187,7 @@ impl PostgresType {
             ScalarType::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
             ScalarType::Json => Extension::Json.data_type(),
             ScalarType::Jsonb => Extension::Jsonb.data_type(),
+            ScalarType::TimeTz => Extension::TimeTz.data_type(),
             ScalarType::Uuid => Extension::Uuid.data_type(),
         };
         if self.is_array { DataType::new_list(scalar, true) } else { scalar }
@@ -199,7 +219,10 @@ impl ScalarType {
                 Some(Extension::Jsonb) => Self::Jsonb,
                 Some(Extension::Uuid) => Self::Uuid,
                 Some(Extension::Numeric(_)) => Self::Numeric,
-                Some(Extension::Char(_) | Extension::Varchar) | None => Self::Text,
+                Some(Extension::Char(_)) => Self::Bpchar,
+                Some(Extension::Varchar) => Self::Varchar,
+                Some(Extension::TimeTz) => Self::TimeTz,
+                None => Self::Text,
             },
         }
     }

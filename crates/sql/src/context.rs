@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
 use chrono::{DateTime, Utc};
 use crossdock_plan::{Assignment, Expression, TableColumn, TableFiles, TableRef};
 use crossdock_protocol::{Error, Result};
@@ -25,6 +26,8 @@ pub struct Context {
     pub rights: Option<ReadRights>,
     /// The values of `$1`, `$2` and so on.
     pub parameters: Vec<ScalarValue>,
+    /// The types that the client gave them, or was told. A string without one is read like a quoted literal.
+    pub parameter_types: Vec<DataType>,
     /// The value of each [`crate::default_placeholder`], by its position.
     pub defaults: HashMap<usize, Expression>,
     /// When the transaction began.

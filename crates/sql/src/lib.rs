@@ -21,15 +21,14 @@ mod tree;
 mod typing;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::Query;
+use crossdock_plan::{Query, SqlType};
 use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
-pub use bind::Declaration;
 pub use bind::{Resolutions, check_resolutions, may_use_column, may_use_whole_row, meaning_has_changed};
 pub use context::{ColumnStatistics, Context, ReadRights, Table, TableStatistics, View};
 pub use files::{READ_FILES, arguments_of_stored_call};
-pub use references::{DATABASE_NAME, any_table_name, identifier, table_name, table_references};
+pub use references::{DATABASE_NAME, any_table_name, copied_table, identifier, table_name, table_references};
 pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, RenameView, RightsChange};
 pub use syntax::{
     Modifier, Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within,
@@ -49,8 +48,8 @@ pub struct Bound {
     pub column_names: Vec<String>,
     /// Those that a client is told. See [`Context::shows_exact_numbers`].
     pub column_types: Vec<DataType>,
-    /// One for each column.
-    pub declarations: Vec<Declaration>,
+    /// The columns' types as SQL declares them.
+    pub sql_types: Vec<SqlType>,
     /// What a stored query must keep beside its text.
     pub resolutions: Resolutions,
     /// Whether an error of the query may quote what one of the [`ReadRights::guarded_views`] does not show.
@@ -65,14 +64,14 @@ pub struct Description {
     pub inferred_parameters: Vec<usize>,
     pub column_names: Vec<String>,
     pub column_types: Vec<DataType>,
-    /// One for each column.
-    pub declarations: Vec<Declaration>,
+    /// The columns' types as SQL declares them.
+    pub sql_types: Vec<SqlType>,
 }
 
 /// Plans [`Statement::query`].
 pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
     limits::with_deep_stack(|| {
-        let (mut tree, column_names, declarations, resolutions) =
+        let (mut tree, column_names, sql_types, resolutions) =
             in_zones_of(context, || bind::bind(statement, context))?;
         let column_types = tree.columns.types_of(&tree.root.columns);
         limits::check_height(&tree)?;
@@ -82,7 +81,7 @@ pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
         let may_quote_hidden_rows = tree.may_fail_behind_a_barrier();
         optimize::optimize(&mut tree)?;
         let query = lower::lower(tree)?;
-        Ok(Bound { query, column_names, column_types, declarations, resolutions, may_quote_hidden_rows })
+        Ok(Bound { query, column_names, column_types, sql_types, resolutions, may_quote_hidden_rows })
     })
 }
 

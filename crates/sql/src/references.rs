@@ -258,3 +258,9 @@ impl Visitor for Readings<'_> {
         ControlFlow::Continue(())
     }
 }
+
+/// The table of `CREATE TABLE t (LIKE table)`. The syntax tree has it as the type of a column without a name.
+pub fn copied_table(column: &ast::ColumnDef) -> Option<&ast::ObjectName> {
+    let ast::DataType::Custom(table, _) = &column.data_type else { return None };
+    column.name.value.is_empty().then_some(table)
+}

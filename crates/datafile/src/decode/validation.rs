@@ -35,7 +35,7 @@ impl Footer {
             Some(Extension::Uuid) => {
                 *self.fields()[field].data_type() != DataType::FixedSizeBinary(UUID_BYTES as i32)
             }
-            Some(Extension::Json | Extension::Jsonb) => is_unchecked(),
+            Some(Extension::Json | Extension::Jsonb | Extension::TimeTz) => is_unchecked(),
             Some(Extension::Char(_) | Extension::Varchar | Extension::Numeric(_)) | None => {
                 column.folder_value().is_some()
                     || column.drops_padding() && is_unchecked()

@@ -44,6 +44,7 @@ pub(super) fn from_extension(
             convert(&(Arc::new(texts.collect::<StringViewArray>()) as ArrayRef), target, on_failure)
         }
         Extension::Char(_) | Extension::Varchar => convert(&stored, target, on_failure),
+        Extension::TimeTz => super::time_tz::from_time_tz(array, target, on_failure),
         _ if *target == source.storage() => Ok(stored),
         Extension::Uuid => {
             let text = |bytes: Option<&[u8]>| Some(Uuid::from_slice(bytes?).ok()?.to_string());
@@ -88,6 +89,7 @@ pub(super) fn to_extension(array: &ArrayRef, target: Extension, on_failure: OnFa
         Extension::Char(None) | Extension::Varchar => Arc::new(texts.clone()),
         Extension::Uuid => Arc::new(valid.map(|text| parse_uuid(text?)).collect::<BinaryViewArray>()),
         Extension::Numeric(_) => return Err(super::cannot_cast(array.data_type(), &target.data_type())),
+        Extension::TimeTz => return convert(array, &target.data_type(), on_failure),
         Extension::Json => Arc::new(valid.collect::<StringViewArray>()),
         Extension::Jsonb => {
             let canonical = |text: &str| {

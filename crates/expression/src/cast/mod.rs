@@ -11,6 +11,7 @@ mod moment_text;
 mod number;
 mod parse;
 mod text;
+pub mod time_tz;
 mod zone;
 
 use std::sync::Arc;
@@ -116,6 +117,9 @@ fn convert(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result
         (Struct(_), _) if let Some(extension) = Extension::of(&canonical_type(source)) => {
             let stored = convert(&array.as_struct().flatten().1[0], &extension.storage(), on_failure)?;
             convert(&extension::to_extension(&stored, extension, on_failure)?, target, on_failure)?
+        }
+        _ if Extension::of(target) == Some(Extension::TimeTz) => {
+            time_tz::to_time_tz(&convert(array, &canonical_type(source), on_failure)?, target, on_failure)?
         }
         _ if let Some(target) = Extension::of(target) => extension::to_extension(
             &convert(array, &canonical_type(source), on_failure)?,

@@ -304,6 +304,15 @@ pub(super) fn parse_time(text: &str) -> Result<i64, Failure> {
     }
 }
 
+/// The seconds east of Greenwich that a time's text names. `local` has that time, on the day for a text without a date.
+pub(super) fn parse_offset(text: &str, local: NaiveDateTime, usual: Zone) -> Result<i64, Failure> {
+    let mut scanner = Scanner(text.strip_prefix('T').unwrap_or(text));
+    if scanner.time().is_ok() {
+        return scanner.zone(local, usual);
+    }
+    Ok((parse_timestamp(text, Reading::Local)? - parse_timestamp(text, Reading::Instant(usual))?) / SECOND)
+}
+
 #[derive(Default)]
 struct Span {
     /// Months, days and microseconds, each in parts of [`ONE`].

@@ -11,14 +11,14 @@ use arrow::datatypes::{
     IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use chrono::{Datelike, NaiveDate};
-use crossdock_plan::Interval;
+use crossdock_plan::{Extension, Interval, TimeTz};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use super::arguments::{Arguments, Compiled};
 use super::signature::Parameter::{self, Date, Float, Integer, Text, Time, Timestamp};
 use super::signature::{Function, Returns, builtin, overload};
-use crate::cast::{Zone, is_infinite_date, is_infinite_timestamp};
+use crate::cast::{Zone, is_infinite_date, is_infinite_timestamp, time_tz};
 use crate::kernels::temporal::{
     DAY_MICROSECONDS, INTERVAL, TIMESTAMP, interval_length, interval_of_microseconds,
 };
@@ -271,14 +271,21 @@ fn other_kind(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
 
 /// `AT TIME ZONE`: what clocks there show at a moment, or the moment at which they show a time.
 fn timezone(arguments: &Arguments) -> Result<ArrayRef> {
-    let (value, mut zones) = (arguments.read::<TimestampMicrosecondType>(1), Compiled::new());
+    let value = arguments.read::<TimestampMicrosecondType>(1);
+    let mut zones = zones_in(arguments);
     arguments.map::<TimestampMicrosecondType>(|row| {
-        let zone = match arguments.values[0].data_type() {
-            DataType::Utf8View => *zones.get(arguments.text(0)(row), named_zone)?,
-            _ => fixed_zone(arguments.read::<IntervalMonthDayNanoType>(0)(row))?,
-        };
+        let zone = zones(row)?;
         Ok(if arguments.result == TIMESTAMP { zone.local(value(row)) } else { zone.instant(value(row)) })
     })
+}
+
+/// The zone that the first argument names in each row, by its text or as an interval.
+pub(super) fn zones_in(arguments: &Arguments) -> impl FnMut(usize) -> Result<Zone> {
+    let mut zones = Compiled::new();
+    move |row| match arguments.values[0].data_type() {
+        DataType::Utf8View => zones.get(arguments.text(0)(row), named_zone).map(|zone| *zone),
+        _ => fixed_zone(arguments.read::<IntervalMonthDayNanoType>(0)(row)),
+    }
 }
 
 fn fixed_zone(offset: IntervalMonthDayNano) -> Result<Zone> {
@@ -312,6 +319,13 @@ pub(super) fn rounded_moment(microseconds: i64, digits: i64, data_type: &DataTyp
 pub fn with_second_digits(moments: &ArrayRef, digits: u8) -> Result<ArrayRef> {
     super::conversions::map_elements(moments, &|moments| {
         let data_type = moments.data_type();
+        if Extension::of(data_type) == Some(Extension::TimeTz) {
+            let round = |packed| {
+                let value = TimeTz::unpacked(packed);
+                TimeTz { microseconds: rounded(value.microseconds, digits.into()), ..value }.packed()
+            };
+            return time_tz::from_packed(time_tz::packed(moments)?.unary_opt(round), data_type);
+        }
         let microseconds = arrow::compute::cast(moments, &DataType::Int64)?;
         let round = |value| rounded_moment(value, digits.into(), data_type);
         Ok(arrow::compute::cast(

@@ -31,6 +31,7 @@ mod series;
 mod signature;
 mod strings;
 mod structs;
+mod time_tz;
 mod words;
 
 use std::collections::HashMap;
@@ -80,6 +81,7 @@ pub fn functions() -> &'static Functions {
             series::all,
             strings::all,
             structs::all,
+            time_tz::all,
         ];
         Functions {
             scalar: by_name(scalar.into_iter().flat_map(|all| all())),

@@ -461,7 +461,7 @@ async fn prepare(
     let description = session.describe_request(&statement, Vec::new()).await?;
     let parameters = description.parameters.into_iter().zip(1..);
     let parameters: Vec<_> = parameters
-        .map(|(data_type, number)| Column { name: format!("${number}"), data_type: as_parameter(data_type) })
+        .map(|(data_type, number)| Column::new(format!("${number}"), as_parameter(data_type)))
         .collect();
     let encode = |columns: &[Column]| -> Result<Bytes> {
         let IpcMessage(bytes) =

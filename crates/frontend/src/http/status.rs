@@ -6,7 +6,6 @@ use std::time::SystemTime;
 use axum::Json;
 use axum::extract::{Path, State};
 use crossdock_coordinator::{AttemptStatus, QueryStatus, StageStatus};
-use crossdock_plan::type_name;
 use crossdock_session::{Column, Database, RelationKind, blocking};
 use serde_json::{Value, json};
 
@@ -80,8 +79,8 @@ pub(super) async fn tables(State(database): State<Database>, LoggedIn(user): Log
             RelationKind::View { definition } => json!({"kind": "view", "definition": definition}),
             RelationKind::System => json!({"kind": "system"}),
         };
-        let columns = relation.columns.iter().enumerate().map(|(position, Column { name, data_type })| {
-            json!({"name": name, "type": type_name(data_type), "not_null": relation.is_not_null(position)})
+        let columns = relation.columns.iter().enumerate().map(|(position, Column { name, sql_type, .. })| {
+            json!({"name": name, "type": sql_type.to_string(), "not_null": relation.is_not_null(position)})
         });
         table["columns"] = columns.collect();
         (table["schema"], table["name"]) = (relation.schema.into(), relation.name.into());

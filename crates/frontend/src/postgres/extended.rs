@@ -162,7 +162,7 @@ impl Connection {
         let announced = prepared.announced.clone();
         let mut state = prepared.statement.clone().map_or(State::Empty, |statement| {
             State::Bound(Box::new(Binding {
-                statement,
+                statement: statement.with_parameter_types(&prepared.parameter_types),
                 values,
                 parameter_types: prepared.parameter_types.clone(),
                 described: prepared.described.clone(),
@@ -310,7 +310,7 @@ impl Connection {
 }
 
 fn declared(parameter_types: &[u32]) -> Vec<Option<DataType>> {
-    let known = |&oid| (oid != UNSPECIFIED).then(|| PostgresType::from_oid(oid).data_type());
+    let known = |&oid| (oid != UNSPECIFIED).then(|| PostgresType::from_oid(oid).declared_type());
     parameter_types.iter().map(known).collect()
 }
 

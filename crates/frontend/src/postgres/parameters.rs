@@ -10,8 +10,8 @@ use arrow::compute::kernels::cast_utils::parse_decimal;
 use arrow::datatypes::{DataType, Decimal128Type, Field};
 use bytes::{Buf, Bytes};
 use crossdock_coordinator::Allowance;
-use crossdock_expression::{cast, parsing_bytes};
-use crossdock_plan::{Extension, Interval};
+use crossdock_expression::{cast, parsing_bytes, time_tz};
+use crossdock_plan::{Interval, TimeTz};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::blocking;
 use crossdock_session::{PostgresType, ScalarType};
@@ -80,30 +80,16 @@ pub fn decode(bytes: Option<&[u8]>, oid: u32, format: Format, zone: Option<&str>
     let Some(bytes) = bytes else { return Ok(ScalarValue::try_new_null(&postgres_type.data_type())?) };
     let element = PostgresType { is_array: false, ..postgres_type };
     match (format, postgres_type.is_array) {
-        _ if oid == PostgresType::BPCHAR_OID => {
-            let text: ArrayRef = Arc::new(StringViewArray::from(vec![utf8(bytes)?]));
-            Ok(ScalarValue::try_from_array(&cast(&text, &Extension::Char(None).data_type())?, 0)?)
-        }
         (Format::Text, _) => from_text(utf8(bytes)?, postgres_type, zone),
         _ if !PostgresType::is_known(oid) && !UNKNOWN_OIDS.contains(&oid) => Err(ErrorKind::InvalidText
             .with(format!("a binary value of the type with OID {oid} is not supported"))),
         (Format::Binary, false) => from_binary(bytes, element.scalar),
         (Format::Binary, true) => {
             let (element_oid, items) = binary_array_elements(bytes).ok_or_else(|| invalid("array"))?;
-            if PostgresType::from_oid(element_oid) != element {
+            if PostgresType::from_oid(element_oid).data_type() != element.data_type() {
                 return Err(invalid("array"));
             }
-            list(
-                items.into_iter().map(|item| {
-                    decode(
-                        item,
-                        if element_oid == PostgresType::BPCHAR_OID { element.oid() } else { element_oid },
-                        format,
-                        zone,
-                    )
-                }),
-                element,
-            )
+            list(items.into_iter().map(|item| decode(item, element_oid, format, zone)), element)
         }
     }
 }
@@ -155,7 +141,9 @@ fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
         ScalarType::Int2Vector => {
             return Err(ErrorKind::Unsupported.with("a binary parameter cannot be an int2vector"));
         }
-        ScalarType::Text | ScalarType::Char => ScalarValue::Utf8View(Some(utf8(bytes)?.to_owned())),
+        ScalarType::Text | ScalarType::Bpchar | ScalarType::Varchar | ScalarType::Char => {
+            ScalarValue::Utf8View(Some(utf8(bytes)?.to_owned()))
+        }
         ScalarType::Uuid => from_text(
             &Uuid::from_bytes(exactly(bytes)?).to_string(),
             PostgresType { scalar, is_array: false },
@@ -179,6 +167,16 @@ fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
             i64::from_be_bytes(exactly(bytes)?),
             0..DAY_MICROSECONDS + 1,
         )?)),
+        ScalarType::TimeTz => {
+            let mut fields = &exactly::<12>(bytes)?[..];
+            let microseconds = within(fields.get_i64(), 0..DAY_MICROSECONDS + 1)?;
+            let packed = TimeTz { microseconds, offset_seconds: -i64::from(fields.get_i32()) }.packed();
+            let data_type = PostgresType { scalar, is_array: false }.data_type();
+            ScalarValue::try_from_array(
+                &time_tz::from_packed(vec![packed.ok_or_else(out_of_range)?].into(), &data_type)?,
+                0,
+            )?
+        }
         ScalarType::Timestamp | ScalarType::TimestampTz => {
             let microseconds = i64::from_be_bytes(exactly(bytes)?);
             within(microseconds.div_euclid(DAY_MICROSECONDS), DAYS_FROM_2000)?;

@@ -78,7 +78,7 @@ pub fn wire_columns(
         name: column.name.replace('\0', ""),
         postgres_type: statement
             .map_or_else(|| PostgresType::of(&column.data_type), |statement| statement.column_type(column)),
-        modifier: PostgresType::result_modifier(&column.data_type),
+        modifier: PostgresType::modifier(&column.sql_type),
         format,
     });
     Ok(columns.collect())

@@ -7,7 +7,8 @@ use arrow::datatypes::{
     Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType,
     TimestampMicrosecondType,
 };
-use crossdock_expression::{cast, check_escapes, write_date, write_timestamp};
+use crossdock_expression::{cast, check_escapes, time_tz, write_date, write_timestamp};
+use crossdock_plan::TimeTz;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::{LineFormat, PostgresType, ScalarType};
 
@@ -99,6 +100,7 @@ enum Values {
     Jsonb(StringViewArray),
     Date(ScalarBuffer<i32>),
     Timestamp(ScalarBuffer<i64>),
+    TimeTz(ScalarBuffer<i64>),
     Interval(ScalarBuffer<IntervalMonthDayNano>),
     Array {
         offsets: OffsetBuffer<i32>,
@@ -146,7 +148,9 @@ fn conform(array: &ArrayRef, postgres_type: PostgresType) -> Result<ArrayRef> {
     let found = PostgresType::of(array.data_type());
     let has_exact_numbers = postgres_type.scalar == ScalarType::Numeric
         && found == PostgresType { scalar: ScalarType::Jsonb, ..postgres_type };
-    if found == postgres_type || has_exact_numbers {
+    // Another program may have stored more in a `smallint` column. Only the binary format cannot send that.
+    let is_smallint = found.scalar == ScalarType::Int4 && postgres_type.scalar == ScalarType::Int2;
+    if found == postgres_type || is_smallint || has_exact_numbers {
         return Ok(array.clone());
     }
     cast(array, &postgres_type.data_type())
@@ -184,7 +188,11 @@ impl Values {
             ScalarType::Numeric => {
                 Self::ExactNumeric(cast(array, &DataType::Utf8View)?.as_string_view().clone())
             }
-            ScalarType::Text | ScalarType::Json | ScalarType::Char => Self::as_text(array, scalar)?,
+            ScalarType::Text
+            | ScalarType::Bpchar
+            | ScalarType::Varchar
+            | ScalarType::Json
+            | ScalarType::Char => Self::as_text(array, scalar)?,
             ScalarType::Int2Vector => {
                 let texts = array.as_string_view().iter();
                 let numbers =
@@ -201,6 +209,7 @@ impl Values {
             ScalarType::Date => Self::Date(cast_values::<Date32Type>(array)?),
             ScalarType::Time => Self::Int8(cast_values::<Time64MicrosecondType>(array)?),
             ScalarType::Timestamp | ScalarType::TimestampTz => Self::Timestamp(microseconds(array)?),
+            ScalarType::TimeTz => Self::TimeTz(time_tz::packed(array)?.values().clone()),
             ScalarType::Interval => Self::Interval(cast_values::<IntervalMonthDayNanoType>(array)?),
         })
     }
@@ -229,6 +238,11 @@ impl Values {
             Self::Bytes(values) => out.extend_from_slice(values.value(row)),
             Self::Date(values) => out.extend(binary::date(values[row]).to_be_bytes()),
             Self::Timestamp(values) => out.extend(binary::timestamp(values[row]).to_be_bytes()),
+            Self::TimeTz(values) => {
+                let TimeTz { microseconds, offset_seconds } = TimeTz::unpacked(values[row]);
+                out.extend(microseconds.to_be_bytes());
+                out.extend((-offset_seconds as i32).to_be_bytes());
+            }
             Self::Interval(values) => binary::interval(values[row].into(), out),
             Self::Array { offsets, elements, element_oid } => {
                 let indexes = offsets[row] as usize..offsets[row + 1] as usize;

@@ -184,15 +184,10 @@ fn columns(relations: &[(u64, Relation)]) -> Result<RecordBatch> {
         .integer("_relation", |(oid, ..)| *oid)
         .integer("_number", |(_, position, ..)| position + 1)
         .text("_name", |(.., column)| &column.name)
-        .integer("_type", |(.., column)| PostgresType::of(&column.data_type).oid())
-        .integer("_size", |(.., column)| PostgresType::of(&column.data_type).size())
-        .integer("_modifier", |(_, position, relation, column)| {
-            if relation.has_derived_scale(*position) { -1 } else { PostgresType::modifier(&column.data_type) }
-        })
-        .integer("_second_digits", |(_, position, relation, _)| {
-            relation.second_digits(*position).unwrap_or(6)
-        })
-        .integer("_dimensions", |(.., column)| PostgresType::of(&column.data_type).is_array)
+        .integer("_type", |(.., column)| PostgresType::of(&column.sql_type.described()).oid())
+        .integer("_size", |(.., column)| PostgresType::of(&column.sql_type.described()).size())
+        .integer("_modifier", |(.., column)| PostgresType::modifier(&column.sql_type))
+        .integer("_dimensions", |(.., column)| PostgresType::of(&column.sql_type.described()).is_array)
         .boolean("_not_null", |(_, position, relation, _)| relation.is_not_null(*position))
         .optional_text("_default", |(_, position, relation, _)| relation.default_of(*position))
         .optional_text("_comment", |(_, position, relation, _)| relation.comment_on(*position))

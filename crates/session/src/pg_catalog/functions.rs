@@ -139,14 +139,22 @@ fn database_privilege(condition: &str, listed: &str) -> String {
 
 /// A subquery would be shorter, but may reorder rows, and psql's `\gdesc` counts on their order.
 fn format_type() -> String {
-    let cases = listed_types().into_iter().map(|Definition { oid, array_oid, sql_name, .. }| {
-        format!(" WHEN {oid} THEN '{sql_name}' WHEN {array_oid} THEN '{sql_name}[]'")
+    let cases = listed_types().into_iter().map(|Definition { oid, array_oid, name, sql_name, .. }| {
+        let (before, after) = sql_name.split_at(sql_name.find(" with").unwrap_or(sql_name.len()));
+        let modified = |modifier: &str, otherwise: &str| {
+            format!("CASE WHEN $2 >= 0 THEN concat('{before}(', {modifier}, '){after}') {otherwise} ELSE '{sql_name}' END")
+        };
+        let written = match *name {
+            "numeric" => modified("($2 - 4) / 65536, ',', ($2 - 4) % 65536", ""),
+            "varchar" => modified("$2 - 4", ""),
+            // `character` alone would mean `character(1)`.
+            "bpchar" => modified("$2 - 4", "WHEN $2 < 0 THEN 'bpchar'"),
+            "time" | "timetz" | "timestamp" | "timestamptz" | "interval" => modified("$2 % 65536", ""),
+            _ => format!("'{sql_name}'"),
+        };
+        format!(" WHEN {oid} THEN {written} WHEN {array_oid} THEN {written} || '[]'")
     });
-    format!(
-        "CASE $1 {} END || CASE WHEN $1 = 1700 AND $2 >= 4
-           THEN '(' || CAST(($2 - 4) / 65536 AS text) || ',' || CAST(($2 - 4) % 65536 AS text) || ')' ELSE '' END",
-        cases.collect::<String>()
-    )
+    format!("CASE $1 {} END", cases.collect::<String>())
 }
 
 pub(super) fn body(name: &str, argument_count: usize) -> Option<&'static ast::Expr> {

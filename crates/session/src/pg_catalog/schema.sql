@@ -225,7 +225,9 @@ SELECT 'crossdock' AS table_catalog, r._schema AS table_schema, r._name AS table
     c._number AS ordinal_position, c._default AS column_default,
     CASE WHEN c._not_null THEN 'NO' ELSE 'YES' END AS is_nullable,
     CASE t._category WHEN 'A' THEN 'ARRAY' ELSE t._sql_name END AS data_type,
-    CAST(NULL AS integer) AS character_maximum_length, CAST(NULL AS integer) AS character_octet_length,
+    CAST(CASE t._category WHEN 'S' THEN nullif(c._modifier, -1) - 4 END AS integer) AS character_maximum_length,
+    CAST(CASE t._category WHEN 'S' THEN coalesce(4 * (nullif(c._modifier, -1) - 4), 1073741824) END AS integer)
+        AS character_octet_length,
     CAST(NULL AS text) AS collation_name, CAST(NULL AS text) AS domain_name, 'crossdock' AS udt_catalog,
     CASE WHEN t._name = 'numeric' THEN 10 WHEN t._category = 'N' THEN 2 END AS numeric_precision_radix,
     CASE r._kind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable,
@@ -233,7 +235,8 @@ SELECT 'crossdock' AS table_catalog, r._schema AS table_schema, r._name AS table
         WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53 END AS numeric_precision,
     CASE WHEN t._name = 'numeric' THEN (nullif(c._modifier, -1) - 4) % 65536
         WHEN t._name LIKE 'int_' THEN 0 END AS numeric_scale,
-    CASE WHEN t._name = 'date' THEN 0 WHEN t._category IN ('D', 'T') THEN c._second_digits END AS datetime_precision,
+    CASE WHEN t._name = 'date' THEN 0 WHEN t._category IN ('D', 'T') THEN coalesce(nullif(c._modifier, -1) % 65536, 6) END
+        AS datetime_precision,
     'pg_catalog' AS udt_schema, t._name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
 FROM pg_catalog._columns c
 JOIN pg_catalog._relations r ON r._oid = c._relation

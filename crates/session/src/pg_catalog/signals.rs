@@ -73,7 +73,9 @@ impl Signals {
     }
 
     pub fn describe(&self, columns: &mut [Column]) {
-        self.0.iter().for_each(|&(position, _)| columns[position].data_type = DataType::Boolean);
+        for &(position, _) in &self.0 {
+            columns[position] = Column::new(&columns[position].name, DataType::Boolean);
+        }
     }
 
     pub fn send_with(&self, mut rows: Rows, session: &Session) -> Rows {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::Table;
-use crossdock_plan::{Assignment, Origin, TableColumn, TableRef};
+use crossdock_plan::{Assignment, Origin, SqlType, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, Expr, MergeClauseKind, TableFactor, TableWithJoins, VisitMut, VisitorMut};
 use crossdock_sql::{DATABASE_NAME, Modifier, any_table_name, default_placeholder, identifier};
@@ -120,7 +120,7 @@ impl Session {
         };
 
         let leading = [DataType::Utf8View, DataType::Int64, DataType::Int32];
-        let mut types = Vec::from(leading.map(|data_type| Assignment { data_type, may_round: true }));
+        let mut types = Vec::from(leading.map(|data_type| SqlType::from(data_type).assignment()));
         let mut writing_clauses = Vec::new();
         let old_row = target.row_of(&target.qualifier())?;
         let mut assigning_clauses = vec![Vec::new(); old_row.len()];

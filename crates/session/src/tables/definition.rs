@@ -4,17 +4,16 @@ use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{NewColumn, TableDefinition};
-use crossdock_plan::{PartitionKey, SqlType, TableColumn, Transform, TypeModifier, has_part, with_innermost};
+use crossdock_plan::{PartitionKey, TableColumn, Transform, has_part};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
-use crossdock_sql::{Bound, ast, identifier, sql_type};
+use crossdock_sql::{Bound, any_table_name, ast, copied_table, identifier, sql_type};
 
-use super::declarations::{Key, KeyKind, REFUSE_ROUNDING, properties_of};
+use super::declarations::{Key, KeyKind, REFUSE_ROUNDING, properties_of, quoted_name};
 use super::unsupported;
 use crate::Session;
 
-/// The columns that `create` declares, which are none if its query is to give them.
-pub(super) fn declared_columns(create: &ast::CreateTable) -> Result<Vec<NewColumn>> {
+fn check_form(create: &ast::CreateTable) -> Result<()> {
     // The parser knows dozens of other systems' clauses. Any of them makes the two differ.
     let understood = CreateTableBuilder::new(create.name.clone())
         .or_replace(create.or_replace)
@@ -33,18 +32,7 @@ pub(super) fn declared_columns(create: &ast::CreateTable) -> Result<Vec<NewColum
                     [WITH (options)] [PARTITION BY (keys)] [ON COMMIT DROP] [AS query].";
         return Err(unsupported("this form of CREATE TABLE").with_hint(hint));
     }
-    let mut columns = create.columns.iter().map(column).collect::<Result<Vec<_>>>()?;
-    if let ast::CreateTableOptions::With(options) = &create.table_options {
-        for name in options.iter().filter_map(column_that_refuses_rounding) {
-            let named = columns.iter_mut().find(|column| {
-                column.name == name && has_part(&column.sql_type.data_type, &DataType::is_decimal)
-            });
-            let unknown =
-                || format!("{REFUSE_ROUNDING} names \"{name}\", which is not declared as a numeric column");
-            named.ok_or_else(|| ErrorKind::InvalidArgument.with(unknown()))?.sql_type.modifier = None;
-        }
-    }
-    Ok(columns)
+    Ok(())
 }
 
 fn column_that_refuses_rounding(option: &ast::SqlOption) -> Option<String> {
@@ -54,24 +42,8 @@ fn column_that_refuses_rounding(option: &ast::SqlOption) -> Option<String> {
 
 /// The columns of a table that is made from a query.
 pub(super) fn derived_columns(bound: &Bound) -> Vec<NewColumn> {
-    let columns = bound.column_names.iter().zip(bound.query.root.types()).zip(&bound.declarations);
-    columns.map(|((name, data_type), declared)| new_column(name, data_type, declared)).collect()
-}
-
-pub(super) fn new_column(
-    name: &str,
-    mut data_type: DataType,
-    declared: &crossdock_sql::Declaration,
-) -> NewColumn {
-    let is_declared = has_part(&data_type, &DataType::is_decimal) && !declared.has_derived_scale;
-    let mut modifier = is_declared.then_some(TypeModifier::Scale);
-    if let Some(kind) = declared.string_type {
-        data_type = with_innermost(&data_type, kind.data_type());
-        if let crossdock_plan::Extension::Char(length) = kind {
-            modifier = length.map(TypeModifier::Length);
-        }
-    }
-    NewColumn::new(name, SqlType { data_type, modifier })
+    let columns = bound.column_names.iter().zip(&bound.sql_types);
+    columns.map(|(name, sql_type)| NewColumn::new(name, sql_type.clone())).collect()
 }
 
 /// Its default and its keys are left to the caller.
@@ -134,6 +106,48 @@ impl DeclaredKey {
 }
 
 impl Session {
+    /// The columns that `create` declares, which are none if its query is to give them.
+    pub(super) async fn declared_columns(&self, create: &ast::CreateTable) -> Result<Vec<NewColumn>> {
+        check_form(create)?;
+        let mut columns = Vec::new();
+        for written in &create.columns {
+            match copied_table(written) {
+                Some(name) => columns.extend(self.columns_like(name).await?),
+                None => columns.push(column(written)?),
+            }
+        }
+        if let ast::CreateTableOptions::With(options) = &create.table_options {
+            for name in options.iter().filter_map(column_that_refuses_rounding) {
+                let named = columns.iter_mut().find(|column| {
+                    column.name == name && has_part(&column.sql_type.data_type, &DataType::is_decimal)
+                });
+                let unknown = || {
+                    format!("{REFUSE_ROUNDING} names \"{name}\", which is not declared as a numeric column")
+                };
+                named.ok_or_else(|| ErrorKind::InvalidArgument.with(unknown()))?.sql_type.modifier = None;
+            }
+        }
+        Ok(columns)
+    }
+
+    /// `LIKE` copies names, types and `NOT NULL`. As in PostgreSQL, it needs the right to read the table or view.
+    async fn columns_like(&self, written: &ast::ObjectName) -> Result<Vec<NewColumn>> {
+        let query = self.parse(format!("SELECT * FROM {}", quoted_name(written))).await?;
+        let described =
+            self.describe(&query[0], Vec::new()).await.map_err(|error| Error { position: None, ..error })?;
+        let name = self.resolve(written).unwrap_or_else(|_| any_table_name(written));
+        if self.catalog.view(&name).is_some() {
+            let columns = described.columns.into_iter().flatten();
+            return Ok(columns.map(|column| NewColumn::new(column.name, column.sql_type)).collect());
+        }
+        let table = self.table(&name).await?;
+        let copy = |column: &TableColumn| NewColumn {
+            not_null: table.is_not_null(column),
+            ..NewColumn::new(&column.name, column.sql_type.clone())
+        };
+        Ok(table.columns().iter().map(copy).collect())
+    }
+
     /// The table that `create` declares, given its `columns`.
     pub(super) async fn table_definition(
         &mut self,
@@ -157,7 +171,10 @@ impl Session {
             })
             .collect();
         let mut declared = Vec::new();
-        for (column, syntax) in numbered.iter().zip(&create.columns) {
+        for syntax in create.columns.iter().filter(|syntax| !syntax.options.is_empty()) {
+            let name = identifier(&syntax.name);
+            let column =
+                numbered.iter().find(|column| column.name == name).ok_or_else(|| no_column(&name))?;
             for option in &syntax.options {
                 if let ast::ColumnOption::Default(value) = &option.option {
                     properties.extend(self.declare_default(value, column).await?);

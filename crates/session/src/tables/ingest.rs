@@ -219,7 +219,7 @@ impl Session {
         let (columns, evaluators, ingestion) = prepare.await?;
         let zone = self.time_zone();
         let local = |column: TableColumn| {
-            let Assignment { data_type, may_round } = column.assignment();
+            let Assignment { data_type, may_round, .. } = column.assignment();
             LoadColumn {
                 rounds_seconds: column.sql_type.rounds_seconds(),
                 name: column.name,
@@ -433,7 +433,7 @@ fn is_assignable(sent: &DataType, wanted: &DataType) -> bool {
         (Null, _) | (Date32 | Timestamp(..), Date32 | Timestamp(..)) => true,
         (sent, _) if let Some(extension) = Extension::of(wanted) => match extension {
             Extension::Uuid => matches!(sent, Utf8View | BinaryView),
-            Extension::Char(_) | Extension::Varchar => *sent == Utf8View,
+            Extension::Char(_) | Extension::Varchar | Extension::TimeTz => *sent == Utf8View,
             Extension::Numeric(_) => sent.is_numeric(),
             Extension::Json | Extension::Jsonb => *sent == Utf8View || sent.is_nested(),
         },

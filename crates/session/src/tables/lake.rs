@@ -5,7 +5,7 @@
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{
-    AttachedAppend, AttachedCatalog, Connection, ConnectionKind, NewColumn, Object, Privilege, View,
+    AttachedAppend, AttachedCatalog, Connection, ConnectionKind, Object, Privilege, View,
 };
 use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
@@ -269,7 +269,7 @@ impl Session {
         name: &TableRef,
         parameters: Vec<ScalarValue>,
     ) -> Result<(Uuid, u64)> {
-        let mut columns = definition::declared_columns(create)?;
+        let mut columns = self.declared_columns(create).await?;
         if create.query.is_none() {
             let definition = self.table_definition(create, &name.name, columns).await?;
             // Some catalogs are given an empty table at once, with no commit to follow.
@@ -285,7 +285,8 @@ impl Session {
         }
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
-            let declared = (!columns.is_empty()).then(|| columns.iter().map(NewColumn::assignment).collect());
+            let declared = (!columns.is_empty())
+                .then(|| columns.iter().map(|column| column.sql_type.assignment()).collect());
             let (bound, pinned) = self.bind(&handle, statement, parameters, declared).await?;
             if columns.is_empty() {
                 columns = definition::derived_columns(&bound);

@@ -5,6 +5,7 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_catalog::{TEMPORARY_SCHEMA, Table, View};
 use crossdock_plan::{
     PLAIN_SCALE, PartitionKey, SqlType, TableColumn, TableRef, Transform, TypeModifier, has_part,
+    has_plain_numeric,
 };
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
@@ -72,7 +73,9 @@ fn needs_refuse_rounding(column: &TableColumn) -> bool {
         matches!(*part, DataType::Decimal128(precision, scale)
             if scale > PLAIN_SCALE || precision as i8 - scale > PLAIN_WHOLE_DIGITS)
     };
-    column.sql_type.has_derived_scale() && has_part(&column.data_type, &exceeds_plain)
+    column.sql_type.has_derived_scale()
+        && !has_plain_numeric(&column.data_type)
+        && has_part(&column.data_type, &exceeds_plain)
 }
 
 fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {

@@ -7,18 +7,17 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{
-    ForeignCommit, Object, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA, Table,
-    TableDefinition, Transaction, View,
+    ColumnChange, ForeignCommit, NewColumn, Object, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Rewrite,
+    TEMPORARY_SCHEMA, Table, TableChange, TableDefinition, Transaction, View,
 };
 use crossdock_coordinator::{Allowance, Pinned, planning};
-use crossdock_plan::{Origin, Relation, TableColumn, TableRef, is_row, with_strings_as};
+use crossdock_plan::{Extension, Origin, Relation, TableColumn, TableRef, is_row, with_strings_as};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{
     ast, check_resolutions, identifier, may_use_column, may_use_whole_row, meaning_has_changed,
 };
 
 use super::declarations::quoted;
-use super::definition::new_column;
 use super::drop::reads_one_of;
 use super::kinds::wrong_kind;
 use super::replace::urls_of;
@@ -225,11 +224,8 @@ impl Session {
     /// A table that has the columns of a stored query.
     async fn table_for(&self, source: &Statement) -> Result<TableDefinition> {
         let found = self.describe_query(source, Vec::new(), None).await.map_err(without_position)?;
-        let columns = found.column_names.into_iter().zip(found.column_types).zip(found.declarations);
-        let columns = columns.map(|((name, data_type), mut declared)| {
-            declared.has_derived_scale = true;
-            new_column(&name, declared.type_with_chars.take().unwrap_or(data_type), &declared)
-        });
+        let columns = found.column_names.into_iter().zip(found.sql_types);
+        let columns = columns.map(|(name, sql_type)| NewColumn::new(name, sql_type));
         Ok(TableDefinition { columns: columns.collect(), ..TableDefinition::default() })
     }
 
@@ -247,6 +243,7 @@ impl Session {
         source.zone_of_literals.clone_from(&environment.time_zone);
         source.environment = Some(environment.clone().into());
         let (handle, _deadline) = self.begin_query(statement)?;
+        let mut widenings = Vec::new();
         let plan = handle.attend(async {
             let owner = self.session_of_owner(name)?;
             if owner.is_some() {
@@ -254,7 +251,9 @@ impl Session {
             }
             let reader = owner.as_ref().unwrap_or(self);
             let bind = async {
-                check_result_fits(name, &table, &environment, &reader.table_for(&source).await?)?;
+                let result = reader.table_for(&source).await?;
+                check_result_fits(name, &table, &environment, &result)?;
+                widenings = wider_modifiers(&table, result);
                 let types = table.columns().iter().map(|column| column.assignment()).collect();
                 let (bound, pinned) = reader.bind(&handle, &source, Vec::new(), Some(types)).await?;
                 check_resolutions(name, environment.resolutions.as_ref(), &bound.resolutions)?;
@@ -272,6 +271,9 @@ impl Session {
         // From here on an error may quote rows that only the owner may read.
         if is_confidential {
             handle.withhold_error();
+        }
+        if !widenings.is_empty() {
+            self.catalog.alter_table(name, widenings).await?;
         }
         let given = positions_of(&[], table.columns())?;
         let written = self.write(handle, name, &table, &given, bound.query, pinned).await;
@@ -394,6 +396,20 @@ fn check_result_fits(
     Err(ErrorKind::TypeMismatch.with(message).with_hint("Drop the view, and create it again."))
 }
 
+/// A materialized view follows a source whose column has been given a greater length, or more digits of a second.
+fn wider_modifiers(table: &Table, result: TableDefinition) -> Vec<TableChange> {
+    let outgrown = table.columns().iter().zip(result.columns).filter(|(kept, new)| {
+        kept.sql_type.modifier.is_some_and(|modifier| !modifier.holds(new.sql_type.modifier))
+            && kept.input_type() == new.sql_type.lowered()
+    });
+    outgrown
+        .map(|(kept, new)| TableChange::Column {
+            name: kept.name.clone(),
+            change: ColumnChange::Retype(new.sql_type),
+        })
+        .collect()
+}
+
 /// A number that is too large is an error when it is written, so only digits after the point can be lost.
 fn is_kept_exactly(from: &DataType, to: &DataType) -> bool {
     let scale = |number: &DataType| match number {
@@ -415,6 +431,8 @@ fn is_kept_exactly(from: &DataType, to: &DataType) -> bool {
         || has_alike_parts
         // An earlier version made text of a `char`.
         || with_strings_as(from, &|_| DataType::Utf8View) == *to
+        // Its `current_time` was a `time`.
+        || Extension::of(from) == Some(Extension::TimeTz) && matches!(to, DataType::Time64(_))
         || matches!((from, to), (DataType::Float32, DataType::Float64))
         || scale(from).zip(scale(to)).is_some_and(|(from, to)| from <= to)
 }

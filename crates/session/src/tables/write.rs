@@ -158,13 +158,14 @@ impl Session {
         parameters: Vec<ScalarValue>,
     ) -> Result<u64> {
         let name = self.place(&create.name, create.temporary)?;
-        let mut columns = definition::declared_columns(create)?;
+        let mut columns = self.declared_columns(create).await?;
         if create.query.is_none() {
             return self.define_table(&name, create, columns).await.map(|()| 0);
         }
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
-            let declared = (!columns.is_empty()).then(|| columns.iter().map(NewColumn::assignment).collect());
+            let declared = (!columns.is_empty())
+                .then(|| columns.iter().map(|column| column.sql_type.assignment()).collect());
             // The query is bound first, since it may read the table that is being replaced.
             let (bound, pinned) = self.bind(&handle, statement, parameters, declared).await?;
             if columns.is_empty() {

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression, Extension};
+use crossdock_plan::{BinaryOperator, Expression, Extension, SqlType};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
@@ -157,7 +157,6 @@ impl Binder<'_> {
             );
         }
         call.check_is_plain()?;
-        self.strings.shows_varchars |= call.name == "pg_typeof";
         match (call.name.as_str(), &call.arguments[..]) {
             ("pg_typeof", [value])
                 if let Expr::Cast { data_type, .. } = unbracketed(value)
@@ -190,8 +189,10 @@ impl Binder<'_> {
         if call.name == "grouping" {
             return self.grouping(arguments);
         }
-        if let ("bpchar", [value]) = (call.name.as_str(), &arguments[..]) {
-            return Ok(self.cast_to_string(value.clone(), Extension::Char(None)));
+        if let ("bpchar" | "varchar", [value]) = (call.name.as_str(), &arguments[..])
+            && let Some(kind) = Extension::labelled(&call.name)
+        {
+            return Ok(scalar::cast(value.clone(), &kind.data_type()));
         }
         if call.name == "nullif" {
             arguments = self.repeatable(arguments);
@@ -232,7 +233,9 @@ impl Binder<'_> {
             ("current_database", []) => Ok(scalar::text(DATABASE_NAME)),
             ("pg_typeof", [value]) => {
                 // The value is still read, so that a subquery in it is placed with the clause that it stands in.
-                let name = scalar::text(typing::names::formal_name(&value.data_type));
+                let operand = self.operand_types.iter().flatten().last();
+                let data_type = operand.map_or(value.data_type.clone(), SqlType::described);
+                let name = scalar::text(typing::names::formal_name(&data_type));
                 Ok(scalar::when(
                     scalar::any([scalar::boolean(true), scalar::is_null(value.clone())]),
                     name,
@@ -291,7 +294,8 @@ impl Binder<'_> {
             "current_timestamp" => self.now(),
             "localtimestamp" => scalar::cast(self.now(), &typing::TIMESTAMP),
             "current_date" => scalar::cast(self.now(), &DataType::Date32),
-            "current_time" | "localtime" => scalar::cast(self.now(), &typing::TIME),
+            "current_time" => scalar::cast(self.now(), &typing::time_tz::data_type()),
+            "localtime" => scalar::cast(self.now(), &typing::TIME),
             "current_catalog" => scalar::text(DATABASE_NAME),
             "current_schema" => {
                 self.context.search_path.first().map_or(scalar::null(&typing::TEXT), scalar::text)

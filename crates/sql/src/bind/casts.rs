@@ -2,10 +2,12 @@
 
 use arrow::datatypes::DataType;
 use crossdock_expression::{AS_CHAR, AS_NAME, AS_NUMERIC, AS_OID, AS_VARCHAR, WITH_SECOND_DIGITS};
+use crossdock_plan::TypeModifier::{Length, SecondDigits};
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension, has_plain_numeric};
 use crossdock_protocol::Result;
 use sqlparser::ast::{self, ArrayElemTypeDef, DateTimeField, ExactNumberInfo};
 
+use super::strings::with_kind;
 use super::{Binder, unsupported};
 use crate::references::name_parts;
 use crate::tree::{Scalar, scalar};
@@ -50,6 +52,7 @@ impl Binder<'_> {
             Interval { fields: Some(_), .. } => Err(unsupported(format!("a cast to {name}"))),
             Timestamp(None, _) if typing::zone::local_type(&value.data_type) == data_type => Ok(value),
             _ => {
+                value = typing::parameter_as(value, &names::sql_type(name)?.data_type);
                 if names::string_type(name) == Some(Extension::Char(None)) {
                     value = strings::with_padding(value);
                 }
@@ -62,7 +65,7 @@ impl Binder<'_> {
                     converted = scalar::call(AS_NUMERIC, vec![typing::zone::local(value)], data_type);
                 }
                 let value = with_modifier(converted, name)?;
-                Ok(self.with_string_type(value, names::string_type(name)))
+                Ok(with_kind(value, names::string_type(name)))
             }
         }
     }
@@ -85,7 +88,7 @@ impl Binder<'_> {
         let read_as = if is_literal { typing::zone::literal_type(&data_type) } else { data_type.clone() };
         let value =
             scalar::cast(Expression { kind, operands: vec![operand], data_type: read_as }, &data_type);
-        Ok(self.with_string_type(with_modifier(value, name)?, names::string_type(name)))
+        Ok(with_kind(with_modifier(value, name)?, names::string_type(name)))
     }
 
     /// In `ARRAY[1, 'NaN']::float8[]` each element is cast by itself, so they need have no type in common.
@@ -182,27 +185,25 @@ pub fn unit_or_alias(mut item: &ast::Expr) -> Option<&DateTimeField> {
 
 /// Cuts or rounds a value of the type `name`, as that says in brackets.
 fn with_modifier(value: Expression, name: &ast::DataType) -> Result<Expression> {
-    use ast::DataType::{Array, Interval, Time, Timestamp};
-    let is_array = arrays::dimensions(&value.data_type) > 0;
+    let sql_type = names::sql_type(name)?;
     let modified = |function, modifier: u64| {
         let modifier = scalar::bigint(modifier.try_into().unwrap_or(i64::MAX));
         Ok(scalar::call(function, vec![value.clone(), modifier], value.data_type.clone()))
     };
-    match name {
-        Array(ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _)) => {
-            with_modifier(value, element)
-        }
-        ast::DataType::Custom(name, _) => {
+    match (sql_type.modifier, names::element_name(name)) {
+        (_, ast::DataType::Custom(name, _)) => {
             Ok(within_range(value, &name_parts(name).pop().unwrap_or_default()))
         }
-        _ if let Some(length) = names::varchar_length(name) => modified(AS_VARCHAR, length),
-        _ if let Some(length) = names::char_length(name) => modified(AS_CHAR, length),
-        Timestamp(digits, _) | Time(digits, _) | Interval { precision: digits, fields: None }
-            if !is_array =>
-        {
-            with_precision(value, *digits)
+        (Some(Length(length)), _) if sql_type.string_kind() == Some(Extension::Varchar) => {
+            modified(AS_VARCHAR, length)
         }
-        _ if let Some(digits) = names::second_digits(name) => modified(WITH_SECOND_DIGITS, digits.into()),
+        (Some(Length(length)), _) => modified(AS_CHAR, length),
+        (Some(SecondDigits(digits)), _) if arrays::dimensions(&value.data_type) == 0 => {
+            with_precision(value, Some(digits.into()))
+        }
+        (Some(SecondDigits(digits @ ..6)), _) if *arrays::innermost(&value.data_type) != INTERVAL => {
+            modified(WITH_SECOND_DIGITS, digits.into())
+        }
         _ if has_modifier(name) => Err(unsupported(format!("a cast to {name} here"))),
         _ => Ok(value),
     }
@@ -229,11 +230,9 @@ fn has_modifier(name: &ast::DataType) -> bool {
         ) => has_modifier(element),
         Map(key, value, _) => has_modifier(key) || has_modifier(value),
         Struct(members, _) => members.iter().any(|member| has_modifier(&member.field_type)),
-        Interval { fields, precision } => fields.is_some() || precision.is_some_and(|digits| digits < 6),
-        _ => {
-            names::varchar_length(name).or(names::char_length(name)).is_some()
-                || names::second_digits(name).is_some()
-        }
+        Interval { fields: Some(_), .. } => true,
+        _ => names::sql_type(name)
+            .is_ok_and(|found| found.modifier.is_some_and(|modifier| !modifier.holds(None))),
     }
 }
 

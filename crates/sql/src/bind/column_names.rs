@@ -84,6 +84,7 @@ fn internal_name(data_type: &ast::DataType) -> String {
         "boolean" => "bool",
         "char" | "character" => "bpchar",
         "character varying" => "varchar",
+        "time with time zone" => "timetz",
         "timestamp with time zone" => "timestamptz",
         "timestamp without time zone" => "timestamp",
         other => other,

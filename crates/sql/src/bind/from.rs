@@ -10,8 +10,8 @@ use datafusion_common::ScalarValue;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
 use super::column_names::column_name;
-use super::scales::Scale;
 use super::scope::{Clause, Field, FromItem, Level};
+use super::strings::{type_as_read, typed_column};
 use super::{Binder, Named, unsupported};
 use crate::references::{name_parts, requested_version};
 
@@ -148,11 +148,10 @@ impl Binder<'_> {
                     statistics: statistics.clone(),
                     files: files.clone(),
                 };
-                let types: Vec<_> = columns.iter().map(|column| self.type_as_read(column)).collect();
+                let types: Vec<_> = columns.iter().map(type_as_read).collect();
                 let output = self.tree.columns.read(Source::Table(Arc::new(table)), types);
                 let stored = self.tree.columns.values(&output.columns).into_iter().zip(columns);
-                let values: Vec<_> =
-                    stored.map(|(stored, column)| self.typed_column(stored, column)).collect();
+                let values: Vec<_> = stored.map(|(stored, column)| typed_column(stored, column)).collect();
                 let output = self.tree.columns.project(output.node, values);
                 if files.format != FileFormat::Parquet {
                     let guessed = output
@@ -162,18 +161,13 @@ impl Binder<'_> {
                         .filter(|(_, stored)| stored.scan.is_inferred && stored.data_type.is_floating());
                     self.guessed_doubles.extend(guessed.map(|(&column, _)| column));
                 }
-                let declared = output
-                    .columns
-                    .iter()
-                    .zip(columns)
-                    .filter(|(_, stored)| !stored.sql_type.has_derived_scale());
-                self.scales.extend(declared.map(|(&column, _)| (column, Scale::Declared)));
-                Named { output, names: columns.iter().map(|column| column.name.clone()).collect() }
+                let modifiers = columns.iter().map(|column| column.sql_type.modifier).collect();
+                Named { output, names: columns.iter().map(|column| column.name.clone()).collect(), modifiers }
             }
             Table::Rows(rows) => {
                 let types = rows.columns().iter().map(|column| column.data_type().clone());
                 let names = rows.schema_ref().fields().iter().map(|field| field.name().clone()).collect();
-                Named { output: self.tree.columns.read(Source::Rows(rows.clone()), types), names }
+                Named::without_modifiers(self.tree.columns.read(Source::Rows(rows.clone()), types), names)
             }
             Table::View(view) => self.view(&reference, view)?,
         };

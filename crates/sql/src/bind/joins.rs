@@ -6,7 +6,7 @@ use itertools::Itertools;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator};
 
 use super::scope::{self, Clause, Field, FromItem, Level};
-use super::{Binder, refuse, unsupported};
+use super::{Binder, modifiers, refuse, unsupported};
 use crate::references::name_parts;
 use crate::sugar::{as_of, pending::Pending};
 use crate::syntax::Modifier;
@@ -148,17 +148,18 @@ fn merge(
     kind: JoinKind,
     right: &mut [Field],
 ) -> Result<(Field, Expression)> {
-    let take = |fields: &mut [Field], side| -> Result<Expression> {
+    let take = |fields: &mut [Field], side| -> Result<Field> {
         let missing = || {
             ErrorKind::UndefinedColumn
                 .with(format!("column \"{name}\" specified in USING clause does not exist in {side} table"))
         };
-        let value = scope::find(fields, &name)?.ok_or_else(missing)?.value.clone();
+        let found = scope::find(fields, &name)?.ok_or_else(missing)?.clone();
         fields.iter_mut().for_each(|field| field.is_merged |= field.name == name);
-        Ok(value)
+        Ok(found)
     };
-    let left = take(left, "left")?;
-    let right = take(right, "right")?;
+    let sides = [take(left, "left")?, take(right, "right")?];
+    let types = sides.each_ref().map(Field::sql_type);
+    let [left, right] = sides.map(|field| field.value);
     let mut merged = typing::unify(vec![left.clone(), right.clone()], "JOIN/USING")?;
     let value = match kind {
         JoinKind::Right => merged.remove(1),
@@ -167,7 +168,11 @@ fn merge(
         JoinKind::Inner if merged[0] != left && merged[1] == right => merged.remove(1),
         _ => merged.remove(0),
     };
-    Ok((Field::new(name, value), operators::binary(left, BinaryOperator::Equal, right)?))
+    let modifier = modifiers::shared(&types, &value.data_type);
+    Ok((
+        Field { modifier, ..Field::new(name, value) },
+        operators::binary(left, BinaryOperator::Equal, right)?,
+    ))
 }
 
 /// A subquery in an outer join's condition is joined to the side that it reads. If it reads both,

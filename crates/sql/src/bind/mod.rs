@@ -14,13 +14,13 @@ mod hypothetical;
 mod joins;
 mod late_keys;
 mod limit;
+mod modifiers;
 mod parameters;
 mod patterns;
 mod pivot;
 mod predicates;
 mod query;
 mod resolutions;
-mod scales;
 mod scope;
 mod select;
 mod spellings;
@@ -35,7 +35,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Expression, Extension, TableRef};
+use crossdock_plan::{Expression, Extension, SqlType, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast::Spanned;
@@ -53,66 +53,46 @@ use scope::Level;
 /// As in PostgreSQL's protocol.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
 
-/// What a column's type does not show, and a table that copies the column must keep.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Declaration {
-    /// Whether it has decimals whose scale was not declared.
-    pub has_derived_scale: bool,
-    /// The kind of `char` or `varchar` that it is, or that its elements are.
-    pub string_type: Option<Extension>,
-    /// The type to store it as, if that has a `char` in it, where clients see text.
-    pub type_with_chars: Option<DataType>,
-}
-
-/// The tree, the names and declarations of its result's columns, and the choices made.
+/// The tree, the names and types of its result's columns, and the choices made.
 pub fn bind(
     statement: &Statement,
     context: &Context,
-) -> Result<(Tree, Vec<String>, Vec<Declaration>, Resolutions)> {
-    let mut binder = Binder::new(context, &context.parameters);
-    let (mut names, mut declarations) = binder.statement(statement)?;
-    if binder.strings.needs_varchars() {
-        binder = Binder::new(context, &context.parameters);
-        binder.strings.tells_varchars = true;
-        (names, declarations) = binder.statement(statement)?;
-    }
+) -> Result<(Tree, Vec<String>, Vec<SqlType>, Resolutions)> {
+    let (mut binder, (names, sql_types)) =
+        parameters::with_declared_types(&context.parameter_types, |declared| {
+            Binder::new(context, &context.parameters, declared).run(statement)
+        })?;
     strings::hold_as_text(&mut binder.tree)?;
-    Ok((binder.tree, names, declarations, binder.resolutions))
+    Ok((binder.tree, names, sql_types, binder.resolutions))
 }
 
 /// Binds twice: to see what each untyped parameter is converted to, and then with those types.
 pub fn describe(statement: &Statement, context: &Context) -> Result<Description> {
-    let mut binder = Binder::new(context, &context.parameters);
-    binder.untyped = Some(BTreeMap::new());
-    binder.statement(statement)?;
+    let types_of = |values: &[ScalarValue]| values.iter().map(ScalarValue::data_type).collect::<Vec<_>>();
+    let (binder, _) = parameters::with_declared_types(&types_of(&context.parameters), |declared| {
+        Binder { untyped: Some(BTreeMap::new()), ..Binder::new(context, &context.parameters, declared) }
+            .run(statement)
+    })?;
     let mut parameters = context.parameters.clone();
     let count = binder.untyped.iter().flatten().last().map_or(0, |(index, _)| index + 1);
     parameters.resize(parameters.len().max(count), ScalarValue::Null);
     let mut inferred_parameters = Vec::new();
     for (index, data_type) in binder.inferred_types() {
         inferred_parameters.push(index);
-        parameters[index] = ScalarValue::try_from(&typing::strings::plain_type(&data_type))?;
+        parameters[index] = ScalarValue::try_from(&parameters::as_sent(&data_type))?;
     }
     parameters
         .iter_mut()
         .filter(|value| **value == ScalarValue::Null)
         .for_each(|value| *value = ScalarValue::Utf8View(None));
-    // Materialized views and the catalog use the declarations, so they tell varchars and scales if the statement allows that.
-    let bound = |is_detailed| {
-        let mut binder = Binder::new(context, &parameters);
-        binder.strings.tells_varchars = is_detailed;
-        binder.notes_scales = is_detailed && context.result_types.is_none();
-        binder.statement(statement).map(|columns| (binder, columns))
-    };
-    let (binder, (column_names, declarations)) = bound(true).or_else(|_| bound(false))?;
+    let parameter_types = types_of(&parameters);
+    let (binder, (column_names, sql_types)) =
+        parameters::with_declared_types(&parameter_types, |declared| {
+            Binder::new(context, &parameters, declared).run(statement)
+        })?;
     let column_types = binder.tree.columns.types_of(&binder.tree.root.columns);
-    Ok(Description {
-        parameter_types: parameters.iter().map(ScalarValue::data_type).collect(),
-        inferred_parameters,
-        column_names,
-        column_types,
-        declarations,
-    })
+    let column_types = column_types.iter().map(typing::strings::plain_type).collect();
+    Ok(Description { parameter_types, inferred_parameters, column_names, column_types, sql_types })
 }
 
 struct Binder<'a> {
@@ -130,17 +110,15 @@ struct Binder<'a> {
     starred_names: BTreeSet<String>,
     /// The columns that names have stood for, since the innermost aggregate's arguments began.
     named_columns: ColumnSet,
-    /// Whether the query is that of `CREATE TABLE AS`.
-    creates_table: bool,
-    /// Only that, and the description of a view, need `scales`.
-    notes_scales: bool,
-    scales: BTreeMap<Column, scales::Scale>,
+    /// The types of the operands so far of the value that is being bound. See `modifiers`.
+    operand_types: Option<Vec<SqlType>>,
     /// The columns of text files that are doubles only by our guess.
     guessed_doubles: ColumnSet,
     /// The columns that a select list has by name, or that a view has, rather than by a `*` of the statement.
     selected_columns: ColumnSet,
-    strings: strings::Strings,
     parameters: Vec<Expression>,
+    /// See [`Context::parameter_types`].
+    declared_types: Vec<DataType>,
     /// While describing: a made-up column for each parameter whose type is to be found.
     untyped: Option<BTreeMap<usize, Column>>,
     /// While describing: see `parameters`.
@@ -153,11 +131,20 @@ struct Binder<'a> {
     clauses: usize,
 }
 
+type NamesAndTypes = (Vec<String>, Vec<SqlType>);
+
 /// A query's result, with the names of its columns.
 #[derive(Clone)]
 struct Named {
     output: Output,
     names: Vec<String>,
+    modifiers: modifiers::Modifiers,
+}
+
+impl Named {
+    fn without_modifiers(output: Output, names: Vec<String>) -> Self {
+        Self { modifiers: vec![None; names.len()], output, names }
+    }
 }
 
 fn unsupported(what: impl Display) -> Error {
@@ -170,13 +157,12 @@ fn refuse<const COUNT: usize>(features: [(bool, &str); COUNT]) -> Result<()> {
 }
 
 impl<'a> Binder<'a> {
-    fn new(context: &'a Context, parameters: &[ScalarValue]) -> Self {
+    fn new(context: &'a Context, parameters: &[ScalarValue], declared_types: Vec<DataType>) -> Self {
         let canonical = |value: &ScalarValue| {
             let literal = Expression::literal(value.clone());
-            crossdock_expression::fold(&scalar::cast(
-                literal,
-                &typing::zone::local_type(&crossdock_expression::canonical_type(&value.data_type())),
-            ))
+            let data_type =
+                typing::strings::plain_type(&crossdock_expression::canonical_type(&value.data_type()));
+            crossdock_expression::fold(&scalar::cast(literal, &typing::zone::local_type(&data_type)))
         };
         Self {
             context,
@@ -188,12 +174,10 @@ impl<'a> Binder<'a> {
             bare_names: BTreeSet::new(),
             starred_names: BTreeSet::new(),
             named_columns: ColumnSet::new(),
-            creates_table: false,
-            notes_scales: false,
-            scales: BTreeMap::new(),
+            operand_types: None,
             guessed_doubles: ColumnSet::new(),
             selected_columns: ColumnSet::new(),
-            strings: strings::Strings::default(),
+            declared_types,
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
             first_casts: FirstCasts::new(),
@@ -204,17 +188,24 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn statement(&mut self, statement: &Statement) -> Result<(Vec<String>, Vec<Declaration>)> {
+    fn run(mut self, statement: &Statement) -> Result<(Self, NamesAndTypes)> {
+        self.statement(statement).map(|columns| (self, columns))
+    }
+
+    fn statement(&mut self, statement: &Statement) -> Result<NamesAndTypes> {
         let query = statement.query().ok_or_else(|| unsupported("planning a statement that has no query"))?;
         self.note_row_names(query);
-        self.creates_table = matches!(&statement.kind, StatementKind::Sql(syntax) if matches!(**syntax, sqlparser::ast::Statement::CreateTable(_)));
-        self.strings.tells_varchars |= self.creates_table;
-        self.notes_scales |= self.creates_table;
+        let creates_table = matches!(&statement.kind, StatementKind::Sql(syntax) if matches!(**syntax, sqlparser::ast::Statement::CreateTable(_)));
         let wanted = self.context.result_types.as_deref();
-        let Named { mut output, names } = match wanted {
+        let result = match wanted {
             Some(wanted) => self.inserted(query, wanted)?,
             None => self.query(query)?,
         };
+        let mut sql_types = self.types_of(&result);
+        for SqlType { data_type, .. } in &mut sql_types {
+            *data_type = if data_type.is_null() { TEXT } else { typing::zone::local_type(data_type) };
+        }
+        let Named { mut output, names, .. } = result;
         self.refuse_late_keys(&mut output);
         let values = (0..names.len()).map(|position| {
             let value = self.tree.columns.value(output.columns[position]);
@@ -223,12 +214,12 @@ impl<'a> Binder<'a> {
                     typing::assign_with_all_digits(value, column)
                 }
                 Some(column) => {
-                    typing::assign_to_column(literal_behind(&output, position).unwrap_or(value), column)
+                    parameters::assign(literal_behind(&output, position).unwrap_or(value), column)
                 }
                 None if value.data_type == DataType::Null => typing::convert(value, &TEXT),
-                None if self.creates_table => {
-                    Ok(strings::as_stored(self.as_stored(output.columns[position])))
-                }
+                // `hold_as_text` makes text of it, without a projection.
+                None if typing::strings::kind_of(&value.data_type) == Some(Extension::Varchar) => Ok(value),
+                None if creates_table => Ok(scalar::cast(value, &sql_types[position].for_column().lowered())),
                 None => Ok(typing::strings::with_padding(typing::zone::local(value))),
             }
         });
@@ -239,16 +230,6 @@ impl<'a> Binder<'a> {
         {
             return Err(ErrorKind::Syntax.with("INSERT must have as many expressions as target columns"));
         }
-        let declared = |&column: &Column| {
-            let data_type = self.tree.columns.type_of(column);
-            Declaration {
-                has_derived_scale: self.has_derived_scale(column),
-                string_type: strings::kind_of_elements(data_type),
-                type_with_chars: Some(strings::stored_type(data_type))
-                    .filter(|stored| crossdock_plan::has_part(stored, &typing::strings::is_char)),
-            }
-        };
-        let declarations = output.columns.iter().map(declared).collect();
         if wanted.is_some() && self.untyped.is_some() {
             // A parameter takes the type of the column that it is stored in only if nothing else gives it one.
             self.consumed.extend(values);
@@ -256,7 +237,7 @@ impl<'a> Binder<'a> {
         } else {
             self.tree.root = self.tree.columns.project(output.node, values);
         }
-        Ok((names, declarations))
+        Ok((names, sql_types))
     }
 
     fn parameter(&mut self, name: &str) -> Result<Expression> {
@@ -273,12 +254,13 @@ impl<'a> Binder<'a> {
                 if self.view.is_none() && value.is_none_or(|value| value.data_type == DataType::Null) =>
             {
                 let column = *untyped.entry(index).or_insert_with(|| self.tree.columns.add(DataType::Null));
-                Ok(self.tree.columns.value(column))
+                Ok(scalar::untyped_parameter(column))
             }
             (Some(value), _) if typing::untyped_text(value).is_some_and(|text| text.contains('\0')) => {
                 Err(ErrorKind::InvalidText.with(format!("parameter {name} holds a zero byte")))
             }
-            (value, _) => value.cloned().ok_or_else(missing),
+            (Some(value), _) => Ok(parameters::as_declared(value.clone(), self.declared_types.get(index))),
+            (None, _) => Err(missing()),
         }
     }
 

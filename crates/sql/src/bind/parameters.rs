@@ -1,4 +1,4 @@
-//! Finds the types of the parameters that a client has given none.
+//! Gives parameters the types that a client has declared, and finds those that it has left open.
 //!
 //! While a statement is described, such a parameter is a column without a type. As in PostgreSQL, it takes the type
 //! that it is first cast to. If its first use is as a whole item of a list, PostgreSQL requires all its uses to agree.
@@ -8,21 +8,69 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Expression, ExpressionKind, has_part};
+use crossdock_plan::{Assignment, Expression, ExpressionKind, has_part, innermost};
 use crossdock_protocol::Result;
 use sqlparser::ast::{self, Expr};
 use sqlparser::tokenizer::Location;
 
 use super::{Binder, Named};
 use crate::sugar::sets;
-use crate::tree::{Column, Operator, Output, Scalar};
-use crate::typing::strings::is_string;
+use crate::tree::{Column, Operator, Output, Scalar, scalar};
+use crate::typing::strings::{self, is_string};
 use crate::typing::{self, TEXT};
 
 /// `Null` for a parameter whose first use gave it no type.
 pub type FirstCasts = BTreeMap<Column, DataType>;
 
+/// Binds with the `declared` types, as PostgreSQL does. But drivers also send dates and numbers as `text` or `varchar`.
+/// So a statement that fails that way is bound again, with those parameters read like quoted literals.
+pub fn with_declared_types<T>(declared: &[DataType], bind: impl Fn(Vec<DataType>) -> Result<T>) -> Result<T> {
+    let is_loose = |data_type: &DataType| is_string(data_type) && !strings::is_char(data_type);
+    let loosened =
+        |data_type: &DataType| if is_loose(data_type) { DataType::Null } else { data_type.clone() };
+    bind(declared.to_vec()).or_else(|error| match declared.iter().any(is_loose) {
+        true => bind(declared.iter().map(loosened).collect()),
+        false => Err(error),
+    })
+}
+
+/// Strings arrive as plain text, whichever type they were declared as.
+pub fn as_declared(value: Expression, declared: Option<&DataType>) -> Expression {
+    match declared.filter(|declared| is_string(innermost(declared))) {
+        Some(declared) => typing::settled(scalar::cast(value, declared)),
+        None => value,
+    }
+}
+
+/// The type in which a client sends a parameter that is converted to `data_type`.
+pub fn as_sent(data_type: &DataType) -> DataType {
+    if is_string(innermost(data_type)) {
+        strings::without_lengths(data_type)
+    } else {
+        strings::plain_type(data_type)
+    }
+}
+
+/// Converts a value for `column`. A parameter takes the column's declared type, and not the one that is stored.
+pub fn assign(value: Expression, column: &Assignment) -> Result<Expression> {
+    typing::assign_to_column(typing::parameter_as(value, &column.parameter_type), column)
+}
+
 impl Binder<'_> {
+    /// Whether `value` is a parameter whose type is neither declared nor being found, or an array of nothing else.
+    pub(super) fn is_undeclared(&self, value: &Expr) -> bool {
+        match value {
+            Expr::Array(array) => array.elem.iter().all(|element| self.is_undeclared(element)),
+            Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => {
+                let index =
+                    name.strip_prefix('$').and_then(|number| number.parse::<usize>().ok()?.checked_sub(1));
+                let declared = index.and_then(|index| self.declared_types.get(index));
+                self.untyped.is_none() && declared.is_none_or(DataType::is_null)
+            }
+            _ => false,
+        }
+    }
+
     pub(super) fn note_casts(&mut self, value: &Expression) {
         if self.untyped.is_some() {
             visit_casts(value, &mut |column, data_type| {
@@ -62,14 +110,24 @@ impl Binder<'_> {
         }
     }
 
-    /// For a value that has had its last chance of a type. A parameter that got none, or a string's, is text,
-    /// unless an earlier use gave it a type.
+    /// For a value that has had its last chance of a type. A parameter that got a string's keeps that, and one that got
+    /// none is text, unless an earlier use gave it a type.
     pub(super) fn note_text(&mut self, value: &Expression) {
         if self.untyped.is_none() {
             return;
         }
         let value = match (&value.kind, &value.operands[..]) {
-            (ExpressionKind::Cast { .. }, [operand]) if is_string(&value.data_type) => operand,
+            (ExpressionKind::Cast { .. }, [operand]) if value.data_type == TEXT => operand,
+            (ExpressionKind::Cast { .. }, [operand])
+                if is_string(&value.data_type)
+                    && let Some(column) = untyped_column(operand) =>
+            {
+                let first = self.first_casts.entry(column).or_insert(DataType::Null);
+                if first.is_null() {
+                    *first = value.data_type.clone();
+                }
+                return;
+            }
             _ => value,
         };
         self.note_whole_item(value);

@@ -43,6 +43,7 @@ impl Binder<'_> {
             Operator::Aggregate { keys: Vec::new(), calls: level.aggregates.clone() }.reads();
         key.add_reads(&mut used);
         let kept = level.fields.iter().filter(|field| !field.is_merged && !field.value.reads_some_of(&used));
+        let mut modifiers = kept.clone().map(|field| field.modifier).collect_vec();
         let (mut names, keys): (Vec<_>, Vec<_>) =
             kept.map(|field| (field.name.clone(), field.value.clone())).unzip();
         let Output { node, columns: keys } = self.tree.columns.project(table.node, keys);
@@ -60,8 +61,9 @@ impl Binder<'_> {
                 names.push([label(written)].into_iter().chain(suffix).join("_"));
             }
         }
+        modifiers.resize(names.len(), None);
         let columns = keys.iter().copied().chain(spread.iter().map(|(column, _)| *column)).collect();
-        Ok(Named { output: Output { node: node.aggregate(&keys, spread), columns }, names })
+        Ok(Named { output: Output { node: node.aggregate(&keys, spread), columns }, names, modifiers })
     }
 
     /// Repeats each row once for each of `columns`, with that column's name and value under the two `new_names`.
@@ -86,12 +88,14 @@ impl Binder<'_> {
         let node = table.node.under(Operator::Expand(vec![(name, labels), (value, values)]));
         let kept =
             level.fields.into_iter().filter(|field| !field.is_merged && !field.value.reads_some_of(&used));
+        let modifiers = kept.clone().map(|field| field.modifier).chain([None, None]).collect();
         let added = new_names.into_iter().zip(self.tree.columns.values(&[name, value]));
         let (names, values): (Vec<_>, Vec<_>) =
             kept.map(|field| (field.name, field.value)).chain(added).unzip();
         Ok(Named {
             output: self.tree.columns.project(node.filter(has_value.into_iter().collect()), values),
             names,
+            modifiers,
         })
     }
 }

@@ -199,8 +199,11 @@ impl Binder<'_> {
         let mut beside_strings = Vec::new();
         let test = self.row_subquery(query, |tree, pending, rows| {
             let pairs = row.iter().zip(tree.columns.types_of(&rows.columns));
-            beside_strings
-                .extend(pairs.filter(|(_, other)| strings::is_string(other)).map(|(value, _)| value.clone()));
+            beside_strings.extend(
+                pairs
+                    .filter(|(_, other)| strings::is_string(other) && !strings::is_char(other))
+                    .map(|(value, _)| value.clone()),
+            );
             subqueries::any(tree, pending, row, operator, rows)
         })?;
         beside_strings.iter().for_each(|value| self.note_text(value));
@@ -221,15 +224,23 @@ impl Binder<'_> {
                 subqueries::any_in_array(tree, pending, value, operator, rows)
             });
         }
-        let (value, mut list) = (self.value(left)?, typing::arrays::flattened(self.value(right)?)?);
+        let mut value = self.value(left)?;
+        let mut list = typing::arrays::flattened(self.value(right)?)?;
+        // A `varchar` is compared as text, unless the other side is a `char`.
+        if !strings::is_char(&value.data_type)
+            && !strings::is_char(typing::arrays::innermost(&list.data_type))
+        {
+            value = strings::as_text(value);
+            list = strings::with_padding(list);
+        }
         if value.data_type.is_decimal() {
             typing::literals::read_as_numbers(&mut list)?;
         }
         if matches!(right, Expr::Array(_)) && strings::is_string(&value.data_type) {
             list.operands.iter().for_each(|element| self.note_text(element));
         }
-        // A client's array of text may have been sent without a type, or as one of `varchar`.
-        if typing::is_untyped(&list) || is_of_parameters(right) && strings::is_char(&value.data_type) {
+        // A client's array of text may have been sent without a type, as all are over Flight.
+        if typing::is_untyped(&list) || self.is_undeclared(right) && strings::is_char(&value.data_type) {
             list = typing::convert(
                 list,
                 &typing::list_of(if typing::is_untyped(&value) {
@@ -245,14 +256,6 @@ impl Binder<'_> {
         let (tree, pending) = self.tree_and_pending();
         let value = pending.once(&mut tree.columns, value);
         subqueries::any_element(tree, pending, value, operator, list)
-    }
-}
-
-/// Whether it is a parameter, or an array of nothing else.
-fn is_of_parameters(value: &Expr) -> bool {
-    match value {
-        Expr::Array(array) => array.elem.iter().all(is_of_parameters),
-        _ => matches!(value, Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(_), .. })),
     }
 }
 

@@ -1,14 +1,13 @@
 //! Whole queries: set operations, `VALUES`, and the `ORDER BY` around them.
 
-use crossdock_plan::{Assignment, Expression, JoinKind, SortKey, batch_of, schema_of};
+use crossdock_plan::{Assignment, Expression, JoinKind, SortKey, SqlType, batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
-use super::scales::{common_scale, written_scale};
 use super::scope::{Clause, Level};
-use super::{Binder, Named, unsupported};
+use super::{Binder, Named, modifiers, parameters, unsupported};
 use crate::exact;
 use crate::sugar::sets;
 use crate::tree::{Node, Output, Source, ascending, scalar};
@@ -72,23 +71,22 @@ impl Binder<'_> {
                 binder.union(body, *set_quantifier == SetQuantifier::All)
             }
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
-                let Named { output, names } = binder.body(left)?;
-                binder.note_compared_rows(right, names.len());
+                let first = binder.body(left)?;
+                binder.note_compared_rows(right, first.names.len());
                 let right = binder.body(right)?;
-                binder.note_pairs(&names, &right.names);
-                let sides = vec![output, right.output];
-                let scales = binder.common_scales(&sides);
-                let mut sides = binder.align(sides, &op.to_string())?;
+                binder.note_pairs(&first.names, &right.names);
+                let types = [binder.types_of(&first), binder.types_of(&right)];
+                let mut sides = binder.align(vec![first.output, right.output], &op.to_string())?;
                 let kind = if *op == SetOperator::Intersect { JoinKind::Semi } else { JoinKind::Anti };
-                let mut output = sets::intersect_or_except(
+                let output = sets::intersect_or_except(
                     &mut binder.tree.columns,
                     sides.remove(0),
                     kind,
                     sides.remove(0),
                     *set_quantifier == SetQuantifier::All,
                 );
-                binder.note_scales(&mut output, scales);
-                Ok(Named { output, names })
+                let modifiers = modifiers::of_columns(&types, &binder.tree.columns.types_of(&output.columns));
+                Ok(Named { output, names: first.names, modifiers })
             }
 
             _ => Err(unsupported("changing data inside a query")),
@@ -104,29 +102,32 @@ impl Binder<'_> {
             later.push(&**right);
             body = left;
         }
-        let Named { output, names } = self.body(body)?;
-        let mut inputs = vec![output];
+        let mut inputs = vec![self.body(body)?];
+        let names = inputs[0].names.clone();
         for body in later.into_iter().rev() {
             if !all {
                 self.note_compared_rows(body, names.len());
             }
             let input = self.body(body)?;
             self.note_pairs(&names, &input.names);
-            inputs.push(input.output);
+            inputs.push(input);
         }
-        let scales = self.common_scales(&inputs);
-        let mut output = self.unite(inputs, all)?;
-        self.note_scales(&mut output, scales);
-        Ok(Named { output, names })
+        self.unite(inputs, all)
     }
 
-    pub(super) fn unite(&mut self, inputs: Vec<Output>, all: bool) -> Result<Output> {
-        let inputs = self.align(inputs, "UNION")?;
-        if all {
-            return Ok(sets::union_all(&mut self.tree, inputs));
-        }
-        let Output { node, columns } = self.tree.columns.union(inputs);
-        Ok(Output { node: node.distinct(&columns), columns })
+    /// The result has the names of the first input.
+    pub(super) fn unite(&mut self, inputs: Vec<Named>, all: bool) -> Result<Named> {
+        let names = inputs[0].names.clone();
+        let types = inputs.iter().map(|input| self.types_of(input)).collect_vec();
+        let inputs = self.align(inputs.into_iter().map(|input| input.output).collect(), "UNION")?;
+        let output = if all {
+            sets::union_all(&mut self.tree, inputs)
+        } else {
+            let Output { node, columns } = self.tree.columns.union(inputs);
+            Output { node: node.distinct(&columns), columns }
+        };
+        let modifiers = modifiers::of_columns(&types, &self.tree.columns.types_of(&output.columns));
+        Ok(Named { output, names, modifiers })
     }
 
     /// `VALUES`. Each column has the type that is `wanted`, or else the one that fits all its values.
@@ -135,21 +136,25 @@ impl Binder<'_> {
         if width == 0 || rows.rows.iter().any(|row| row.len() != width) {
             return Err(ErrorKind::Syntax.with("VALUES lists must all be the same length"));
         }
-        let mut scales = Vec::new();
+        let mut modifiers = vec![None; width];
         let (mut columns, mut level) =
             self.in_level(Level::new(Vec::new(), Clause::Plain("VALUES")), |binder| {
                 let column = |position: usize| {
-                    let values = binder.values(rows.rows.iter().map(|row| &row[position]))?;
+                    let values = rows.rows.iter().map(|row| binder.modified_value(&row[position]));
+                    let (values, written): (Vec<_>, Vec<_>) = values.collect::<Result<_>>()?;
                     values.iter().for_each(|value| binder.note_whole_item(value));
                     match wanted.and_then(|types| types.get(position)) {
                         Some(column) => {
-                            values.into_iter().map(|value| typing::assign_to_column(value, column)).collect()
+                            values.into_iter().map(|value| parameters::assign(value, column)).collect()
                         }
                         None => {
-                            let written = rows.rows.iter().map(|row| written_scale(&row[position]));
-                            let types = values.iter().map(|value| value.data_type.clone());
-                            scales.push(common_scale(written.zip(types).collect()));
+                            let types = values.iter().zip(written).map(|(value, modifier)| SqlType {
+                                data_type: value.data_type.clone(),
+                                modifier,
+                            });
+                            let types = types.dedup().collect_vec();
                             let values = typing::unify(values, "VALUES")?;
+                            modifiers[position] = modifiers::shared(&types, &values[0].data_type);
                             values.iter().for_each(|value| binder.note_text(value));
                             Ok(values)
                         }
@@ -178,8 +183,7 @@ impl Binder<'_> {
             self.tree.columns.union(rows)
         };
         output.node = output.node.sort(output.columns.drain(width..).map(ascending).collect());
-        self.note_scales(&mut output, scales);
-        Ok(Named { output, names: (1..=width).map(|number| format!("column{number}")).collect() })
+        Ok(Named { output, names: (1..=width).map(|number| format!("column{number}")).collect(), modifiers })
     }
 
     fn constant_rows(&mut self, columns: &[Vec<Expression>]) -> Result<Output> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crossdock_plan::{AggregateCall, Expression, TableColumn};
+use crossdock_plan::{AggregateCall, Expression, SqlType, TableColumn, TypeModifier};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast;
@@ -26,6 +26,7 @@ pub struct Field {
     /// Its name in a table or a view, which the whole row keeps whatever an alias calls the column.
     pub defined_name: Option<String>,
     pub value: Expression,
+    pub modifier: Option<TypeModifier>,
     /// `USING` has merged it with another, so only its qualified name reaches it.
     pub is_merged: bool,
     /// It is the only column of a function, so the name of its table stands for it.
@@ -95,11 +96,16 @@ impl Field {
             name,
             defined_name: None,
             value,
+            modifier: None,
             is_merged: false,
             is_whole: false,
             presence: None,
             later_columns: Vec::new(),
         }
+    }
+
+    pub fn sql_type(&self) -> SqlType {
+        SqlType { data_type: self.value.data_type.clone(), modifier: self.modifier }
     }
 
     /// Whether `table`, a name of one or more parts, names this field's table.
@@ -198,10 +204,12 @@ impl Binder<'_> {
         let (table, rest) = names.split_at((1..names.len()).rev().find(has_table).unwrap_or(0));
         let found = match table {
             [] => self.unqualified(&rest[0])?,
-            _ => only(self.fields_of(table)?, &rest[0])?.map(|field| field.value.clone()),
+            _ => only(self.fields_of(table)?, &rest[0])?.map(|field| (field.value.clone(), field.modifier)),
         };
-        let value = match found {
-            Some(value) if rest.len() == 1 || value.data_type.is_nested() => value,
+        let (value, modifier) = match found {
+            Some(found) if rest.len() == 1 || typing::strings::plain_type(&found.0.data_type).is_nested() => {
+                found
+            }
             _ if table.is_empty() && rest.len() > 1 => return Err(missing_table(&names[..names.len() - 1])),
             _ => return Err(self.missing_column(table, &rest[0])),
         };
@@ -209,14 +217,15 @@ impl Binder<'_> {
             self.note_scope_of(&parts[0]);
         }
         value.add_reads(&mut self.named_columns);
+        self.note_operand(SqlType { data_type: value.data_type.clone(), modifier });
         rest[1..].iter().try_fold(value, |value, field| typing::member(value, field))
     }
 
     /// A column of the nearest query that has one of this name, or else an alias in the innermost select list.
-    fn unqualified(&self, name: &str) -> Result<Option<Expression>> {
+    fn unqualified(&self, name: &str) -> Result<Option<(Expression, Option<TypeModifier>)>> {
         for level in self.levels.iter().rev() {
             if let Some(field) = find(&level.fields, name)? {
-                return Ok(Some(field.value.clone()));
+                return Ok(Some((field.value.clone(), field.modifier)));
             }
         }
         let Some(level) = self.levels.last().filter(|level| !matches!(level.clause, Clause::Plain(_))) else {
@@ -233,7 +242,7 @@ impl Binder<'_> {
             {
                 Ok(None)
             }
-            (value, _) => Ok(value.cloned()),
+            (value, _) => Ok(value.map(|value| (value.clone(), None))),
         }
     }
 
@@ -277,14 +286,24 @@ impl Binder<'_> {
     }
 
     /// Each field gets a column of its own, even if two are equal, because grouping sets tell them apart.
-    pub(super) fn as_from_item(&mut self, Named { output, names }: Named, table: Option<String>) -> FromItem {
+    pub(super) fn as_from_item(
+        &mut self,
+        Named { output, names, modifiers }: Named,
+        table: Option<String>,
+    ) -> FromItem {
         let mut node = output.node;
         let columns = self.tree.columns.separate(&mut node, output.columns);
         self.tree.columns.from_items.extend(&columns);
-        let field = |(name, value)| Field { table: table.clone(), ..Field::new(name, value) };
+        let field =
+            |((name, value), modifier)| Field { table: table.clone(), modifier, ..Field::new(name, value) };
         FromItem {
             node,
-            fields: names.into_iter().zip(self.tree.columns.values(&columns)).map(field).collect(),
+            fields: names
+                .into_iter()
+                .zip(self.tree.columns.values(&columns))
+                .zip(modifiers)
+                .map(field)
+                .collect(),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! One `SELECT`. Its clauses are read first, and then stacked in the order in which they apply:
 //! filter, grouping, `HAVING`, windows, `QUALIFY`, set-returning functions, `DISTINCT` and sort.
 
-use crossdock_plan::{Expression, SortKey, TableColumn};
+use crossdock_plan::{Expression, SortKey, TableColumn, TypeModifier};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, SelectItem, Spanned};
@@ -23,8 +23,15 @@ use crate::{identifier, limits, typing};
 pub struct Item<'a> {
     pub name: String,
     pub value: Expression,
+    pub modifier: Option<TypeModifier>,
     /// `None` for one that a `*` stands for.
     pub syntax: Option<&'a ast::Expr>,
+}
+
+impl<'a> Item<'a> {
+    fn unselected(value: Expression, syntax: &'a ast::Expr) -> Self {
+        Self { name: String::new(), value, modifier: None, syntax: Some(syntax) }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -103,10 +110,7 @@ impl Binder<'_> {
             }
             binder.clauses(select, order, casts)
         })?;
-        let scales = clauses.items.iter().map(|item| self.scale_of(item)).collect_vec();
-        let (mut result, keys) = self.stack(node, clauses, level)?;
-        self.note_scales(&mut result.output, scales);
-        Ok((result, keys))
+        self.stack(node, clauses, level)
     }
 
     /// Sorts the result of a set operation.
@@ -119,6 +123,7 @@ impl Binder<'_> {
         let items = fields.iter().map(|field| Item {
             name: field.name.clone(),
             value: field.value.clone(),
+            modifier: field.modifier,
             syntax: None,
         });
         let mut clauses = Clauses { items: items.collect(), selected: fields.len(), ..Clauses::default() };
@@ -149,13 +154,13 @@ impl Binder<'_> {
         if let Some(having) = &select.having {
             let value =
                 self.in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"))?;
-            clauses.having = Some(Item { name: String::new(), value, syntax: Some(having) });
+            clauses.having = Some(Item::unselected(value, having));
         }
         if let Some(qualify) = &select.qualify {
             let value = self.condition(qualify, "QUALIFY")?;
             let elements = self.level().lists.iter().map(|(element, _)| *element).collect();
             refuse([(value.reads_some_of(&elements), "a set-returning function in QUALIFY")])?;
-            clauses.qualify = Some(Item { name: String::new(), value, syntax: Some(qualify) });
+            clauses.qualify = Some(Item::unselected(value, qualify));
         }
         self.order(&mut clauses, order)?;
         clauses.distinct = match &select.distinct {
@@ -199,6 +204,11 @@ impl Binder<'_> {
         }
     }
 
+    fn item<'a>(&mut self, name: String, syntax: &'a ast::Expr) -> Result<Item<'a>> {
+        let (value, modifier) = self.modified_value(syntax)?;
+        Ok(Item { name, value, modifier, syntax: Some(syntax) })
+    }
+
     fn select_item<'a>(&mut self, item: &'a SelectItem, items: &mut Vec<Item<'a>>) -> Result<()> {
         let first = items.len();
         match item {
@@ -207,15 +217,11 @@ impl Binder<'_> {
                 return Err(unsupported(format!("{unit} after an interval, at the end of a select item"))
                     .with_hint(hint));
             }
-            SelectItem::UnnamedExpr(syntax) => items.push(Item {
-                name: column_name(syntax),
-                value: self.value(syntax)?,
-                syntax: Some(syntax),
-            }),
+            SelectItem::UnnamedExpr(syntax) => items.push(self.item(column_name(syntax), syntax)?),
             SelectItem::ExprWithAlias { expr, alias } => {
-                let value = self.value(expr)?;
-                self.level().aliases.push((identifier(alias), value.clone()));
-                items.push(Item { name: identifier(alias), value, syntax: Some(expr) })
+                let item = self.item(identifier(alias), expr)?;
+                self.level().aliases.push((item.name.clone(), item.value.clone()));
+                items.push(item)
             }
             SelectItem::Wildcard(options) => items.extend(self.wildcard(None, options)?),
             SelectItem::QualifiedWildcard(
@@ -266,13 +272,18 @@ impl Binder<'_> {
         }
         let mut items = fields
             .into_iter()
-            .map(|field| Item { name: field.name, value: field.value, syntax: None })
+            .map(|field| Item {
+                name: field.name,
+                value: field.value,
+                modifier: field.modifier,
+                syntax: None,
+            })
             .collect_vec();
         for replacement in options.opt_replace.iter().flat_map(|replace| &replace.items) {
             let name = identifier(&replacement.column_name);
             let item =
                 items.iter_mut().find(|item| item.name == name).ok_or_else(|| missing(&name, "REPLACE"))?;
-            *item = Item { name, value: self.value(&replacement.expr)?, syntax: Some(&replacement.expr) };
+            *item = self.item(name, &replacement.expr)?;
         }
         Ok(items)
     }
@@ -309,7 +320,7 @@ impl Binder<'_> {
                 None => self.value(key)?,
             };
         Ok(clauses.items.iter().position(|item| item.value == value).unwrap_or_else(|| {
-            clauses.items.push(Item { name: String::new(), value, syntax: Some(key) });
+            clauses.items.push(Item::unselected(value, key));
             clauses.items.len() - 1
         }))
     }
@@ -349,6 +360,7 @@ impl Binder<'_> {
         }
         node = level.pending.apply_all(node);
 
+        let modifiers = clauses.items[..clauses.selected].iter().map(|item| item.modifier).collect();
         let (mut names, values): (Vec<_>, Vec<_>) =
             clauses.items.into_iter().map(|item| (item.name, item.value)).unzip();
         let mut columns = self.tree.columns.compute(&mut node, values);
@@ -371,7 +383,7 @@ impl Binder<'_> {
         names.truncate(clauses.selected);
         columns.truncate(clauses.selected);
         Ok((
-            Named { output: Output { node: node.sort_unless_sorted(&order), columns }, names },
+            Named { output: Output { node: node.sort_unless_sorted(&order), columns }, names, modifiers },
             [early_keys, order].concat(),
         ))
     }

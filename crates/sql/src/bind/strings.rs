@@ -8,100 +8,36 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use crossdock_plan::Extension::{self, Char, Varchar};
 use crossdock_plan::{
-    Expression, ExpressionKind, TableColumn, UnaryOperator, WindowFunction, batch_of, has_part, schema_of,
-    with_strings_as,
+    Expression, ExpressionKind, TableColumn, UnaryOperator, WindowFunction, batch_of, schema_of,
 };
 use crossdock_protocol::Result;
 
-use super::Binder;
 use crate::tree::{Column, Operator, Source, Tree, scalar};
-use crate::typing::strings::{as_text, is_char, kind_of, plain_type};
+use crate::typing::strings::{as_text, kind_of, plain_type};
 use crate::typing::{TEXT, arrays, extensions};
 
-/// A `varchar` seldom differs from `text`, so most statements take it for that.
-#[derive(Default)]
-pub struct Strings {
-    pub tells_varchars: bool,
-    /// Whether the statement has what could show the difference, such as a `char`.
-    pub shows_varchars: bool,
-    has_varchars: bool,
-}
-
-impl Strings {
-    /// Whether the statement must be bound again, with `tells_varchars`.
-    pub fn needs_varchars(&self) -> bool {
-        self.shows_varchars && self.has_varchars && !self.tells_varchars
+/// Gives text, or an array of it, the `kind`. Text for a `char(n)` must have no trailing spaces.
+pub fn with_kind(value: Expression, kind: Option<Extension>) -> Expression {
+    match (kind, arrays::dimensions(&value.data_type)) {
+        (None, _) => value,
+        (Some(kind @ (Char(Some(_)) | Varchar)), 0) => extensions::wrap(value, kind),
+        (Some(kind), dimensions) => scalar::cast(value, &arrays::nested(kind.data_type(), dimensions)),
     }
 }
 
-impl Binder<'_> {
-    /// Notes that the statement has a value of this kind, and says whether that is to be told from `text`.
-    fn meets_string(&mut self, kind: Extension) -> bool {
-        self.strings.shows_varchars |= kind != Varchar;
-        self.strings.has_varchars |= kind == Varchar;
-        kind != Varchar || self.strings.tells_varchars
-    }
+/// A column that is held as text is read with its type at once, which leaves nothing to remove from the plan.
+pub fn type_as_read(column: &TableColumn) -> DataType {
+    let is_held = column.data_type == TEXT && is_held_as_text(&column.sql_type.data_type);
+    if is_held { column.sql_type.data_type.clone() } else { column.data_type.clone() }
+}
 
-    /// Gives text, or an array of it, the `kind`. Text for a `char(n)` must have no trailing spaces.
-    pub(super) fn with_string_type(&mut self, value: Expression, kind: Option<Extension>) -> Expression {
-        match (kind.filter(|&kind| self.meets_string(kind)), arrays::dimensions(&value.data_type)) {
-            (None, _) => value,
-            (Some(kind @ (Char(Some(_)) | Varchar)), 0) => extensions::wrap(value, kind),
-            (Some(kind), _) => self.cast_to_string(value, kind),
+/// The value of a column that was read [so](type_as_read).
+pub fn typed_column(stored: Expression, column: &TableColumn) -> Expression {
+    match column.extension() {
+        Some(extension @ (Extension::Json | Extension::Jsonb | Extension::Uuid)) => {
+            extensions::wrap(stored, extension)
         }
-    }
-
-    /// The same by a cast, which takes any text.
-    pub(super) fn cast_to_string(&mut self, value: Expression, kind: Extension) -> Expression {
-        self.meets_string(kind);
-        let data_type = arrays::nested(kind.data_type(), arrays::dimensions(&value.data_type));
-        scalar::cast(value, &data_type)
-    }
-
-    /// A column that is held as text is read with its type at once, which leaves nothing to remove from the plan.
-    pub(super) fn type_as_read(&mut self, column: &TableColumn) -> DataType {
-        self.strings.shows_varchars |= has_part(&column.data_type, &is_char);
-        let kind = column
-            .sql_type
-            .string_kind()
-            .filter(|kind| column.data_type == TEXT && is_held_as_text(&kind.data_type()));
-        kind.filter(|&kind| self.meets_string(kind))
-            .map_or_else(|| column.data_type.clone(), Extension::data_type)
-    }
-
-    /// The value of a column that was read [so](Self::type_as_read).
-    pub(super) fn typed_column(&mut self, stored: Expression, column: &TableColumn) -> Expression {
-        match (column.sql_type.string_kind(), column.extension()) {
-            _ if is_held_as_text(&stored.data_type) => stored,
-            (None, None) => scalar::cast(stored, &column.sql_type.data_type),
-            (None, Some(extension)) => extensions::wrap(stored, extension),
-            (kind, _) => self.with_string_type(stored, kind),
-        }
-    }
-}
-
-/// A value for a new table's column, which holds a `char(n)` or a `varchar` as text.
-pub fn as_stored(value: Expression) -> Expression {
-    if is_held_as_text(&value.data_type) {
-        return as_text(value);
-    }
-    let stored = stored_type(&value.data_type);
-    scalar::cast(value, &stored)
-}
-
-/// A column can declare the length of its values or of their elements. Inside a struct, a `char` keeps its type.
-pub fn stored_type(data_type: &DataType) -> DataType {
-    match kind_of_elements(data_type) {
-        Some(Char(Some(_))) => plain_type(data_type),
-        _ => with_strings_as(data_type, &|kind| if kind == Varchar { TEXT } else { kind.data_type() }),
-    }
-}
-
-/// The kind of `char` or `varchar` that a type is, or is an array of.
-pub fn kind_of_elements(data_type: &DataType) -> Option<Extension> {
-    match data_type {
-        DataType::List(element) => kind_of_elements(element.data_type()),
-        _ => kind_of(data_type),
+        _ => scalar::cast(stored, &column.sql_type.data_type),
     }
 }
 
@@ -194,13 +130,15 @@ fn restate(value: &mut Expression) {
         return;
     }
     let reads_only_text = match value.kind {
-        ExpressionKind::Cast { .. } => value.data_type == TEXT,
+        ExpressionKind::Cast { .. } => {
+            value.data_type == TEXT || kind_of(&value.operands[0].data_type) == Some(Varchar)
+        }
         ExpressionKind::Binary(_)
         | ExpressionKind::Unary(UnaryOperator::IsNull | UnaryOperator::IsNotNull) => true,
         _ => false,
     };
     let is_idle_cast = matches!(value.kind, ExpressionKind::Cast { .. })
-        && reads_only_text
+        && value.data_type == TEXT
         && is_held_as_text(&value.operands[0].data_type);
     value.operands.iter_mut().for_each(if reads_only_text { restate_as_held } else { restate });
     if is_idle_cast {
@@ -222,6 +160,10 @@ fn restate_as_held(value: &mut Expression) {
     if picks_an_operand {
         value.operands.iter_mut().for_each(restate_as_held);
         value.data_type = TEXT;
+    } else if matches!(value.kind, ExpressionKind::Cast { .. }) && kind_of(&value.data_type) == Some(Varchar)
+    {
+        *value = scalar::cast(value.operands.remove(0), &TEXT);
+        restate(value);
     } else {
         value.operands.iter_mut().for_each(restate);
         *value = as_text(value.clone());

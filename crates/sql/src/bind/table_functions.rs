@@ -89,7 +89,7 @@ impl Binder<'_> {
             output.columns.extend(numbers);
             names.push("ordinality".to_owned());
         }
-        let mut item = self.as_from_item(Named { output, names }, Some(name.to_owned()));
+        let mut item = self.as_from_item(Named::without_modifiers(output, names), Some(name.to_owned()));
         if let [only] = &mut item.fields[..] {
             only.is_whole = true;
         }

@@ -27,6 +27,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn value(&mut self, syntax: &Expr) -> Result<Expression> {
+        Ok(self.modified_value(syntax)?.0)
+    }
+
+    pub(super) fn spelled_value(&mut self, syntax: &Expr) -> Result<Expression> {
         let first_operand = self.next_spelling();
         let value = self.unnoted_value(syntax)?;
         if let Some(first) = first_operand {
@@ -59,7 +63,7 @@ impl Binder<'_> {
                 match typed.data_type {
                     // Only in a cast does `char` mean `char(1)`.
                     ast::DataType::Char(None) | ast::DataType::Character(None) => {
-                        Ok(self.cast_to_string(text, Extension::Char(None)))
+                        Ok(scalar::cast(text, &Extension::Char(None).data_type()))
                     }
                     _ => self.cast(text, &typed.data_type),
                 }
@@ -282,7 +286,11 @@ impl Binder<'_> {
                     let candidate = binder.value_or_whole_row(&branch.condition)?;
                     // PostgreSQL makes text of a literal here, whose trailing spaces then count.
                     let is_char = typing::strings::is_char(&candidate.data_type);
-                    let operand = if is_char { typing::settled(operand) } else { operand };
+                    let operand = if is_char {
+                        typing::settled(typing::parameter_as(operand, &typing::TEXT))
+                    } else {
+                        operand
+                    };
                     let test = operators::binary(operand, BinaryOperator::Equal, candidate)?;
                     binder.level().note_implied_test(&test);
                     Ok(test)
@@ -329,8 +337,9 @@ impl Binder<'_> {
         query: &ast::Query,
         join: impl FnOnce(&mut Tree, &mut Pending, Output) -> Result<T>,
     ) -> Result<T> {
-        let rows = self.inner_query(query)?.output;
-        self.join_subquery(rows, join)
+        let rows = self.inner_query(query)?;
+        self.types_of(&rows).into_iter().for_each(|column| self.note_operand(column));
+        self.join_subquery(rows.output, join)
     }
 
     /// As [`Self::subquery`], for one whose columns are compared with the fields of a row.

@@ -94,7 +94,9 @@ impl Binder<'_> {
     /// `t.*` is one value only where PostgreSQL would not spread it into a list.
     pub(super) fn value_or_whole_row(&mut self, syntax: &Expr) -> Result<Expression> {
         match self.table_named_by(syntax) {
-            Some(table) => self.whole_row(&table),
+            Some(table) => {
+                self.whole_row(&table).inspect(|row| self.note_operand(row.data_type.clone().into()))
+            }
             None => self.value(syntax),
         }
     }

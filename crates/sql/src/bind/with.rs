@@ -9,8 +9,8 @@ use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator};
 
+use super::modifiers::{self, Modifiers};
 use super::query::is_unordered;
-use super::scales::Scale;
 use super::{Binder, Named, unsupported};
 use crate::identifier;
 use crate::references::{may_be_read_again, names_read};
@@ -21,7 +21,7 @@ use crate::typing::{self, names::NUMERIC};
 pub struct CommonTable {
     name: String,
     column_names: Vec<String>,
-    scales: Vec<Scale>,
+    modifiers: Modifiers,
     rows: Rows,
 }
 
@@ -51,7 +51,7 @@ impl Binder<'_> {
         for table in in_order_of_use(with)? {
             let query = &*table.query;
             let reads_itself = with.recursive && names_read(query).contains(&identifier(&table.alias.name));
-            let Named { mut output, mut names } = match &*query.body {
+            let Named { mut output, mut names, modifiers } = match &*query.body {
                 SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right }
                     if reads_itself && is_unordered(query) =>
                 {
@@ -74,7 +74,6 @@ impl Binder<'_> {
                 _ => self.inner_query(query)?,
             };
             self.rename_columns(names.iter_mut(), &table.alias)?;
-            let scales = self.scales_of(&output);
             // With a single reader, materialising changes nothing that can be seen.
             let rows = if output.node.can_be_shared() {
                 let mut order = output.node.order().to_vec();
@@ -104,7 +103,7 @@ impl Binder<'_> {
             self.common_tables.push(CommonTable {
                 name: identifier(&table.alias.name),
                 column_names: names,
-                scales,
+                modifiers,
                 rows,
             });
         }
@@ -133,7 +132,7 @@ impl Binder<'_> {
             .iter()
             .any(|table| matches!(table.rows, Rows::PreviousRound { .. }));
         let table = &mut self.common_tables[index];
-        let mut output = match &mut table.rows {
+        let output = match &mut table.rows {
             Rows::Shared { id, order } => {
                 let Output { node, mut columns } = self.tree.read_shared(*id);
                 let mut keys = Vec::new();
@@ -162,10 +161,7 @@ impl Binder<'_> {
                 Output { node: round.node.sort(order), ..round }
             }
         };
-        let names = table.column_names.clone();
-        let scales = table.scales.clone();
-        self.note_scales(&mut output, scales);
-        Ok(Some(Named { output, names }))
+        Ok(Some(Named { output, names: table.column_names.clone(), modifiers: table.modifiers.clone() }))
     }
 
     fn recursion(
@@ -175,42 +171,41 @@ impl Binder<'_> {
         step: &SetExpr,
         all: bool,
     ) -> Result<Named> {
-        let Named { output: seed, mut names } = self.body(seed)?;
-        self.rename_columns(names.iter_mut(), alias)?;
+        let mut seed = self.body(seed)?;
+        self.rename_columns(seed.names.iter_mut(), alias)?;
         if !all {
-            self.note_compared_rows(step, names.len());
+            self.note_compared_rows(step, seed.names.len());
         }
-        let mut types = self.tree.columns.types_of(&seed.columns);
-        let (mut rows, is_recursive) = self.step(alias, &names, &types, step)?;
-        if !is_recursive || rows.columns.len() != types.len() {
-            return Ok(Named { output: self.unite(vec![seed, rows], all)?, names });
+        let mut types = self.tree.columns.types_of(&seed.output.columns);
+        let (mut rows, is_recursive) = self.step(alias, &seed, &types, step)?;
+        if !is_recursive || rows.names.len() != types.len() {
+            return self.unite(vec![seed, rows], all);
         }
-        self.note_texts_in(&seed);
-        self.note_texts_in(&rows);
+        self.note_texts_in(&seed.output);
+        self.note_texts_in(&rows.output);
         // Widening one column may widen another that is computed from it. Each pass counts towards the limit on clauses.
         loop {
-            let stepped = self.tree.columns.types_of(&rows.columns);
+            let stepped = self.tree.columns.types_of(&rows.output.columns);
             let widened =
                 types.iter().zip(&stepped).map(|(seed, step)| room_to_grow(seed, step)).collect_vec();
             if widened == types {
                 break;
             }
             types = widened;
-            rows = self.step(alias, &names, &types, step)?.0;
+            rows = self.step(alias, &seed, &types, step)?.0;
         }
-        // A column keeps the scale that its seed declared, unless the step has made it wider.
-        let seeds = self.scales_of(&seed).into_iter().zip(self.tree.columns.types_of(&seed.columns));
-        let kept = |((scale, seed), widened): ((Scale, DataType), &DataType)| {
-            if scale == Scale::Declared && seed != *widened { Scale::Derived } else { scale }
-        };
-        let scales = seeds.zip(&types).map(kept).collect();
+        // The step was bound with the seed's modifiers, so none holds unless it gives them all back.
+        let mut modifiers = modifiers::of_columns(&[self.types_of(&seed), self.types_of(&rows)], &types);
+        if modifiers != seed.modifiers {
+            modifiers.fill(None);
+        }
         let mut convert = |output: Output| -> Result<Output> {
             let values = self.tree.columns.values(&output.columns).into_iter().zip(&types);
             let values: Vec<_> =
                 values.map(|(value, data_type)| typing::assign(value, data_type)).try_collect()?;
             Ok(self.tree.columns.project(output.node, values))
         };
-        let inputs = [convert(seed)?, convert(rows)?];
+        let inputs = [convert(seed.output)?, convert(rows.output)?];
         let sources = self.tree.columns.union_columns(&inputs);
         let columns = sources.iter().map(|(column, _)| *column).collect();
         let ordinal = self.tree.columns.add_ordinal();
@@ -223,27 +218,26 @@ impl Binder<'_> {
             },
             inputs: inputs.map(|input| input.node).into(),
         };
-        let mut output = Output { node: node.sort(vec![ascending(ordinal)]), columns };
-        self.note_scales(&mut output, scales);
-        Ok(Named { output, names })
+        let output = Output { node: node.sort(vec![ascending(ordinal)]), columns };
+        Ok(Named { output, names: seed.names, modifiers })
     }
 
     /// The step's rows, and whether it reads the previous round at all.
     fn step(
         &mut self,
         alias: &ast::TableAlias,
-        names: &[String],
+        seed: &Named,
         types: &[DataType],
         step: &SetExpr,
-    ) -> Result<(Output, bool)> {
+    ) -> Result<(Named, bool)> {
         let rows = Rows::PreviousRound { types: types.to_vec(), is_read: false };
         self.common_tables.push(CommonTable {
             name: identifier(&alias.name),
-            column_names: names.to_vec(),
-            scales: Vec::new(),
+            column_names: seed.names.clone(),
+            modifiers: seed.modifiers.clone(),
             rows,
         });
-        let mut output = self.body(step)?.output;
+        let Named { mut output, names, modifiers } = self.body(step)?;
         // A quoted literal takes the type of its column.
         let values = output.columns.iter().enumerate().map(|(position, &column)| {
             match literal_behind(&output, position).zip(types.get(position)) {
@@ -257,7 +251,10 @@ impl Binder<'_> {
         let values: Vec<_> = values.try_collect()?;
         output.columns = self.tree.columns.compute(&mut output.node, values);
         let rows = self.common_tables.pop().map(|table| table.rows);
-        Ok((output, matches!(rows, Some(Rows::PreviousRound { is_read: true, .. }))))
+        Ok((
+            Named { output, names, modifiers },
+            matches!(rows, Some(Rows::PreviousRound { is_read: true, .. })),
+        ))
     }
 }
 

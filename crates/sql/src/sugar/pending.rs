@@ -7,7 +7,7 @@ use arrow::datatypes::DataType;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind, Side};
 
 use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, ascending, safety, scalar};
-use crate::typing::{TEXT, arrays, literals};
+use crate::typing::{arrays, literals, strings::is_string};
 
 /// Functions that have no result for some everyday arguments.
 const PARTIAL_FUNCTIONS: [&str; 12] = [
@@ -314,7 +314,7 @@ fn is_likely_to_fail(value: &Expression) -> bool {
             literals::magnitude(&value.operands[1]).is_none_or(|divisor| divisor == 0.0)
         }
         ExpressionKind::Cast { null_on_failure: false } => {
-            value.operands[0].data_type == TEXT && value.data_type != TEXT
+            is_string(&value.operands[0].data_type) && !is_string(&value.data_type)
         }
         ExpressionKind::Call { ref function, .. } => PARTIAL_FUNCTIONS.contains(&function.as_str()),
         _ => false,

@@ -327,7 +327,13 @@ impl Grammar {
     }
 
     fn table_element(&mut self, table: &mut CreateTableBuilder) -> Result<()> {
-        self.refuse("like", "LIKE in CREATE TABLE")?;
+        if self.eat("like") {
+            // See `copied_table`.
+            let data_type = ast::DataType::Custom(self.qualified_name()?, Vec::new());
+            table.columns.push(ast::ColumnDef { name: ast::Ident::new(""), data_type, options: Vec::new() });
+            self.refuse("excluding", "LIKE with EXCLUDING")?;
+            return self.refuse("including", "LIKE with INCLUDING");
+        }
         if self.at_one_of(0, "constraint primary unique foreign check") {
             table.constraints.extend(self.borrow(Parser::parse_optional_table_constraint)?);
             return Ok(());

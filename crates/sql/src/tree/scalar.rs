@@ -147,6 +147,15 @@ pub fn null(data_type: &DataType) -> Expression {
         .map_or_else(|_| cast(Expression::literal(ScalarValue::Null), data_type), Expression::literal)
 }
 
+/// Stands for a parameter while its type is being found. Its operand tells it from a null that a subquery gives.
+pub fn untyped_parameter(column: Column) -> Expression {
+    Expression { operands: vec![boolean(true)], ..Expression::column(column.0, DataType::Null) }
+}
+
+pub fn is_untyped_parameter(value: &Expression) -> bool {
+    value.as_column().is_some() && !value.operands.is_empty()
+}
+
 pub fn cast(value: Expression, data_type: &DataType) -> Expression {
     if value.data_type == *data_type {
         return value;

@@ -1,6 +1,7 @@
 //! The types of array functions, whose arrays and elements must agree.
 
 use arrow::datatypes::DataType;
+pub use crossdock_plan::innermost;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind};
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
@@ -163,9 +164,4 @@ pub fn series_arguments(list: &Expression) -> Option<[Expression; 3]> {
         }
         _ => None,
     }
-}
-
-/// The type of the values in an array of any number of dimensions. Any other type is handed back as it is.
-pub fn innermost(data_type: &DataType) -> &DataType {
-    if let DataType::List(element) = data_type { innermost(element.data_type()) } else { data_type }
 }

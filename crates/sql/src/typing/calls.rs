@@ -11,13 +11,13 @@ use itertools::Itertools;
 use super::missing::{is_missing, is_missing_form};
 use super::{
     INTERVAL, TIME, TIMESTAMP, arrays, convert, digits, extensions, is_row, is_untyped, literals, operators,
-    strings, suggest, timestamp_with_zone, unify, unify_moments, untyped_text, zone,
+    strings, suggest, time_tz, timestamp_with_zone, unify, unify_moments, untyped_text, zone,
 };
 use crate::exact::fold;
 use crate::tree::scalar;
 
 pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression> {
-    if let Some(call) = extensions::call(name, &arguments)? {
+    if let Some(call) = extensions::call(name, &arguments)?.or(time_tz::call(name, &arguments)?) {
         return Ok(call);
     }
     if name == "struct" {

@@ -10,6 +10,7 @@ mod missing;
 pub mod names;
 pub mod operators;
 pub mod strings;
+pub mod time_tz;
 pub mod zone;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, IntervalUnit, TimeUnit};
@@ -24,6 +25,7 @@ use itertools::Itertools;
 
 use crate::tree::{Scalar, scalar};
 pub use crossdock_plan::is_row;
+use time_tz::is_time_tz;
 pub use zone::timestamp_with_zone;
 
 pub const TEXT: DataType = DataType::Utf8View;
@@ -139,6 +141,7 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
         (Null, other) | (other, Null) => other.clone(),
         // Each of these can be cast to each of the others, so the first has its way.
         _ if strings::is_string(left) && strings::is_string(right) => strings::without_lengths(left),
+        _ if [left, right].iter().all(|side| **side == TIME || is_time_tz(side)) => time_tz::data_type(),
         _ if Extension::of(left).or(Extension::of(right)).is_some() => return None,
         _ if let (Some([key, value]), Some([other_key, other_value])) =
             (map_parts(left), map_parts(right)) =>
@@ -182,6 +185,11 @@ pub fn untyped_text(value: &Expression) -> Option<&str> {
 
 pub fn is_untyped(value: &Expression) -> bool {
     value.data_type == DataType::Null || untyped_text(value).is_some()
+}
+
+/// Gives a parameter whose type is being found that of `data_type`. Any other value is returned as it is.
+pub fn parameter_as(value: Expression, data_type: &DataType) -> Expression {
+    if scalar::is_untyped_parameter(&value) { scalar::cast(value, data_type) } else { value }
 }
 
 /// Converts `values` to one type. `construct` names what needs that, for the error.
@@ -263,6 +271,8 @@ pub fn can_cast(from: &DataType, to: &DataType) -> bool {
             match (Extension::of(from), Extension::of(to)) {
                 (Some(Extension::Json | Extension::Jsonb), Some(Extension::Json | Extension::Jsonb)) => true,
                 (Some(Extension::Jsonb), None) => to.is_numeric() || *to == Boolean,
+                (Some(Extension::TimeTz), _) => *to == TIME || is_time_tz(to),
+                (None, Some(Extension::TimeTz)) => matches!(from, &TIME | Timestamp(_, Some(_))),
                 (Some(Extension::Uuid), None) => *to == BinaryView,
                 (None, Some(Extension::Uuid)) => *from == BinaryView,
                 _ => from == to,
@@ -362,6 +372,7 @@ pub fn assign(value: Expression, data_type: &DataType) -> Result<Expression> {
         || value.as_literal() == Some(&ScalarValue::Utf8View(None))
         || strings::is_string(data_type)
         || are_json
+        || is_time_tz(data_type) && matches!(value.data_type, DataType::Timestamp(_, Some(_)))
         || common_type(&value.data_type, data_type).is_some()
     {
         return convert(value, data_type);

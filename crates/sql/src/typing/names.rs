@@ -6,34 +6,26 @@ use crossdock_plan::{Extension, SqlType, TypeModifier, has_part, map_of, type_na
 use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo, TimezoneInfo};
 
-use super::{INTERVAL, TEXT, TIME, TIMESTAMP, list_of, strings, timestamp_with_zone, written_struct};
+use super::{
+    INTERVAL, TEXT, TIME, TIMESTAMP, list_of, strings, time_tz, timestamp_with_zone, written_struct,
+};
 use crate::references::{identifier, name_parts};
 
 /// Of a `char(n)`, as in PostgreSQL.
 const MAX_LENGTH: u64 = 10 << 20;
 
-/// The digits after the point that a time or a timestamp keeps, or an array of them, if they are fewer than six.
-pub fn second_digits(name: &ast::DataType) -> Option<u8> {
-    match element_name(name) {
-        ast::DataType::Timestamp(Some(digits @ ..6), _) | ast::DataType::Time(Some(digits @ ..6), _) => {
-            Some(*digits as u8)
-        }
-        _ => None,
-    }
-}
-
 fn length(length: &ast::CharacterLength) -> Option<u64> {
     if let ast::CharacterLength::IntegerLength { length, .. } = length { Some(*length) } else { None }
 }
 
-pub fn varchar_length(name: &ast::DataType) -> Option<u64> {
+fn varchar_length(name: &ast::DataType) -> Option<u64> {
     use ast::DataType::{CharVarying, CharacterVarying, Varchar};
     let (Varchar(written) | CharVarying(written) | CharacterVarying(written)) = name else { return None };
     length(written.as_ref()?)
 }
 
 /// The `n` of `char(n)`.
-pub fn char_length(name: &ast::DataType) -> Option<u64> {
+fn char_length(name: &ast::DataType) -> Option<u64> {
     let (ast::DataType::Char(written) | ast::DataType::Character(written)) = name else { return None };
     written.as_ref().map_or(Some(1), length)
 }
@@ -58,7 +50,7 @@ pub fn sql_type(name: &ast::DataType) -> Result<SqlType> {
 }
 
 /// The name of an array's elements. Any other name is handed back as it is.
-fn element_name(name: &ast::DataType) -> &ast::DataType {
+pub fn element_name(name: &ast::DataType) -> &ast::DataType {
     match name {
         ast::DataType::Array(
             ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _),
@@ -114,6 +106,7 @@ pub fn data_type(name: &ast::DataType) -> Result<DataType> {
         Sql::Bytea | Sql::Blob(_) => DataType::BinaryView,
         Sql::Date => DataType::Date32,
         Sql::Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => TIME,
+        Sql::Time(..) => time_tz::data_type(),
         Sql::Timestamp(_, TimezoneInfo::WithTimeZone | TimezoneInfo::Tz) => timestamp_with_zone(),
         Sql::Timestamp(..) | Sql::Datetime(_) => TIMESTAMP,
         Sql::Interval { .. } => INTERVAL,
@@ -164,6 +157,7 @@ pub fn formal_name(data_type: &DataType) -> String {
         _ if strings::kind_of(data_type).is_some() => "character varying".to_owned(),
         DataType::Decimal128(..) => "numeric".to_owned(),
 
+        _ if time_tz::is_time_tz(data_type) => "time with time zone".to_owned(),
         &TIME | &TIMESTAMP => format!("{} without time zone", type_name(data_type)),
         DataType::List(element) => format!("{}[]", formal_name(element.data_type()).trim_end_matches("[]")),
         _ => type_name(data_type),

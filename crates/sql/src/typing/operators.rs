@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 use super::{
     INTERVAL, TEXT, TIMESTAMP, arrays, common_type, condition, convert, decimal, digits, extensions,
-    is_untyped, literals, strings, unify, whole_digits, zone,
+    is_untyped, literals, strings, time_tz, unify, whole_digits, zone,
 };
 use crate::tree::scalar;
 
@@ -34,6 +34,11 @@ pub fn binary(left: Expression, operator: BinaryOperator, right: Expression) -> 
                 operator,
                 condition(right, symbol(operator))?,
             ));
+        }
+        Add | Subtract | Multiply | Divide
+            if time_tz::is_time_tz(&types.0) || time_tz::is_time_tz(&types.1) =>
+        {
+            time_tz::arithmetic(left, operator, right)
         }
         Add | Subtract | Multiply | Divide | Remainder => arithmetic(left, operator, right),
         Concatenate => concatenate(left, right),

@@ -43,7 +43,8 @@ pub fn as_text(value: Expression) -> Expression {
 
 /// A `NULL` that has come out of a subquery is `text`, which makes a difference only beside a `char` or a `varchar`.
 pub fn beside(other: &DataType, value: Expression) -> Expression {
-    if kind_of(other).is_some() && value.data_type.is_null() && !value.is_null_literal() {
+    let is_written = value.is_null_literal() || scalar::is_untyped_parameter(&value);
+    if kind_of(other).is_some() && value.data_type.is_null() && !is_written {
         scalar::cast(value, &TEXT)
     } else {
         value
@@ -75,7 +76,7 @@ pub fn compared_with(other: &DataType, value: Expression) -> Expression {
         None if kind_of(&value.data_type) == Some(Varchar) => {
             scalar::call("rtrim", vec![as_text(value)], TEXT)
         }
-        None => as_text(value),
+        None => as_text(super::parameter_as(value, &Char(None).data_type())),
     }
 }
 

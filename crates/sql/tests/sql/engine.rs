@@ -7,7 +7,7 @@ use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, Schema};
 use crossdock_expression::{shown, zone_label};
 use crossdock_operators::{KeyFilters, Leaves};
-use crossdock_plan::{Assignment, Batches, Query, Relation, Rows, Scan, SourceId, WriteTarget};
+use crossdock_plan::{Batches, Query, Relation, Rows, Scan, SourceId, SqlType, WriteTarget};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_sql::{
@@ -75,10 +75,7 @@ impl Engine {
         self.context.result_types = Some(
             old.columns()
                 .iter()
-                .map(|column| Assignment {
-                    data_type: column.data_type().clone(),
-                    may_round: !crossdock_plan::has_plain_numeric(column.data_type()),
-                })
+                .map(|column| SqlType::of_stored(column.data_type().clone()).assignment())
                 .collect(),
         );
         let new = self.query(statement);
