@@ -4,9 +4,13 @@ What the digits are is tested in `crates/sql/tests/logic/scales.slt`.
 """
 from decimal import Decimal
 
+import psycopg
 import pytest
+from fuzz import digits
+from fuzz.engines import postgres_programs, postgres_server
+from harness import require
 from harness.clients import flight, http
-from lake.files import lake, table  # noqa: F401
+from lake.files import lake, table, write  # noqa: F401
 from psycopg.errors import NumericValueOutOfRange
 
 SHARES = "SELECT amount / sum(amount) OVER () AS share FROM (VALUES (0.01), (3000000000), (7)) AS t(amount) ORDER BY 1"
@@ -55,7 +59,7 @@ def test_an_arrow_client_finds_a_row_by_the_value_that_it_was_given(lake):
     with flight(lake) as connection, connection.cursor() as cursor:
         cursor.execute(costs)
         for n, cost in cursor.fetchall():
-            cursor.execute(f"SELECT n FROM ({costs}) AS t WHERE cost = $1", [cost])
+            cursor.execute(f"SELECT n FROM ({costs}) AS t WHERE round(cost, 18) = $1", [cost])
             assert cursor.fetchall() == [(n,)]
 
 
@@ -74,3 +78,82 @@ def test_a_result_is_described_with_a_scale_only_if_its_values_have_that(cluster
             for column, value in zip(cursor.description, row):
                 assert column.scale in (None, -value.as_tuple().exponent)
         assert cursor.description[-1].scale == 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_queries_have_postgresqls_digits(cluster, seed):
+    require(postgres_programs(), "a PostgreSQL server")
+    with postgres_server() as address, psycopg.connect(address, autocommit=True) as theirs, cluster.connect() as ours:
+        answered, differences = digits.differences(ours, theirs, seed, queries=300)
+    assert differences == []
+    assert answered > 200
+
+
+def test_rounding_to_a_columns_places_shows_that_many(lake):
+    query = "SELECT round(amount, places)::text FROM (VALUES (10.50, 0), (10.50, 3)) AS t(amount, places) ORDER BY places"
+    assert lake.query(query) == [("11",), ("10.500",)]
+
+
+def test_a_product_differs_from_its_first_16_places(lake, table):
+    lake.query(f"CREATE TABLE {table} (x numeric, v numeric); INSERT INTO {table} VALUES (1.000000001, 1.000000002)")
+    assert not lake.value(f"SELECT x * x IN (v, 1) FROM {table}")
+
+
+@pytest.mark.parametrize("condition", ["count(*) OVER (ORDER BY q RANGE 0.1 PRECEDING) = 1", "cardinality(array_fill(q, ARRAY[2])) = 2"],
+                         ids=["frame", "array"])
+def test_a_tiny_quotient_can_be_used_anywhere(lake, condition):
+    assert lake.value(f"SELECT {condition} FROM (SELECT 1 / x AS q FROM (VALUES (3e13)) AS t(x)) AS s")
+
+
+@pytest.mark.parametrize("huge", ["1e38", "'1e38'"])
+def test_a_huge_literal_takes_no_digits_from_the_number_beside_it(lake, table, huge):
+    lake.query(f"CREATE TABLE {table} (v numeric(20, 2)); INSERT INTO {table} VALUES (123456789012345678.91)")
+    lake.query(f"UPDATE {table} SET v = least(v, {huge})")
+    assert lake.value(f"SELECT v FROM {table}") == Decimal("123456789012345678.91")
+
+
+@pytest.mark.parametrize("query", ["SELECT count(*) FROM r one JOIN r other USING (x)", "SELECT count(DISTINCT x) FROM r"], ids=["join", "distinct"])
+def test_a_recursion_from_a_plain_numeric_is_compared_in_all_its_places(lake, table, query):
+    lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (1)")
+    assert lake.query(f"""WITH RECURSIVE r(n, x) AS (SELECT 1, v FROM {table} UNION ALL SELECT n + 1, x * 0.1 + 1 FROM r WHERE n < 30)
+                            {query}""") == [(30,)]
+
+
+def test_the_variance_of_exact_numbers_is_exact(lake):
+    assert lake.value("SELECT var_samp(x)::text FROM (VALUES (1), (2), (4)) AS t(x)") == "2.3333333333333333"
+
+
+def test_a_sum_of_reals_is_a_double_and_a_rounded_integer_stays_exact(lake):
+    query = "SELECT sum(x), round(9007199254740993) FROM (VALUES (16777216::real), (1::real)) AS t(x)"
+    assert lake.query(query) == [(16777217, 9007199254740993)]
+
+
+def test_a_plain_numeric_column_keeps_a_value_but_not_its_trailing_zeros(lake, table):
+    lake.query(f"CREATE TABLE {table} (price numeric); INSERT INTO {table} VALUES (1.50)")
+    assert lake.value(f"SELECT price::text FROM {table}") == "1.5"
+
+
+@pytest.mark.parametrize("value, stored", [
+    ("1 / 3.0", "0.3333333333333333"), ("v * v", "1.000000002"), ("1 - exp(-50.0)", "1"), ("(1 / 300::float8)::numeric", "0.0033333333333333"),
+    ("ln(v)", "0.000000001"), ("v / 3 * 3 - v", "0")])
+def test_an_inexact_value_is_stored_rounded_and_is_then_another_number(lake, table, value, stored):
+    lake.query(f"CREATE TABLE {table} (v numeric, copy numeric); INSERT INTO {table} VALUES (1.000000001); UPDATE {table} SET copy = {value}")
+    assert lake.query(f"SELECT copy::text, copy = {value}, copy = round({value}, 16) FROM {table}") == [(stored, False, True)]
+
+
+@pytest.mark.parametrize("query", [
+    "SELECT 0.33333333333333333333", "SELECT round(1 / 3.0, 20)", "SELECT 1e22", "SELECT 1.000000001::numeric * 1.000000001::numeric",
+    "WITH RECURSIVE r(x) AS (SELECT '1.000000000000000001'::text::numeric UNION SELECT x * 2 FROM r WHERE x < 2) SELECT min(x) FROM r"])
+def test_an_exact_value_that_does_not_fit_is_refused(lake, table, query):
+    lake.query(f"CREATE TABLE {table} (v numeric)")
+    with pytest.raises(NumericValueOutOfRange):
+        lake.query(f"INSERT INTO {table} {query}")
+
+
+@pytest.mark.parametrize("is_loaded", [True, False], ids=["load", "query"])
+def test_a_table_from_parquet_has_the_files_scale_as_if_it_were_declared(lake, table, tmp_path, is_loaded):
+    file = write(tmp_path / "a.parquet", {"v": [Decimal("10.5")]})
+    lake.load(table, file) if is_loaded else lake.query(f"CREATE TABLE {table} AS SELECT * FROM '{file}'")
+    lake.query(f"UPDATE {table} SET v = 0.25")
+    assert lake.value(f"SELECT v FROM {table}") == Decimal("0.3")
+    assert "numeric(3,1)" in lake.value(f"SHOW CREATE TABLE {table}")

@@ -16,7 +16,6 @@ mod functions;
 pub mod json;
 mod kernels;
 pub mod keywords;
-mod number;
 mod program;
 mod repeats;
 mod stop;
@@ -25,18 +24,17 @@ mod value;
 pub use cast::{
     canonical_type, cast, cast_bytes, cast_exactly, cast_with_all_digits, check_escapes, check_map_keys,
     finer_than_microseconds, has_digits, has_nanoseconds, is_infinite_date, is_infinite_timestamp,
-    parsing_bytes, refuse_finer_times, refuse_invalid_values, shown, time_tz, unwrapped, write_date,
-    write_timestamp, zone_abbreviation, zone_label, zone_spelling,
+    parse_numeric, parsing_bytes, refuse_finer_times, refuse_invalid_values, shown, time_tz, unwrapped,
+    write_date, write_timestamp, zone_abbreviation, zone_label, zone_spelling,
 };
 pub use evaluator::{Evaluator, Projection, fold, only_value};
 pub use functions::seed_draws;
 pub use functions::{
-    AS_CHAR, AS_NAME, AS_NUMERIC, AS_OID, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_CAST,
-    EXACT_FORM, Function, Functions, NEAR_FRACTION, ORDER_BUCKET, RANK_MARGIN, ROUGH_AVERAGE, ROUGH_EXP,
-    ROUGH_POWER, ROUGH_QUOTIENT, Resolved, SERIES_PART, SERIES_PART_VALUES, TO_CHAR_IN_FIXED_ZONE,
-    WITH_PADDING, WITH_SECOND_DIGITS, WITHIN_LIMIT, functions, within,
+    AS_CHAR, AS_NAME, AS_OID, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_CAST, EXACT_FORM,
+    FROM_STORED_NUMERIC, Function, Functions, NEAR_FRACTION, ORDER_BUCKET, RANK_MARGIN, Resolved,
+    SERIES_PART, SERIES_PART_VALUES, TO_CHAR_IN_FIXED_ZONE, WITH_PADDING, WITH_SECOND_DIGITS, WITHIN_LIMIT,
+    functions, within,
 };
-pub use kernels::decimal::MIN_SIGNIFICANT_DIGITS;
 pub use kernels::membership::pack_long_list;
 pub use kernels::places::places;
 pub use kernels::take::{take, trimmed};

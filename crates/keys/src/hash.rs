@@ -50,6 +50,9 @@ fn add_column(column: &ArrayRef, hashes: &mut [u64]) -> Result<()> {
         }
         Utf8View => target.add_views(column.as_string_view()),
         BinaryView => target.add_views(column.as_binary_view()),
+        other if crossdock_plan::Numeric::of(other).is_some() => {
+            target.add_views(variants::normalize(column).as_struct().column(0).as_binary_view());
+        }
         other => {
             let encoder = KeyEncoder::equality(std::slice::from_ref(other))?;
             let rows = encoder.encode(std::slice::from_ref(column))?;

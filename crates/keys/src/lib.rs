@@ -2,8 +2,8 @@
 //!
 //! Joins, groups, sorts and the exchange must all agree on this, on every node, so it is decided
 //! here and nowhere else. SQL differs from the bits in seven ways: `-0.0` equals `0.0`, every NaN
-//! equals every other and is greater than any number, intervals compare by their length, `jsonb` by
-//! its value and not its text, a `char` without its trailing spaces, arrays of several dimensions by
+//! equals every other and is greater than any number, intervals compare by their length, `numeric`
+//! and `jsonb` by value and not by text, a `char` without its trailing spaces, arrays of several dimensions by
 //! their elements before their shapes, and what lies under a null means nothing.
 
 mod dimensions;

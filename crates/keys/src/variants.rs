@@ -1,5 +1,5 @@
 //! Values that SQL calls equal, though a function can tell them apart: 0 and -0, a month and 30 days,
-//! 1.0 and 1 in `jsonb`, and a `char` with more or fewer trailing spaces. Such values are *variants* of each other.
+//! 1.0 and 1 in `numeric` or `jsonb`, and a `char` with more or fewer trailing spaces. Such values are *variants* of each other.
 
 use std::sync::Arc;
 
@@ -7,13 +7,14 @@ use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, StructArray, make_
 use arrow::datatypes::{
     DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
 };
-use crossdock_plan::{Extension, Interval};
+use crossdock_plan::number::Numbers;
+use crossdock_plan::{Extension, Interval, Numeric};
 
 use crate::{dimensions, jsonb};
 
 /// Turns `-0.0` into `0.0` and every NaN into one positive NaN, inside lists and structs too.
 /// An interval becomes days and less than a day, with months of 30 days.
-/// `jsonb` becomes text that sorts as it does, and is no longer JSON. A `char` loses its trailing spaces.
+/// A `numeric` becomes its key. `jsonb` becomes text that sorts as it does, and is no longer JSON. A `char` loses its trailing spaces.
 /// An array of several dimensions becomes a [key](crate::dimensions) of the same type. Any other array is returned as it is.
 pub fn normalize(array: &ArrayRef) -> ArrayRef {
     match array.data_type() {
@@ -23,6 +24,7 @@ pub fn normalize(array: &ArrayRef) -> ArrayRef {
             array.as_primitive::<IntervalMonthDayNanoType>().unary::<_, IntervalMonthDayNanoType>(interval),
         ),
         lists if dimensions::are_several(lists) => Arc::new(dimensions::keys(array.as_list())),
+        numeric if let Some(numeric) = Numeric::of(numeric) => Numbers::keys(array, numeric),
         DataType::Struct(members) if Extension::of(array.data_type()) == Some(Extension::Jsonb) => {
             let texts = array.as_struct().column(0).as_string_view();
             let keys: StringViewArray = texts.iter().map(|text| text.map(jsonb::key_as_text)).collect();
@@ -70,7 +72,13 @@ pub fn has_variants(data_type: &DataType) -> bool {
         | DataType::LargeList(element)
         | DataType::FixedSizeList(element, _)
         | DataType::Map(element, _) => has_variants(element.data_type()),
-        _ if matches!(Extension::of(data_type), Some(Extension::Jsonb | Extension::Char(_))) => true,
+        _ if matches!(
+            Extension::of(data_type),
+            Some(Extension::Jsonb | Extension::Char(_) | Extension::Numeric(_))
+        ) =>
+        {
+            true
+        }
         DataType::Struct(fields) => fields.iter().any(|field| has_variants(field.data_type())),
         _ => false,
     }

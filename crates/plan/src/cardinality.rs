@@ -62,7 +62,7 @@ pub fn number(value: &ScalarValue) -> Option<f64> {
         ScalarValue::Float32(value) => value?.into(),
         ScalarValue::Float64(value) => value?,
         ScalarValue::Decimal128(value, _, scale) => value? as f64 / 10_f64.powi(scale.into()),
-        _ => return None,
+        _ => crate::number::constant(value)?.to_string().parse().ok()?,
     };
     number.is_finite().then_some(number)
 }

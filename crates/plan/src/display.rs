@@ -307,6 +307,9 @@ fn literal_text(value: &ScalarValue) -> String {
     let text = shortened(text.unwrap_or_else(|| value.to_string()), LONGEST_LITERAL);
     match value.data_type() {
         _ if value.is_null() => "NULL".to_owned(),
+        _ if let Some(number) = crate::number::constant(value) => {
+            shortened(number.to_string(), LONGEST_LITERAL)
+        }
         plain if plain.is_numeric() || plain == DataType::Boolean => text,
         _ => format!("'{text}'"),
     }

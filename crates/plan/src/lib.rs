@@ -15,6 +15,7 @@ mod format;
 mod inequality;
 mod interval;
 mod join;
+pub mod number;
 mod numeric;
 mod quoting;
 mod relation;

@@ -65,6 +65,12 @@ impl Numeric {
         Self::new(self.scale.max(other.scale), self.exactness.max(other.exactness))
     }
 
+    /// The type of a difference or a remainder.
+    pub fn minus(self, other: Self) -> Self {
+        let sum = self.plus(other);
+        if sum.exactness == Exactness::Inexact { Self::new(sum.scale, Exactness::Residual) } else { sum }
+    }
+
     /// The type of a quotient, an average, a power or a logarithm of such operands.
     pub fn inexact<'a>(operands: impl IntoIterator<Item = &'a DataType>) -> Self {
         let all = operands.into_iter().map(Self::of_operand).fold(Self::INEXACT, Self::plus);
@@ -86,7 +92,7 @@ impl Numeric {
     pub(crate) fn labelled(label: &str) -> Option<Self> {
         let (exactness, scale) = label.strip_prefix("numeric ")?.split_once(' ')?;
         let (exactness, _) = LABELS.into_iter().find(|(_, label)| *label == exactness)?;
-        Some(Self::new(scale.parse().ok()?, exactness))
+        Some(Self::new(scale.parse().ok().filter(|scale| (0..=38).contains(scale))?, exactness))
     }
 }
 

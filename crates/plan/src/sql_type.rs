@@ -125,7 +125,7 @@ impl SqlType {
 
     /// Whether it has decimals whose scale nobody declared. A column of such a type refuses a number with more places.
     pub fn has_derived_scale(&self) -> bool {
-        self.modifier != Some(TypeModifier::Scale) && has_part(&self.data_type, &DataType::is_decimal)
+        self.modifier != Some(TypeModifier::Scale) && has_part(&self.data_type, &crate::is_decimal_or_numeric)
     }
 }
 

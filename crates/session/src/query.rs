@@ -130,6 +130,7 @@ impl Session {
         let pin = self.pin_tables(statement, nulls.collect::<Result<_, _>>()?, Facts::without_relations());
         let (mut context, _, _rows_charge) = with_outage_patience(OUTAGE_PATIENCE, pin).await?;
         context.result_types = result_types;
+        context.shows_exact_numbers = self.shows_exact_numbers;
         let statement = statement.clone();
         let (found, _) =
             planning(&self.allowance(), move || statement.planned(&context, crossdock_sql::describe)).await?;

@@ -46,8 +46,7 @@ pub struct Context {
     pub result_types: Option<Vec<Assignment>>,
     /// Whether the result may have fewer columns than `result_types`, as for an `INSERT` that lists none.
     pub may_omit_last_columns: bool,
-    /// Whether the result has PostgreSQL's digits for quotients and their like. Its rows then have `jsonb` numbers,
-    /// each with a scale of its own, where a column's type has such decimals.
+    /// Whether the result's numbers may each have their own scale. If not, they become decimals.
     pub shows_exact_numbers: bool,
 }
 

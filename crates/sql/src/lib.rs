@@ -3,12 +3,11 @@
 //! Nothing here does I/O or waits. The caller looks up the [`table_references`] of a parsed
 //! statement, puts what it found in a [`Context`], and calls [`bind`].
 //!
-//! The text passes through `syntax`, `bind`, `exact`, `optimize` and `lower`, in that order. From `bind` on it is
+//! The text passes through `syntax`, `bind`, `optimize` and `lower`, in that order. From `bind` on it is
 //! a `tree`. Binding takes types from `typing`, and from `sugar` the constructs that have no operator.
 
 mod bind;
 mod context;
-mod exact;
 mod files;
 mod limits;
 mod lower;
@@ -75,7 +74,6 @@ pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
             in_zones_of(context, || bind::bind(statement, context))?;
         let column_types = tree.columns.types_of(&tree.root.columns);
         limits::check_height(&tree)?;
-        exact::add_exact_forms(&mut tree, context.shows_exact_numbers);
         optimize::drop_unused_work(&mut tree)?;
         // Later a part of a view may have been moved out from behind its barrier.
         let may_quote_hidden_rows = tree.may_fail_behind_a_barrier();

@@ -6,13 +6,13 @@
 mod bounds;
 mod monotonic;
 
-use arrow::array::{Array, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp;
 use arrow::datatypes::DataType;
 pub use bounds::Bounds;
 pub(crate) use bounds::nans_among;
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, UnaryOperator};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Numeric, UnaryOperator};
 use datafusion_common::ScalarValue;
 
 /// A longer `IN` list is judged by its least and greatest value.
@@ -68,8 +68,8 @@ impl Outcomes {
             None => compared.values() & &both_have_values,
         };
         Some(Self {
-            may_be_true: unless_false(cmp::lt(&left.min, &right.max).ok()?),
-            may_be_false: unless_false(cmp::gt_eq(&left.max, &right.min).ok()?),
+            may_be_true: unless_false(cmp::lt(key(&left.min), key(&right.max)).ok()?),
+            may_be_false: unless_false(cmp::gt_eq(key(&left.max), key(&right.min)).ok()?),
             may_be_null: &left.may_have_nulls | &right.may_have_nulls,
         })
     }
@@ -85,6 +85,11 @@ impl Outcomes {
             _ => None,
         }
     }
+}
+
+/// Bounds are normalized, so the bytes inside a `numeric` are in its order.
+fn key(bounds: &ArrayRef) -> &ArrayRef {
+    if Numeric::of(bounds.data_type()).is_some() { bounds.as_struct().column(0) } else { bounds }
 }
 
 struct Judge<'a> {
@@ -143,7 +148,7 @@ impl Judge<'_> {
         matches.reduce(|left, right| Some(left?.or(right?)))?
     }
 
-    fn in_long_list(&self, value: &Bounds, list: arrow::array::ArrayRef) -> Option<Outcomes> {
+    fn in_long_list(&self, value: &Bounds, list: ArrayRef) -> Option<Outcomes> {
         let list = Bounds::exactly(list).merged();
         self.only_between(value, &list.least()?, &list.greatest()?)
     }

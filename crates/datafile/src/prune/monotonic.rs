@@ -8,10 +8,12 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp;
 use arrow::datatypes::{DataType, Date32Type, TimeUnit, TimestampMicrosecondType};
-use crossdock_expression::{Evaluator, cast};
+use crossdock_expression::{Evaluator, FROM_STORED_NUMERIC, cast};
 use crossdock_keys::normalize;
 use crossdock_plan::BinaryOperator::{Add, Divide, Multiply, Subtract};
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, batch_of, schema_of};
+use crossdock_plan::{
+    BinaryOperator, Expression, ExpressionKind, batch_of, is_decimal_or_numeric, is_number, schema_of,
+};
 use datafusion_common::ScalarValue;
 
 use super::bounds::{Bounds, without};
@@ -102,9 +104,17 @@ fn order_of(function: &Expression, position: usize) -> Option<Order> {
         ExpressionKind::Cast { null_on_failure: false } => match to {
             DataType::Utf8View => of_time.then_some(Order::KeptInFourDigitYears),
             DataType::Int32 if *from == DataType::Date32 => Some(Order::Kept),
-            _ => ((of_time && is_steady_time(to)) || (from.is_numeric() && to.is_numeric()))
-                .then_some(Order::Kept),
+            _ => {
+                ((of_time && is_steady_time(to)) || (is_number(from) && is_number(to))).then_some(Order::Kept)
+            }
         },
+        // A larger quotient may be rounded to fewer places, and so come out below a smaller one. That takes
+        // dividends that agree in about 16 digits, or a `numeric`, whose bounds have lost their scales.
+        ExpressionKind::Binary(Divide)
+            if !to.is_integer() && !matches!(from, DataType::Decimal128(..=15, _)) =>
+        {
+            None
+        }
         ExpressionKind::Binary(operator) if !to.is_floating() => {
             order_of_arithmetic(*operator, from, position, first?)
         }
@@ -113,7 +123,7 @@ fn order_of(function: &Expression, position: usize) -> Option<Order> {
             ("date_trunc" | "date_bin", 1) if function == "date_bin" || literals.len() == 1 => {
                 (of_time && is_steady_time(to)).then_some(Order::Kept)
             }
-            ("floor" | "ceil", 0) => Some(Order::Kept),
+            ("floor" | "ceil" | FROM_STORED_NUMERIC, 0) => Some(Order::Kept),
             ("date_part" | "extract", 1) if of_time => order_of_part(text()?),
             ("to_char", 0) if of_time && is_sortable_format(text()?) => Some(Order::KeptInFourDigitYears),
             ("timezone", 1) if text()?.eq_ignore_ascii_case("UTC") && is_steady_time(to) => {
@@ -133,7 +143,7 @@ fn order_of_arithmetic(
     position: usize,
     other: &ScalarValue,
 ) -> Option<Order> {
-    let is_number = from.is_integer() || from.is_decimal();
+    let is_number = from.is_integer() || is_decimal_or_numeric(from);
     let is_positive = || {
         ScalarValue::new_zero(&other.data_type())
             .is_ok_and(|zero| other.data_type().is_numeric() && *other > zero)

@@ -54,11 +54,8 @@ impl Members {
 impl Finish {
     /// `None` if the call can do without keeping its rows.
     pub fn of(call: &AggregateCall) -> Result<Option<Self>> {
-        if [super::SUM_LOW_BITS, super::SUM_CARRY, crate::ROUGH_AVERAGE].contains(&call.function.as_str()) {
+        if [super::SUM_LOW_BITS, super::SUM_CARRY].contains(&call.function.as_str()) {
             return Ok(None);
-        }
-        if call.function == super::NUMERIC_SUM {
-            return Ok(call.distinct.then_some(Self::Replay));
         }
         let unknown =
             || ErrorKind::UndefinedFunction.with(format!("function {} does not exist", call.function));

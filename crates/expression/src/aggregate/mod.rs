@@ -26,7 +26,6 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use self::collected::Collected;
 use self::finish::Finish;
-pub use self::numeric_sum::NUMERIC_SUM;
 pub use self::sum::{NEVER_CARRIES_DIGITS, SUM_CARRY, SUM_LOW_BITS};
 use self::words::{WordTable, Words};
 use crate::cast::cast;
@@ -198,12 +197,9 @@ fn streaming(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Functio
     let accumulator = match (function, call.arguments.first().map(|first| &first.data_type)) {
         ("count", _) => Some(Box::new(count::Count { arguments: call.arguments.len() }) as _),
         (_, None) => None,
-        (NUMERIC_SUM, _) => Some(Box::<numeric_sum::NumericSum>::default() as _),
         (SUM_LOW_BITS | SUM_CARRY, _) => sum::in_halves(function, &call.arguments),
         ("sum", _) if call.arguments.len() == 2 => sum::in_halves(function, &call.arguments),
-        ("sum" | "avg" | "mean" | crate::ROUGH_AVERAGE, Some(argument)) => {
-            sum::sum_or_average(function, argument, &call.data_type)
-        }
+        ("sum" | "avg" | "mean", Some(argument)) => sum::sum_or_average(function, argument),
         ("min" | "max", Some(argument)) => match fold::extreme(argument, function == "max") {
             Some(primitive) => Some(primitive),
             None => Some(best::extreme(argument, function == "max")?),

@@ -9,18 +9,18 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BinaryViewBuilder, BooleanArray, Float64Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter;
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
+use arrow::datatypes::{DataType, Float64Type};
 use crossdock_protocol::Result;
 use num_bigint::Sign;
 
 use super::bulk_sum::{add_products, add_values};
 use super::count::Count;
 use super::exact_sum::{Exact, ExactSum, narrow_variance};
+use super::numeric_sum::{self, exact_statistic};
 use super::words::{Words, prefetch_states};
 use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
 use crate::cast::cast;
 use crate::functions;
-use crate::kernels::decimal::Shape;
 use crate::kernels::out_of_range;
 
 #[derive(Clone, Copy)]
@@ -78,8 +78,12 @@ pub(super) fn statistic(function: &str, argument: &DataType) -> Option<Box<dyn F
             _ => return None,
         }),
     };
-    let scale = Shape::of(argument).map_or(0, |shape| shape.scale.unsigned_abs());
-    Some(Box::new(Moments { scale, ..Moments::new(statistic) }))
+    Some(match statistic {
+        Statistic::Variance { sample, root } if !argument.is_floating() => {
+            exact_statistic(numeric_sum::Statistic::Variance { sample, root })
+        }
+        _ => Box::new(Moments::new(statistic)),
+    })
 }
 
 struct Moments {
@@ -88,8 +92,6 @@ struct Moments {
     /// For each of the first few [`TERMS`], each group's sum.
     sums: Vec<Vec<ExactSum>>,
     heap_bytes: usize,
-    /// The values are summed in units of their last digit, of which this many follow the point.
-    scale: u32,
 }
 
 impl Moments {
@@ -100,25 +102,7 @@ impl Moments {
             Statistic::Paired(_) => (2, 5),
         };
         let sums = (0..terms).map(|_| Vec::new()).collect();
-        Self { statistic, count: Count { arguments }, sums, heap_bytes: 0, scale: 0 }
-    }
-
-    /// Sums integers or decimals and their squares exactly, by cutting each value into parts that doubles hold.
-    fn add_exact(&mut self, values: &[i128], groups: &[u32], wanted: Option<&BooleanBuffer>) {
-        for_each_row(groups, wanted, |row, group| {
-            let mut rest = values[row];
-            let parts = [(); 3].map(|()| {
-                let part = rest as f64;
-                rest -= part as i128;
-                part
-            });
-            let parts = &parts[..parts.iter().take_while(|part| **part != 0.0).count()];
-            for &left in parts {
-                self.heap_bytes += self.sums[0][group].add(left);
-                self.heap_bytes +=
-                    parts.iter().map(|&right| self.sums[1][group].add_product(left, right)).sum::<usize>();
-            }
-        });
+        Self { statistic, count: Count { arguments }, sums, heap_bytes: 0 }
     }
 
     fn add_to_the_only_group(&mut self, inputs: &[ArrayRef], wanted: Option<BooleanBuffer>) -> Result<()> {
@@ -155,8 +139,7 @@ impl Moments {
                     Some((&Exact::from(count) * &squares - &sum * &sum).over(&pairs(sample)))
                 };
                 let variance = narrow_variance(&self.sums[0][group], &self.sums[1][group], count, sample);
-                let variance =
-                    variance.or_else(of_any_size).unwrap_or(f64::NAN) / 100_f64.powi(self.scale as i32);
+                let variance = variance.or_else(of_any_size).unwrap_or(f64::NAN);
                 Some(if root { variance.sqrt() } else { variance })
             }
             Statistic::Paired(statistic) => {
@@ -225,21 +208,8 @@ impl Function for Moments {
         groups: &[u32],
         filter: Option<&BooleanBuffer>,
     ) -> Result<()> {
-        let inputs =
-            if matches!(self.statistic, Statistic::Variance { .. }) && !inputs[0].data_type().is_floating() {
-                let decimals = cast(&inputs[0], &DataType::Decimal128(38, self.scale as i8))?;
-                let units = decimals.as_primitive::<Decimal128Type>();
-                if units.values().iter().any(|value| value.unsigned_abs() >= 1 << f64::MANTISSA_DIGITS) {
-                    self.add_exact(units.values(), groups, wanted_rows(&inputs[..1], filter).as_ref());
-                    return self.count.update(words, &inputs[..1], groups, filter);
-                }
-                vec![Arc::new(units.unary::<_, Float64Type>(|value| value as i64 as f64)) as ArrayRef]
-            } else {
-                inputs[..self.count.arguments]
-                    .iter()
-                    .map(|input| cast(input, &DataType::Float64))
-                    .collect::<Result<_>>()?
-            };
+        let inputs = inputs[..self.count.arguments].iter().map(|input| cast(input, &DataType::Float64));
+        let inputs = inputs.collect::<Result<Vec<_>>>()?;
         let wanted = wanted_rows(&inputs, filter);
         if self.sums[0].len() == 1 && groups.len() >= BULK_ROWS {
             self.add_to_the_only_group(&inputs, wanted)?;
@@ -294,7 +264,7 @@ impl Function for Moments {
     }
 
     fn clear(&mut self) {
-        *self = Self { scale: self.scale, ..Self::new(self.statistic) };
+        *self = Self::new(self.statistic);
     }
 
     fn memory_bytes(&self) -> usize {

@@ -1,85 +1,188 @@
-//! The sum of [`Number`]s, which has the largest of their scales.
+//! `sum` and `avg` of numbers that each have their own scale, and the variance family of any exact numbers.
+//!
+//! A total is exact, and has the largest scale of its terms. Only a result is limited in size, so the order of rows changes nothing.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use arrow::array::{ArrayRef, StringViewArray};
+use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
+use crossdock_plan::Numeric;
+use crossdock_plan::number::{Number, Numbers, NumbersBuilder, Small};
 use crossdock_protocol::Result;
 
+use super::count::Count;
 use super::words::Words;
-use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for};
-use crate::number::Number;
+use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
+use crate::cast::cast;
+use crate::kernels::numeric::collect;
 
-/// No query can name this aggregate. It takes decimals or `jsonb` numbers, and gives a `jsonb` number.
-pub const NUMERIC_SUM: &str = "numeric.sum";
+#[derive(Clone, Copy)]
+pub(super) enum Statistic {
+    Sum,
+    Average,
+    Variance { sample: bool, root: bool },
+}
 
-/// What the digits of a usual total take, as a number or as text.
-const USUAL_BYTES: usize = 48;
+pub(super) fn exact_statistic(statistic: Statistic) -> Box<dyn Function> {
+    let powers = if matches!(statistic, Statistic::Variance { .. }) { 2 } else { 1 };
+    let totals = (0..powers).map(|_| Totals::default()).collect();
+    Box::new(NumericSum { statistic, count: Count { arguments: 1 }, totals })
+}
 
-/// What a total takes beyond that. A digit of its text stands for over three bits.
-fn excess_bytes(total: &Number) -> usize {
-    (total.units.bits() as usize / 3).max(total.scale as usize).saturating_sub(USUAL_BYTES)
+/// Its state's columns are the count's, and then one for each of `totals`.
+struct NumericSum {
+    statistic: Statistic,
+    count: Count,
+    /// The sums of the values, and perhaps of their squares.
+    totals: Vec<Totals>,
 }
 
 #[derive(Default)]
-pub(super) struct NumericSum {
-    totals: Vec<Option<Number>>,
-    excess_bytes: usize,
+struct Total {
+    units: i128,
+    scale: u32,
+    /// What did not fit 128 bits.
+    set_aside: Option<Box<Number>>,
+}
+
+impl Total {
+    fn small(&self) -> Small {
+        Small { units: self.units, scale: self.scale }
+    }
+
+    fn number(&self) -> Number {
+        self.set_aside.iter().fold(self.small().into(), |small, rest| rest.plus(&small))
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.set_aside.as_ref().map_or(0, |rest| size_of::<Number>() + rest.units.bits() as usize / 4)
+    }
+}
+
+/// One sum for each group.
+#[derive(Default)]
+struct Totals {
+    groups: Vec<Total>,
+    heap_bytes: usize,
+}
+
+impl Totals {
+    /// Adds a term, which is `small` if that can hold it, and in any case what `general` gives.
+    #[inline(always)]
+    fn add(&mut self, group: usize, small: Option<Small>, general: impl FnOnce() -> Number) {
+        let total = &mut self.groups[group];
+        match small.and_then(|term| total.small().plus(term)) {
+            Some(sum) => (total.units, total.scale) = (sum.units, sum.scale),
+            None => self.set_aside(group, general()),
+        }
+    }
+
+    #[cold]
+    fn set_aside(&mut self, group: usize, term: Number) {
+        let total = &mut self.groups[group];
+        self.heap_bytes -= total.heap_bytes();
+        *total = Total { set_aside: Some(Box::new(total.number().plus(&term))), ..Total::default() };
+        self.heap_bytes += total.heap_bytes();
+    }
+
+    fn add_all(&mut self, terms: Numbers, groups: &[u32], wanted: Option<&BooleanBuffer>) {
+        for_each_row(groups, wanted, |row, group| self.add(group, terms.small(row), || terms.get(row)));
+    }
+
+    fn states(&self, groups: Range<usize>) -> ArrayRef {
+        let mut builder = NumbersBuilder::with_capacity(groups.len());
+        for total in &self.groups[groups] {
+            match total.set_aside {
+                Some(_) => builder.push(&total.number()),
+                None => builder.push_small(total.small()),
+            }
+        }
+        builder.finish(Numeric::EXACT, None)
+    }
+}
+
+impl NumericSum {
+    fn result(&self, group: usize, rows: i64) -> Result<Option<Number>> {
+        let sum = self.totals[0].groups[group].number();
+        let count = Number::whole(rows);
+        let result = match self.statistic {
+            _ if rows == 0 => return Ok(None),
+            Statistic::Sum => sum,
+            Statistic::Average => sum.quotient(&count)?,
+            Statistic::Variance { sample: true, .. } if rows == 1 => return Ok(None),
+            Statistic::Variance { sample, root } => {
+                let deviations = self.totals[1].groups[group].number().times(&count).minus(&sum.times(&sum));
+                if deviations.is_zero() {
+                    return Ok(Some(Number::default()));
+                }
+                let variance = deviations.quotient(&count.times(&Number::whole(rows - i64::from(sample))))?;
+                if root { variance.root(variance.scale) } else { variance }
+            }
+        };
+        result.bounded().map(Some)
+    }
 }
 
 impl Function for NumericSum {
+    fn empty_words(&self) -> Vec<i64> {
+        self.count.empty_words()
+    }
+
     fn reserve(&mut self, groups: usize) {
-        reserve_for(&mut self.totals, groups);
+        self.totals.iter_mut().for_each(|totals| reserve_for(&mut totals.groups, groups));
     }
 
     fn grow(&mut self, groups: usize) {
-        grow_to(&mut self.totals, groups, || None);
+        self.totals.iter_mut().for_each(|totals| grow_to(&mut totals.groups, groups, Total::default));
     }
 
     fn update(
         &mut self,
-        _: Words,
+        words: Words,
         inputs: &[ArrayRef],
         groups: &[u32],
         filter: Option<&BooleanBuffer>,
     ) -> Result<()> {
-        let mut terms = Number::all_of(&inputs[0])?;
-        for_each_row(groups, filter, |row, group| {
-            if let Some(term) = terms[row].take() {
-                let earlier = self.totals[group].as_ref();
-                self.excess_bytes -= earlier.map_or(0, excess_bytes);
-                let total = earlier.map(|earlier| earlier.plus(&term)).unwrap_or(term);
-                self.excess_bytes += excess_bytes(&total);
-                self.totals[group] = Some(total);
-            }
-        });
-        Ok(())
+        let values = cast(&inputs[0], &Numeric::EXACT.data_type())?;
+        let terms = Numbers::of(&values)?;
+        let wanted = wanted_rows(&inputs[..1], filter);
+        self.totals[0].add_all(terms, groups, wanted.as_ref());
+        if let Some(squares) = self.totals.get_mut(1) {
+            for_each_row(groups, wanted.as_ref(), |row, group| {
+                let small = terms.small(row).and_then(|term| term.times(term));
+                squares.add(group, small, || terms.get(row).times(&terms.get(row)));
+            });
+        }
+        self.count.update(words, inputs, groups, filter)
     }
 
     fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
-        self.update(words, states, groups, None)
+        for (totals, state) in self.totals.iter_mut().zip(&states[1..]) {
+            totals.add_all(Numbers::of(state)?, groups, None);
+        }
+        self.count.merge(words, states, groups)
     }
 
     fn states(&mut self, words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
-        Ok(vec![self.results(words, groups)?])
+        let mut states = self.count.states(words, groups.clone())?;
+        states.extend(self.totals.iter().map(|totals| totals.states(groups.clone())));
+        Ok(states)
     }
 
-    fn results(&mut self, _: Words, groups: Range<usize>) -> Result<ArrayRef> {
-        let texts = self.totals[groups].iter().map(|total| total.as_ref().map(Number::to_string));
-        Ok(Arc::new(texts.collect::<StringViewArray>()))
+    fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
+        collect(groups.map(|group| self.result(group, *words.first(group))), Numeric::EXACT)
     }
 
     fn clear(&mut self) {
-        *self = Self::default();
+        self.totals.fill_with(Totals::default);
     }
 
     fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.totals) + self.totals.capacity() * USUAL_BYTES + self.excess_bytes
+        self.totals.iter().map(|totals| capacity_bytes(&totals.groups) + totals.heap_bytes).sum()
     }
 
     fn variable_bytes(&self, groups: Range<usize>) -> usize {
-        let totals = if self.excess_bytes == 0 { &[] } else { &self.totals[groups.clone()] };
-        groups.len() * USUAL_BYTES + totals.iter().flatten().map(excess_bytes).sum::<usize>()
+        let large = self.totals.iter().filter(|totals| totals.heap_bytes > 0);
+        large.flat_map(|totals| &totals.groups[groups.clone()]).map(Total::heap_bytes).sum()
     }
 }

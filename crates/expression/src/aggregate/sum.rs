@@ -13,13 +13,17 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{
     DataType, Decimal128Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, i256,
 };
-use crossdock_plan::{Expression, Interval};
+use crossdock_plan::number::Number;
+use crossdock_plan::{Expression, Interval, Numeric};
 use crossdock_protocol::{ErrorKind, Result};
+use num_bigint::BigInt;
 
 use super::count::Count;
+use super::numeric_sum::{Statistic, exact_statistic};
 use super::words::Words;
 use super::{Function, capacity_bytes, few_groups, for_each_row, moments, wanted_rows};
-use crate::kernels::decimal::{Shape, is_exact_quotient, is_tiny, scaled_quotient, vanished};
+use crate::kernels::decimal::Shape;
+use crate::kernels::numeric::collect;
 use crate::kernels::out_of_range;
 use crate::kernels::temporal::{interval_of_fractions, packed};
 
@@ -36,12 +40,8 @@ const EMPTY: i64 = i64::MIN;
 
 const COUNT: Count = Count { arguments: 1 };
 
-pub(super) fn sum_or_average(
-    function: &str,
-    argument: &DataType,
-    result: &DataType,
-) -> Option<Box<dyn Function>> {
-    let (average, is_rough) = (function != "sum", function == crate::ROUGH_AVERAGE);
+pub(super) fn sum_or_average(function: &str, argument: &DataType) -> Option<Box<dyn Function>> {
+    let average = function != "sum";
     let sum = match *argument {
         DataType::Null | DataType::Float32 | DataType::Float64 => return Some(moments::float_sum(average)),
         DataType::Interval(_) => {
@@ -53,10 +53,12 @@ pub(super) fn sum_or_average(
         }
         DataType::Decimal128(precision, scale) => Sum::new(scale, precision > NEVER_CARRIES_DIGITS),
         _ if argument.is_integer() => Sum::new(0, false),
+        _ if Numeric::of(argument).is_some() => {
+            return Some(exact_statistic(if average { Statistic::Average } else { Statistic::Sum }));
+        }
         _ => return None,
     };
-    let scale = if let DataType::Decimal128(_, scale) = *result { scale } else { sum.scale.max(18) };
-    Some(if average { Box::new(Average { sum, count: COUNT, scale, is_rough }) } else { Box::new(sum) })
+    Some(if average { Box::new(Average { sum, count: COUNT }) } else { Box::new(sum) })
 }
 
 /// `sum`, [`SUM_LOW_BITS`] or [`SUM_CARRY`], of decimals and perhaps of what they carry.
@@ -244,9 +246,6 @@ impl Function for Sum {
 struct Average {
     count: Count,
     sum: Sum,
-    scale: i8,
-    /// Whether a tiny result may be rounded to zero.
-    is_rough: bool,
 }
 
 impl Function for Average {
@@ -279,27 +278,15 @@ impl Function for Average {
     }
 
     fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
-        let data_type = DataType::Decimal128(38, self.scale);
-        let (shape, exponent) = (Shape::of(&data_type)?, i32::from(self.scale) - i32::from(self.sum.scale));
         let average = |group: usize| match *words.first(group) {
             0 => Ok(None),
             count => {
-                let total = self.sum.total(words.starting_at(1), group);
-                match scaled_quotient(total, exponent, count.into()) {
-                    // As for a quotient, which is what an average in two levels is.
-                    Some(average)
-                        if !self.is_rough
-                            && is_tiny(average)
-                            && !is_exact_quotient(total, exponent, count.into(), average) =>
-                    {
-                        Err(vanished(shape))
-                    }
-                    Some(average) if shape.holds(average) => Ok(Some(average)),
-                    _ => Err(out_of_range(&data_type)),
-                }
+                let units =
+                    BigInt::from_signed_bytes_le(&self.sum.total(words.starting_at(1), group).to_le_bytes());
+                Number { units, scale: self.sum.scale as u32 }.quotient(&Number::whole(count)).map(Some)
             }
         };
-        Ok(Arc::new(groups.map(average).collect::<Result<Decimal128Array>>()?.with_data_type(data_type)))
+        collect(groups.map(average), Numeric::INEXACT)
     }
 
     fn clear(&mut self) {

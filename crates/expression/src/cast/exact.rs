@@ -5,17 +5,16 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
 use arrow::compute::kernels::cmp::distinct;
-use arrow::datatypes::{DataType, Decimal128Type, Field, Float64Type, Int64Type};
-use crossdock_plan::{Extension, NUMERIC, PLAIN_SCALE, matching_members, type_name};
+use arrow::datatypes::{DataType, Field, Float64Type, Int64Type};
+use crossdock_plan::{Extension, Numeric, PLAIN_SCALE, matching_members, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::moment::{Reading, parse_timestamp};
 use super::{Zone, canonical_type, cast, shown, try_cast};
-use crate::kernels::decimal::has_enough_digits;
 use crate::kernels::temporal::DAY_MICROSECONDS;
 
-/// A number with more digits than this is not a printed double, so all of them are meant.
-const MAX_DOUBLE_DIGITS: usize = 17;
+/// A float that is rounded to become a plain `numeric` must keep seven digits.
+const MIN_ROUNDED_UNITS: f64 = 1e6;
 
 /// As [`cast`], but a value that would not arrive whole is an error. With `may_round`, a fraction may still be
 /// rounded to the digits that `target` has after its point.
@@ -56,37 +55,20 @@ fn with_floats_as_text(given: &DataType, target: &DataType) -> DataType {
     }
 }
 
-/// As [`cast`], but a plain `numeric` in `target` may lose only the last digits of a double, and only while enough are left.
-pub(crate) fn cast_to_plain_numeric(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
-    let converted = cast(array, target)?;
-    let is_long = |text: &str| {
-        let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
-        mantissa.trim_matches(|letter| !matches!(letter, '1'..='9')).replace('.', "").len()
-            > MAX_DOUBLE_DIGITS
-    };
-    for_each_leaf(array, &converted, &|given, numbers| {
-        if *numbers.data_type() != NUMERIC {
-            return Ok(());
-        }
-        let given =
-            if given.data_type().is_nested() { cast(given, &DataType::Utf8View)? } else { given.clone() };
-        let texts = given.as_string_view_opt();
-        for (row, units) in numbers.as_primitive::<Decimal128Type>().iter().enumerate() {
-            let is_meant =
-                || given.data_type().is_decimal() || texts.is_some_and(|texts| is_long(texts.value(row)));
-            if units.is_some_and(|units| !has_enough_digits(units) || is_meant()) {
-                check(&given.slice(row, 1), &numbers.slice(row, 1), false)?;
-            }
-        }
-        Ok(())
-    })?;
-    Ok(converted)
-}
-
 fn check(given: &ArrayRef, converted: &ArrayRef, may_round: bool) -> Result<()> {
     for_each_leaf(given, converted, &|given, converted| {
         let (source, target) = (given.data_type(), converted.data_type());
         let lost = match source {
+            _ if let Some(numeric) = Numeric::of(source)
+                && target.is_decimal()
+                && !may_round =>
+            {
+                super::numeric::first_cut_number(given, numeric, converted)?
+            }
+            _ if Numeric::of(source).is_some() && target.is_integer() => {
+                let whole = cast(converted, &DataType::Decimal128(38, 0))?;
+                super::numeric::first_cut_number(given, Numeric::EXACT, &whole)?
+            }
             _ if Extension::of(source).or(Extension::of(target)).is_some() => None,
             DataType::Utf8View => first_cut_text(given.as_string_view(), converted, may_round)?,
             _ => first_changed_value(given, converted, may_round)?,
@@ -217,7 +199,7 @@ fn first_changed_value(given: &ArrayRef, converted: &ArrayRef, may_round: bool) 
             let places = if *float == Float32 { 5 } else { 14 };
             // Like a cast to plain `numeric`, such a column may round the last of them.
             let keeps_enough =
-                scale >= PLAIN_SCALE && has_enough_digits((value * 10_f64.powi(scale.into())) as i128);
+                scale >= PLAIN_SCALE && value.abs() * 10_f64.powi(scale.into()) >= MIN_ROUNDED_UNITS;
             keeps_enough || fits_scale(&format!("{value:.places$e}"), scale)
         }),
         (Float32 | Float64, integer) if integer.is_integer() => first_float(&|value| value.fract() == 0.0),

@@ -6,7 +6,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray, StringViewBuilder, StructArray, make_array,
 };
 use arrow::datatypes::DataType;
-use crossdock_plan::{Extension, type_name, with_strings_as};
+use crossdock_plan::{Extension, is_number, type_name, with_strings_as};
 use crossdock_protocol::{ErrorKind, Result};
 use uuid::Uuid;
 
@@ -37,6 +37,7 @@ pub(super) fn from_extension(
 ) -> Result<ArrayRef> {
     let stored = unwrapped(array)?;
     match source {
+        Extension::Numeric(_) => super::numeric::from_numeric(array, target, on_failure),
         Extension::Char(_)
             if *target == DataType::Utf8View || Extension::of(target) == Some(Extension::Varchar) =>
         {
@@ -51,8 +52,8 @@ pub(super) fn from_extension(
             let texts: StringViewArray = stored.as_binary_view().iter().map(text).collect();
             convert(&(Arc::new(texts) as ArrayRef), target, on_failure)
         }
-        _ if target.is_numeric() || *target == DataType::Boolean => {
-            let wanted = if target.is_numeric() { Kind::Number } else { Kind::Boolean };
+        _ if is_number(target) || *target == DataType::Boolean => {
+            let wanted = if is_number(target) { Kind::Number } else { Kind::Boolean };
             let values = stored.as_string_view();
             let fitting: StringViewArray =
                 values.iter().map(|value| value.filter(|value| Kind::of(value) == wanted)).collect();
@@ -77,6 +78,7 @@ pub(super) fn to_extension(array: &ArrayRef, target: Extension, on_failure: OnFa
         return wrapped(on_failure.check(array, Arc::new(fitting), invalid)?, target);
     }
     let texts = match (array.data_type(), target) {
+        (_, Extension::Numeric(numeric)) => return super::numeric::to_numeric(array, numeric, on_failure),
         // The text of an array is no JSON, or other JSON: `{}` if it is empty.
         (DataType::List(_), Extension::Json | Extension::Jsonb) => Arc::new(json::to_json(array)?),
         _ => convert(array, &DataType::Utf8View, on_failure)?,
@@ -88,7 +90,7 @@ pub(super) fn to_extension(array: &ArrayRef, target: Extension, on_failure: OnFa
         Extension::Char(Some(length)) => Arc::new(padded(texts, length as usize)?),
         Extension::Char(None) | Extension::Varchar => Arc::new(texts.clone()),
         Extension::Uuid => Arc::new(valid.map(|text| parse_uuid(text?)).collect::<BinaryViewArray>()),
-        Extension::Numeric(_) => return Err(super::cannot_cast(array.data_type(), &target.data_type())),
+        Extension::Numeric(_) => unreachable!("a number is not held as text"),
         Extension::TimeTz => return convert(array, &target.data_type(), on_failure),
         Extension::Json => Arc::new(valid.collect::<StringViewArray>()),
         Extension::Jsonb => {

@@ -9,6 +9,7 @@ mod infinity;
 mod moment;
 mod moment_text;
 mod number;
+mod numeric;
 mod parse;
 mod text;
 pub mod time_tz;
@@ -25,7 +26,6 @@ use arrow::datatypes::{
 use crossdock_plan::{Extension, map_parts, matching_members, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 pub use escapes::check_escapes;
-pub(crate) use exact::cast_to_plain_numeric;
 pub use exact::{cast_exactly, cast_with_all_digits, has_digits, has_nanoseconds};
 pub use extension::unwrapped;
 pub(crate) use extension::{with_padding, wrapped};
@@ -33,6 +33,8 @@ pub use foreign::{check_map_keys, finer_than_microseconds, refuse_finer_times, r
 pub use growth::{cast_bytes, parsing_bytes};
 pub use infinity::{is_infinite_date, is_infinite_timestamp};
 pub use moment_text::{write_date, write_timestamp};
+pub(crate) use numeric::nearest_double;
+pub use numeric::parse_numeric;
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
 pub use text::shown;
 pub(crate) use zone::{Zone, offset_text};

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, downcast_integer_array};
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, i256};
+use crossdock_plan::number::power_of_ten;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::parse::parse_decimal;
 use super::{OnFailure, by_arrow};
-use crate::kernels::decimal::{Shape, power_of_ten, scaled_quotient};
+use crate::kernels::decimal::{Shape, scaled_quotient};
 
 /// The powers of ten that a double holds exactly.
 const EXACT_POWERS: [f64; 23] = [
@@ -104,7 +105,7 @@ fn decimal_to_real(value: i128, scale: i32) -> f32 {
 
 /// The nearest double.
 #[inline]
-fn decimal_to_float(value: i128, scale: i32) -> f64 {
+pub(super) fn decimal_to_float(value: i128, scale: i32) -> f64 {
     match EXACT_POWERS.get(scale as usize) {
         // Both are exact, so the division rounds once.
         Some(power) if value.unsigned_abs() < 1 << 53 => value as i64 as f64 / power,
@@ -129,7 +130,7 @@ fn float_to_decimal(value: f64, shape: Shape) -> Option<i128> {
 }
 
 /// The leading digits, rounded, and how many of them follow the point. `None` where only text can tell.
-fn fifteen_digits(value: f64) -> Option<(i64, i32)> {
+pub(super) fn fifteen_digits(value: f64) -> Option<(i64, i32)> {
     if value == 0.0 {
         return Some((0, 0));
     }

@@ -8,7 +8,7 @@ use arrow::array::{
     TimestampMicrosecondArray,
 };
 use arrow::datatypes::DataType;
-use crossdock_plan::type_name;
+use crossdock_plan::{is_decimal_or_numeric, is_number, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::moment::{Failure, Reading, parse_interval, parse_time, parse_timestamp};
@@ -70,7 +70,7 @@ pub(super) fn from_text(
 fn is_unsupported(text: &str, target: &DataType) -> bool {
     let text = text.trim_start_matches(['+', '-']).to_ascii_lowercase();
     match target {
-        DataType::Decimal128(..) => ["nan", "inf", "infinity"].contains(&text.as_str()),
+        _ if is_decimal_or_numeric(target) => ["nan", "inf", "infinity"].contains(&text.as_str()),
         DataType::List(_) => {
             text.starts_with('[') && text.contains('=') || text.replace(' ', "").starts_with("{{")
         }
@@ -78,7 +78,7 @@ fn is_unsupported(text: &str, target: &DataType) -> bool {
     }
 }
 
-fn invalid(text: &str, target: &DataType) -> Error {
+pub(super) fn invalid(text: &str, target: &DataType) -> Error {
     let failure = match target {
         DataType::Interval(_) => parse_interval(text).err(),
         DataType::Time64(_) => parse_time(text).err(),
@@ -93,7 +93,7 @@ fn invalid(text: &str, target: &DataType) -> Error {
         integer if integer.is_integer() => {
             !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit())
         }
-        number if number.is_numeric() => text.parse::<f64>().is_ok(),
+        number if is_number(number) => text.parse::<f64>().is_ok(),
         _ => failure == Some(Failure::OutOfRange),
     };
     let (range, syntax) = match target.is_temporal() {

@@ -106,7 +106,10 @@ fn lists_to_text(array: &ArrayRef) -> Result<ArrayRef> {
     })
 }
 
-fn each(array: &ArrayRef, mut write: impl FnMut(usize, &mut String) -> std::fmt::Result) -> Result<ArrayRef> {
+pub(super) fn each(
+    array: &ArrayRef,
+    mut write: impl FnMut(usize, &mut String) -> std::fmt::Result,
+) -> Result<ArrayRef> {
     let (mut builder, mut text) = (StringViewBuilder::with_capacity(array.len()), String::new());
     for row in 0..array.len() {
         text.clear();

@@ -2,13 +2,12 @@
 //! second by the window operator.
 
 use arrow::datatypes::DataType::{self, Decimal128, Float64, Int64, List, UInt64, Utf8View};
+use crossdock_plan::is_number;
 use datafusion_common::ScalarValue;
 
 use super::signature::Parameter::{self, *};
 use super::signature::{Function, Returns, builtin, declared};
 
-/// The digits after the point in an average of exact numbers, as in PostgreSQL.
-const AVERAGE_SCALE: i8 = 16;
 const SAME: Returns = Returns::SameAs(0);
 const DOUBLE: Returns = Returns::Always(Float64);
 const BIGINT: Returns = Returns::Always(Int64);
@@ -26,9 +25,7 @@ pub(super) fn aggregates() -> impl Iterator<Item = Function> {
         regr_avgy, regr_sxx, regr_syy, regr_sxy";
     let percentile = Returns::Computed(percentile_type);
     let interpolated = Returns::Computed(|types, constants| match types {
-        [number, fractions] if number.is_numeric() => {
-            percentile_type(&[Float64, fractions.clone()], constants)
-        }
+        [number, fractions] if is_number(number) => percentile_type(&[Float64, fractions.clone()], constants),
         _ => percentile_type(types, constants),
     });
     let groups = [
@@ -50,7 +47,10 @@ pub(super) fn aggregates() -> impl Iterator<Item = Function> {
             &[(&[Any], Returns::Computed(|types, _| DataType::new_list(types[0].clone(), true)))],
         ),
         declare("string_agg", &[(&[Text, Text], Returns::Always(Utf8View))]),
-        declare("var variance var_samp, var_pop, stddev stddev_samp, stddev_pop", &[(&[Number], DOUBLE)]),
+        declare(
+            "var variance var_samp, var_pop, stddev stddev_samp, stddev_pop",
+            &[(&[Number], Returns::Computed(average_type))],
+        ),
         declare(PAIRED, &[(&[Float, Float], DOUBLE)]),
         declare("regr_count", &[(&[Float, Float], BIGINT)]),
         declare("median approx_median", &[(&[Number], DOUBLE), (&[Interval], SAME)]),
@@ -85,16 +85,13 @@ fn sum_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
         Int64 | UInt64 => Decimal128(38, 0),
         Decimal128(_, scale) => Decimal128(38, *scale),
         integer if integer.is_integer() => Int64,
+        numeric if crossdock_plan::Numeric::of(numeric).is_some() => numeric.clone(),
         _ => Float64,
     }
 }
 
 fn average_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
-    match &types[0] {
-        Decimal128(_, scale) => Decimal128(38, AVERAGE_SCALE.max(*scale)),
-        integer if integer.is_integer() => Decimal128(38, AVERAGE_SCALE),
-        _ => Float64,
-    }
+    if types[0].is_floating() { Float64 } else { crossdock_plan::Numeric::inexact(types).data_type() }
 }
 
 /// A list of fractions gives a list of values.

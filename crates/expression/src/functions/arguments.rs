@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, PrimitiveArray, StringViewBuilder};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Field};
+use crossdock_plan::number::{Number, Numbers};
 use crossdock_protocol::{ErrorKind, Result};
 
 use crate::cast;
@@ -30,6 +31,18 @@ impl Arguments {
     pub fn text<'a>(&'a self, index: usize) -> impl Fn(usize) -> &'a str {
         let found = self.values.get(index).map(|value| (value, value.array.as_string_view()));
         move |row| found.map_or(NOTHING, |(value, strings)| strings.value(value.index(row)))
+    }
+
+    /// Reads one argument by row. It is a decimal or a `Numeric`.
+    pub fn numbers(&self, index: usize) -> Result<impl Fn(usize) -> Number> {
+        let value = &self.values[index];
+        let numbers = Numbers::of(&value.array)?;
+        Ok(move |row| numbers.get(value.index(row)))
+    }
+
+    /// The first argument, with a value for each row.
+    pub fn first(&self) -> Result<ArrayRef> {
+        self.values[0].clone().into_array(self.rows)
     }
 
     /// A boolean argument of one row, which is false if it was left out.

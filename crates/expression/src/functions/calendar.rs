@@ -123,7 +123,7 @@ pub(super) fn midnight(date: NaiveDate) -> i64 {
 }
 
 fn is_finite(arguments: &Arguments) -> Result<ArrayRef> {
-    let moments = super::numeric::whole(arguments)?;
+    let moments = arguments.first()?;
     Ok(Arc::new(match moments.data_type() {
         DataType::Date32 => {
             BooleanArray::from_unary(moments.as_primitive::<Date32Type>(), |days| !is_infinite_date(days))

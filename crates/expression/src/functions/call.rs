@@ -73,7 +73,7 @@ impl Call {
             match &self.overload.kernel {
                 Kernel::Own(kernel) => {
                     let array = self.run(*kernel, converted, rows)?;
-                    room.take(growth::measured_bytes(name, &array), name)?;
+                    room.take(growth::measured_bytes(&array), name)?;
                     Ok(Value { array, constant })
                 }
                 Kernel::Library(library) => self.run_borrowed(library, converted, rows, constant),

@@ -10,11 +10,11 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::Arguments;
 use super::calendar::with_second_digits;
-use super::numeric::whole;
+use super::numeric::trim_scales;
 use super::signature::Parameter::{Any, Integer, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use super::strings::skip_characters;
-use crate::cast::{cast, cast_exactly, cast_to_plain_numeric, unwrapped, with_padding};
+use crate::cast::{cast, cast_exactly, unwrapped, with_padding};
 
 /// `(value, length)`: a cast to `varchar(length)`, or to an array of that.
 pub const AS_VARCHAR: &str = "cast.varchar";
@@ -28,8 +28,8 @@ pub const AS_OID: &str = "cast.oid";
 pub const WITH_PADDING: &str = "cast.with_padding";
 /// `(value, digits)`: rounds the seconds of the times in an array.
 pub const WITH_SECOND_DIGITS: &str = "cast.second_digits";
-/// `(value)`: a cast to a plain `numeric`, which has only so many digits after the point, or to a type with one in it.
-pub const AS_NUMERIC: &str = "cast.numeric";
+/// `(value)`: the numbers that a table holds as plain `numeric`, at any depth, without the zeros that pad them.
+pub const FROM_STORED_NUMERIC: &str = "cast.stored_numeric";
 /// `(value)`: a cast that fails rather than round.
 pub const EXACT_CAST: &str = "cast.exact";
 /// `(value, column name, length)`: applies [`within`]. Without a length, the limit is that of a `smallint`.
@@ -56,14 +56,14 @@ pub(super) fn all() -> Vec<Function> {
                 modify(times, |times, digits| with_second_digits(times, digits as u8))
             })],
         ),
-        builtin(WITH_PADDING, [overload(&[Any], SAME, |texts| with_padding(&whole(texts)?))]),
+        builtin(WITH_PADDING, [overload(&[Any], SAME, |texts| with_padding(&texts.first()?))]),
         builtin(
-            AS_NUMERIC,
-            [overload(&[Any], SAME, |values| cast_to_plain_numeric(&whole(values)?, &values.result))],
+            FROM_STORED_NUMERIC,
+            [overload(&[Any], SAME, |values| trim_scales(&values.first()?, &values.result))],
         ),
         builtin(
             EXACT_CAST,
-            [overload(&[Any], SAME, |values| cast_exactly(&whole(values)?, &values.result, false))],
+            [overload(&[Any], SAME, |values| cast_exactly(&values.first()?, &values.result, false))],
         ),
         builtin(
             WITHIN_LIMIT,
@@ -82,7 +82,7 @@ fn modify(arguments: &Arguments, apply: fn(&ArrayRef, usize) -> Result<ArrayRef>
 }
 
 fn for_elements(arguments: &Arguments, apply: &dyn Fn(&ArrayRef) -> Result<ArrayRef>) -> Result<ArrayRef> {
-    map_elements(&whole(arguments)?, apply)
+    map_elements(&arguments.first()?, apply)
 }
 
 /// Changes plain values, or the elements of arrays of any number of dimensions.
@@ -142,7 +142,7 @@ fn within_column_limit(arguments: &Arguments) -> Result<ArrayRef> {
         2 => TypeModifier::Smallint,
         _ => TypeModifier::Length(arguments.read::<Int64Type>(2)(0) as u64),
     };
-    within(&whole(arguments)?, limit)
+    within(&arguments.first()?, limit)
         .map_err(|error| error.context(format_args!("column \"{}\"", arguments.text(1)(0))))
 }
 

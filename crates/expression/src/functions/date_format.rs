@@ -13,7 +13,7 @@ use super::arguments::{Arguments, Compiled};
 use super::calendar::{YEAR_2000, date_of, midnight, overflow, zoned_timestamp};
 use super::date_reading::{Reading, parser};
 use super::number_format;
-use super::signature::Parameter::{Float, Interval, Numeric, Real, Text, Time, Timestamp};
+use super::signature::Parameter::{Exact, Float, Interval, Real, Text, Time, Timestamp};
 use super::signature::{Function, Returns, builtin, overload};
 use crate::cast::cast;
 use crate::cast::{Zone, offset_text};
@@ -63,7 +63,7 @@ pub(super) fn all() -> Vec<Function> {
                 overload(&[Timestamp, Text], TEXT, format_timestamps),
                 overload(&[Interval, Text], TEXT, format_intervals),
                 overload(&[Time, Text], TEXT, format_intervals),
-                overload(&[Numeric, Text], TEXT, number_format::format),
+                overload(&[Exact, Text], TEXT, number_format::format),
                 overload(&[Real, Text], TEXT, number_format::format),
                 overload(&[Float, Text], TEXT, number_format::format),
             ],

@@ -3,7 +3,8 @@
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type, IntervalMonthDayNanoType};
-use crossdock_plan::Extension;
+use crossdock_plan::number::Numbers;
+use crossdock_plan::{Extension, Numeric};
 use crossdock_protocol::Result;
 
 use super::{SERIES_PART, SERIES_PART_VALUES};
@@ -100,7 +101,7 @@ pub(super) fn result_bytes(
             _,
         ) => all_arguments(),
         ("extension", _) if !matches!(Extension::of(result), Some(Extension::Char(_))) => 0,
-        ("extension" | super::EXACT_CAST | super::AS_NUMERIC, [value]) => {
+        ("extension" | super::EXACT_CAST | super::FROM_STORED_NUMERIC, [value]) => {
             cast_bytes(&value.array, result) as i128
         }
         ("get_field", _) => 0,
@@ -117,8 +118,8 @@ pub(super) fn result_bytes(
 }
 
 /// For results that are counted once they are made, because their size is hard to foresee and has a small bound.
-pub(super) fn measured_bytes(function: &str, result: &ArrayRef) -> usize {
-    match function.starts_with("numeric.") {
+pub(crate) fn measured_bytes(result: &ArrayRef) -> usize {
+    match Numeric::of(result.data_type()).is_some() {
         true => variable_bytes(&Value::column(result.clone()), 0)
             .saturating_sub(result.len() * USUAL_NUMBER_BYTES),
         false => 0,
@@ -135,8 +136,7 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
             total(&|row| (2 * ELEMENT_BYTES + length(element, row)) * largest)
         }
         ("generate_series" | SERIES_PART, [start, stop, step]) => {
-            let (start, stop, step) = (numbers(start)?, numbers(stop)?, numbers(step)?);
-            let steps = |row| stop(row).saturating_sub(start(row)).checked_div(step(row)).unwrap_or(0);
+            let steps = series_steps([start, stop, step])?;
             let values = |row| match function {
                 SERIES_PART => steps(row).min(SERIES_PART_VALUES as i128),
                 _ => steps(row),
@@ -194,6 +194,23 @@ pub(super) fn length(value: &Value, row: usize) -> i128 {
         fixed if fixed.is_primitive() => 0,
         _ => variable_bytes(&Value::column(value.array.slice(value.index(row), 1)), 1) as i128,
     }
+}
+
+/// About how many steps lie between the start and the end of each row's series.
+fn series_steps(arguments: [&Value; 3]) -> Result<Box<dyn Fn(usize) -> i128 + '_>> {
+    let [start, stop, step] = arguments;
+    if Numeric::of(start.data_type()).is_none() {
+        let (start, stop, step) = (numbers(start)?, numbers(stop)?, numbers(step)?);
+        return Ok(Box::new(move |row| {
+            stop(row).saturating_sub(start(row)).checked_div(step(row)).unwrap_or(0)
+        }));
+    }
+    let numbers = [Numbers::of(&start.array)?, Numbers::of(&stop.array)?, Numbers::of(&step.array)?];
+    Ok(Box::new(move |row| {
+        let [start, stop, step] = [0, 1, 2].map(|index| numbers[index].get(arguments[index].index(row)));
+        let steps = stop.minus(&start).whole_quotient(&step).unwrap_or_default();
+        steps.small().map_or(i128::MAX * i128::from(steps.sign()), |steps| steps.units)
+    }))
 }
 
 /// Integers as they are, decimals without their point, and moments and intervals in microseconds. A null is zero.

@@ -4,22 +4,22 @@ use std::f64::consts::{FRAC_PI_4, PI};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, PrimitiveArray, downcast_integer_array};
-use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type, i256};
-use crossdock_plan::BinaryOperator;
+use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type};
+use crossdock_plan::number::{Number, Rounding, checked_product, power_of_ten};
+use crossdock_plan::{BinaryOperator, Exactness};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use super::arguments::Arguments;
+use super::numeric::{self, INEXACT, WHOLE, apply, invalid_buckets};
 use super::powers;
-use super::signature::Parameter::{Decimal, Float, Integer, Numeric, Real, SizedInteger};
+use super::signature::Parameter::{Decimal, Exact, Float, Integer, Numeric, Real, SizedInteger};
 use super::signature::{Function, Returns, builtin, overload};
-use crate::cast::cast;
-use crate::kernels::decimal::{Shape, checked_product, power_of_ten, rounded_quotient};
+use crate::kernels::decimal::{Shape, rounded_quotient};
 use crate::kernels::{self, Room, division_by_zero, out_of_range};
 
 const DOUBLE: Returns = Returns::Always(DataType::Float64);
 const ROUNDED: Returns = Returns::Computed(rounded_type);
-const WHOLE: Returns = Returns::Always(DataType::Decimal128(38, 0));
 
 /// In radians.
 const DEGREE: f64 = PI / 180.0;
@@ -42,6 +42,7 @@ fn signs() -> Vec<Function> {
             let value = arguments.read::<Decimal128Type>(0);
             arguments.map::<Decimal128Type>(|row| Ok(value(row).signum()))
         }),
+        overload(&[Exact], WHOLE, numeric::sign),
         overload(&[Float], DOUBLE, |arguments| {
             doubles(arguments, |value, _| {
                 Ok(if value == 0.0 || value.is_nan() { 0.0 } else { value.signum() })
@@ -51,6 +52,7 @@ fn signs() -> Vec<Function> {
     let abs = [
         overload(&[SizedInteger], Returns::SameAs(0), magnitude),
         overload(&[Numeric], Returns::SameAs(0), magnitude),
+        overload(&[Exact], Returns::SameAs(0), numeric::abs),
         overload(&[Real], Returns::SameAs(0), |arguments| {
             let value = arguments.read::<Float32Type>(0);
             arguments.map::<Float32Type>(|row| Ok(value(row).abs()))
@@ -63,39 +65,44 @@ fn signs() -> Vec<Function> {
 fn quotients() -> Vec<Function> {
     let modulo = [
         overload(&[SizedInteger, SizedInteger], Returns::Always(DataType::Int64), remainder),
-        overload(&[Numeric, Numeric], Returns::Computed(remainder_type), remainder),
+        overload(&[Exact, Exact], Returns::Computed(remainder_type), remainder),
         overload(&[Float, Float], DOUBLE, remainder),
     ];
     let bucket = [
-        overload(&[Numeric, Numeric, Numeric, Integer], Returns::Always(DataType::Int32), exact_bucket),
+        overload(&[Exact, Exact, Exact, Integer], Returns::Always(DataType::Int32), numeric::width_bucket),
         overload(&[Float, Float, Float, Integer], Returns::Always(DataType::Int32), width_bucket),
     ];
     vec![
         builtin("mod", modulo),
-        builtin("div", [overload(&[Numeric, Numeric], WHOLE, whole_quotient)]),
+        builtin(
+            "div",
+            [overload(&[Exact, Exact], WHOLE, |arguments| apply(arguments, Number::whole_quotient))],
+        ),
         builtin("width_bucket", bucket),
     ]
 }
 
 fn powers() -> Vec<Function> {
     let log = [
-        overload(&[Decimal], powers::LOGARITHM, powers::log),
+        overload(&[Decimal], INEXACT, |arguments| {
+            apply(arguments, |value, _| powers::log(&Number::whole(10), value))
+        }),
         overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(positive(value)?.log10()))),
-        overload(&[Numeric, Numeric], powers::RESULT, powers::log),
+        overload(&[Exact, Exact], INEXACT, |arguments| apply(arguments, powers::log)),
         overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, logarithm)),
     ];
     let ln = [
-        overload(&[Decimal], powers::LOGARITHM, powers::ln),
+        overload(&[Decimal], INEXACT, |arguments| apply(arguments, |value, _| powers::ln(value))),
         overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(positive(value)?.ln()))),
     ];
     let exp = [
-        overload(&[Decimal], powers::RESULT, powers::exp),
+        overload(&[Decimal], INEXACT, |arguments| apply(arguments, |value, _| powers::exp(value))),
         overload(&[Float], DOUBLE, |arguments| {
             doubles(arguments, |value, _| not_underflowed(value.exp(), &[value]))
         }),
     ];
     let sqrt = [
-        overload(&[Decimal], powers::RESULT, powers::sqrt),
+        overload(&[Decimal], INEXACT, |arguments| apply(arguments, |value, _| powers::sqrt(value))),
         overload(&[Float], DOUBLE, |arguments| {
             doubles(arguments, |value, _| match value < 0.0 {
                 true => Err(ErrorKind::InvalidPower.with("cannot take square root of a negative number")),
@@ -104,12 +111,12 @@ fn powers() -> Vec<Function> {
         }),
     ];
     let powers = [
-        overload(&[Decimal, Numeric], powers::RESULT, powers::power),
-        overload(&[Numeric, Decimal], powers::RESULT, powers::power),
+        overload(&[Decimal, Exact], INEXACT, |arguments| apply(arguments, powers::power)),
+        overload(&[Exact, Decimal], INEXACT, |arguments| apply(arguments, powers::power)),
         overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, power)),
     ];
     vec![
-        builtin("factorial", [overload(&[Integer], WHOLE, factorial)]),
+        builtin("factorial", [overload(&[Integer], WHOLE, numeric::factorial)]),
         builtin("power pow", powers),
         builtin("log log10", log),
         builtin("ln", ln),
@@ -210,37 +217,31 @@ fn arccosine(value: f64) -> f64 {
     if value > 0.5 { value.acos() / 0.5_f64.acos() * 60.0 } else { 90.0 - arcsine(value) }
 }
 
-fn factorial(arguments: &Arguments) -> Result<ArrayRef> {
-    let count = arguments.read::<Int64Type>(0);
-    arguments.map::<Decimal128Type>(|row| match count(row) {
-        count @ 0..=33 => Ok((1..=i128::from(count)).product()),
-        _ => Err(out_of_range(&arguments.result)),
-    })
-}
-
 fn roundings() -> Vec<Function> {
     let round = [
-        overload(&[Numeric, Integer], ROUNDED, |arguments| {
-            round_decimals(arguments, |value, unit| rounded_quotient(value, unit).unwrap_or(0))
+        overload(&[Exact, Integer], ROUNDED, |arguments| {
+            round_decimals(arguments, Rounding::Nearest, |value, unit| {
+                rounded_quotient(value, unit).unwrap_or(0)
+            })
         })
         .optional(1),
         overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(value.round_ties_even()))),
         overload(&[Float, Integer], DOUBLE, |arguments| round_doubles(arguments, f64::round)),
     ];
     let trunc = [
-        overload(&[Numeric, Integer], ROUNDED, |arguments| {
-            round_decimals(arguments, |value, unit| value / unit)
+        overload(&[Exact, Integer], ROUNDED, |arguments| {
+            round_decimals(arguments, Rounding::TowardZero, |value, unit| value / unit)
         })
         .optional(1),
         overload(&[Float, Integer], DOUBLE, |arguments| round_doubles(arguments, f64::trunc)).optional(1),
     ];
     let floor = [
-        overload(&[Numeric], ROUNDED, |arguments| round_decimals(arguments, i128::div_euclid)),
+        overload(&[Exact], ROUNDED, |arguments| round_decimals(arguments, Rounding::Down, i128::div_euclid)),
         overload(&[Float], DOUBLE, |arguments| round_doubles(arguments, f64::floor)),
     ];
     let ceil = [
-        overload(&[Numeric], ROUNDED, |arguments| {
-            round_decimals(arguments, |value, unit| -(-value).div_euclid(unit))
+        overload(&[Exact], ROUNDED, |arguments| {
+            round_decimals(arguments, Rounding::Up, |value, unit| -(-value).div_euclid(unit))
         }),
         overload(&[Float], DOUBLE, |arguments| round_doubles(arguments, f64::ceil)),
     ];
@@ -254,18 +255,28 @@ fn roundings() -> Vec<Function> {
 
 /// The scale is the number of digits asked for, if that is a constant.
 fn rounded_type(types: &[DataType], constants: &[Option<&ScalarValue>]) -> DataType {
-    let DataType::Decimal128(precision, scale) = types[0] else { return types[0].clone() };
-    let whole_digits = (i64::from(precision) - i64::from(scale)).clamp(0, 38);
-    let scale = match constants.get(1) {
+    let places = match constants.get(1) {
         None => 0,
-        Some(Some(ScalarValue::Int64(Some(digits)))) => (*digits).clamp(0, 38),
-        Some(_) => scale.into(),
+        Some(&Some(&ScalarValue::Int64(Some(places @ ..=38)))) => places.max(0) as i8,
+        Some(_) => return crossdock_plan::Numeric::of_operand(&types[0]).data_type(),
     };
-    DataType::Decimal128((whole_digits + 1 + scale).min(38) as u8, scale as i8)
+    match types[0] {
+        DataType::Decimal128(precision, scale) if precision as i8 - scale + places <= 38 || places <= 20 => {
+            DataType::Decimal128((precision as i8 - scale + 1 + places).clamp(1, 38) as u8, places)
+        }
+        _ => crossdock_plan::Numeric::new(places, Exactness::Exact).data_type(),
+    }
 }
 
-/// `divide` gives the number of whole units in a value.
-fn round_decimals(arguments: &Arguments, divide: impl Fn(i128, i128) -> i128) -> Result<ArrayRef> {
+/// `divide` gives the number of whole units in a value, by the same `rounding`.
+fn round_decimals(
+    arguments: &Arguments,
+    rounding: Rounding,
+    divide: impl Fn(i128, i128) -> i128,
+) -> Result<ArrayRef> {
+    if !arguments.result.is_decimal() {
+        return numeric::round(arguments, rounding);
+    }
     let (value, digits) = (arguments.read::<Decimal128Type>(0), arguments.read::<Int64Type>(1));
     let (from, to) = (Shape::of(arguments.values[0].data_type())?, Shape::of(&arguments.result)?);
     arguments.map::<Decimal128Type>(|row| {
@@ -364,8 +375,12 @@ fn outside_domain() -> Error {
 }
 
 fn remainder_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
-    let scale = |data_type: &DataType| Shape::of(data_type).map_or(0, |shape| shape.scale as i8);
-    DataType::Decimal128(38, scale(&types[0]).max(scale(&types[1])))
+    let [left, right] = [0, 1].map(|index| crossdock_plan::Numeric::of_operand(&types[index]));
+    if types.iter().all(DataType::is_decimal) {
+        left.minus(right).fixed_type()
+    } else {
+        left.minus(right).data_type()
+    }
 }
 
 fn remainder(arguments: &Arguments) -> Result<ArrayRef> {
@@ -392,19 +407,6 @@ fn integer_magnitudes<T: ArrowPrimitiveType>(values: &PrimitiveArray<T>) -> Resu
     values.try_unary(magnitude).map_err(|_| out_of_range(&T::DATA_TYPE))
 }
 
-fn whole_quotient(arguments: &Arguments) -> Result<ArrayRef> {
-    let types: Vec<_> = arguments.values.iter().map(|value| value.data_type().clone()).collect();
-    let common = remainder_type(&types, &[]);
-    let values = arguments
-        .values
-        .iter()
-        .map(|value| value.map(|array| cast(array, &common)))
-        .collect::<Result<_>>()?;
-    let aligned = Arguments { values, rows: arguments.rows, nulls: None, result: common };
-    let (left, right) = (aligned.read::<Decimal128Type>(0), aligned.read::<Decimal128Type>(1));
-    arguments.map::<Decimal128Type>(|row| left(row).checked_div(right(row)).ok_or_else(division_by_zero))
-}
-
 fn width_bucket(arguments: &Arguments) -> Result<ArrayRef> {
     let ([value, low, high], count) =
         ([0, 1, 2].map(|index| arguments.read::<Float64Type>(index)), arguments.read::<Int64Type>(3));
@@ -419,31 +421,4 @@ fn width_bucket(arguments: &Arguments) -> Result<ArrayRef> {
         }
         Ok(((value(row) - low(row)) * count as f64 / width).floor().clamp(-1.0, count as f64) as i32 + 1)
     })
-}
-
-/// As a double, a value on the edge between two buckets could fall into either.
-fn exact_bucket(arguments: &Arguments) -> Result<ArrayRef> {
-    let scales =
-        [0, 1, 2].map(|index| Shape::of(arguments.values[index].data_type()).map_or(0, |shape| shape.scale));
-    let finest = scales.into_iter().max().unwrap_or(0);
-    let units = scales.map(|scale| i256::from(10).wrapping_pow(scale.abs_diff(finest)));
-    let (numbers, count) =
-        ([0, 1, 2].map(|index| arguments.read::<Decimal128Type>(index)), arguments.read::<Int64Type>(3));
-    arguments.map::<Int32Type>(|row| {
-        let [value, low, high] = [0, 1, 2].map(|index| i256::from_i128(numbers[index](row)) * units[index]);
-        if !(1..i64::from(i32::MAX)).contains(&count(row)) || low == high {
-            return Err(invalid_buckets());
-        }
-        let (distance, width) =
-            if low < high { (value - low, high - low) } else { (low - value, low - high) };
-        if distance.is_negative() {
-            return Ok(0);
-        }
-        let scaled = distance.min(width).checked_mul(count(row).into());
-        Ok((scaled.ok_or_else(|| out_of_range(&arguments.result))? / width).as_i128() as i32 + 1)
-    })
-}
-
-fn invalid_buckets() -> Error {
-    ErrorKind::InvalidArgument.with("width_bucket needs a positive count, and finite bounds that differ")
 }

@@ -26,7 +26,6 @@ mod number_format;
 mod numeric;
 mod pattern;
 mod powers;
-mod rough;
 mod series;
 mod signature;
 mod strings;
@@ -39,15 +38,15 @@ use std::sync::{Arc, LazyLock};
 
 pub(crate) use call::Call;
 pub use conversions::{
-    AS_CHAR, AS_NAME, AS_NUMERIC, AS_OID, AS_VARCHAR, EXACT_CAST, WITH_PADDING, WITH_SECOND_DIGITS,
+    AS_CHAR, AS_NAME, AS_OID, AS_VARCHAR, EXACT_CAST, FROM_STORED_NUMERIC, WITH_PADDING, WITH_SECOND_DIGITS,
     WITHIN_LIMIT, within,
 };
 pub use date_format::TO_CHAR_IN_FIXED_ZONE;
 pub use draws::seed_draws;
 pub use fractions::{NEAR_FRACTION, RANK_MARGIN};
+pub(crate) use growth::measured_bytes;
 pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET};
 pub(crate) use pattern::Pattern;
-pub use rough::{ROUGH_AVERAGE, ROUGH_EXP, ROUGH_POWER, ROUGH_QUOTIENT};
 pub use series::{SERIES_PART, SERIES_PART_VALUES};
 pub(crate) use strings::in_case;
 
@@ -71,13 +70,11 @@ pub fn functions() -> &'static Functions {
             draws::all,
             fields::all,
             conversions::all,
-            rough::all,
             fractions::all,
             internal::all,
             json::all,
             matching::all,
             math::all,
-            numeric::all,
             series::all,
             strings::all,
             structs::all,

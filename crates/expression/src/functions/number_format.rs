@@ -1,7 +1,8 @@
 //! Templates such as `FM999,990.00`, for `to_char` of a number and for `to_number`.
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
+use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use crossdock_plan::number::{Numbers, Rounding};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -299,8 +300,9 @@ pub(super) fn format(arguments: &Arguments) -> Result<ArrayRef> {
                 template.write_float(number.as_primitive::<Float64Type>().value(0), f64::DIGITS, text)?
             }
             _ => {
-                let rounded = cast(&number, &DataType::Decimal128(38, template.scale() as i8))?;
-                template.write(&rounded.as_primitive::<Decimal128Type>().value_as_string(0), text)
+                let rounded =
+                    Numbers::of(&number)?.get(0).rounded(template.scale() as i64, Rounding::Nearest);
+                template.write(&rounded.to_string(), text)
             }
         }
         Ok(true)

@@ -1,5 +1,6 @@
 //! `generate_series`, as a list for each row. The binder turns its elements into rows.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, PrimitiveArray};
@@ -7,11 +8,12 @@ use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, Int64Type, IntervalMonthDayNanoType,
     TimestampMicrosecondType,
 };
+use crossdock_plan::number::NumbersBuilder;
 
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::Arguments;
-use super::signature::Parameter::{Integer, Interval, Numeric, Timestamp};
+use super::signature::Parameter::{Exact, Integer, Interval, Numeric, Timestamp};
 use super::signature::{Function, Overload, Returns, builtin, overload};
 use crate::cast::Zone;
 use crate::kernels::temporal::{interval_length, later_by};
@@ -31,7 +33,7 @@ pub(super) fn all() -> Vec<Function> {
 }
 
 /// These give a series' first `COUNT` values.
-fn overloads<const COUNT: usize>() -> [Overload; 3] {
+fn overloads<const COUNT: usize>() -> [Overload; 4] {
     [
         overload(&[Integer, Integer, Integer], LIST, |arguments| {
             let step = arguments.read::<Int64Type>(2);
@@ -42,6 +44,7 @@ fn overloads<const COUNT: usize>() -> [Overload; 3] {
             let step = arguments.read::<Decimal128Type>(2);
             series::<Decimal128Type, COUNT>(arguments, &step, |value, row| value.checked_add(step(row)))
         }),
+        overload(&[Exact, Exact, Exact], LIST, numeric_series::<COUNT>),
         overload(&[Timestamp, Timestamp, Interval], LIST, |arguments| {
             let step = arguments.read::<IntervalMonthDayNanoType>(2);
             let length = |row| interval_length(step(row));
@@ -73,7 +76,7 @@ fn series<T: ArrowPrimitiveType<Native: Ord>, const COUNT: usize>(
             value = next(current, row);
             // A month less 29 days goes forward from most dates, but not from all.
             if forward.is_eq() || value.is_some_and(|value| value.cmp(&current) != forward) {
-                return Err(ErrorKind::InvalidArgument.with("step size cannot equal zero"));
+                return Err(zero_step());
             }
         }
         Ok(true)
@@ -82,4 +85,32 @@ fn series<T: ArrowPrimitiveType<Native: Ord>, const COUNT: usize>(
     arguments.map_lists(generate, |values| {
         Ok(Arc::new(PrimitiveArray::<T>::new(values.into(), None).with_data_type(data_type)))
     })
+}
+
+fn numeric_series<const COUNT: usize>(arguments: &Arguments) -> Result<ArrayRef> {
+    let [start, stop, step] = [arguments.numbers(0)?, arguments.numbers(1)?, arguments.numbers(2)?];
+    let builder = RefCell::new(NumbersBuilder::with_capacity(0));
+    let generate = |row, places: &mut Vec<()>| {
+        let [mut value, stop, step] = [start(row), stop(row), step(row)];
+        if step.is_zero() {
+            return Err(zero_step());
+        }
+        for _ in 0..COUNT {
+            if value.minus(&stop).sign() == step.sign() {
+                break;
+            }
+            crate::stop::check()?;
+            builder.borrow_mut().push(&value);
+            places.push(());
+            value = value.plus(&step);
+        }
+        Ok(true)
+    };
+    let numeric = crossdock_plan::Numeric::of_operand(arguments.values[0].data_type());
+    arguments
+        .map_lists(generate, |_| Ok(builder.replace(NumbersBuilder::with_capacity(0)).finish(numeric, None)))
+}
+
+fn zero_step() -> crossdock_protocol::Error {
+    ErrorKind::InvalidArgument.with("step size cannot equal zero")
 }

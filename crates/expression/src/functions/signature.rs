@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::TimeUnit;
-use crossdock_plan::Extension;
+use crossdock_plan::{Extension, is_decimal_or_numeric, is_number};
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
 use datafusion_expr::ScalarUDF;
@@ -30,10 +30,12 @@ pub(super) enum Parameter {
     Integer,
     /// Any integer, as it is.
     SizedInteger,
-    /// A decimal, and not an integer.
+    /// A decimal or a `Numeric`, and not an integer.
     Decimal,
     /// A decimal or an integer, as a decimal.
     Numeric,
+    /// The same, or a `Numeric` as it is.
+    Exact,
     /// Any number, as it is.
     Number,
     Real,
@@ -171,16 +173,17 @@ impl Parameter {
             (Self::Rest | Self::Any, _)
             | (Self::List, List(_))
             | (Self::Map, Map(..))
-            | (Self::Numeric | Self::Decimal, Decimal128(..))
+            | (Self::Numeric | Self::Decimal | Self::Exact, Decimal128(..))
             | (Self::Timestamp, Timestamp(..)) => (true, argument.clone()),
             (Self::Boolean, _) => (*argument == Boolean, Boolean),
             (Self::Integer, _) | (Self::SizedInteger, Null) => (argument.is_integer(), Int64),
             (Self::SizedInteger, _) => (argument.is_integer(), argument.clone()),
+            (Self::Decimal | Self::Exact, _) if is_decimal_or_numeric(argument) => (true, argument.clone()),
             (Self::Decimal, _) => (false, Decimal128(20, 0)),
-            (Self::Numeric, _) => (argument.is_integer(), Decimal128(20, 0)),
+            (Self::Numeric | Self::Exact, _) => (argument.is_integer(), Decimal128(20, 0)),
             (Self::Real, _) => (*argument == Float32, Float32),
-            (Self::Float, _) | (Self::Number, Null) => (argument.is_numeric(), Float64),
-            (Self::Number, _) => (argument.is_numeric(), argument.clone()),
+            (Self::Float, _) | (Self::Number, Null) => (is_number(argument), Float64),
+            (Self::Number, _) => (is_number(argument), argument.clone()),
             (Self::Text, _) => {
                 (argument.is_string() || Extension::of(argument).is_some_and(Extension::is_string), Utf8View)
             }

@@ -2,7 +2,7 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, StringViewBuilder};
 use arrow::datatypes::DataType;
-use crossdock_plan::{Extension, member_names};
+use crossdock_plan::{Extension, is_number, member_names};
 use crossdock_protocol::Result;
 
 use super::{write_all, write_string};
@@ -73,7 +73,7 @@ fn write_scalar(text: &str, data_type: &DataType, out: &mut String) {
     match data_type {
         DataType::Boolean => out.push_str(text),
         // JSON has no number for infinity or NaN.
-        number if number.is_numeric() && text.ends_with(|last: char| last.is_ascii_digit()) => {
+        number if is_number(number) && text.ends_with(|last: char| last.is_ascii_digit()) => {
             out.push_str(text)
         }
         DataType::Timestamp(_, zone) => {

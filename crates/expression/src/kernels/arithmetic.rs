@@ -7,7 +7,7 @@ use arrow::compute::kernels::numeric;
 use arrow::datatypes::{DataType, Float64Type, Int16Type, Int32Type, Int64Type};
 use arrow::error::ArrowError;
 use crossdock_plan::BinaryOperator::{self, *};
-use crossdock_plan::type_name;
+use crossdock_plan::{is_decimal_or_numeric, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::{decimal, division_by_zero, out_of_range, temporal};
@@ -19,7 +19,7 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
         return temporal::arithmetic(operator, pair, result);
     }
     let operand_type = |operand: &DataType| match (operand, result) {
-        (DataType::Decimal128(..), DataType::Decimal128(..)) => operand.clone(),
+        _ if is_decimal_or_numeric(result) && is_decimal_or_numeric(operand) => operand.clone(),
         (_, DataType::Decimal128(..)) if operand.is_integer() => DataType::Decimal128(20, 0),
         // A double holds the exact result for two floats closely enough to round it only once.
         (_, DataType::Float32) => DataType::Float64,
@@ -30,6 +30,7 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
     let pair = Pair { left: &left, right: &right };
     match result {
         DataType::Decimal128(..) => decimal::arithmetic(operator, pair, result),
+        _ if is_decimal_or_numeric(result) => super::numeric::arithmetic(operator, pair, result),
         DataType::Float32 | DataType::Float64 => match operator {
             Add => floats(pair, |left, right| left + right),
             Subtract => floats(pair, |left, right| left - right),

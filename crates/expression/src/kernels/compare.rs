@@ -7,6 +7,7 @@ use arrow::compute::kernels::cmp;
 use arrow::datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNanoType};
 use crossdock_keys::prefetch;
 use crossdock_plan::BinaryOperator::{self, *};
+use crossdock_plan::Numeric;
 use crossdock_protocol::Result;
 
 use super::temporal::interval_length;
@@ -64,6 +65,7 @@ fn equal(pair: Pair) -> Result<BooleanBuffer> {
             equal_strings(left.array.as_string_view(), right.array.as_string_view())
         }
         DataType::Interval(_) => intervals(pair, |left, right| left == right)?,
+        number if Numeric::of(number).is_some() => super::numeric::compare(pair, std::cmp::Ordering::Equal)?,
         nested if nested.is_nested() => by_comparator(pair, std::cmp::Ordering::Equal)?,
         _ => cmp::eq(left, right)?.into_parts().0,
     })
@@ -81,6 +83,7 @@ fn less(pair: Pair) -> Result<BooleanBuffer> {
             })
         }
         DataType::Interval(_) => intervals(pair, |left, right| left < right)?,
+        number if Numeric::of(number).is_some() => super::numeric::compare(pair, std::cmp::Ordering::Less)?,
         nested if nested.is_nested() => by_comparator(pair, std::cmp::Ordering::Less)?,
         _ => cmp::lt(left, right)?.into_parts().0,
     })

@@ -1,29 +1,16 @@
-//! Exact decimal arithmetic. A result is rounded half away from zero to the scale that the plan
-//! asks for, and is an error if it then has more digits than the plan's precision.
+//! Sums, differences, products and remainders of decimals. A result is exact, and is an error if it has more digits
+//! than the plan's precision.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Decimal128Array};
 use arrow::datatypes::{DataType, Decimal128Type, i256};
 use crossdock_plan::BinaryOperator::{self, *};
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_plan::number::{checked_product, power_of_ten};
+use crossdock_protocol::{ErrorKind, Result};
 
 use super::{division_by_zero, out_of_range};
 use crate::value::Pair;
-
-const POWERS_OF_TEN: [i128; 39] = {
-    let (mut powers, mut exponent) = ([1; 39], 1);
-    while exponent < 39 {
-        powers[exponent] = powers[exponent - 1] * 10;
-        exponent += 1;
-    }
-    powers
-};
-
-/// `None` if the exponent is negative, or the power too large.
-pub fn power_of_ten(exponent: i32) -> Option<i128> {
-    POWERS_OF_TEN.get(usize::try_from(exponent).ok()?).copied()
-}
 
 #[derive(Clone, Copy)]
 pub struct Shape {
@@ -47,16 +34,7 @@ impl Shape {
 
     #[inline]
     pub fn holds(self, value: i128) -> bool {
-        value.unsigned_abs() < POWERS_OF_TEN[self.precision.min(38) as usize] as u128
-    }
-}
-
-/// Checking a product of 128-bit numbers is slow, and most factors are far smaller.
-#[inline]
-pub fn checked_product(left: i128, right: i128) -> Option<i128> {
-    match (i64::try_from(left), i64::try_from(right)) {
-        (Ok(left), Ok(right)) => Some(i128::from(left) * i128::from(right)),
-        _ => left.checked_mul(right),
+        value.unsigned_abs() < power_of_ten(self.precision.min(38)).unwrap_or(0) as u128
     }
 }
 
@@ -98,66 +76,14 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result_type: &DataType) 
     let results = match without_rounding(operator, pair, shapes)? {
         Some(results) => results,
         None => pair.try_map::<Decimal128Type, Decimal128Type, Decimal128Type>(|left, right| {
-            if right == 0 && matches!(operator, Divide | Remainder) {
+            if right == 0 && operator == Remainder {
                 return Err(division_by_zero());
             }
             let result = in_general(operator, left, right, shapes).filter(|&result| shapes[2].holds(result));
-            match result {
-                None => Err(out_of_range(result_type)),
-                Some(0) if left != 0 && right != 0 && operator == Multiply => Err(vanished(shapes[2])),
-                Some(result) if operator == Divide && is_tiny(result) => {
-                    let shift = shapes[2].scale + shapes[1].scale - shapes[0].scale;
-                    let is_exact = is_exact_quotient(i256::from_i128(left), shift, right, result);
-                    if is_exact { Ok(result) } else { Err(vanished(shapes[2])) }
-                }
-                Some(result) => Ok(result),
-            }
+            result.ok_or_else(|| out_of_range(result_type))
         })?,
     };
     Ok(Arc::new(results.with_data_type(result_type.clone())))
-}
-
-/// A quotient whose small digits nothing reads, and which may therefore keep few. It keeps its sign.
-pub fn rough_quotient(dividend: i128, divisor: i128, shapes: [Shape; 3]) -> Result<Option<i128>> {
-    if divisor == 0 {
-        return Err(division_by_zero());
-    }
-    let quotient = in_general(Divide, dividend, divisor, shapes).filter(|&result| shapes[2].holds(result));
-    Ok(quotient.map(|units| if units == 0 { dividend.signum() * divisor.signum() } else { units }))
-}
-
-/// A float or a text that is rounded to become a plain `numeric` must keep at least this many.
-pub const MIN_SIGNIFICANT_DIGITS: i8 = 7;
-
-pub fn has_enough_digits(units: i128) -> bool {
-    units.unsigned_abs() >= POWERS_OF_TEN[MIN_SIGNIFICANT_DIGITS as usize - 1] as u128
-}
-
-/// A quotient, an average or a power that is rounded to fit its type must keep this many digits. With 16 places,
-/// that leaves room for a cent's share of ten billion.
-const MIN_QUOTIENT_DIGITS: usize = 5;
-
-/// Whether a result has so few digits that it must not be a rounded one.
-pub fn is_tiny(units: i128) -> bool {
-    units.unsigned_abs() < POWERS_OF_TEN[MIN_QUOTIENT_DIGITS - 1] as u128
-}
-
-/// Whether [`scaled_quotient`] gave `quotient` without rounding.
-pub fn is_exact_quotient(numerator: i256, exponent: i32, denominator: i128, quotient: i128) -> bool {
-    let scaled = |value: i256, exponent: i32| {
-        value.checked_mul(i256::from_i128(10).checked_pow(exponent.max(0) as u32)?)
-    };
-    let product = i256::from_i128(quotient).wrapping_mul(i256::from_i128(denominator));
-    scaled(product, -exponent) == scaled(numerator, exponent)
-}
-
-/// PostgreSQL would keep the significant digits of such a result, so ours would be another answer.
-pub fn vanished(result: Shape) -> Error {
-    let hint = format!(
-        "This value can have only {0} digits after the point here. Use round(value, {0}), or cast it to double precision.",
-        result.scale
-    );
-    ErrorKind::OutOfRange.with("numeric value is too small to hold").with_hint(hint)
 }
 
 /// The usual case: no digits are dropped, and the types or the values show that none overflow.
@@ -222,7 +148,6 @@ fn in_general(operator: BinaryOperator, left: i128, right: i128, shapes: [Shape;
         Some(i256::from_i128(value).wrapping_mul(i256::from_i128(power_of_ten(common_scale - scale)?)))
     };
     let (exact, exact_scale) = match operator {
-        Divide => return scaled_quotient(i256::from_i128(left), scale + right_scale - left_scale, right),
         Multiply => (i256::from_i128(left).wrapping_mul(i256::from_i128(right)), left_scale + right_scale),
         Add => (aligned(left, left_scale)?.checked_add(aligned(right, right_scale)?)?, common_scale),
         Subtract => (aligned(left, left_scale)?.checked_sub(aligned(right, right_scale)?)?, common_scale),

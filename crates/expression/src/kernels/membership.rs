@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, MAX_INLINE_VIEW_LEN};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
-use crossdock_plan::{Expression, ExpressionKind, Literal};
+use crossdock_plan::{Expression, ExpressionKind, Literal, Numeric};
 use crossdock_protocol::Result;
 use datafusion_common::{ScalarValue, utils::SingleRowListArrayBuilder};
 use hashbrown::HashSet;
@@ -35,8 +35,9 @@ pub(crate) fn constants_of_list(list: &Expression) -> Option<ArrayRef> {
     cast(&ScalarValue::iter_to_array(constants).ok()?, &needle.data_type).ok()
 }
 
-/// `None` unless it holds text or bytes.
+/// `None` unless it holds text, bytes or the keys of numbers.
 fn as_bytes(array: &ArrayRef) -> Option<BinaryViewArray> {
+    let array = if Numeric::of(array.data_type()).is_some() { array.as_struct().column(0) } else { array };
     let text = array.as_string_view_opt().map(|text| text.clone().to_binary_view());
     text.or_else(|| array.as_binary_view_opt().cloned())
 }
@@ -53,6 +54,7 @@ impl ValueSet {
     fn can_hold(data_type: &DataType) -> bool {
         (data_type.is_primitive() && !matches!(data_type, DataType::Interval(_)))
             || matches!(data_type, DataType::Utf8View | DataType::BinaryView)
+            || Numeric::of(data_type).is_some()
     }
 
     pub fn new(data_type: &DataType, values: &ArrayRef) -> Result<Self> {

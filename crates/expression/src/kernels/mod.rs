@@ -5,6 +5,7 @@ pub mod choose;
 mod compare;
 pub mod decimal;
 pub mod membership;
+pub mod numeric;
 pub mod places;
 pub mod take;
 pub mod temporal;
@@ -14,9 +15,9 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::compute::kernels::{boolean, numeric};
+use arrow::compute::kernels::boolean;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use crossdock_plan::{BinaryOperator, UnaryOperator, type_name};
+use crossdock_plan::{BinaryOperator, Numeric, UnaryOperator, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use crate::cast::cast;
@@ -88,9 +89,9 @@ pub(crate) fn unary(operator: UnaryOperator, array: &ArrayRef) -> Result<ArrayRe
         UnaryOperator::IsNull => Arc::new(boolean::is_null(array)?),
         UnaryOperator::IsNotNull => Arc::new(boolean::is_not_null(array)?),
         UnaryOperator::Negate if array.data_type().is_null() => array.clone(),
-        UnaryOperator::Negate => {
-            numeric::neg(array).map_err(|error| arithmetic::reword(error, array.data_type()))?
-        }
+        UnaryOperator::Negate if Numeric::of(array.data_type()).is_some() => numeric::negate(array)?,
+        UnaryOperator::Negate => arrow::compute::kernels::numeric::neg(array)
+            .map_err(|error| arithmetic::reword(error, array.data_type()))?,
     })
 }
 
@@ -117,7 +118,11 @@ pub(crate) fn binary(
         Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual => {
             Arc::new(compare::compare(operator, pair)?)
         }
-        Add | Subtract | Multiply | Divide | Remainder => arithmetic::arithmetic(operator, pair, result)?,
+        Add | Subtract | Multiply | Divide | Remainder => {
+            let array = arithmetic::arithmetic(operator, pair, result)?;
+            room.take(crate::functions::measured_bytes(&array), "arithmetic")?;
+            array
+        }
         BitwiseAnd | BitwiseOr | BitwiseXor | ShiftLeft | ShiftRight => {
             arithmetic::bitwise(operator, pair, result)?
         }

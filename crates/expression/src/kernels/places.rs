@@ -21,6 +21,10 @@ pub fn places(values: &ArrayRef) -> Option<Vec<f64>> {
                 Err(_) => wide_float(value) / unit,
             })
         }
+        number if crossdock_plan::Numeric::of(number).is_some() => {
+            let numbers = crossdock_plan::number::Numbers::of(values).ok()?;
+            (0..values.len()).map(|row| finite(crate::cast::nearest_double(numbers, row))).collect()
+        }
         DataType::Interval(IntervalUnit::MonthDayNano) => {
             each::<IntervalMonthDayNanoType>(values, |value| interval_length(value) as f64)
         }

@@ -7,7 +7,7 @@ use arrow::array::{
 };
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
-use crossdock_expression::aggregate::{Accumulators, NUMERIC_SUM};
+use crossdock_expression::aggregate::Accumulators;
 use crossdock_plan::{AggregateCall, Expression};
 use crossdock_protocol::{ErrorKind, Result};
 use num_bigint::BigInt;
@@ -89,20 +89,23 @@ fn a_float_sum_is_the_exact_sum_rounded_once() {
 
 #[test]
 fn long_exact_totals_are_counted_at_their_size() {
+    let numeric = crossdock_plan::Numeric::EXACT.data_type();
     let call = AggregateCall {
-        function: NUMERIC_SUM.into(),
-        arguments: vec![Expression::column(0, DataType::Utf8View)],
+        function: "sum".into(),
+        arguments: vec![Expression::column(0, numeric.clone())],
         filter: None,
         distinct: false,
         order: vec![],
-        data_type: DataType::Utf8View,
+        data_type: numeric.clone(),
     };
     let mut totals = Accumulators::new(&[call], &[]).unwrap();
     totals.grow(1000);
-    let terms = Arc::new(StringViewArray::from(vec!["7".repeat(350); 1000]));
+    let texts: ArrayRef = Arc::new(StringViewArray::from(vec!["7".repeat(350); 1000]));
+    let terms = crossdock_expression::cast(&texts, &numeric).unwrap();
     totals.update(0, &[terms], &Vec::from_iter(0..1000), None).unwrap();
-    assert!(totals.memory_bytes() >= 1000 * 350);
-    assert!(totals.groups_within(0..1000, 100 * 350).len() <= 100);
+    // 350 digits take 146 bytes.
+    assert!(totals.memory_bytes() >= 1000 * 146);
+    assert!(totals.groups_within(0..1000, 100 * 146).len() <= 100);
 }
 
 #[test]

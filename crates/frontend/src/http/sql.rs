@@ -93,7 +93,7 @@ async fn first_rows(database: &Database, mut result: Rows, kept: &mut Charge) ->
         database.coordinator().cancel(query, ErrorKind::Cancelled.with(reason));
     }
     let columns = result.columns().iter().map(|column| {
-        json!({"name": column.name, "type": type_name(&column.data_type), "numeric": column.data_type.is_numeric()})
+        json!({"name": column.name, "type": type_name(&column.data_type), "numeric": crossdock_plan::is_number(&column.data_type)})
     });
     let query = result.query().map(|id| id.to_string());
     Ok(json!({"query": query, "columns": columns.collect::<Value>(), "rows": rows, "complete": complete}))

@@ -333,7 +333,10 @@ fn decode(bytes: Option<&[u8]>, column: &LoadColumn) -> Result<ScalarValue> {
     };
     match parameters::decode(bytes, oid, Format::Binary, None)? {
         // A decimal has a scale of its own, and a uuid is read as its text.
-        value @ (ScalarValue::Decimal128(..) | ScalarValue::List(_) | ScalarValue::Utf8View(_))
+        value @ (ScalarValue::Decimal128(..)
+        | ScalarValue::Struct(_)
+        | ScalarValue::List(_)
+        | ScalarValue::Utf8View(_))
             if value.data_type() != column.data_type =>
         {
             Ok(ScalarValue::try_from_array(&column.assign(&value.to_array()?)?, 0)?)

@@ -6,12 +6,11 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray, new_empty_array};
 use arrow::buffer::OffsetBuffer;
-use arrow::compute::kernels::cast_utils::parse_decimal;
-use arrow::datatypes::{DataType, Decimal128Type, Field};
+use arrow::datatypes::{DataType, Field};
 use bytes::{Buf, Bytes};
 use crossdock_coordinator::Allowance;
-use crossdock_expression::{cast, parsing_bytes, time_tz};
-use crossdock_plan::{Interval, TimeTz};
+use crossdock_expression::{cast, parse_numeric, parsing_bytes, time_tz};
+use crossdock_plan::{Interval, Numeric, TimeTz, is_decimal_or_numeric};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::blocking;
 use crossdock_session::{PostgresType, ScalarType};
@@ -98,11 +97,11 @@ fn from_text(text: &str, postgres_type: PostgresType, zone: Option<&str>) -> Res
     let parse =
         |text: &str, data_type| cast(&(Arc::new(StringViewArray::from(vec![text])) as ArrayRef), &data_type);
     match (postgres_type.scalar, postgres_type.is_array) {
-        (ScalarType::Numeric, false) => numeric(text.trim()),
+        (ScalarType::Numeric, false) => parse_numeric(text.trim()),
         (ScalarType::Numeric, true) => {
             let texts = parse(text, DataType::new_list(DataType::Utf8View, true))?;
             let texts = texts.as_list::<i32>().values().as_string_view().iter();
-            let values = texts.map(|text| text.map_or(Ok(ScalarValue::Null), numeric));
+            let values = texts.map(|text| text.map_or(Ok(ScalarValue::Null), parse_numeric));
             list(values, PostgresType { is_array: false, ..postgres_type })
         }
         _ => {
@@ -110,19 +109,6 @@ fn from_text(text: &str, postgres_type: PostgresType, zone: Option<&str>) -> Res
             Ok(ScalarValue::try_from_array(&value, 0)?)
         }
     }
-}
-
-/// Keeps every digit that was written, or fails: a rounded parameter would match the wrong rows.
-fn numeric(text: &str) -> Result<ScalarValue> {
-    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
-    let exponent: i16 = exponent.parse().map_err(|_| invalid("numeric"))?;
-    let decimals = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len() as i64);
-    let too_long = || ErrorKind::OutOfRange.with("a numeric value may have at most 38 digits");
-    let scale = i8::try_from((decimals - i64::from(exponent)).max(0)).ok().filter(|&scale| scale <= 38);
-    let scale = scale.ok_or_else(too_long)?;
-    let value = parse_decimal::<Decimal128Type>(text, 38, scale)?;
-    let digits = value.unsigned_abs().checked_ilog10().map_or(1, |log| log as u8 + 1);
-    Ok(ScalarValue::Decimal128(Some(value), digits.max(scale as u8), scale))
 }
 
 fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
@@ -137,7 +123,7 @@ fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
         ScalarType::Int8 => ScalarValue::Int64(Some(i64::from_be_bytes(exactly(bytes)?))),
         ScalarType::Float4 => ScalarValue::Float32(Some(f32::from_be_bytes(exactly(bytes)?))),
         ScalarType::Float8 => ScalarValue::Float64(Some(f64::from_be_bytes(exactly(bytes)?))),
-        ScalarType::Numeric => numeric(&numeric_text(bytes).ok_or_else(|| invalid("numeric"))?)?,
+        ScalarType::Numeric => parse_numeric(&numeric_text(bytes).ok_or_else(|| invalid("numeric"))?)?,
         ScalarType::Int2Vector => {
             return Err(ErrorKind::Unsupported.with("a binary parameter cannot be an int2vector"));
         }
@@ -193,7 +179,7 @@ fn from_binary(bytes: &[u8], scalar: ScalarType) -> Result<ScalarValue> {
 }
 
 fn numeric_text(mut bytes: &[u8]) -> Option<String> {
-    const MAX_DIGITS: i16 = 32;
+    const MAX_DIGITS: i16 = crossdock_plan::number::MAX_DIGITS as i16 / 4;
     let (count, weight) = (bytes.try_get_u16().ok()?, bytes.try_get_i16().ok()?);
     let (sign, scale) = (bytes.try_get_u16().ok()?, usize::from(bytes.try_get_u16().ok()?));
     let digits = (0..count).map(|_| bytes.try_get_u16().ok().filter(|&digit| digit < 10_000));
@@ -249,13 +235,17 @@ fn list(values: impl Iterator<Item = Result<ScalarValue>>, element: PostgresType
     Ok(ScalarValue::List(Arc::new(ListArray::try_new(field, offsets, array, None)?)))
 }
 
-/// Decimals get the largest scale that any of them has.
+/// Numbers are decimals only if all have the same scale.
 fn joined(parts: &[ArrayRef], element: PostgresType) -> Result<ArrayRef> {
-    let scales = parts.iter().filter_map(|part| match part.data_type() {
-        DataType::Decimal128(_, scale) if part.null_count() < part.len() => Some(*scale),
-        _ => None,
-    });
-    let data_type = scales.max().map_or_else(|| element.data_type(), |scale| DataType::Decimal128(38, scale));
+    let numbers =
+        parts.iter().filter(|part| is_decimal_or_numeric(part.data_type()) && part.null_count() < part.len());
+    let widest = numbers.clone().map(|part| Numeric::of_operand(part.data_type())).reduce(Numeric::plus);
+    let has_scale = |part: &ArrayRef, wanted| matches!(*part.data_type(), DataType::Decimal128(_, scale) if scale == wanted);
+    let data_type = match widest {
+        Some(widest) if numbers.clone().all(|part| has_scale(part, widest.scale)) => widest.fixed_type(),
+        Some(widest) => widest.data_type(),
+        None => element.data_type(),
+    };
     let parts = parts.iter().map(|part| cast(part, &data_type)).collect::<Result<Vec<_>>>()?;
     match &parts[..] {
         [] => Ok(new_empty_array(&data_type)),

@@ -146,11 +146,9 @@ impl Field {
 /// A prepared statement keeps to the types that it was described with, whatever its parameters are.
 fn conform(array: &ArrayRef, postgres_type: PostgresType) -> Result<ArrayRef> {
     let found = PostgresType::of(array.data_type());
-    let has_exact_numbers = postgres_type.scalar == ScalarType::Numeric
-        && found == PostgresType { scalar: ScalarType::Jsonb, ..postgres_type };
     // Another program may have stored more in a `smallint` column. Only the binary format cannot send that.
     let is_smallint = found.scalar == ScalarType::Int4 && postgres_type.scalar == ScalarType::Int2;
-    if found == postgres_type || is_smallint || has_exact_numbers {
+    if found == postgres_type || is_smallint {
         return Ok(array.clone());
     }
     cast(array, &postgres_type.data_type())

@@ -3,11 +3,13 @@
 //! A bound in rows is arithmetic. Every other bound is the first row of the partition at which some
 //! derived column reaches a target, and is searched for outwards from the last one found.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
-use arrow::array::AsArray;
+use arrow::array::{AsArray, RecordBatch};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::Decimal128Type;
+use crossdock_plan::number::{self, Number, Numbers};
 use crossdock_plan::{Exclusion, Frame, FrameBound, FrameUnits, SortKey};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -73,6 +75,7 @@ enum Bound {
     Rows { distance: i128 },
     Groups { distance: i128, search: Search },
     Range { key: SortKey, offset: ScalarValue, after: bool, is_end: bool, search: Search, latest: usize },
+    NumericRange(NumericRange),
 }
 
 impl Bound {
@@ -87,6 +90,10 @@ impl Bound {
         };
         let count = match (offset, units, &derived.order[..]) {
             (None, ..) => 0,
+            (Some(offset), FrameUnits::Range, &[key]) if let Some(offset) = number::constant(offset) => {
+                let shift = if after == key.descending { Number::default().minus(&offset) } else { offset };
+                return Ok(Self::NumericRange(NumericRange { key, shift, is_end, latest: 0 }));
+            }
             (Some(offset), FrameUnits::Range, &[key]) if !offset.is_null() => {
                 let search = Search::new(derived.add(Column::Coordinate(key)));
                 return Ok(Self::Range { key, offset: offset.clone(), after, is_end, search, latest: 0 });
@@ -119,6 +126,7 @@ impl Bound {
                     .map(|(row, rows)| row.saturating_add_signed(distance).clamp(rows.start, rows.end))
                     .collect())
             }
+            Self::NumericRange(range) => range.rows(current, tape),
             Self::Groups { distance, search } => {
                 let targets = search.values_in(current).iter().map(|group| group + *distance);
                 search.find_each(targets, current, tape)
@@ -139,6 +147,50 @@ impl Bound {
                 };
                 Ok(rows.map(advance).collect())
             }
+        }
+    }
+}
+
+/// A bound over numbers that each have their own scale, and so no place among 128-bit coordinates.
+/// It never moves back, so it is found by walking along the rows.
+struct NumericRange {
+    key: SortKey,
+    /// What is added to a row's key to give its bound.
+    shift: Number,
+    is_end: bool,
+    latest: usize,
+}
+
+impl NumericRange {
+    fn rows(&mut self, current: &Current, tape: &mut Tape) -> Result<Vec<usize>> {
+        let mut rows = Vec::with_capacity(current.partitions.len());
+        for (index, partition) in current.partitions.iter().enumerate() {
+            let bound = self.key_of(&current.batch, index)?.map(|key| key.plus(&self.shift));
+            self.latest = self.latest.max(partition.start);
+            while self.latest < partition.end {
+                let (start, block) = tape.block(self.latest)?;
+                let order = self.order(&self.key_of(&block, self.latest - start)?, &bound);
+                if order.is_gt() || order.is_eq() && !self.is_end {
+                    break;
+                }
+                self.latest += 1;
+            }
+            rows.push(self.latest);
+        }
+        Ok(rows)
+    }
+
+    fn key_of(&self, rows: &RecordBatch, row: usize) -> Result<Option<Number>> {
+        let keys = rows.column(self.key.column);
+        Numbers::of(keys).map(|numbers| keys.is_valid(row).then(|| numbers.get(row)))
+    }
+
+    fn order(&self, key: &Option<Number>, bound: &Option<Number>) -> Ordering {
+        match (key, bound) {
+            (Some(key), Some(bound)) if self.key.descending => bound.compare(key),
+            (Some(key), Some(bound)) => key.compare(bound),
+            _ if self.key.nulls_first => key.is_some().cmp(&bound.is_some()),
+            _ => key.is_none().cmp(&bound.is_none()),
         }
     }
 }

@@ -11,7 +11,7 @@ mod order;
 mod reduction;
 
 use arrow::datatypes::DataType;
-use crossdock_expression::aggregate::{NUMERIC_SUM, SUM_CARRY, SUM_LOW_BITS};
+use crossdock_expression::aggregate::{SUM_CARRY, SUM_LOW_BITS};
 use crossdock_plan::{
     AggregateCall, AggregatePhase, Expression, Partitioning, Relation, Rows, Scan, SharedId,
 };
@@ -179,7 +179,7 @@ pub(crate) fn is_repeatable_operator(node: &Relation) -> bool {
         Relation::Aggregate(aggregate) => aggregate.calls.iter().all(|call| {
             let ignores_order = matches!(
                 call.function.as_str(),
-                "count" | "sum" | "avg" | "min" | "max" | NUMERIC_SUM | SUM_LOW_BITS | SUM_CARRY
+                "count" | "sum" | "avg" | "min" | "max" | SUM_LOW_BITS | SUM_CARRY
             );
             ignores_order && (aggregate.phase == AggregatePhase::Final || is_steady(call))
         }),

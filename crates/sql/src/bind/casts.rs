@@ -1,22 +1,22 @@
 //! Casts, and the literals that are written with a type.
 
 use arrow::datatypes::DataType;
-use crossdock_expression::{AS_CHAR, AS_NAME, AS_NUMERIC, AS_OID, AS_VARCHAR, WITH_SECOND_DIGITS};
+use crossdock_expression::{AS_CHAR, AS_NAME, AS_OID, AS_VARCHAR, WITH_SECOND_DIGITS};
 use crossdock_plan::TypeModifier::{Length, SecondDigits};
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension, has_plain_numeric};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension};
 use crossdock_protocol::Result;
-use sqlparser::ast::{self, ArrayElemTypeDef, DateTimeField, ExactNumberInfo};
+use sqlparser::ast::{self, ArrayElemTypeDef, DateTimeField};
 
 use super::strings::with_kind;
 use super::{Binder, unsupported};
 use crate::references::name_parts;
-use crate::tree::{Scalar, scalar};
+use crate::tree::scalar;
 use crate::typing::calls::scalar_call;
-use crate::typing::{self, INTERVAL, arrays, literals, names, operators, strings};
+use crate::typing::{self, INTERVAL, arrays, literals, names, numeric, operators, strings};
 
 impl Binder<'_> {
     pub(super) fn cast(&mut self, mut value: Expression, name: &ast::DataType) -> Result<Expression> {
-        use ast::DataType::{Dec, Decimal, Interval, Numeric, Timestamp};
+        use ast::DataType::{Interval, Timestamp};
         let mut data_type = names::data_type(name)?;
         if data_type.is_temporal() {
             value = self.relative_moment(&value)?.unwrap_or(value);
@@ -28,27 +28,15 @@ impl Binder<'_> {
             let element = arrays::innermost(&data_type).clone();
             data_type = arrays::nested(element, arrays::dimensions(&value.data_type).max(1));
         }
-        let is_plain = names::has_plain_numeric(name);
-        if is_plain && arrays::innermost(&data_type).is_decimal() && data_type.is_nested() {
-            literals::read_as_numbers(&mut value)?;
-            if let Some((precision, scale)) = typing::digits(arrays::innermost(&value.data_type)) {
-                data_type =
-                    arrays::nested(DataType::Decimal128(precision, scale), arrays::dimensions(&data_type));
+        if names::has_plain_numeric(name) {
+            if data_type.is_decimal() {
+                literals::read_as_number(&mut value)?;
+            } else if arrays::innermost(&data_type).is_decimal() {
+                literals::read_as_numbers(&mut value)?;
             }
+            data_type = numeric::plain_type(&data_type, &value);
         }
         match name {
-            Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None) | Dec(ExactNumberInfo::None) => {
-                literals::read_as_number(&mut value)?;
-                let value = literals::decimal_of_float(&value).unwrap_or(value);
-                let exact = typing::digits(&value.data_type)
-                    .map(|(precision, scale)| DataType::Decimal128(precision, scale));
-                let number = typing::convert(value.clone(), exact.as_ref().unwrap_or(&data_type))?;
-                let is_whole = exact.is_some() || value.is_null_literal();
-                Ok(if is_whole { number } else { scalar::call(AS_NUMERIC, vec![value], data_type) })
-            }
-            Numeric(_) | Decimal(_) | Dec(_) => {
-                typing::convert(value, &data_type).map(typing::with_declared_scale)
-            }
             Interval { fields: Some(_), .. } => Err(unsupported(format!("a cast to {name}"))),
             Timestamp(None, _) if typing::zone::local_type(&value.data_type) == data_type => Ok(value),
             _ => {
@@ -56,14 +44,7 @@ impl Binder<'_> {
                 if names::string_type(name) == Some(Extension::Char(None)) {
                     value = strings::with_padding(value);
                 }
-                let mut converted = typing::settled(typing::convert(value.clone(), &data_type)?);
-                if is_plain
-                    && has_plain_numeric(&data_type)
-                    && value.data_type != data_type
-                    && !value.is_null_literal()
-                {
-                    converted = scalar::call(AS_NUMERIC, vec![typing::zone::local(value)], data_type);
-                }
+                let converted = typing::settled(typing::convert(value, &data_type)?);
                 let value = with_modifier(converted, name)?;
                 Ok(with_kind(value, names::string_type(name)))
             }
@@ -75,16 +56,11 @@ impl Binder<'_> {
         let operand = self.value(value)?;
         let is_literal = typing::untyped_text(&operand).is_some();
         let operand = typing::zone::local(typing::settled(operand));
-        let data_type = typing::convert(operand.clone(), &names::data_type(name)?)?.data_type;
-        let kind = ExpressionKind::Cast { null_on_failure: true };
-        if data_type.is_decimal() && names::has_plain_numeric(name) {
-            // Every digit is kept, as by the usual cast.
-            let operand = self.repeatable(vec![operand]).remove(0);
-            let number = self.cast(operand.clone(), name)?;
-            let is_number = scalar::is_not_null(Expression { kind, operands: vec![operand], data_type });
-            let null = scalar::null(&number.data_type);
-            return Ok(scalar::when(is_number, number, null));
+        let mut data_type = typing::convert(operand.clone(), &names::data_type(name)?)?.data_type;
+        if names::has_plain_numeric(name) {
+            data_type = numeric::plain_type(&data_type, &operand);
         }
+        let kind = ExpressionKind::Cast { null_on_failure: true };
         let read_as = if is_literal { typing::zone::literal_type(&data_type) } else { data_type.clone() };
         let value =
             scalar::cast(Expression { kind, operands: vec![operand], data_type: read_as }, &data_type);
@@ -103,12 +79,6 @@ impl Binder<'_> {
                     _ => self.cast(value, element),
                 };
                 scalar_call("make_array", elements.into_iter().map(cast_element).collect::<Result<_>>()?)?
-            }
-            // A number that no numeric holds can still be rounded to a float, or to a given scale.
-            (ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }), _)
-                if literals::number(digits).is_err() && names::data_type(name)?.is_numeric() =>
-            {
-                scalar::text(digits)
             }
             _ => self.value_or_whole_row(value)?,
         };

@@ -14,6 +14,7 @@ use super::scope::{Clause, Field, FromItem, Level};
 use super::strings::{type_as_read, typed_column};
 use super::{Binder, Named, unsupported};
 use crate::references::{name_parts, requested_version};
+use crate::typing::numeric::read_stored;
 
 use crate::files::table_of_call;
 use crate::tree::{Source, StoredTable};
@@ -151,7 +152,10 @@ impl Binder<'_> {
                 let types: Vec<_> = columns.iter().map(type_as_read).collect();
                 let output = self.tree.columns.read(Source::Table(Arc::new(table)), types);
                 let stored = self.tree.columns.values(&output.columns).into_iter().zip(columns);
-                let values: Vec<_> = stored.map(|(stored, column)| typed_column(stored, column)).collect();
+                let values = stored.map(|(stored, column)| {
+                    let value = typed_column(stored, column);
+                    if column.sql_type.has_derived_scale() { read_stored(value) } else { value }
+                });
                 let output = self.tree.columns.project(output.node, values);
                 if files.format != FileFormat::Parquet {
                     let guessed = output
@@ -167,7 +171,9 @@ impl Binder<'_> {
             Table::Rows(rows) => {
                 let types = rows.columns().iter().map(|column| column.data_type().clone());
                 let names = rows.schema_ref().fields().iter().map(|field| field.name().clone()).collect();
-                Named::without_modifiers(self.tree.columns.read(Source::Rows(rows.clone()), types), names)
+                let output = self.tree.columns.read(Source::Rows(rows.clone()), types);
+                let values = self.tree.columns.values(&output.columns).into_iter().map(read_stored);
+                Named::without_modifiers(self.tree.columns.project(output.node, values), names)
             }
             Table::View(view) => self.view(&reference, view)?,
         };

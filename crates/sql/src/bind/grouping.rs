@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use std::ops::ControlFlow;
 
-use crossdock_expression::check_for_stop;
+use crossdock_expression::{check_for_stop, fold};
 use crossdock_plan::Expression;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use itertools::Itertools;
@@ -14,7 +14,6 @@ use super::scope::{self, Clause, Field, Level};
 use super::select::{Item, selected_item};
 use super::spellings::{Fingerprint, find_lookalike};
 use super::{Binder, refuse, strings, unsupported};
-use crate::exact::fold;
 use crate::identifier;
 use crate::limits::{MAX_EXPRESSION_SIZE, MAX_GROUPING_SETS};
 

@@ -43,6 +43,7 @@ use sqlparser::tokenizer::Span;
 
 use crate::sugar::sets::literal_behind;
 use crate::tree::{Column, ColumnSet, Output, Tree, scalar};
+use crate::typing::numeric::with_fixed_scales;
 use crate::typing::{self, TEXT};
 use crate::{Context, Description, Statement, StatementKind, limits, syntax};
 pub use added_columns::{may_use_column, may_use_whole_row};
@@ -204,6 +205,9 @@ impl<'a> Binder<'a> {
         let mut sql_types = self.types_of(&result);
         for SqlType { data_type, .. } in &mut sql_types {
             *data_type = if data_type.is_null() { TEXT } else { typing::zone::local_type(data_type) };
+            if !self.context.shows_exact_numbers {
+                *data_type = crossdock_plan::with_fixed_scales(data_type);
+            }
         }
         let Named { mut output, names, .. } = result;
         self.refuse_late_keys(&mut output);
@@ -219,11 +223,16 @@ impl<'a> Binder<'a> {
                 None if value.data_type == DataType::Null => typing::convert(value, &TEXT),
                 // `hold_as_text` makes text of it, without a projection.
                 None if typing::strings::kind_of(&value.data_type) == Some(Extension::Varchar) => Ok(value),
-                None if creates_table => Ok(scalar::cast(value, &sql_types[position].for_column().lowered())),
+                None if creates_table => {
+                    Ok(scalar::cast(with_fixed_scales(value), &sql_types[position].for_column().lowered()))
+                }
                 None => Ok(typing::strings::with_padding(typing::zone::local(value))),
             }
         });
-        let values = values.collect::<Result<Vec<_>>>()?;
+        let mut values = values.collect::<Result<Vec<_>>>()?;
+        if !self.context.shows_exact_numbers {
+            values = values.into_iter().map(with_fixed_scales).collect();
+        }
         let may_be_short = self.context.may_omit_last_columns;
         if wanted
             .is_some_and(|types| values.len() > types.len() || values.len() < types.len() && !may_be_short)

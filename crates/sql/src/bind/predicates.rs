@@ -1,7 +1,7 @@
 //! Comparisons and the other tests, over single values and over rows.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression};
+use crossdock_plan::{BinaryOperator, Expression, is_decimal_or_numeric};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast::{self, Expr};
@@ -233,7 +233,7 @@ impl Binder<'_> {
             value = strings::as_text(value);
             list = strings::with_padding(list);
         }
-        if value.data_type.is_decimal() {
+        if is_decimal_or_numeric(&value.data_type) {
             typing::literals::read_as_numbers(&mut list)?;
         }
         if matches!(right, Expr::Array(_)) && strings::is_string(&value.data_type) {

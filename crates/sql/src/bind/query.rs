@@ -8,7 +8,6 @@ use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::scope::{Clause, Level};
 use super::{Binder, Named, modifiers, parameters, unsupported};
-use crate::exact;
 use crate::sugar::sets;
 use crate::tree::{Node, Output, Source, ascending, scalar};
 use crate::typing;
@@ -17,9 +16,6 @@ use crate::typing;
 pub fn is_unordered(query: &ast::Query) -> bool {
     query.order_by.is_none() && query.limit_clause.is_none() && query.fetch.is_none()
 }
-
-/// Each such row of a `VALUES` list is planned as a query of its own.
-const MAX_ROWS_WITH_EXACT_FORMS: usize = 100;
 
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Named> {
@@ -164,13 +160,8 @@ impl Binder<'_> {
             })?;
         columns.push((0..rows.rows.len() as i64).map(scalar::bigint).collect());
         let is_constant = columns.iter().flatten().all(typing::is_constant);
-        // Rows that are computed now have only their fixed forms.
-        let needs_exact_forms = wanted.is_none()
-            && rows.rows.len() <= MAX_ROWS_WITH_EXACT_FORMS
-            && columns.iter().flatten().any(|value| exact::alone(value.clone()).1);
-        let mut output = if is_constant && !needs_exact_forms {
-            let mended = |column: Vec<_>| column.into_iter().map(|value| exact::alone(value).0).collect();
-            self.constant_rows(&columns.into_iter().map(mended).collect_vec())?
+        let mut output = if is_constant {
+            self.constant_rows(&columns)?
         } else {
             let rows = (0..rows.rows.len()).map(|row| {
                 let values = columns.iter().map(|column| column[row].clone()).collect_vec();

@@ -9,13 +9,13 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::discriminant;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::Expression;
+use crossdock_expression::fold;
+use crossdock_plan::{Expression, is_decimal_or_numeric};
 use itertools::Itertools;
 use sqlparser::ast::{self, Expr};
 
 use super::Binder;
 use super::scope::Clause;
-use crate::exact::fold;
 use crate::references::name_parts;
 use crate::tree::Scalar;
 use crate::typing;
@@ -109,7 +109,7 @@ impl Spelling {
         spelling.may_widen_operands = match &construct {
             Construct::Function(name) => name != "grouping",
             // A cast to `numeric(10, 2)` is one to `numeric` first.
-            Construct::Cast { to, .. } => to.is_decimal(),
+            Construct::Cast { to, .. } => is_decimal_or_numeric(to),
             _ => !operands.iter().filter_map(|operand| operand.data_type.as_ref()).all_equal(),
         };
         let mut written = HashSet::new();
@@ -195,7 +195,8 @@ fn is_implicit_cast(from: &DataType, to: &DataType) -> bool {
             true
         }
         _ if to.is_decimal() => from.is_integer(),
-        _ if to.is_floating() => from.is_integer() || from.is_decimal(),
+        _ if is_decimal_or_numeric(to) => from.is_integer() || is_decimal_or_numeric(from),
+        _ if to.is_floating() => from.is_integer() || is_decimal_or_numeric(from),
         _ => typing::strings::is_char(from) && *to == typing::TEXT,
     }
 }

@@ -1,7 +1,7 @@
 //! Functions in `FROM` that compute their rows. Those that read files are bound as tables.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression, SortKey};
+use crossdock_plan::{BinaryOperator, Expression, SortKey, is_decimal_or_numeric};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -128,15 +128,14 @@ impl Binder<'_> {
     /// A series of decimals is one of integers, in units of their last digit.
     fn decimal_series(&mut self, arguments: &[Expression]) -> Result<Option<Output>> {
         if !(2..=3).contains(&arguments.len())
-            || !arguments.iter().any(|argument| argument.data_type.is_decimal())
+            || !arguments.iter().any(|argument| is_decimal_or_numeric(&argument.data_type))
         {
             return Ok(None);
         }
-        let arguments = typing::unify(
-            arguments.iter().cloned().chain([scalar::bigint(1)]).take(3).collect(),
-            "generate_series",
-        )?;
-        let DataType::Decimal128(_, scale) = arguments[0].data_type else { return Ok(None) };
+        let given = arguments.iter().cloned().map(typing::numeric::without_widening);
+        let arguments =
+            typing::unify_scales(given.chain([scalar::bigint(1)]).take(3).collect(), "generate_series")?;
+        let Some((_, scale)) = typing::digits(&arguments[0].data_type) else { return Ok(None) };
         let unit = typing::literals::number(&format!("1e-{scale}"))?;
         let in_units = |argument| {
             Ok(scalar::cast(

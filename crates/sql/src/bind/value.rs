@@ -1,7 +1,7 @@
 //! Expressions, other than calls.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension, is_decimal_or_numeric};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -13,7 +13,6 @@ use super::{Binder, unsupported};
 use crate::references::name_parts;
 use crate::sugar::{pending::Pending, subqueries};
 use crate::syntax::Modifier;
-use crate::syntax::unbracketed;
 use crate::tree::{Node, Output, Tree, scalar};
 use crate::typing::{self, calls::scalar_call, literals, operators};
 use crate::{identifier, limits};
@@ -177,7 +176,7 @@ impl Binder<'_> {
             PGAbs => scalar_call("abs", vec![self.value(operand)?]),
             PGSquareRoot => {
                 let value = self.value(operand)?;
-                let is_exact = value.data_type.is_decimal();
+                let is_exact = is_decimal_or_numeric(&value.data_type);
                 scalar_call(
                     "sqrt",
                     vec![if is_exact { scalar::cast(value, &DataType::Float64) } else { value }],
@@ -210,15 +209,8 @@ impl Binder<'_> {
         let has_parameter = [left, right].into_iter().any(|side| {
             matches!(side, Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(_), .. }))
         });
-        let (written, left, right) = ([left, right], self.value(left)?, self.value(right)?);
-        let are_beyond = [is_beyond_numeric(written[0], &left), is_beyond_numeric(written[1], &right)];
-        let has_float = [&left, &right]
-            .iter()
-            .zip(are_beyond)
-            .any(|(side, is_beyond)| side.data_type.is_floating() && !is_beyond);
-        if are_beyond.contains(&true) && !has_float {
-            return Err(operators::beyond_numeric());
-        }
+        let left = self.value(left)?;
+        let right = self.value(right)?;
         match operator {
             // A parameter that is text is an element of the array, whatever it looks like.
             Sql::StringConcat
@@ -390,17 +382,6 @@ fn check_subscripts(value: &Expression, chain: &[ast::AccessExpr]) -> Result<()>
         return Err(error.with_hint("element_at(array, n) gives the inner array."));
     }
     Ok(())
-}
-
-/// Whether `value` is a double only because no `numeric` holds the number that is written.
-fn is_beyond_numeric(syntax: &Expr, value: &Expression) -> bool {
-    match unbracketed(syntax) {
-        Expr::UnaryOp { expr, .. } => is_beyond_numeric(expr, value),
-        Expr::Value(literal) => {
-            matches!(literal.value, ast::Value::Number(..)) && value.data_type.is_floating()
-        }
-        _ => false,
-    }
 }
 
 fn arithmetic(operator: &ast::BinaryOperator) -> Result<BinaryOperator> {

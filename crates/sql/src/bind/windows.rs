@@ -6,7 +6,7 @@ use arrow::datatypes::DataType;
 use crossdock_expression::interval_length;
 use crossdock_plan::{
     Exclusion, Expression, Frame, FrameBound, FrameUnits, JoinKind, Literal, SortKey, WindowCall,
-    WindowFunction,
+    WindowFunction, is_number,
 };
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -212,10 +212,10 @@ impl Binder<'_> {
                 offsets.into_iter().map(|offset| typing::assign(offset, &DataType::Float64)).try_collect()?;
         } else {
             refuse([(
-                !key.data_type.is_numeric(),
+                !is_number(&key.data_type),
                 "RANGE with an offset over a type that is not a number or a time",
             )])?;
-            offsets = typing::unify([offsets, vec![key.clone()]].concat(), "RANGE")?;
+            offsets = typing::unify_scales([offsets, vec![key.clone()]].concat(), "RANGE")?;
             *key = offsets.remove(offsets.len() - 1);
         }
         let offsets: Vec<_> =
@@ -345,6 +345,7 @@ fn is_negative_or_nan(offset: &ScalarValue, key: &DataType) -> bool {
         (ScalarValue::IntervalMonthDayNano(Some(interval)), DataType::Time64(_)) => interval.nanoseconds < 0,
         (ScalarValue::IntervalMonthDayNano(Some(interval)), _) => interval_length(*interval) < 0,
         (ScalarValue::Float64(Some(offset)), _) => offset.is_nan() || *offset < 0.0,
+        _ if let Some(offset) = crossdock_plan::number::constant(offset) => offset.sign() < 0,
         _ => !offset.is_null() && ScalarValue::new_zero(&offset.data_type()).is_ok_and(|zero| *offset < zero),
     }
 }

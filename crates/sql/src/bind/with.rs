@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_expression::check_for_stop;
-use crossdock_plan::{SharedId, SortKey};
+use crossdock_plan::{Exactness, Numeric, PLAIN_SCALE, SharedId, SortKey, with_parts_replaced};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator};
@@ -16,7 +16,7 @@ use crate::identifier;
 use crate::references::{may_be_read_again, names_read};
 use crate::sugar::sets::literal_behind;
 use crate::tree::{Column, ColumnSet, Node, Operator, Output, Source, ascending, scalar};
-use crate::typing::{self, names::NUMERIC};
+use crate::typing;
 
 pub struct CommonTable {
     name: String,
@@ -289,19 +289,15 @@ fn in_order_of_use(with: &ast::With) -> Result<Vec<&ast::Cte>> {
     if ordered.len() < tables.len() { Err(unsupported("mutual recursion")) } else { Ok(ordered) }
 }
 
-/// The type of a recursive column. A decimal that grows in one round would grow in every round.
+/// The type of a recursive column. A decimal that grows in one round would grow in every round, so it gets all the
+/// digits that there are, or else becomes a plain `numeric` column.
 fn room_to_grow(seed: &DataType, step: &DataType) -> DataType {
-    match typing::common_type(seed, step) {
-        Some(common) if common == *seed => common,
-        Some(DataType::Decimal128(_, scale))
-            if typing::digits(seed).is_some_and(|(_, seed_scale)| seed_scale == scale) =>
-        {
-            DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale)
-        }
-        Some(DataType::Decimal128(..)) if typing::digits(seed).is_some_and(|(_, scale)| scale > 16) => {
-            seed.clone()
-        }
-        Some(DataType::Decimal128(..)) => NUMERIC,
-        common => common.unwrap_or_else(|| seed.clone()),
-    }
+    let Some(common) = typing::common_type(seed, step).filter(|common| common != seed) else {
+        return seed.clone();
+    };
+    let least_scale = Numeric::of_operand(typing::arrays::innermost(seed)).scale.max(PLAIN_SCALE);
+    with_parts_replaced(&common, &|part| match *part {
+        DataType::Decimal128(_, scale) => Some(DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale)),
+        _ => Some(Numeric::new(least_scale, Numeric::of(part)?.exactness.max(Exactness::Stored)).data_type()),
+    })
 }

@@ -9,7 +9,6 @@ use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use super::simplify::conditions_of;
-use crate::exact;
 use crate::limits::MAX_EXPRESSION_HEIGHT;
 use crate::sugar::as_of;
 use crate::tree::safety::{cannot_fail, tells_variants_apart};
@@ -414,7 +413,9 @@ fn is_null_with(value: &Expression, side: &ColumnSet) -> bool {
         | ExpressionKind::Unary(UnaryOperator::Not | UnaryOperator::Negate)
         | ExpressionKind::Cast { .. }
         | ExpressionKind::Like { .. } => value.operands.iter().any(|operand| is_null_with(operand, side)),
-        ExpressionKind::Call { ref function, .. } if exact::is_strict(function) => {
+        ExpressionKind::Call { ref function, .. }
+            if function == crossdock_expression::FROM_STORED_NUMERIC =>
+        {
             value.operands.iter().any(|operand| is_null_with(operand, side))
         }
         _ => false,

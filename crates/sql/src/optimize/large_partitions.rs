@@ -7,8 +7,8 @@
 use arrow::datatypes::DataType;
 use crossdock_expression::aggregate::NEVER_CARRIES_DIGITS;
 use crossdock_plan::{
-    AggregateCall, BinaryOperator, Expression, Frame, FrameBound, FrameUnits, Literal, SortKey, WindowCall,
-    WindowFunction,
+    AggregateCall, BinaryOperator, Expression, Frame, FrameBound, FrameUnits, Literal, Numeric, SortKey,
+    WindowCall, WindowFunction,
 };
 use datafusion_common::ScalarValue;
 
@@ -116,7 +116,7 @@ impl Split {
             |value: &Expression| digits(&value.data_type).is_some_and(|(all, _)| all <= NEVER_CARRIES_DIGITS);
         let combiner = match call.function.as_str() {
             "count" => "sum",
-            "sum" if is_narrow(&call.arguments[0]) => "sum",
+            "sum" if is_narrow(&call.arguments[0]) || Numeric::of(&call.data_type).is_some() => "sum",
             "min" if call.data_type.is_primitive() => "min",
             "max" if call.data_type.is_primitive() => "max",
             _ => return None,

@@ -20,7 +20,6 @@ mod prune;
 mod recursion_limits;
 mod sharing;
 mod simplify;
-mod small_digits;
 mod sorts;
 mod struct_members;
 mod two_passes;
@@ -74,7 +73,6 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     sharing::compact(tree);
     recursion_limits::check_definitions_end(tree)?;
     struct_members::narrow_scans(tree);
-    small_digits::round_where_unseen(tree);
     // A pass that met a stop has left the plan incomplete.
     crossdock_expression::check_for_stop()
 }

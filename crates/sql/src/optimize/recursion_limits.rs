@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use std::iter::successors;
 
 use arrow::datatypes::DataType::Int64;
+use crossdock_expression::fold;
 use crossdock_plan::{
     AggregateCall, BinaryOperator, Expression, ExpressionKind, JoinKind, SharedId, SortKey, WindowCall,
     WindowFunction,
@@ -19,7 +20,6 @@ use itertools::Itertools;
 use super::decorrelate::is_dependent;
 use super::long_inputs::{is_tableless, takes_rows_singly};
 use super::{each_output, first_rows, inner_limits, sharing, sorts};
-use crate::exact::fold;
 use crate::tree::{
     Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, ascending, ranking, scalar,
 };

@@ -9,13 +9,12 @@ use crossdock_plan::BinaryOperator::{
     self, Add, And, Divide, Equal, Greater, GreaterOrEqual, Less, LessOrEqual, Multiply, NotEqual, Or,
     Remainder, Subtract,
 };
-use crossdock_plan::{Expression, ExpressionKind, Extension, UnaryOperator};
+use crossdock_plan::{Expression, ExpressionKind, Extension, Numeric, UnaryOperator};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use crate::tree::{Node, Operator, Scalar, scalar};
-use crate::typing::digits;
-use crate::typing::extensions;
+use crate::typing::{digits, extensions, numeric};
 
 const DAY_MICROSECONDS: i64 = 86_400_000_000;
 
@@ -164,7 +163,9 @@ fn compare(left: Expression, operator: BinaryOperator, right: Expression) -> Exp
 
 /// The operand of a cast that keeps every value and their order.
 fn widened(expression: &Expression) -> Option<&Expression> {
-    let ExpressionKind::Cast { .. } = expression.kind else { return None };
+    let ExpressionKind::Cast { .. } = expression.kind else {
+        return numeric::as_stored(expression).filter(|stored| stored.data_type.is_decimal());
+    };
     let operand = &expression.operands[0];
     let is_exact = match (&operand.data_type, &expression.data_type) {
         (DataType::Timestamp(_, Some(_)), DataType::Timestamp(_, Some(_))) => true,
@@ -175,6 +176,7 @@ fn widened(expression: &Expression) -> Option<&Expression> {
         (from, to) if from.is_signed_integer() && to.is_signed_integer() => {
             from.primitive_width() < to.primitive_width()
         }
+        (from, to) if Numeric::of(to).is_some() => numeric::is_exact(from),
         (from, DataType::Decimal128(precision, scale)) => {
             digits(from).is_some_and(|(from_precision, from_scale)| {
                 from_scale <= *scale && from_precision as i8 - from_scale <= *precision as i8 - scale
@@ -193,8 +195,9 @@ fn is_utc(data_type: &DataType) -> bool {
 fn narrowed(constant: &Expression, data_type: &DataType) -> Option<Expression> {
     constant.as_literal()?;
     let narrow = fold(&scalar::cast(constant.clone(), data_type));
-    (narrow.as_literal().is_some() && fold(&scalar::cast(narrow.clone(), &constant.data_type)) == *constant)
-        .then_some(narrow)
+    narrow.as_literal()?;
+    let is_same = scalar::not_distinct(scalar::cast(narrow.clone(), &constant.data_type), constant.clone());
+    (fold(&is_same).as_boolean() == Some(true)).then_some(narrow)
 }
 
 fn narrow_list(list: Expression) -> Expression {

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
 use crossdock_expression::ORDER_BUCKET;
-use crossdock_plan::{Expression, JoinKind};
+use crossdock_plan::{Expression, JoinKind, Numeric};
 use datafusion_common::ScalarValue;
 
 use super::estimate::Estimator;
@@ -90,6 +90,7 @@ impl Rewriter<'_> {
     pub fn bucket(&self, value: &Expression, rows: f64) -> Option<Expression> {
         let is_time = matches!(value.data_type, DataType::Date32 | DataType::Timestamp(..));
         let is_number = value.data_type.is_signed_integer()
+            || Numeric::of(&value.data_type).is_some()
             || matches!(
                 value.data_type,
                 DataType::Float32 | DataType::Float64 | DataType::Decimal128(_, 0..)

@@ -9,7 +9,6 @@ use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use super::partial::{Calls, Levels, can_combine};
-use crate::exact::is_wide;
 use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, scalar};
 
 pub struct GroupingSets {
@@ -50,10 +49,7 @@ impl GroupingSets {
         mut calls: Calls,
     ) -> Node {
         calls.iter_mut().for_each(|(_, call)| draw_beforehand(columns, &mut input, call));
-        // A sum of quotients has an exact form only if it is computed in one level.
-        let may_sum_quotients = |call: &AggregateCall| call.function == "sum" && is_wide(&call.data_type);
-        if sources.is_empty() || !calls.iter().all(|(_, call)| can_combine(call) && !may_sum_quotients(call))
-        {
+        if sources.is_empty() || !calls.iter().all(|(_, call)| can_combine(call)) {
             return self.expand_and_aggregate(columns, input, sources, calls);
         }
         // Repeating the groups of all the keys together is cheaper than repeating the rows.

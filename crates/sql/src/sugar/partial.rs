@@ -8,6 +8,7 @@ use crossdock_expression::aggregate::{NEVER_CARRIES_DIGITS, SUM_CARRY, SUM_LOW_B
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind};
 
 use crate::tree::{Column, Columns, scalar};
+use crate::typing::numeric::is_exact;
 use crate::typing::{calls, digits};
 
 pub type Calls = Vec<(Column, AggregateCall)>;
@@ -18,7 +19,7 @@ fn combiner(call: &AggregateCall) -> Option<&str> {
         _ if !is_plain(call) => None,
         "count" => Some("sum"),
         // Rounding each part would change the last bits of a float, and an interval has no room to spare.
-        "sum" if digits(&call.data_type).is_none() => None,
+        "sum" if !is_exact(&call.data_type) => None,
         function @ ("sum" | SUM_LOW_BITS | SUM_CARRY | "min" | "max" | "bool_and" | "bool_or") => {
             Some(function)
         }
@@ -42,7 +43,7 @@ fn is_narrow(value: &Expression) -> bool {
 }
 
 fn is_exact_average(call: &AggregateCall) -> bool {
-    call.function == "avg" && is_plain(call) && call.data_type.is_decimal() && is_narrow(&call.arguments[0])
+    call.function == "avg" && is_plain(call) && is_narrow(&call.arguments[0])
 }
 
 /// The calls over a part whose results, in this order, are the arguments of the combiner.

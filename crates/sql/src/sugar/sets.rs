@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression, JoinKind, SortKey};
+use crossdock_plan::{BinaryOperator, Expression, JoinKind, SortKey, is_decimal_or_numeric};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 
@@ -52,7 +52,7 @@ fn unify_in_turn(values: impl Iterator<Item = Expression>, construct: &str) -> R
             && let Some(wider) = typing::common_type(&common, &value.data_type)
         {
             // On the way to a decimal, no step changes a value.
-            if wider != common && !common.is_null() && !wider.is_decimal() {
+            if wider != common && !common.is_null() && !is_decimal_or_numeric(&wider) {
                 earlier = typing::unify(earlier, construct)?;
             }
             common = wider;

@@ -5,18 +5,26 @@
 //! - For one value in place of another that equals it: [`tells_variants_apart`].
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use crossdock_expression::MIN_SIGNIFICANT_DIGITS;
+use crossdock_expression::FROM_STORED_NUMERIC;
 use crossdock_keys::has_variants;
 use crossdock_plan::cardinality::number;
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension, UnaryOperator};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Extension, Numeric, UnaryOperator};
 use datafusion_common::ScalarValue;
 
 use super::scalar::negated;
 use super::{Column, Scalar};
 use crate::typing::{TEXT, digits, whole_digits};
 
-const INFALLIBLE_FUNCTIONS: [&str; 7] =
-    ["array_length", "coalesce", "extension", "get_field", "greatest", "least", "struct"];
+const INFALLIBLE_FUNCTIONS: [&str; 8] = [
+    "array_length",
+    "coalesce",
+    "extension",
+    "get_field",
+    "greatest",
+    "least",
+    "struct",
+    FROM_STORED_NUMERIC,
+];
 const SAFE_PATTERN_BYTES: usize = 1000;
 
 /// Whether a value is safe to compute for rows that would never have reached it. A volatile one is not.
@@ -34,7 +42,7 @@ pub fn step_cannot_fail(value: &Expression) -> bool {
         ExpressionKind::Unary(operator) => *operator != UnaryOperator::Negate,
         // A decimal result has all the digits that it may need, until it reaches the most that there can be.
         ExpressionKind::Binary(Add | Subtract | Multiply) => {
-            matches!(value.data_type, DataType::Decimal128(..DECIMAL128_MAX_PRECISION, ..16))
+            matches!(value.data_type, DataType::Decimal128(..DECIMAL128_MAX_PRECISION, _))
         }
         ExpressionKind::Binary(Divide) => quotient_fits(value),
         ExpressionKind::Binary(operator) => matches!(operator, And | Or) || negated(*operator).is_some(),
@@ -48,24 +56,18 @@ fn is_sure_to_compile(pattern: &ScalarValue) -> bool {
     pattern.try_as_str().flatten().is_none_or(|text| text.len() <= SAFE_PATTERN_BYTES)
 }
 
-/// Dividing a decimal by a constant of at least one makes it no larger, and it must keep enough digits too.
+/// A decimal can be divided by any decimal but zero.
 fn quotient_fits(quotient: &Expression) -> bool {
-    let (dividend, divisor) =
-        (&quotient.operands[0].data_type, quotient.operands[1].as_literal().and_then(number));
-    let (&DataType::Decimal128(_, from), &DataType::Decimal128(_, to)) = (dividend, &quotient.data_type)
-    else {
-        return false;
-    };
-    cast_cannot_fail(dividend, &quotient.data_type)
-        && divisor.is_some_and(|divisor| {
-            (1.0..=10_f64.powi((to - from - MIN_SIGNIFICANT_DIGITS).into())).contains(&divisor)
-        })
+    let divisor = quotient.operands[1].as_literal().and_then(number);
+    quotient.operands.iter().all(|operand| operand.data_type.is_decimal())
+        && divisor.is_some_and(|divisor| divisor != 0.0)
 }
 
 fn cast_cannot_fail(from: &DataType, to: &DataType) -> bool {
     match (from, to) {
         (DataType::Null, _) | (DataType::Timestamp(_, Some(_)), DataType::Timestamp(_, Some(_))) => true,
         (number, &DataType::Float64 | &TEXT) if number.is_numeric() => true,
+        _ if Numeric::of(to).is_some() => crate::typing::numeric::is_exact(from),
         _ if from.is_signed_integer() && to.is_signed_integer() => {
             from.primitive_width() <= to.primitive_width()
         }

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 pub use crossdock_plan::innermost;
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, is_decimal_or_numeric};
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
 
@@ -123,7 +123,7 @@ fn arrays(mut lists: Vec<Expression>) -> Result<Vec<Expression>> {
 
 /// Gives an array's elements, and the values that follow it, one type.
 fn with_elements(mut arguments: Vec<Expression>) -> Result<Vec<Expression>> {
-    if arguments[1..].iter().any(|value| value.data_type.is_decimal()) {
+    if arguments[1..].iter().any(|value| is_decimal_or_numeric(&value.data_type)) {
         super::literals::read_as_numbers(&mut arguments[0])?;
     }
     let element = scalar::null(&element_type(&arguments[0]));

@@ -1,19 +1,19 @@
 //! The types of calls, from the signatures in the function registry.
 
 use arrow::datatypes::DataType;
-use crossdock_expression::{Function, functions};
+use crossdock_expression::{Function, fold, functions};
 use crossdock_plan::{
-    AggregateCall, BinaryOperator, Expression, ExpressionKind, Extension, WindowFunction, type_name,
+    AggregateCall, BinaryOperator, Expression, ExpressionKind, Extension, Numeric, WindowFunction,
+    is_decimal_or_numeric, type_name,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
 use itertools::Itertools;
 
 use super::missing::{is_missing, is_missing_form};
 use super::{
-    INTERVAL, TIME, TIMESTAMP, arrays, convert, digits, extensions, is_row, is_untyped, literals, operators,
-    strings, suggest, time_tz, timestamp_with_zone, unify, unify_moments, untyped_text, zone,
+    INTERVAL, TIME, TIMESTAMP, arrays, convert, digits, extensions, is_row, is_untyped, literals, numeric,
+    operators, strings, suggest, time_tz, timestamp_with_zone, unify, unify_moments, untyped_text, zone,
 };
-use crate::exact::fold;
 use crate::tree::scalar;
 
 pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression> {
@@ -55,7 +55,7 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
             let mut value = value.clone();
             literals::read_as_number(&mut value)?;
             vec![
-                if value.data_type.is_null() { convert(value, &super::names::NUMERIC)? } else { value },
+                if value.data_type.is_null() { convert(value, &Numeric::EXACT.data_type())? } else { value },
                 digits.clone(),
             ]
         }
@@ -81,12 +81,7 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
     let function = functions().scalar.get(name).ok_or_else(|| undefined(name, &arguments))?;
     let (operands, data_type) = resolve(name, function, arguments.into_iter().map(zone::local).collect())?;
     let kind = ExpressionKind::Call { function: function.name().to_owned(), volatile: function.is_volatile };
-    let call = Expression { kind, operands, data_type: zone::local_type(&data_type) };
-    Ok(if ["power", "exp"].contains(&function.name()) {
-        literals::with_significant_digits(call, || 38)
-    } else {
-        call
-    })
+    Ok(Expression { kind, operands, data_type: zone::local_type(&data_type) })
 }
 
 /// The result has the type that it was compared as, and integers of any two widths compare as they are.
@@ -94,10 +89,12 @@ fn null_if(value: Expression, other: &Expression) -> Result<Expression> {
     let other = &strings::beside(&value.data_type, other.clone());
     let is_same = operators::binary(value.clone(), BinaryOperator::Equal, other.clone())?;
     let value = match (digits(&value.data_type), strings::kind_of(&value.data_type)) {
-        (Some((precision, scale)), _) if other.data_type.is_decimal() => {
+        (Some((precision, scale)), _) if is_decimal_or_numeric(&other.data_type) => {
             scalar::cast(value, &DataType::Decimal128(precision, scale))
         }
-        (Some(_), _) if other.data_type.is_floating() => is_same.operands[0].clone(),
+        _ if numeric::is_exact(&value.data_type) && other.data_type.is_floating() => {
+            is_same.operands[0].clone()
+        }
         (_, Some(Extension::Char(_))) if other.data_type != super::TEXT || is_untyped(other) => value,
         (_, Some(_)) if strings::is_char(&other.data_type) => {
             scalar::cast(value, &strings::without_lengths(&other.data_type))

@@ -30,7 +30,7 @@ pub fn comparable(value: Expression) -> Result<Expression> {
             .with("values of type json cannot be compared")
             .with_hint("Cast them to jsonb.")),
         Some(Jsonb) => scalar_call("json.sort_key", vec![unwrap(value)]),
-        Some(string) if string.is_string() => Ok(value),
+        Some(Extension::Char(_) | Extension::Varchar | Extension::Numeric(_)) => Ok(value),
         _ => Ok(unwrap(value)),
     }
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::Expression;
+use crossdock_plan::{Expression, is_decimal_or_numeric};
 
 /// Every name in PostgreSQL 15's `pg_proc` that a query can call and that we lack, with a few from later versions.
 const NAMES: &str = include_str!("missing_functions.txt");
@@ -21,7 +21,7 @@ pub fn is_missing_form(name: &str, arguments: &[Expression]) -> bool {
         "btrim" | "ltrim" | "rtrim" | "overlay" | "strpos" | "substr" | "substring" | "string_agg"
         | "like_escape" => has(|data_type| *data_type == DataType::BinaryView),
         "generate_series" => has(DataType::is_floating),
-        "gcd" | "lcm" => has(DataType::is_decimal),
+        "gcd" | "lcm" => has(is_decimal_or_numeric),
         "array_fill" | "generate_subscripts" | "bpchar" | "varchar" => arguments.len() == 3,
         "similar_to_escape" => arguments.len() == 1,
         "timestamptz" => arguments.len() == 2,

@@ -8,6 +8,7 @@ pub mod extensions;
 pub mod literals;
 mod missing;
 pub mod names;
+pub mod numeric;
 pub mod operators;
 pub mod strings;
 pub mod time_tz;
@@ -16,8 +17,8 @@ pub mod zone;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, IntervalUnit, TimeUnit};
 use crossdock_expression::{EXACT_CAST, Evaluator, canonical_type};
 use crossdock_plan::{
-    Assignment, Expression, ExpressionKind, Extension, PLAIN_SCALE, batch_of, map_of, map_parts,
-    matching_members, member_names, schema_of, type_name,
+    Assignment, Expression, ExpressionKind, Extension, batch_of, is_decimal_or_numeric, is_number, map_of,
+    map_parts, matching_members, member_names, schema_of, type_name,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -141,6 +142,7 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
         (Null, other) | (other, Null) => other.clone(),
         // Each of these can be cast to each of the others, so the first has its way.
         _ if strings::is_string(left) && strings::is_string(right) => strings::without_lengths(left),
+        _ if is_number(left) && is_number(right) => common_number_type(left, right),
         _ if [left, right].iter().all(|side| **side == TIME || is_time_tz(side)) => time_tz::data_type(),
         _ if Extension::of(left).or(Extension::of(right)).is_some() => return None,
         _ if let (Some([key, value]), Some([other_key, other_value])) =
@@ -161,18 +163,21 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
         }
         (Date32, moment @ Timestamp(..)) | (moment @ Timestamp(..), Date32) => moment.clone(),
         (Timestamp(..), Timestamp(..)) => timestamp_with_zone(),
-        _ if !left.is_numeric() || !right.is_numeric() => return None,
+        _ => return None,
+    })
+}
+
+fn common_number_type(left: &DataType, right: &DataType) -> DataType {
+    use DataType::*;
+    match (left, right) {
         (Float64, _) | (_, Float64) => Float64,
         _ if left.is_floating() || right.is_floating() => Float32,
         _ if left.is_signed_integer() && right.is_signed_integer() => {
             if left.primitive_width() < right.primitive_width() { right.clone() } else { left.clone() }
         }
         _ if left.is_integer() && right.is_integer() && ![left, right].contains(&&UInt64) => Int64,
-        _ => {
-            let (left, right) = (digits(left)?, digits(right)?);
-            decimal(whole_digits(left).max(whole_digits(right)), left.1.max(right.1))
-        }
-    })
+        _ => numeric::common_type(left, right),
+    }
 }
 
 /// A quoted literal takes its type from its surroundings.
@@ -193,11 +198,9 @@ pub fn parameter_as(value: Expression, data_type: &DataType) -> Expression {
 }
 
 /// Converts `values` to one type. `construct` names what needs that, for the error.
-pub fn unify(mut values: Vec<Expression>, construct: &str) -> Result<Vec<Expression>> {
-    if values.iter().any(|value| value.data_type.is_decimal()) {
-        values.iter_mut().try_for_each(literals::read_as_number)?;
-    }
-    if values.iter().any(|value| arrays::element_type(value).is_decimal()) {
+pub fn unify(values: Vec<Expression>, construct: &str) -> Result<Vec<Expression>> {
+    let mut values = numeric::with_zeros_widened(literals::read_beside_numbers(values)?);
+    if values.iter().any(|value| is_decimal_or_numeric(&arrays::element_type(value))) {
         values.iter_mut().try_for_each(literals::read_as_numbers)?;
     }
     if let Some(kind) = values.iter().find_map(|value| strings::kind_of(&value.data_type)) {
@@ -217,6 +220,11 @@ pub fn unify(mut values: Vec<Expression>, construct: &str) -> Result<Vec<Express
         common = strings::without_lengths(&common);
     }
     values.into_iter().map(|value| convert(value, &common)).collect()
+}
+
+/// The same for values whose scales cannot be seen, as where they are compared. Decimals then stay decimals.
+pub fn unify_scales(values: Vec<Expression>, construct: &str) -> Result<Vec<Expression>> {
+    unify(numeric::with_one_scale(literals::read_beside_numbers(values)?), construct)
 }
 
 /// The same for the arguments of a function of timestamps. Beside a `date`, an untyped one keeps its time of day.
@@ -267,10 +275,11 @@ pub fn can_cast(from: &DataType, to: &DataType) -> bool {
     match (from, to) {
         _ if strings::is_string(from) || strings::is_string(to) => true,
         (Null, _) | (&TIME, &INTERVAL) | (&INTERVAL, &TIME) => true,
+        _ if is_number(from) && is_number(to) => true,
         _ if Extension::of(from).or(Extension::of(to)).is_some() => {
             match (Extension::of(from), Extension::of(to)) {
                 (Some(Extension::Json | Extension::Jsonb), Some(Extension::Json | Extension::Jsonb)) => true,
-                (Some(Extension::Jsonb), None) => to.is_numeric() || *to == Boolean,
+                (Some(Extension::Jsonb), _) => is_number(to) || *to == Boolean,
                 (Some(Extension::TimeTz), _) => *to == TIME || is_time_tz(to),
                 (None, Some(Extension::TimeTz)) => matches!(from, &TIME | Timestamp(_, Some(_))),
                 (Some(Extension::Uuid), None) => *to == BinaryView,
@@ -290,7 +299,7 @@ pub fn can_cast(from: &DataType, to: &DataType) -> bool {
                 .zip(wanted)
                 .all(|(place, to)| can_cast(given[place].data_type(), to.data_type()))
         }),
-        _ => from == to || from.is_numeric() && to.is_numeric(),
+        _ => from == to,
     }
 }
 
@@ -319,23 +328,10 @@ pub fn is_constant(value: &Expression) -> bool {
     value.reads_nothing() && !value.is_volatile()
 }
 
-/// Changes no value. It shows that as many places as a quotient has were asked for, and are not those of an implicit cast.
-pub fn with_declared_scale(number: Expression) -> Expression {
-    match number.data_type.clone() {
-        data_type @ DataType::Decimal128(_, scale @ PLAIN_SCALE..) if number.as_literal().is_none() => {
-            scalar::call("round", vec![number, scalar::bigint(scale.into())], data_type)
-        }
-        _ => number,
-    }
-}
-
 /// As [`assign`], but rounds only if the column allows it.
 pub fn assign_to_column(value: Expression, column: &Assignment) -> Result<Expression> {
     let assigned = assign(value.clone(), &column.data_type)?;
-    if column.may_round {
-        return Ok(with_declared_scale(assigned));
-    }
-    if value.data_type.is_null() || value.data_type == column.data_type {
+    if column.may_round || value.data_type.is_null() || value.data_type == column.data_type {
         return Ok(assigned);
     }
     let exact = scalar::call(EXACT_CAST, vec![zone::local(value)], zone::local_type(&column.data_type));
@@ -347,7 +343,7 @@ pub fn assign_with_all_digits(double: Expression, column: &Assignment) -> Result
     let assigned = assign_to_column(double.clone(), column)?;
     let whole = scalar::cast(scalar::cast(double.clone(), &TEXT), &column.data_type);
     if column.may_round && column.data_type.is_decimal() {
-        return Ok(with_declared_scale(whole));
+        return Ok(whole);
     }
     if column.data_type != names::NUMERIC {
         return Ok(assigned);

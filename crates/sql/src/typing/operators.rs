@@ -1,24 +1,19 @@
 //! The types of operators.
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use arrow::datatypes::DataType;
 use crossdock_plan::BinaryOperator::{self, *};
-use crossdock_plan::{Expression, ExpressionKind, Extension, UnaryOperator, type_name};
+use crossdock_plan::{
+    Expression, ExpressionKind, Extension, UnaryOperator, is_decimal_or_numeric, is_number, type_name,
+};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use super::{
-    INTERVAL, TEXT, TIMESTAMP, arrays, common_type, condition, convert, decimal, digits, extensions,
-    is_untyped, literals, strings, time_tz, unify, whole_digits, zone,
+    INTERVAL, TEXT, TIMESTAMP, arrays, common_type, condition, convert, extensions, is_untyped, literals,
+    numeric, strings, time_tz, unify, zone,
 };
 use crate::tree::scalar;
-
-/// PostgreSQL gives a quotient at least 16 significant digits. A column has one scale, so ours
-/// has 16 after the point.
-const QUOTIENT_SCALE: i8 = 16;
-/// A product is exact up to this scale. Past it, it is rounded, to as few digits as a quotient has if its
-/// whole part may need the room.
-const MAX_PRODUCT_SCALE: i8 = 20;
 
 pub fn binary(left: Expression, operator: BinaryOperator, right: Expression) -> Result<Expression> {
     if matches!(operator, Concatenate | Subtract)
@@ -65,12 +60,6 @@ pub fn binary(left: Expression, operator: BinaryOperator, right: Expression) -> 
     })
 }
 
-pub fn beyond_numeric() -> Error {
-    ErrorKind::OutOfRange
-        .with("an operand has more digits than a numeric can hold")
-        .with_hint("A numeric has at most 38. Cast the number to double precision.")
-}
-
 fn mismatch() -> Error {
     ErrorKind::TypeMismatch.with("the operands' types do not match")
 }
@@ -83,7 +72,7 @@ pub fn undefined(operation: String) -> Error {
 
 /// An operator takes a `real` and an exact number as doubles, though a column of both is `real`.
 fn widened(operands: [Expression; 2]) -> Vec<Expression> {
-    let has_exact = operands.iter().any(|operand| digits(&operand.data_type).is_some());
+    let has_exact = operands.iter().any(|operand| numeric::is_exact(&operand.data_type));
     let widen = |operand: Expression| match operand.data_type {
         DataType::Float32 if has_exact => scalar::cast(operand, &DataType::Float64),
         _ => operand,
@@ -108,7 +97,7 @@ fn compared_strings([left, right]: [Expression; 2]) -> [Expression; 2] {
 }
 
 fn comparable(operands: Vec<Expression>) -> Result<Vec<Expression>> {
-    let operands = unify(operands, "IN")?;
+    let operands = super::unify_scales(operands, "IN")?;
     if operands[0].data_type != DataType::Null {
         return operands.into_iter().map(extensions::comparable).collect();
     }
@@ -127,15 +116,12 @@ pub fn in_list(mut operands: Vec<Expression>) -> Result<Expression> {
     }
     let mut types = operands.iter().filter(|operand| !is_untyped(operand)).map(|operand| &operand.data_type);
     let common = types.try_fold(DataType::Null, |common, next| common_type(&common, next));
-    // How a quotient is compared with a column depends on that column's own scale.
-    if common
-        .is_none_or(|common| crate::exact::is_wide(&common) && !operands[1..].iter().all(super::is_constant))
-    {
+    if common.is_none() {
         let tests = operands[1..].iter().map(|other| binary(operands[0].clone(), Equal, other.clone()));
         return tests.collect::<Result<Vec<_>>>().map(scalar::any);
     }
     // The items have a type in common, but the operator takes a `real` and an exact number as doubles.
-    if digits(&operands[0].data_type).is_some()
+    if numeric::is_exact(&operands[0].data_type)
         && operands.iter().any(|item| item.data_type == DataType::Float32)
     {
         let items = unify(operands.split_off(1), "IN")?;
@@ -208,7 +194,7 @@ pub fn overlaps(periods: [[Expression; 2]; 2]) -> Result<Expression> {
 pub fn plus(value: Expression) -> Result<Expression> {
     match &value.data_type {
         _ if is_untyped(&value) => convert(value, &DataType::Float64),
-        data_type if data_type.is_numeric() || *data_type == INTERVAL => Ok(value),
+        data_type if is_number(data_type) || *data_type == INTERVAL => Ok(value),
         data_type => Err(undefined(format!("+ {}", type_name(data_type)))),
     }
 }
@@ -216,7 +202,7 @@ pub fn plus(value: Expression) -> Result<Expression> {
 pub fn negate(value: Expression) -> Result<Expression> {
     let value = match &value.data_type {
         DataType::Null => convert(value, &DataType::Int32)?,
-        data_type if data_type.is_numeric() || *data_type == INTERVAL => value,
+        data_type if is_number(data_type) || *data_type == INTERVAL => value,
         data_type => return Err(undefined(format!("- {}", type_name(data_type)))),
     };
     Ok(Expression {
@@ -255,34 +241,16 @@ fn arithmetic(mut left: Expression, operator: BinaryOperator, mut right: Express
     if left.data_type.is_temporal() || right.data_type.is_temporal() {
         return temporal(zone::local(left), operator, zone::local(right));
     }
-    if left.data_type.is_decimal() || right.data_type.is_decimal() {
-        let has_float = left.data_type.is_floating() || right.data_type.is_floating();
+    if is_decimal_or_numeric(&left.data_type) || is_decimal_or_numeric(&right.data_type) {
         [&mut left, &mut right].into_iter().try_for_each(literals::read_as_number)?;
-        if !has_float && (left.data_type.is_floating() || right.data_type.is_floating()) {
-            return Err(beyond_numeric());
+        if left.data_type.is_null() {
+            left = convert(left, &right.data_type)?;
         }
-        if let (Some(left_digits), Some(right_digits)) = (digits(&left.data_type), digits(&right.data_type)) {
-            let data_type = match operator {
-                Divide => quotient_type(left_digits.1.max(right_digits.1), &right),
-                _ => decimal_result(left_digits, operator, right_digits),
-            };
-            let as_decimal =
-                |value, (precision, scale)| scalar::cast(value, &DataType::Decimal128(precision, scale));
-            let result = operation(
-                as_decimal(left, left_digits),
-                operator,
-                as_decimal(right, right_digits),
-                data_type,
-            );
-            return Ok(match operator {
-                Divide => literals::with_significant_digits(result.clone(), || {
-                    postgresql_quotient_scale(&result.operands)
-                }),
-                Multiply => {
-                    literals::with_significant_digits(result, || i32::from(left_digits.1 + right_digits.1))
-                }
-                _ => result,
-            });
+        if right.data_type.is_null() {
+            right = convert(right, &left.data_type)?;
+        }
+        if numeric::is_exact(&left.data_type) && numeric::is_exact(&right.data_type) {
+            return Ok(numeric::arithmetic(left, operator, right));
         }
     }
     if left.data_type == DataType::Null && right.data_type == DataType::Null {
@@ -294,38 +262,6 @@ fn arithmetic(mut left: Expression, operator: BinaryOperator, mut right: Express
         Ok(Expression { kind: ExpressionKind::Binary(operator), operands, data_type })
     } else {
         Err(mismatch())
-    }
-}
-
-/// A large constant divisor, as in `wei / 1e18`, frees digits before the point, which go after it.
-fn quotient_type(scale: i8, divisor: &Expression) -> DataType {
-    let shift = literals::magnitude(divisor).map(|size| size.log10().ceil()).filter(|&digits| digits >= 8.0);
-    let shifted = shift.map_or(0, |digits| (scale + digits as i8).min(MAX_PRODUCT_SCALE).max(digits as i8));
-    DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale.max(QUOTIENT_SCALE).max(shifted).min(38))
-}
-
-/// PostgreSQL estimates a quotient's size from each operand's first digit in base 10,000.
-fn postgresql_quotient_scale(operands: &[Expression]) -> i32 {
-    let [(weight, first), (divisor_weight, divisor_first)] = [0, 1].map(|index| {
-        let size = literals::magnitude(&operands[index]).unwrap_or(1.0);
-        let weight = (size.log10() / 4.0).floor() as i32;
-        (weight, (size / 10_000_f64.powi(weight)).floor())
-    });
-    i32::from(QUOTIENT_SCALE) - 4 * (weight - divisor_weight - i32::from(first <= divisor_first))
-}
-
-fn decimal_result(left: (u8, i8), operator: BinaryOperator, right: (u8, i8)) -> DataType {
-    let scale = left.1.max(right.1);
-    match operator {
-        Multiply => {
-            let whole = whole_digits(left) + whole_digits(right);
-            let room = (i32::from(DECIMAL128_MAX_PRECISION) - whole)
-                .clamp(QUOTIENT_SCALE.into(), MAX_PRODUCT_SCALE.into());
-            let exact = left.1 + right.1;
-            decimal(whole, if exact <= MAX_PRODUCT_SCALE { exact } else { scale.max(room as i8) })
-        }
-
-        _ => decimal(whole_digits(left).max(whole_digits(right)) + 1, scale),
     }
 }
 
@@ -376,7 +312,7 @@ fn temporal(left: Expression, operator: BinaryOperator, right: Expression) -> Re
         (moment @ (Timestamp(..) | Time64(_) | Interval(_)), Add | Subtract, Interval(_)) => {
             operation(left, operator, right, moment)
         }
-        (Interval(_), Multiply | Divide, factor) if factor.is_numeric() => {
+        (Interval(_), Multiply | Divide, factor) if is_number(&factor) => {
             operation(left, operator, scalar::cast(right, &Float64), INTERVAL)
         }
         (later, Subtract, earlier) => {

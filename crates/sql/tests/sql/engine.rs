@@ -89,7 +89,7 @@ impl Engine {
 
     fn answer(&self, statement: &Statement) -> Result<Answer> {
         let bound = bind(statement, &Context { shows_exact_numbers: true, ..self.context.clone() })?;
-        let is_number = bound.column_types.iter().map(DataType::is_numeric).collect();
+        let is_number = bound.column_types.iter().map(crossdock_plan::is_number).collect();
         answer(&rows_of(bound)?, is_number)
     }
 }

@@ -11,7 +11,7 @@ use crossdock_expression::{NEAR_FRACTION, fold};
 use crossdock_plan::BinaryOperator::{self, Greater, GreaterOrEqual, LessOrEqual, Multiply, Subtract};
 use crossdock_plan::{
     AggregateCall, Expression, ExpressionKind, Frame, FrameBound, FrameUnits, SortKey, WindowCall,
-    WindowFunction,
+    WindowFunction, is_number,
 };
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -19,6 +19,7 @@ use itertools::Itertools;
 use super::two_passes::{self, Rewriter};
 use crate::sugar::partial::{Calls, Levels, can_combine};
 use crate::tree::{Column, Columns, Node, Operator, Tree, ranking, scalar};
+use crate::typing::is_compound;
 
 pub(super) const ORDERED_SETS: [&str; 4] = ["median", "mode", "percentile_cont", "percentile_disc"];
 
@@ -151,7 +152,7 @@ fn has_computed_fraction(call: &AggregateCall) -> bool {
 }
 
 fn has_list_of_fractions(call: &AggregateCall) -> bool {
-    let is_list = |of: &DataType| matches!(of, DataType::List(element) if !element.data_type().is_nested());
+    let is_list = |of: &DataType| matches!(of, DataType::List(element) if !is_compound(element.data_type()));
     matches!((call.function.as_str(), &call.arguments[..]), ("percentile_cont" | "percentile_disc", [_, fractions])
         if is_list(&fractions.data_type) && !fractions.is_volatile())
 }
@@ -200,7 +201,7 @@ impl<'a> Input<'a> {
         let others = calls.iter().filter(|(_, call)| !can_combine(call));
         let values = others.map(|(_, call)| is_percentile(call).then(|| take_value(&mut call.clone()).0));
         let value = values.dedup().exactly_one().ok()??;
-        if value.is_volatile() || value.data_type.is_nested() {
+        if value.is_volatile() || value.data_type.is_nested() && !is_number(&value.data_type) {
             return None;
         }
         let mut levels =

@@ -1,34 +1,33 @@
 //! PostgreSQL's `numeric`: as many digits as a value needs, and a scale for each value.
 //!
-//! Columns have one scale, so this is only for values on their way to being shown, sorted or rounded. An array of
-//! them is `jsonb`, whose numbers are PostgreSQL's too, and which already has a text, an order and casts.
+//! A [`Number`] holds any value, and defines what each operation gives. [`Small`] gives the same without allocating.
 
+mod column;
+mod small;
+
+use std::cmp::Ordering;
 use std::fmt::{self, Display};
 
-use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
-use crossdock_plan::{Extension, NUMERIC};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use num_bigint::{BigInt, Sign};
 
-use crate::cast::{cast, unwrapped};
-use crate::kernels::decimal::power_of_ten;
-use crate::kernels::{division_by_zero, out_of_range};
+pub use column::{Numbers, NumbersBuilder};
+pub use small::{Small, checked_product, power_of_ten};
 
 /// On either side of the point. It bounds the time and the memory that one value takes.
-pub(crate) const MAX_DIGITS: u32 = 400;
-/// PostgreSQL gives a quotient at least this many significant digits.
-const QUOTIENT_DIGITS: i64 = 16;
+pub const MAX_DIGITS: u32 = 400;
+/// PostgreSQL gives an inexact result at least this many significant digits.
+const SIGNIFICANT_DIGITS: i64 = 16;
 
 /// `units` divided by ten to the power of `scale`.
-#[derive(Clone, Default)]
-pub(crate) struct Number {
+#[derive(Clone, Debug, Default)]
+pub struct Number {
     pub units: BigInt,
     pub scale: u32,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Rounding {
+pub enum Rounding {
     /// A half goes away from zero.
     Nearest,
     TowardZero,
@@ -36,7 +35,7 @@ pub(crate) enum Rounding {
     Up,
 }
 
-pub(crate) fn shifted(units: &BigInt, digits: u32) -> BigInt {
+pub fn shifted(units: &BigInt, digits: u32) -> BigInt {
     match power_of_ten(digits as i32) {
         Some(power) => units * power,
         None => units * BigInt::from(10).pow(digits),
@@ -57,43 +56,41 @@ fn divided(dividend: BigInt, divisor: &BigInt, rounding: Rounding) -> BigInt {
     quotient + i8::from(goes_away) * if is_negative { -1 } else { 1 }
 }
 
+pub fn overflow() -> Error {
+    ErrorKind::OutOfRange.with("value overflows numeric format")
+}
+
+/// The scale of an inexact result of about ten to the power of `size`, whose operands have at most `operand_scale`.
+#[inline]
+pub fn scale_for(size: i64, operand_scale: u32) -> u32 {
+    SIGNIFICANT_DIGITS.saturating_sub(size).max(operand_scale.into()).min(MAX_DIGITS.into()) as u32
+}
+
+/// PostgreSQL estimates a quotient's size from each operand's [first digit](Number::first_digit).
+#[inline]
+fn quotient_scale(dividend: (i64, u32), divisor: (i64, u32), operand_scale: u32) -> u32 {
+    scale_for(4 * (dividend.0 - divisor.0 - i64::from(dividend.1 <= divisor.1)), operand_scale)
+}
+
 impl Number {
-    /// The values of any array that can be cast to `numeric`. As in PostgreSQL, a float has the digits that it is sure of.
-    pub fn all_of(array: &ArrayRef) -> Result<Vec<Option<Self>>> {
-        let of_float = |text: String| Self::parse(&text).map(Self::trimmed);
-        let texts = match Extension::of(array.data_type()) {
-            Some(_) => unwrapped(array)?,
-            None => array.clone(),
-        };
-        let read = |row| match *texts.data_type() {
-            DataType::Decimal128(_, scale @ 0..) => Some(Self {
-                units: texts.as_primitive::<Decimal128Type>().value(row).into(),
-                scale: scale as u32,
-            }),
-            DataType::Float32 => of_float(format!("{:.5e}", texts.as_primitive::<Float32Type>().value(row))),
-            DataType::Float64 => of_float(format!("{:.14e}", texts.as_primitive::<Float64Type>().value(row))),
-            DataType::Utf8View => Self::parse(texts.as_string_view().value(row)),
-            _ => None,
-        };
-        let nulls = texts.logical_nulls();
-        let number = |row| match nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
-            true => Ok(None),
-            // The cast says what is wrong with a value that is no number.
-            false => read(row).map(Some).ok_or_else(|| {
-                cast(&array.slice(row, 1), &NUMERIC).err().unwrap_or_else(|| out_of_range(&NUMERIC))
-            }),
-        };
-        (0..array.len()).map(number).collect()
+    pub fn whole(units: impl Into<BigInt>) -> Self {
+        Self { units: units.into(), scale: 0 }
     }
 
-    fn parse(text: &str) -> Option<Self> {
+    pub fn small(&self) -> Option<Small> {
+        Some(Small { units: i128::try_from(&self.units).ok()?, scale: self.scale })
+    }
+
+    /// `None` if the text is no number, or has too many digits.
+    pub fn parse(text: &str) -> Option<Self> {
         let text = text.trim_ascii();
         let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
         let unsigned = mantissa.strip_prefix(['+', '-']).unwrap_or(mantissa);
         let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
         let scale = fraction.len() as i64 - i64::from(exponent.parse::<i32>().ok()?);
         let digits = [whole, fraction].concat();
-        let is_bounded = digits.len() <= 2 * MAX_DIGITS as usize && scale.abs() <= MAX_DIGITS.into();
+        let whole_digits = digits.trim_start_matches('0').len() as i64 - scale;
+        let is_bounded = whole_digits.max(scale) <= MAX_DIGITS.into();
         if !is_bounded || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
             return None;
         }
@@ -113,18 +110,19 @@ impl Number {
         self.units.sign() == Sign::NoSign
     }
 
-    /// With few enough digits to be read again.
+    /// Rounds a number with too many places, and refuses one with too many digits before them.
     pub fn bounded(self) -> Result<Self> {
         let number =
             if self.scale > MAX_DIGITS { self.rounded(MAX_DIGITS.into(), Rounding::Nearest) } else { self };
-        // A digit takes over three bits.
-        if number.units.bits() > u64::from(number.scale + MAX_DIGITS) * 3 {
-            return Err(ErrorKind::OutOfRange.with("value overflows numeric format"));
+        // A digit takes over three bits, so most numbers need no closer look.
+        let most_digits = number.scale + MAX_DIGITS;
+        if number.units.bits() > u64::from(most_digits) * 3 && number.digits().len() > most_digits as usize {
+            return Err(overflow());
         }
         Ok(number)
     }
 
-    /// Without the zeros that end its fraction.
+    /// Drops the zeros that end the fraction.
     pub fn trimmed(self) -> Self {
         let zeros = self.digits().bytes().rev().take_while(|&digit| digit == b'0').count() as u32;
         let scale = if self.is_zero() { 0 } else { self.scale.saturating_sub(zeros) };
@@ -164,33 +162,45 @@ impl Number {
         Self { units: &self.units * &other.units, scale: self.scale + other.scale }
     }
 
+    pub fn compare(&self, other: &Self) -> Ordering {
+        self.minus(other).sign().cmp(&0)
+    }
+
+    fn check_divisor(&self) -> Result<()> {
+        if self.is_zero() { Err(ErrorKind::DivisionByZero.with("division by zero")) } else { Ok(()) }
+    }
+
     pub fn remainder(&self, divisor: &Self) -> Result<Self> {
-        if divisor.is_zero() {
-            return Err(division_by_zero());
-        }
+        Ok(self.minus(&self.whole_quotient(divisor)?.times(divisor)))
+    }
+
+    /// The quotient without its fraction.
+    pub fn whole_quotient(&self, divisor: &Self) -> Result<Self> {
+        divisor.check_divisor()?;
         let scale = self.scale.max(divisor.scale);
-        Ok(Self { units: self.units_at(scale) % divisor.units_at(scale), scale })
+        Ok(Self::whole(self.units_at(scale) / divisor.units_at(scale)))
     }
 
-    /// PostgreSQL chooses the scale by estimating the quotient's size from each operand's first digit in base 10,000.
     pub fn quotient(&self, divisor: &Self) -> Result<Self> {
-        if divisor.is_zero() {
-            return Err(division_by_zero());
+        if let Some(quick) =
+            self.small().zip(divisor.small()).and_then(|(ours, theirs)| ours.quotient(theirs))
+        {
+            return Ok(quick.into());
         }
-        let [(weight, first), (divisor_weight, divisor_first)] = [self, divisor].map(Self::first_digit);
-        let estimate = weight - divisor_weight - i64::from(first <= divisor_first);
-        let scale = ((QUOTIENT_DIGITS - 4 * estimate).max(0) as u32).max(self.scale).max(divisor.scale);
-        let at = |scale: u32| {
-            let dividend = shifted(&self.units, scale + divisor.scale - self.scale);
-            Self { units: divided(dividend, &divisor.units, Rounding::Nearest), scale }
-        };
-        let quotient = at(scale);
-        // PostgreSQL drops the fraction of a quotient beyond 10¹⁶, which ruins `avg(x * x) - avg(x) * avg(x)`.
-        let loses_its_fraction = scale < 4 && !quotient.times(divisor).minus(self).is_zero();
-        Ok(if loses_its_fraction { at(QUOTIENT_DIGITS as u32) } else { quotient })
+        divisor.check_divisor()?;
+        let scale = quotient_scale(self.first_digit(), divisor.first_digit(), self.scale.max(divisor.scale));
+        let dividend = shifted(&self.units, scale + divisor.scale);
+        Ok(Self { units: divided(dividend, &shifted(&divisor.units, self.scale), Rounding::Nearest), scale })
     }
 
-    /// In base 10,000: its power, and its value.
+    /// The square root of a number that is not negative. `scale` is at least the number's own.
+    pub fn root(&self, scale: u32) -> Self {
+        // The root gets one more digit, by which it is rounded.
+        let units = self.units_at(2 * (scale + 1)).sqrt();
+        Self { units, scale: scale + 1 }.rounded(scale.into(), Rounding::Nearest)
+    }
+
+    /// The power and the value of the first digit in base 10,000.
     pub fn first_digit(&self) -> (i64, u32) {
         if self.is_zero() {
             return (0, 0);
@@ -214,13 +224,26 @@ impl Number {
 
 impl Display for Number {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let sign = if self.units.sign() == Sign::Minus { "-" } else { "" };
-        let (digits, scale) = (self.digits(), self.scale as usize);
-        let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale));
-        let whole = if whole.is_empty() { "0" } else { whole };
-        match scale {
-            0 => write!(formatter, "{sign}{whole}"),
-            _ => write!(formatter, "{sign}{whole}.{fraction:0>scale$}"),
-        }
+        write_text(&self.units.to_string(), self.scale, formatter)
     }
+}
+
+/// Puts the point into the signed digits of a number's units.
+fn write_text(units: &str, scale: u32, text: &mut impl fmt::Write) -> fmt::Result {
+    if scale == 0 {
+        return text.write_str(units);
+    }
+    let (sign, digits) = units.split_at(usize::from(units.starts_with('-')));
+    let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale as usize));
+    [sign, if whole.is_empty() { "0" } else { whole }, "."]
+        .into_iter()
+        .try_for_each(|part| text.write_str(part))?;
+    (fraction.len()..scale as usize).try_for_each(|_| text.write_char('0'))?;
+    text.write_str(fraction)
+}
+
+/// The value of a constant that has a [`crate::Numeric`] type and is not null.
+pub fn constant(value: &datafusion_common::ScalarValue) -> Option<Number> {
+    let datafusion_common::ScalarValue::Struct(array) = value else { return None };
+    Numbers::of(array.as_ref()).ok().filter(|_| !value.is_null()).map(|numbers| numbers.get(0))
 }

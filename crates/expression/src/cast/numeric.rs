@@ -1,0 +1,147 @@
+//! Conversions to and from a [`Numeric`], and the rule for giving its values one scale.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array};
+use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
+use crossdock_plan::number::{Number, Numbers, Rounding, Small};
+use crossdock_plan::{Exactness, Extension, Numeric, PLAIN_SCALE};
+use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
+
+use super::number::{decimal_to_float, fifteen_digits};
+use super::{OnFailure, convert, parse, text, unfit, unwrapped, wrapped};
+use crate::kernels::decimal::Shape;
+use crate::kernels::numeric::{collect, map_values};
+use crate::kernels::out_of_range;
+
+/// An inexact value that is rounded must keep five digits. With 16 places, that leaves room for a cent's share of ten billion.
+const MIN_ROUNDED_UNITS: u128 = 10_000;
+
+pub(super) fn from_numeric(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result<ArrayRef> {
+    let numbers = Numbers::of(array)?;
+    let rows = (0..array.len()).map(|row| array.is_valid(row).then_some(row));
+    let converted: ArrayRef = match target {
+        _ if let Some(numeric) = Numeric::of(target) => {
+            wrapped(unwrapped(array)?, Extension::Numeric(numeric))?
+        }
+        DataType::Decimal128(..) => {
+            let shape = Shape::of(target)?;
+            let decimal =
+                |row| units_at(numbers, row, shape.scale.into()).filter(|&units| shape.holds(units));
+            let decimals: Decimal128Array = rows.map(|row| decimal(row?)).collect();
+            Arc::new(decimals.with_data_type(target.clone()))
+        }
+        DataType::Float64 => {
+            let double = |row| {
+                let is_kept =
+                    |double: &f64| double.is_finite() && (*double != 0.0 || numbers.get(row).is_zero());
+                Some(nearest_double(numbers, row)).filter(is_kept)
+            };
+            Arc::new(rows.map(|row| double(row?)).collect::<Float64Array>())
+        }
+        _ if target.is_integer() => {
+            let whole = from_numeric(array, &DataType::Decimal128(38, 0), OnFailure::Null)?;
+            convert(&whole, target, OnFailure::Null)?
+        }
+        _ => convert(&text::each(array, |row, text| numbers.write_text(row, text))?, target, on_failure)?,
+    };
+    on_failure.check(array, converted, |_| out_of_range(target))
+}
+
+pub(crate) fn nearest_double(numbers: Numbers, row: usize) -> f64 {
+    match numbers.small(row) {
+        Some(Small { units, scale }) => decimal_to_float(units, scale as i32),
+        None => numbers.get(row).to_string().parse().unwrap_or(f64::NAN),
+    }
+}
+
+/// The units of a number that is rounded to `scale`, if they fit 128 bits.
+fn units_at(numbers: Numbers, row: usize, scale: i64) -> Option<i128> {
+    let quick = numbers.small(row).and_then(|small| small.rounded(scale, Rounding::Nearest));
+    Some(quick.or_else(|| numbers.get(row).rounded(scale, Rounding::Nearest).small())?.units)
+}
+
+pub(super) fn to_numeric(array: &ArrayRef, numeric: Numeric, on_failure: OnFailure) -> Result<ArrayRef> {
+    let target = &numeric.data_type();
+    let each = |read: &dyn Fn(usize) -> Option<Number>| {
+        collect((0..array.len()).map(|row| Ok(array.is_valid(row).then(|| read(row)).flatten())), numeric)
+    };
+    // As in PostgreSQL, a float stands for the digits that it is sure of.
+    let converted = match array.data_type() {
+        DataType::Decimal128(..) => map_values(array, target, Some, |number| number)?,
+        DataType::Float32 => {
+            let floats = array.as_primitive::<Float32Type>();
+            each(&|row| Number::parse(&format!("{:.5e}", floats.value(row))).map(Number::trimmed))?
+        }
+        DataType::Float64 => {
+            let doubles = array.as_primitive::<Float64Type>();
+            each(&|row| number_of_double(doubles.value(row)))?
+        }
+        DataType::Utf8View => {
+            let texts = array.as_string_view();
+            let numbers = each(&|row| Number::parse(texts.value(row)))?;
+            return on_failure
+                .check(array, numbers, |row| parse::invalid(texts.value(row).trim_ascii(), target));
+        }
+        _ => to_numeric(&convert(array, &DataType::Decimal128(20, 0), on_failure)?, numeric, on_failure)?,
+    };
+    on_failure.check(array, converted, |row| unfit(&array.slice(row, 1), &numeric.fixed_type()))
+}
+
+fn number_of_double(value: f64) -> Option<Number> {
+    match fifteen_digits(value) {
+        Some((digits, scale)) => {
+            Small { units: digits.into(), scale: scale as u32 }.trimmed().map(Number::from)
+        }
+        None => Number::parse(&format!("{value:.14e}")).map(Number::trimmed),
+    }
+}
+
+/// Finds the first of the `given` numbers that lost digits to become one of `decimals`, though it was exact.
+/// An inexact one may be rounded, but to leave it few digits is an error.
+pub(super) fn first_cut_number(
+    given: &ArrayRef,
+    numeric: Numeric,
+    decimals: &ArrayRef,
+) -> Result<Option<usize>> {
+    let scale = Shape::of(decimals.data_type())?.scale;
+    let numbers = Numbers::of(given)?;
+    for (row, units) in decimals.as_primitive::<Decimal128Type>().iter().enumerate() {
+        let Some(units) = units else { continue };
+        let kept = Small { units, scale: scale as u32 };
+        let is_whole = || {
+            let quick = numbers.small(row).and_then(|small| small.compare(kept));
+            quick.unwrap_or_else(|| numbers.get(row).compare(&kept.into())).is_eq()
+        };
+        let may_round = match numeric.exactness {
+            Exactness::Exact | Exactness::Stored => false,
+            Exactness::Inexact | Exactness::Residual => scale >= PLAIN_SCALE.into(),
+            Exactness::Mixed => scale >= numeric.scale.into(),
+        };
+        let is_tiny = units.unsigned_abs() < MIN_ROUNDED_UNITS && numeric.exactness != Exactness::Residual;
+        if may_round && !is_tiny || is_whole() {
+            continue;
+        }
+        if !may_round {
+            return Ok(Some(row));
+        }
+        return Err(ErrorKind::OutOfRange.with("numeric value is too small to hold").with_hint(format!(
+            "This value can have only {scale} digits after the point here. Use round(value, {scale}), or cast it to double precision."
+        )));
+    }
+    Ok(None)
+}
+
+/// A constant with every digit of `text`. It is a decimal if that can hold them.
+pub fn parse_numeric(text: &str) -> Result<ScalarValue> {
+    let number =
+        Number::parse(text).ok_or_else(|| parse::invalid(text.trim_ascii(), &Numeric::EXACT.data_type()))?;
+    if let Some(Small { units, scale }) = number.small()
+        && let precision @ ..=38 = scale.max(units.unsigned_abs().checked_ilog10().unwrap_or(0) + 1)
+    {
+        return Ok(ScalarValue::Decimal128(Some(units), precision as u8, scale as i8));
+    }
+    let numeric = Numeric::new(number.scale.min(PLAIN_SCALE as u32) as i8, Exactness::Exact);
+    crate::only_value(collect([Ok(Some(number))].into_iter(), numeric)?)
+}

@@ -1,0 +1,155 @@
+//! The usual [`Number`], whose digits fit 128 bits. Each operation gives `None` where only a `Number` will do.
+
+use std::cmp::Ordering;
+
+use super::{MAX_DIGITS, Number, Rounding, quotient_scale};
+
+const POWERS_OF_TEN: [i128; 39] = {
+    let (mut powers, mut exponent) = ([1; 39], 1);
+    while exponent < 39 {
+        powers[exponent] = powers[exponent - 1] * 10;
+        exponent += 1;
+    }
+    powers
+};
+
+/// For 16, 8, 4, 2 and 1 zeros: their count, the inverse of that power of five modulo 2¹²⁸, and the greatest quotient by it.
+const EXACT_DIVISORS: [(u32, u128, u128); 5] = {
+    const INVERSE_OF_FIVE: u128 = u128::MAX / 5 * 4 + 1;
+    const fn divisor(zeros: u32) -> (u32, u128, u128) {
+        (zeros, INVERSE_OF_FIVE.wrapping_pow(zeros), u128::MAX / 5_u128.pow(zeros))
+    }
+    [divisor(16), divisor(8), divisor(4), divisor(2), divisor(1)]
+};
+
+/// `None` if the exponent is negative, or the power too large.
+#[inline]
+pub fn power_of_ten(exponent: i32) -> Option<i128> {
+    POWERS_OF_TEN.get(usize::try_from(exponent).ok()?).copied()
+}
+
+/// Checking a product of 128-bit numbers is slow, and most factors are far smaller.
+#[inline]
+pub fn checked_product(left: i128, right: i128) -> Option<i128> {
+    match (i64::try_from(left), i64::try_from(right)) {
+        (Ok(left), Ok(right)) => Some(i128::from(left) * i128::from(right)),
+        _ => left.checked_mul(right),
+    }
+}
+
+/// `units` divided by ten to the power of `scale`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Small {
+    pub units: i128,
+    pub scale: u32,
+}
+
+impl From<Small> for Number {
+    fn from(Small { units, scale }: Small) -> Self {
+        Self { units: units.into(), scale }
+    }
+}
+
+impl Small {
+    /// The units of both numbers at the larger of their scales, and that scale.
+    #[inline(always)]
+    fn aligned(self, other: Self) -> Option<(i128, i128, u32)> {
+        let factor = || power_of_ten(self.scale.abs_diff(other.scale) as i32);
+        Some(match self.scale.cmp(&other.scale) {
+            Ordering::Equal => (self.units, other.units, self.scale),
+            Ordering::Less => (checked_product(self.units, factor()?)?, other.units, other.scale),
+            Ordering::Greater => (self.units, checked_product(other.units, factor()?)?, self.scale),
+        })
+    }
+
+    #[inline(always)]
+    pub fn compare(self, other: Self) -> Option<Ordering> {
+        self.aligned(other).map(|(left, right, _)| left.cmp(&right))
+    }
+
+    #[inline(always)]
+    pub fn plus(self, other: Self) -> Option<Self> {
+        let (left, right, scale) = self.aligned(other)?;
+        Some(Self { units: left.checked_add(right)?, scale })
+    }
+
+    #[inline(always)]
+    pub fn minus(self, other: Self) -> Option<Self> {
+        let (left, right, scale) = self.aligned(other)?;
+        Some(Self { units: left.checked_sub(right)?, scale })
+    }
+
+    #[inline(always)]
+    pub fn times(self, other: Self) -> Option<Self> {
+        let scale = Some(self.scale + other.scale).filter(|&scale| scale <= MAX_DIGITS)?;
+        Some(Self { units: checked_product(self.units, other.units)?, scale })
+    }
+
+    pub fn remainder(self, divisor: Self) -> Option<Self> {
+        let (left, right, scale) = self.aligned(divisor)?;
+        Some(Self { units: left.checked_rem(right)?, scale })
+    }
+
+    #[inline(always)]
+    pub fn quotient(self, divisor: Self) -> Option<Self> {
+        let scale = quotient_scale(self.first_digit(), divisor.first_digit(), self.scale.max(divisor.scale));
+        let factor = power_of_ten((scale + divisor.scale) as i32 - self.scale as i32)?;
+        let dividend = self.units.unsigned_abs().checked_mul(factor as u128)?;
+        let size = divisor.units.unsigned_abs();
+        let magnitude = i128::try_from(dividend.checked_add(size / 2)?.checked_div(size)?).ok()?;
+        let is_negative = (self.units < 0) != (divisor.units < 0);
+        Some(Self { units: if is_negative { -magnitude } else { magnitude }, scale })
+    }
+
+    /// See [`Number::first_digit`].
+    #[inline(always)]
+    fn first_digit(self) -> (i64, u32) {
+        let magnitude = self.units.unsigned_abs();
+        if magnitude == 0 {
+            return (0, 0);
+        }
+        // 1233 / 4096 is just below the logarithm of two.
+        let guess = ((128 - magnitude.leading_zeros() as usize) * 1233) >> 12;
+        let last_place = guess - usize::from(magnitude < POWERS_OF_TEN[guess] as u128);
+        let power = last_place as i64 - i64::from(self.scale);
+        // The digit has up to three places more than the units, so these are multiplied by 1,000.
+        let dropped = last_place + 3 - (power & 3) as usize;
+        let digit = match last_place {
+            ..16 => (magnitude as u64 * 1000 / POWERS_OF_TEN[dropped] as u64) as u32,
+            _ => (magnitude / POWERS_OF_TEN[dropped - 3] as u128) as u32,
+        };
+        (power >> 2, digit)
+    }
+
+    #[inline]
+    pub fn rounded(self, places: i64, rounding: Rounding) -> Option<Self> {
+        let scale = u32::try_from(places).ok().filter(|&scale| scale <= MAX_DIGITS)?;
+        let unit = power_of_ten(scale.abs_diff(self.scale) as i32)?;
+        if scale >= self.scale {
+            return Some(Self { units: checked_product(self.units, unit)?, scale });
+        }
+        let push = match rounding {
+            Rounding::Nearest => unit / 2,
+            Rounding::Down if self.units < 0 => unit - 1,
+            Rounding::Up if self.units > 0 => unit - 1,
+            _ => 0,
+        };
+        let magnitude = (self.units.unsigned_abs() + push as u128) / unit as u128;
+        Some(Self { units: magnitude as i128 * self.units.signum(), scale })
+    }
+
+    /// Drops the zeros that end the fraction. Every value of a plain `numeric` column comes here, so nothing is divided.
+    #[inline]
+    pub fn trimmed(self) -> Option<Self> {
+        let mut magnitude = self.units.checked_abs().filter(|_| self.scale < 32)? as u128;
+        let mut scale = self.scale;
+        for (zeros, inverse, greatest) in EXACT_DIVISORS {
+            let quotient = (magnitude >> zeros).wrapping_mul(inverse);
+            if zeros <= scale.min(magnitude.trailing_zeros()) && quotient <= greatest {
+                magnitude = quotient;
+                scale -= zeros;
+            }
+        }
+        Some(Self { units: magnitude as i128 * self.units.signum(), scale })
+    }
+}
