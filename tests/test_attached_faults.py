@@ -687,6 +687,7 @@ def test_repeatable_read_sees_attached_tables_as_they_were_at_the_first_statemen
     for name in "appended", "written", "expired", "again", "again_empty", "replaced", "emptied":
         lake.make([1], f"sales.{name}")
     lake.theirs.create_table("sales.empty", pa.schema([("n", pa.int64())]))
+    time.sleep(3)  # Dates have whole seconds, and must prove that these tables came first.
     with lake.cluster.connect() as connection:
         numbers = lambda name: [n for n, in connection.execute(f"SELECT n FROM lake.sales.{name} ORDER BY n")]
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
@@ -717,6 +718,7 @@ def test_repeatable_read_leaves_out_another_sessions_insert_at_once_and_sees_the
     for name in "sales.t", "sales.old":
         table = lake.make([1], name, properties={"format-version": "1" if name == "sales.old" else "2"})
     table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "kept").commit()
+    time.sleep(3)  # Dates have whole seconds, and must prove that these tables came first.
     with lake.cluster.connect() as connection:
         numbers = lambda name: [n for n, in connection.execute(f"SELECT n FROM lake.sales.{name} ORDER BY n")]
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
@@ -766,13 +768,24 @@ def test_a_writers_clock_that_is_ahead_does_not_hide_its_commit_from_repeatable_
         assert connection.execute("SELECT sum(n) FROM lake.sales.t").fetchall() == [(3,)]
 
 
+def test_repeatable_read_does_not_show_a_commit_that_was_under_way_at_its_first_statement(lake):
+    transaction = lake.make([1]).transaction()
+    transaction.append(pa.table({"n": [2]}))
+    prepared = time.time()
+    time.sleep(3)  # The commit's own date, and that of its manifest list, now say that it came first.
+    with lake.cluster.connect() as connection, pytest.raises(psycopg.errors.SerializationFailure):
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        transaction.commit_transaction()
+        date_the_last_commit(lake, lambda: prepared)
+        connection.execute("SELECT n FROM lake.sales.t")
+
+
 def test_a_writers_clock_that_is_behind_does_not_show_its_later_commit_to_repeatable_read(lake):
     lake.make([1])
     earlier = time.time()
     date_the_last_commit(lake, lambda: earlier)
     with lake.cluster.connect() as connection, pytest.raises(psycopg.errors.SerializationFailure):
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-        time.sleep(1.1)  # The store dates its files in whole seconds.
         lake.append([2])
         connection.execute("SELECT n FROM lake.sales.t")
 

@@ -19,7 +19,7 @@ from harness import Running, paths_under, require, wait_until
 from harness.cluster import preloading
 from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
 from lake.catalogs import KEYS
-from lake.files import lake  # noqa: F401
+from lake.files import REFUSED, answer, lake  # noqa: F401
 from lake.parties import Place, admits_doubt, conflict_after_a_commit, error_of, kill_coordinator
 from lake.proxy import Proxy, lose_the_answer, s3_error
 from test_old_disks import restore_from, restore_on_new_machines
@@ -100,6 +100,46 @@ def test_a_query_that_names_a_folder_in_two_ways_reads_one_state_of_it(place, ch
     assert cluster.query(f"SELECT {counts}") == [(2, 1, 2)]
 
 
+@pytest.mark.parametrize("change", ["added", "deleted", "moved"])
+def test_the_patterns_of_one_query_agree_about_a_file_that_another_program_changes(place, change):
+    """The file changes as soon as its folder has first been listed. A view hides the outer pattern from the query's text."""
+    changes, lock = [], threading.Lock()
+
+    def change_after(request):
+        answer = request.forward()
+        with lock:  # A slow listing is sent twice.
+            if b"b.parquet" in answer[2] and not changes:
+                changes.append(change)
+                if change != "deleted":
+                    place.put("events/new/c.parquet", parquet_of(n=[1]))
+                if change != "added":
+                    place.client.delete_object(Bucket=place.bucket, Key="events/old/b.parquet")
+        return answer
+
+    for name in "new/a", "old/a", "old/b":
+        place.put(f"events/{name}.parquet", parquet_of(n=[1]))
+    place.cluster.query(f"CREATE EXTERNAL TABLE events LOCATION '{place.url}/events'")
+    new, old, both = (f"'{place.url}/events/{pattern}'" for pattern in ("new", "old/*.parquet", "*/*.parquet"))
+    counts = "SELECT " + ", ".join(f"(SELECT count(*) FROM {source})" for source in (new, old, "events", both))
+    assert place.cluster.query(counts) == [(1, 2, 3, 3)]
+    place.proxy.always(lambda request: "list-type" in request.path, change_after)
+    found = answer(place.cluster, counts)
+    after = {"added": (2, 2, 4, 4), "deleted": (1, 1, 2, 2), "moved": (2, 1, 3, 3)}[change]
+    assert changes and (found in ([(1, 2, 3, 3)], [after]) or found == REFUSED and change != "added")
+
+
+@pytest.mark.parametrize("body", [b"", b'<?xml version="1.0"?>\n  ', b"<CopyObjectResult><ETag>", b"<CopyObjectResult/>", b"<html></html>",
+                                  b"<Error><Code>ServiceUnavailable</Code></Error>"])
+def test_the_status_200_without_a_result_finishes_no_copy_upload_or_deletion(place, body):
+    is_completion = lambda request: request.method == "POST" and "uploadId" in request.path  # noqa: E731
+    for is_meant in (lambda request: request.is_copy), is_completion, is_deletion:
+        place.proxy.once(is_meant, lambda _: (200, {}, body))
+    place.cluster.query(f"COPY (SELECT repeat('x', 1000) AS x FROM generate_series(1, 20000)) TO '{place.url}/out' (FORMAT csv, HEADER)")
+    assert not place.proxy.rules
+    assert place.cluster.value(f"SELECT count(*) FROM '{place.url}/out'") == 20000
+    wait_until(lambda: place.keys() == place.visible(), "the hidden files to be deleted")
+
+
 def test_a_listing_that_says_it_was_cut_short_is_not_taken_for_the_whole(flat_place):
     """A service that has only the first version of ListObjects ignores `list-type`, and gives no continuation token."""
     for number in range(3):
@@ -134,6 +174,25 @@ def test_repeatable_read_lists_a_folder_once_and_shows_its_own_exports(place):
         assert connection.execute(f"SELECT n FROM '{place.url}/events' ORDER BY n").fetchall() == [(1,), (3,)]
 
 
+def test_repeatable_read_shows_no_later_change_to_a_folder_that_it_reads_late(place):
+    for name in "seen/a", "seen/b", "unseen/a":
+        place.put(f"events/{name}.csv", b"n\n1\n")
+    time.sleep(3)  # Dates have whole seconds, and may lag.
+    with place.cluster.connect() as connection:
+        count = lambda path: connection.execute(f"SELECT count(*) FROM '{place.url}/events/{path}'").fetchone()[0]  # noqa: E731
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s")
+        assert count("seen/*.csv") == 2
+        for name in "seen/c", "unseen/c":
+            place.put(f"events/{name}.csv", b"n\n1\n")
+        assert count("seen/*") == 2
+        for name in "bc":
+            place.client.delete_object(Bucket=place.bucket, Key=f"events/seen/{name}.csv")
+        for path in "unseen", "seen":
+            with pytest.raises(psycopg.errors.SerializationFailure):
+                count(path)
+            connection.execute("ROLLBACK TO s")
+
+
 def test_a_conflict_after_an_export_does_not_invite_a_retry(place):
     place.cluster.query("CREATE TABLE outbox AS SELECT 1 AS n")
     for ending in "COMMIT", "UPDATE outbox SET n = 3; COMMIT":
@@ -153,7 +212,7 @@ def test_repeatable_read_dates_a_new_file_by_the_stores_own_clock(place):
         return status, {"Date": formatdate(time.time() - 3600, usegmt=True)}, body
 
     place.put("old/a.csv", b"n\n1\n")
-    time.sleep(2)  # Dates have whole seconds, and may lag.
+    time.sleep(3)  # Dates have whole seconds, and may lag.
     place.proxy.always(lambda request: "list-type" in request.path, an_hour_behind)
     with place.cluster.connect() as connection:
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
@@ -167,6 +226,7 @@ def test_repeatable_read_dates_a_new_file_by_the_stores_own_clock(place):
 
 def test_repeatable_read_sees_no_part_of_its_own_export_that_failed(place):
     place.cluster.query(f"COPY (SELECT 0 AS n) TO '{place.url}/out/first.parquet'")
+    time.sleep(3)  # Dates have whole seconds, and may lag.
     place.proxy.seen.clear()
 
     def fail_last(_):
@@ -556,9 +616,28 @@ def start_drill(place, start_cluster):
     return drill.restore()
 
 
+@pytest.mark.parametrize("export", [EXPORT, "COPY (SELECT generate_series(1, 100) AS n) TO '{}/out/k=3/all.parquet'"], ids=["folder", "file"])
+def test_a_restore_drill_leaves_an_export_of_the_live_cluster_alone(place, start_cluster, export):
+    """The last copy waits until the drill has had the time to give the export up."""
+    is_held, may_copy = threading.Event(), threading.Event()
+    place.proxy.always(is_copy_to("k=3"), lambda _: is_held.set() or may_copy.wait(120) and None)
+    with ThreadPoolExecutor(1) as threads, ExitStack() as ending:
+        ending.callback(may_copy.set)
+        outcome = threads.submit(error_of, place.cluster, export.format(place.url))
+        wait_until(is_held.is_set, "the last copy")
+        drill = start_drill(place, start_cluster)
+        wait_until(lambda: "still writing this export" in drill.coordinator.log(), "the drill to judge the export")
+        may_copy.set()
+        assert outcome.result() is None
+    count = f"SELECT count(*) FROM '{place.url}/out'"
+    wait_until(lambda: not error_of(drill, count), "the drill to find the export complete")
+    assert drill.value(count) == place.cluster.value(count) == 100
+
+
 @pytest.mark.parametrize("drill_has", ["deleted all", "only begun to delete", "begun, and a request is refused", "not yet given it up"])
 def test_a_restore_drill_deletes_no_export_that_the_live_cluster_acknowledges(place, start_cluster, drill_has):
-    """The last copy has been made when the drill starts, but the live cluster has not been told."""
+    """The last copy has been made when the drill starts, but the live cluster has not been told. It cannot show that it is alive."""
+    place.proxy.always(is_put_of("_lease"), lambda _: s3_error(403, "AccessDenied"))
     is_copied, may_answer, is_drill_held, may_drill_go_on = (threading.Event() for _ in range(4))
 
     def answer_late(request):
@@ -592,7 +671,7 @@ def test_a_restore_drill_deletes_no_export_that_the_live_cluster_acknowledges(pl
         assert drill.value(count) == place.cluster.value(count) == 100
     else:
         assert error
-        assert any(status == 403 for _, _, status in place.proxy.seen) == ("refused" in drill_has)
+        assert any(status == 403 and "_abandoned" in path for _, path, status in place.proxy.seen) == ("refused" in drill_has)
         wait_until(lambda: not place.keys(), "the export's files to be deleted")
 
 

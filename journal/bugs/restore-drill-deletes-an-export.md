@@ -1,6 +1,6 @@
 # A coordinator that starts from a snapshot deletes an export that was acknowledged
 
-Lost data. Partly fixed.
+Lost data. Fixed.
 
 **How it showed.** A store was copied during an export. If the copy was started beside the live cluster while that was still placing the files, it deleted them, and the live cluster then acknowledged the export.
 A later restore deleted a finished export too, if the request for its empty marker had landed late and the bucket had refused to delete its hidden files.
@@ -16,10 +16,14 @@ Two neighbouring faults went with it. An export that was found complete never go
 
 **Cost.** Each export to a folder takes two more small reads, and one more listing and deletion. The root's `leftovers` have a new member, `may_go_on`.
 
-**What is left.** A drill cannot tell that an export's writer is alive, so it can give up one that is under way, which then fails with 58030. No fix for that has been tried.
-A live cluster of an earlier version does not look for `_abandoned`, so give a drill beside one keys that cannot write. No test shows that, since it needs an earlier build.
+**The drill still failed the export,** because it could not tell a live writer from a dead one. An export now changes `_lease` beside its hidden folder every 2 s (`lease.rs`), and the other coordinator
+touches nothing until that has stood still for 15 s. The export of an earlier version renews nothing, and is left alone for a day. A writer that is stalled for longer is still given up,
+and then fails by the agreement above, so no acknowledged export rests on the timer. Three other ways were weighed and not built:
 
-**Test.** `tests/test_exports.py::test_a_restore_keeps_a_complete_export_whose_hidden_files_all_landed_late` and the three tests after it, and expected to fail,
-`tests/known_issues/test_lake.py::test_a_restore_drill_does_not_fail_an_export_of_the_live_cluster`
+- Never to clean up in doubt would leave the files of every export that a crash interrupts on S3, where each takeover is in doubt.
+- To finish the export in its writer's place could publish one whose client was told that it had failed.
+- To compare the stores' addresses would miss a drill on cloned machines or in another namespace, which has the same ones.
+
+**Test.** `tests/test_exports.py::test_a_restore_keeps_a_complete_export_whose_hidden_files_all_landed_late` and the four tests after it
 
 **Found by** a tester of an earlier fix.

@@ -1,32 +1,16 @@
 """Known issues of other parties' catalogs and buckets."""
-import io
 import threading
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import psycopg
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 from harness import wait_until
-from lake.files import REFUSED, answer
 from lake.parties import admits_doubt, error_of, kill_coordinator
 from lake.proxy import is_commit, s3_error
 from lake.spark import attach_crossdock
 from test_attached_faults import lake, wait_for_cleaning  # noqa: F401
 from test_clocks import with_a_table_dated_tomorrow
-from test_exports import EXPORT, is_copy_to, objects_in, outage, place, start_drill  # noqa: F401
+from test_exports import EXPORT, is_copy_to, outage, place  # noqa: F401
 from test_spark import spark  # noqa: F401
-
-
-@pytest.mark.xfail(strict=True, reason="REPEATABLE READ cannot tell that an object on S3 was deleted before it first listed the folder")
-def test_repeatable_read_notices_a_file_that_was_deleted_after_the_first_statement(place):
-    for name in "ab":
-        place.put(f"events/{name}.csv", b"n\n1\n")
-    with place.cluster.connect() as connection, suppress(psycopg.errors.SerializationFailure):
-        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-        place.client.delete_object(Bucket=place.bucket, Key="events/b.csv")
-        assert connection.execute(f"SELECT count(*) FROM '{place.url}/events'").fetchall() == [(2,)]
 
 
 @pytest.mark.xfail(strict=True, reason="a commit to another catalog that stays in doubt leaves its files, even if it did not land")
@@ -92,60 +76,3 @@ def test_an_insert_into_an_attached_table_outlasts_an_outage_while_its_manifests
     lake.files.always(lambda request: request.method == "PUT" and ".avro" in request.path, outage(30))
     lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
     assert lake.their_numbers() == [1, 2]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each pattern is listed by itself, one after the other")
-def test_two_patterns_in_one_query_agree_about_another_programs_new_file(place):
-    """The file comes while another folder is listed, which the query names between the two."""
-    added, lock = [], threading.Lock()
-
-    def add_once(_):
-        with lock:  # A slow listing is sent twice.
-            if not added:
-                added.append(place.put("events/b.csv", b"n\n2\n"))
-
-    for folder in "events", "between":
-        place.put(f"{folder}/a.csv", b"n\n1\n")
-    place.proxy.always(lambda request: "list-type" in request.path and "between" in request.path, add_once)
-    counts = ", ".join(f"(SELECT count(*) FROM '{place.url}/{name}')" for name in ("events", "between", "events/*.csv"))
-    [(in_folder, _, matching)] = place.cluster.query(f"SELECT {counts}")
-    assert in_folder == matching
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="each pattern is listed by itself, one after the other")
-def test_two_patterns_in_one_query_agree_about_a_file_that_another_program_deletes(place):
-    """The file goes while another folder is listed. It is a race in whether the worker that counts its rows has it cached."""
-    def delete(_):
-        place.client.delete_object(Bucket=place.bucket, Key="events/b.parquet")
-
-    file = io.BytesIO()
-    pq.write_table(pa.table({"n": [1]}), file)
-    for name in "events/a", "events/b", "between/a":
-        place.put(f"{name}.parquet", file.getvalue())
-    counts = ", ".join(f"(SELECT count(*) FROM '{place.url}/{name}')" for name in ("events", "between", "events/*.parquet"))
-    place.cluster.query(f"SELECT {counts}")
-    place.proxy.always(lambda request: "list-type" in request.path and "between" in request.path, delete)
-    assert answer(place.cluster, f"SELECT {counts}") in (REFUSED, [(1, 1, 1)], [(2, 1, 2)])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cluster that starts from a snapshot cannot tell that the export's writer is alive")
-def test_a_restore_drill_does_not_fail_an_export_of_the_live_cluster(place, start_cluster):
-    """The last copy has been made when the drill starts, but the live cluster has not been told."""
-    is_copied, may_answer = threading.Event(), threading.Event()
-
-    def answer_late(request):
-        answer = request.forward()
-        is_copied.set()
-        may_answer.wait(120)
-        return answer
-
-    place.proxy.always(is_copy_to("k=3"), answer_late)
-    with ThreadPoolExecutor(1) as threads:
-        export = threads.submit(error_of, place.cluster, EXPORT.format(place.url))
-        try:
-            wait_until(lambda: is_copied.is_set() and len(place.visible()) == 4, "the copies")
-            start_drill(place, start_cluster)
-            wait_until(lambda: not objects_in(place, "out/_temporary"), "the drill to clean up")
-        finally:
-            may_answer.set()
-        assert export.result() is None

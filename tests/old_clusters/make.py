@@ -18,6 +18,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from harness import Cluster, wait_until
 from harness import cluster as harness
+from lake.files import write
+from lake.footers import FALSE_FOOTERS, parquet
 
 HERE = Path(__file__).parent
 # A location is stored by its full path, so it must have the same one on every machine.
@@ -158,15 +160,28 @@ def without_owner(member):
     return member
 
 
-def make(name, stores, folder):
+def write_everything(cluster):
+    load_files(cluster)
+    with cluster.connect() as connection:
+        for statement in STATEMENTS:
+            connection.execute(statement)
+    return answers(cluster)
+
+
+def load_false_statistics(cluster):
+    """Every other file gets a column from its folder, so that the load writes a new footer for it."""
+    files = {f"false_{kind}": parquet(values, change) for kind, (values, change, _) in FALSE_FOOTERS.items()}
+    for number, (table, content) in enumerate((files | {"honest": parquet([1, 2, 3])}).items()):
+        write(cluster.dir / table / ["plain", "year=2026"][number % 2] / "a.parquet", content)
+        cluster.load(table, cluster.dir / table)
+    return {}
+
+
+def make(name, stores, folder, fill):
     cluster = Cluster(folder, workers=1, stores=stores)
     use_known_secrets(cluster)
     try:
-        load_files(cluster.restore())
-        with cluster.connect() as connection:
-            for statement in STATEMENTS:
-                connection.execute(statement)
-        recorded = answers(cluster)
+        recorded = fill(cluster.restore())
         # A coordinator that stops writes the rest of the audit trail.
         for node in cluster.coordinator, *cluster.workers, *cluster.stores:
             node.terminate()
@@ -185,6 +200,7 @@ if __name__ == "__main__":
     parser.add_argument("binary", type=Path)
     parser.add_argument("name", help="the commit that the binary was built from")
     parser.add_argument("--stores", type=int, default=1)
+    parser.add_argument("--false-statistics", dest="fill", action="store_const", const=load_false_statistics, default=write_everything)
     arguments = parser.parse_args()
     harness.BINARY = arguments.binary.resolve()
     write_lake()
@@ -192,6 +208,6 @@ if __name__ == "__main__":
     scratch = Path(f"{LAKE}-{arguments.name}-{arguments.stores}")
     scratch.mkdir()
     try:
-        make(arguments.name, arguments.stores, scratch)
+        make(arguments.name, arguments.stores, scratch, arguments.fill)
     finally:
         shutil.rmtree(scratch)

@@ -110,7 +110,7 @@ impl<'a> DeleteIndex<'a> {
         let mut applying: Vec<_> =
             candidates.filter(|delete| delete.applies_to(data, &mut data_keys)).collect();
         if applying.iter().any(|delete| matches!(delete.file, DeleteFile::Vector { .. })) {
-            applying.retain(|delete| !matches!(delete.file, DeleteFile::Positions(_)));
+            applying.retain(|delete| !matches!(delete.file, DeleteFile::Positions { .. }));
         }
         applying
     }
@@ -119,6 +119,7 @@ impl<'a> DeleteIndex<'a> {
 impl<'a> Delete<'a> {
     fn of(table: &Table, entry: Entry<'a>) -> Result<Self> {
         let id = table.file_id(entry)?;
+        let rows = entry.file().rows;
         let mut keys = Vec::new();
         let file = match &entry.file().content {
             Content::Data => {
@@ -126,8 +127,8 @@ impl<'a> Delete<'a> {
                     ErrorKind::Corrupt.with(format!("a manifest of deletes names the data file {id}"))
                 );
             }
-            Content::Positions { .. } => DeleteFile::Positions(id),
-            Content::Vector { range, .. } => DeleteFile::Vector { file: id, range: range.clone() },
+            Content::Positions { .. } => DeleteFile::Positions { file: id, rows: Some(rows) },
+            Content::Vector { range, .. } => DeleteFile::Vector { file: id, range: range.clone(), rows },
             Content::Equality { field_ids } => {
                 let columns = field_ids.iter().map(|&field_id| table.version.key_column(field_id));
                 let columns: Arc<[_]> = columns.collect::<Result<_>>()?;

@@ -100,7 +100,7 @@ pub use root::{EPOCH_TRUSTED_FOR, explained_by, may_have_landed};
 use root::{Ledger, Pointer};
 pub use sources::connections::{Connection, ConnectionKind};
 pub use sources::export::Export;
-pub use sources::folder::{hive, is_hidden};
+pub use sources::folder::{hive, is_hidden, refuse_table_formats};
 pub use sources::rest::{AttachedAppend, AttachedCatalog};
 pub use subset::{DataFile, RowsToSkip};
 pub use succession::{Placement, Placer};

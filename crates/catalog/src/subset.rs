@@ -65,7 +65,11 @@ impl Subset {
     pub fn add_skipped(&self, file: &File, deletes: Arc<[DeleteFile]>) -> Arc<[DeleteFile]> {
         let Self::Only(files) = self else { return deletes };
         let lists = files.get(&file.url).into_iter().flat_map(|skipped| &skipped.lists);
-        deletes.iter().cloned().chain(lists.cloned().map(DeleteFile::Positions)).collect()
+        deletes
+            .iter()
+            .cloned()
+            .chain(lists.cloned().map(|file| DeleteFile::Positions { file, rows: None }))
+            .collect()
     }
 }
 

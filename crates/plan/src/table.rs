@@ -336,13 +336,14 @@ impl FileSplit {
     }
 }
 
-/// One of Iceberg's ways to say that some rows of a data file are gone.
+/// One of Iceberg's ways to say that some rows of a data file are gone. A plan may rely on how many `rows` the
+/// manifest says that it deletes, so a scan checks that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeleteFile {
     /// Parquet, with a data file's URL and a position in it on each row.
-    Positions(FileId),
+    Positions { file: FileId, rows: Option<u64> },
     /// A bitmap of positions, which is one part of a Puffin file.
-    Vector { file: FileId, range: Range<u64> },
+    Vector { file: FileId, range: Range<u64>, rows: u64 },
     /// Parquet. A row is gone if it equals one of this file's in all of `columns`.
     Equality { file: FileId, columns: Arc<[TableColumn]> },
 }

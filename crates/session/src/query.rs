@@ -365,15 +365,20 @@ impl Session {
         }
         let named = crossdock_sql::table_references(&statement.parsed, &context);
         let mut pending: Vec<_> = named.into_iter().map(|name| (None, name)).collect();
+        let mut folders = Vec::new();
         while let Some((reading_view, name)) = pending.pop() {
             let is_allowed = self.judge_read(&mut rights, reading_view.clone(), &name);
-            if !is_allowed || context.tables.contains_key(&name) {
+            if !is_allowed || context.tables.contains_key(&name) || folders.contains(&name) {
                 continue;
             }
-            if context.tables.len() >= MAX_TABLES {
+            if context.tables.len() + folders.len() >= MAX_TABLES {
                 return Err(
                     ErrorKind::TooComplex.with(format!("a query may read at most {MAX_TABLES} tables"))
                 );
+            }
+            if matches!(name.origin, Origin::Files(_)) {
+                folders.push(name);
+                continue;
             }
             let table = match self.look_up(&name, &mut pinned, &mut facts).await {
                 Ok(Some(table)) => table,
@@ -399,6 +404,7 @@ impl Session {
             }
             context.tables.insert(name, table);
         }
+        self.look_up_folders(folders, &mut context, &mut pinned, &mut facts).await?;
         for name in context.tables.keys() {
             if let Some(view) = self.catalog.view(name) {
                 check_columns_read(name, &view.environment, &pinned)?;
@@ -415,6 +421,29 @@ impl Session {
         context.rights = Some(rights);
         self.guard_views_from_owners(&mut context);
         Ok((context, pinned, rows_charge))
+    }
+
+    /// They come last and together, so that patterns which overlap are served by one listing.
+    async fn look_up_folders(
+        &self,
+        names: Vec<TableRef>,
+        context: &mut Context,
+        pinned: &mut Pinned,
+        facts: &mut Facts,
+    ) -> Result<()> {
+        let set_of =
+            |name: &TableRef| if let Origin::Files(set) = &name.origin { Some(set.clone()) } else { None };
+        let sets: Vec<_> = names.iter().filter_map(set_of).collect();
+        if let Err((place, error)) = self.catalog.list_together(&sets, self.is_administrator()).await {
+            return Err(self.without_closed_rows(error, &names[place]).await);
+        }
+        for name in names {
+            match self.look_up(&name, pinned, facts).await {
+                Ok(table) => context.tables.extend(table.map(|table| (name, table))),
+                Err(error) => return Err(self.without_closed_rows(error, &name).await),
+            }
+        }
+        Ok(())
     }
 
     async fn look_up_audit_trail(&self, name: &TableRef, pinned: &mut Pinned) -> Result<Table> {

@@ -30,6 +30,7 @@ pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 /// Less than our stores allow, so that a connection is not reused just as they close it.
 pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(10);
 pub(crate) const MAX_IDLE_CONNECTIONS: usize = 32;
+const COPY_RESULT: &str = "CopyObjectResult";
 
 /// That of the first of our own stores to answer at an address.
 pub(crate) type Identity = Arc<OnceLock<u64>>;
@@ -156,7 +157,7 @@ fn expected_result(request: &HttpRequest) -> Option<&'static str> {
     let has = |name: &str| query.split('&').any(|pair| pair.split('=').next() == Some(name));
     match *request.method() {
         Method::GET if has("list-type") => Some("ListBucketResult"),
-        Method::PUT if request.headers().contains_key("x-amz-copy-source") => Some("CopyObjectResult"),
+        Method::PUT if request.headers().contains_key("x-amz-copy-source") => Some(COPY_RESULT),
         // Some services end this element's name in `Response`.
         Method::POST if has("uploadId") => Some("CompleteMultipartUploadRes"),
         Method::POST if has("delete") => Some("DeleteResult"),
@@ -172,7 +173,8 @@ async fn checked(response: HttpResponse, result: &str) -> Result<HttpResponse, H
     let text = String::from_utf8_lossy(&body);
     let is_truncated =
         element(&text, "IsTruncated").is_some_and(|flag| flag.trim().eq_ignore_ascii_case("true"));
-    let error = if !ends_with_element(&text, result) {
+    let is_empty_copy = result == COPY_RESULT && !text.contains("ETag");
+    let error = if is_empty_copy || !ends_with_element(&text, result) {
         let is_throttled = element(&text, "Code") == Some("SlowDown");
         let kind = if is_throttled { ErrorKind::Overloaded } else { ErrorKind::StoreUnavailable };
         kind.with(element(&text, "Message").unwrap_or("its answer ended without a result"))

@@ -12,6 +12,7 @@ use crossdock_plan::{
     CsvDialect, FileFormat, PartitionKey, TableColumn, TableFiles, Transform, WriteTarget, type_name,
 };
 use crossdock_protocol::{Access, ErrorKind, Result};
+use crossdock_resources::AbortOnDropHandle;
 use crossdock_storage::{ListedFile, Storage};
 use futures::{StreamExt, TryStreamExt, stream};
 use uuid::Uuid;
@@ -20,9 +21,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::connections::Options;
 use super::folder::options::{Given, format_of_name};
 use super::folder::{absolute_url, hive, is_hidden};
-use super::in_doubt;
 use super::publication::{Publication, delete_hidden, put_empty};
 use super::staging::{Leftovers, Staging};
+use super::{in_doubt, lease};
 use crate::foreign_snapshots::is_in;
 use crate::root::Root;
 use crate::version::CONCURRENT_READS;
@@ -38,6 +39,7 @@ pub struct Export {
     destination: String,
     storage: Storage,
     target: WriteTarget,
+    lease: AbortOnDropHandle<()>,
     staging: Staging,
 }
 
@@ -84,6 +86,7 @@ impl Catalog {
         let leftovers = Leftovers {
             folder: Some(folder.clone()),
             destination: (!is_one_file).then(|| destination.clone()),
+            has_lease: true,
             ..Leftovers::default()
         };
         // An export that is under way is found here, and one that has finished by the listing that follows.
@@ -95,12 +98,13 @@ impl Catalog {
             _ => Ok(()),
         };
         staging.record_unless(&leftovers, check).await?;
+        let lease = lease::hold(&storage, &folder)?;
         if needs_empty_folder {
             self.check_empty(&storage, &destination).await?;
         }
         let target =
             WriteTarget { folder, files: TableFiles { access, format }, is_one_file, columns, partitioning };
-        Ok(Export { destination, storage, target, staging })
+        Ok(Export { destination, storage, target, lease, staging })
     }
 
     fn storage_for_export(&self, destination: &str, is_administrator: bool) -> Result<Storage> {
@@ -160,6 +164,12 @@ impl<'a> Exports<'a> {
             }
             None => Ok(()),
         }
+    }
+
+    /// Whether the file is of an export that had lately been completed.
+    pub fn is_complete(&self, file: &ListedFile) -> bool {
+        let record = author_of(&file.id.url).and_then(|id| self.before.leftovers.get(&id));
+        record.is_some_and(|record| record.destination.is_none())
     }
 
     /// Of an export that was not complete when the listing began, the listing may have found only a part.
@@ -274,13 +284,15 @@ impl Export {
         if let Some(publication) = &publication {
             publication.complete(files.len()).await.map_err(in_doubt)?;
         }
+        self.lease.abort();
         // Local copies are links, whose ETags change when the originals go. So this comes before anyone reads
         // them. If it fails, it is tried again in the background.
         delete_hidden(&self.storage, &self.target.folder).await.ok();
         if self.target.is_one_file {
             return Ok(());
         }
-        let leftovers = Leftovers { folder: Some(self.target.folder.clone()), ..Leftovers::default() };
+        let leftovers =
+            Leftovers { folder: Some(self.target.folder.clone()), has_lease: true, ..Leftovers::default() };
         let unmarked = Some(self.destination.clone());
         self.staging.record(&Leftovers { unmarked, ..leftovers.clone() }).await.map_err(in_doubt)?;
         mark_success(&self.storage, &self.destination).await.map_err(in_doubt)?;

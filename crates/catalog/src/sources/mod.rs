@@ -9,6 +9,7 @@
 pub(crate) mod connections;
 pub(crate) mod export;
 pub(crate) mod folder;
+mod lease;
 pub(crate) mod pins;
 mod publication;
 pub(crate) mod rest;

@@ -6,18 +6,18 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{AsOf, Origin, TableRef};
+use crossdock_plan::{AsOf, FileSet, Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
-use crossdock_storage::ListedFile;
 use crossdock_storage::clock::Reading;
 use parking_lot::Mutex;
 use serde_json::Value;
 
 use super::connections::Connections;
-use super::folder::Folder;
+use super::folder::{Folder, Listings};
 use crate::history::{milliseconds_of, now_ms};
 use crate::manifest::{File, Manifest};
 use crate::names::changed_meanwhile;
@@ -28,42 +28,40 @@ use crate::{AttachedAppend, Table, Transaction};
 const MAX_PINS: usize = 2000;
 /// How far the `Date` of an answer may be behind its sender's clock, having been cut to seconds and delayed.
 const LONGEST_DATE_LAG_MS: i64 = 5000;
+/// Linux dates a change to a file by a clock that moves only once in this time.
+const FILE_SYSTEM_TICK_MS: i64 = 10;
+/// S3 cuts the date of an object to whole seconds.
+const OBJECT_DATE_PRECISION_MS: i64 = 1000;
 
 pub(crate) struct Pins {
     tables: Mutex<HashMap<TableRef, Pin>>,
     moment: Moment,
     /// The URLs of the files that the transaction itself has exported.
     own_files: Mutex<Arc<HashSet<String>>>,
-    /// The statement that took the snapshot, until it ends.
-    first_statement: Mutex<Option<Arc<Statement>>>,
+    /// Set once the statement that took the snapshot has ended.
+    is_reused: AtomicBool,
+    /// These are forgotten whenever the transaction itself writes outside the cluster.
+    observations: Mutex<Option<Arc<Observations>>>,
 }
 
-/// What a statement first found in each place. It reads that, in however many ways it names the place.
-pub(crate) struct Statement {
+/// What a snapshot first found in each place. It reads that, in however many ways it names the place.
+pub(crate) struct Observations {
     /// Says which exports are complete.
     pub root: Arc<Root>,
-    /// By pattern, whether that must be a folder, and whether an administrator listed it.
-    listings: Mutex<HashMap<(String, bool, bool), Vec<ListedFile>>>,
+    pub listings: Listings,
     /// Of attached tables, by their names without a version.
-    metadata: Mutex<HashMap<TableRef, Value>>,
+    metadata: Mutex<HashMap<TableRef, LocatedMetadata>>,
 }
 
-impl Statement {
+/// A table's metadata, and the URL of its file if the catalog gave one.
+type LocatedMetadata = (Value, Option<String>);
+
+impl Observations {
     fn new(root: Arc<Root>) -> Arc<Self> {
-        Arc::new(Self { root, listings: Mutex::default(), metadata: Mutex::default() })
+        Arc::new(Self { root, listings: Listings::default(), metadata: Mutex::default() })
     }
 
-    pub(super) fn first_listing(
-        &self,
-        pattern: &str,
-        is_folder: bool,
-        is_administrator: bool,
-        found: Vec<ListedFile>,
-    ) -> Vec<ListedFile> {
-        self.listings.lock().entry((pattern.to_owned(), is_folder, is_administrator)).or_insert(found).clone()
-    }
-
-    pub(super) fn first_metadata(&self, name: &TableRef, found: Value) -> Value {
+    pub(super) fn first_metadata(&self, name: &TableRef, found: LocatedMetadata) -> LocatedMetadata {
         self.metadata.lock().entry(TableRef { version: None, ..name.clone() }).or_insert(found).clone()
     }
 }
@@ -77,12 +75,30 @@ pub(crate) struct Moment {
 }
 
 impl Moment {
-    /// Its date by another machine's `clock`, or up to a second less. Our own is more precise, and is used if the two agree.
+    /// Its date by another machine's `clock`, or up to a second less.
+    pub fn earliest_by(self, clock: Option<Reading>) -> i64 {
+        clock.map_or(self.date_ms, |clock| milliseconds_of(clock.at(self.instant)))
+    }
+
+    /// The same, but our own clock is more precise, and is used if the two agree.
     pub fn by(self, clock: Option<Reading>) -> i64 {
-        let Some(clock) = clock else { return self.date_ms };
-        let earliest_ms = milliseconds_of(clock.at(self.instant));
+        let earliest_ms = self.earliest_by(clock);
         let agrees = (earliest_ms..earliest_ms + LONGEST_DATE_LAG_MS).contains(&self.date_ms);
         if agrees { self.date_ms } else { earliest_ms }
+    }
+
+    /// No later change to a local file has a date before this.
+    pub fn by_file_system(self) -> i64 {
+        self.date_ms - FILE_SYSTEM_TICK_MS
+    }
+
+    /// Whether an object that a store has dated `stored_ms` by its `clock` was surely there before this moment. A date
+    /// in the same second proves nothing, unless this cluster `has_written_it_before`.
+    pub fn is_after(self, stored_ms: i64, clock: Option<Reading>, has_written_it_before: bool) -> bool {
+        if has_written_it_before {
+            return stored_ms <= self.by(clock);
+        }
+        stored_ms <= self.earliest_by(clock) - OBJECT_DATE_PRECISION_MS
     }
 }
 
@@ -100,7 +116,8 @@ impl Pins {
         Self {
             tables: Mutex::default(),
             moment: Moment { date_ms: now_ms(), instant: Instant::now() },
-            first_statement: Mutex::new(Some(Statement::new(root))),
+            is_reused: AtomicBool::new(false),
+            observations: Mutex::new(Some(Observations::new(root))),
             own_files: Mutex::default(),
         }
     }
@@ -125,8 +142,9 @@ enum Pin {
     },
     /// The transaction itself has created an attached table of this name, and has yet to read or fill it.
     Created,
-    /// The transaction's own insert has made this Iceberg snapshot from the one that it had read.
-    Written(i64),
+    /// The transaction's own insert has made this Iceberg snapshot from the one that it should see. Unless the
+    /// table `was_read` before, only the dates of other writers say so.
+    Written { snapshot_id: i64, was_read: bool },
     /// Its insert came after another writer's commit. No version has its own rows and lacks the other's.
     Overtaken,
     /// A folder as it was read, before the transaction exported files that may belong to it.
@@ -136,12 +154,36 @@ enum Pin {
 impl Transaction {
     /// Call it before each further statement that reads in the same snapshot.
     pub fn reuse_snapshot(&self) {
-        self.pins.iter().for_each(|pins| *pins.first_statement.lock() = None);
+        self.pins.iter().for_each(|pins| pins.is_reused.store(true, Ordering::Relaxed));
     }
 
     /// The pins, unless this is the statement that took the snapshot.
     fn reused_pins(&self) -> Option<&Pins> {
-        self.pins.as_deref().filter(|pins| pins.first_statement.lock().is_none())
+        self.pins.as_deref().filter(|pins| pins.is_reused.load(Ordering::Relaxed))
+    }
+
+    fn observations(&self) -> Arc<Observations> {
+        let fresh = || Observations::new(self.catalog.shared.ledger.root());
+        self.pins
+            .as_ref()
+            .map_or_else(fresh, |pins| pins.observations.lock().get_or_insert_with(fresh).clone())
+    }
+
+    /// The pins, for noting a write outside the cluster. Later reads must look again to see it.
+    fn pins_after_write(&self) -> Option<&Pins> {
+        self.pins.as_deref().inspect(|pins| *pins.observations.lock() = None)
+    }
+
+    /// Call it with all the sets of files that a statement reads, before any is pinned. They then agree about every
+    /// file. An error comes with the place of its set.
+    pub async fn list_together(
+        &self,
+        sets: &[Arc<FileSet>],
+        is_administrator: bool,
+    ) -> Result<(), (usize, Error)> {
+        let folders: Vec<_> =
+            sets.iter().map(|set| Folder::new(&self.catalog, set.clone(), is_administrator, None)).collect();
+        Folder::list_together(&folders, &self.observations().listings).await
     }
 
     fn past_of_folder(&self, name: &TableRef) -> Option<Past> {
@@ -171,12 +213,12 @@ impl Transaction {
     ) -> Result<Option<Arc<Table>>> {
         let connections = self.catalog.connections();
         let known = self.pins.as_ref().and_then(|pins| pins.tables.lock().get(name).cloned());
-        let is_first_read = known.is_none();
+        let is_first_read = matches!(known, None | Some(Pin::Written { was_read: false, .. }));
         let moment = self.reused_pins().filter(|_| is_first_read).map(|pins| pins.moment);
         let is_created = matches!(known, Some(Pin::Created));
         let version = match known {
             None | Some(Pin::Created | Pin::Exported(_)) => name.version.clone(),
-            Some(Pin::Written(snapshot_id)) => Some(AsOf::Number(snapshot_id)),
+            Some(Pin::Written { snapshot_id, .. }) => Some(AsOf::Number(snapshot_id)),
             // A table holds the credentials that it was read with, which must not outlast their location.
             Some(Pin::Read { table, connections: then, is_administrator: was, time_zone: zone })
                 if Arc::ptr_eq(&then, &connections)
@@ -187,22 +229,18 @@ impl Transaction {
             }
             Some(Pin::Read { .. } | Pin::Overtaken) => return Err(changed_meanwhile(name)),
         };
-        // A later statement is held to the snapshot by dates, and must see what the transaction has written.
-        let first_statement = self.pins.as_ref().and_then(|pins| pins.first_statement.lock().clone());
-        let statement = first_statement
-            .filter(|_| is_first_read)
-            .unwrap_or_else(|| Statement::new(self.catalog.shared.ledger.root()));
+        let observations = self.observations();
         let table = match &name.origin {
             Origin::Cluster => return self.pin(name).await,
             Origin::Catalog(catalog) => {
                 self.catalog
                     .attached(catalog)?
-                    .pin(&TableRef { version, ..name.clone() }, moment, &statement)
+                    .pin(&TableRef { version, ..name.clone() }, moment, &observations)
                     .await?
             }
             Origin::Files(set) => {
                 let folder = Folder::new(&self.catalog, set.clone(), is_administrator, time_zone.clone());
-                Some(folder.pin(self.past_of_folder(name), &statement).await?)
+                Some(folder.pin(self.past_of_folder(name), &observations).await?)
             }
         };
         if let Some((pins, table)) = self.pins.as_ref().zip(table.clone()) {
@@ -215,7 +253,9 @@ impl Transaction {
                     format!("a transaction may read at most {MAX_PINS} folders and attached tables");
                 return Err(ErrorKind::TooComplex.with(message));
             }
-            check_one_version_of_each_file(&table, pins.values())?;
+            if let Origin::Files(_) = name.origin {
+                check_agreement(&table, pins.values(), &observations.listings)?;
+            }
             pins.insert(name.clone(), Pin::Read { table, connections, is_administrator, time_zone });
         }
         Ok(table)
@@ -223,16 +263,22 @@ impl Transaction {
 
     /// Lets later statements see an insert into an attached table, which has committed by itself.
     pub fn note_insert(&self, name: &TableRef, append: &AttachedAppend) {
-        let Some((pins, snapshot_id)) = self.pins.as_ref().zip(append.committed_snapshot()) else { return };
+        let Some((pins, snapshot_id)) = self.pins_after_write().zip(append.committed_snapshot()) else {
+            return;
+        };
         let mut tables = pins.tables.lock();
+        let was_read = !matches!(tables.get(name), None | Some(Pin::Written { was_read: false, .. }));
         let follows = match tables.get(name) {
             Some(Pin::Read { table, .. }) => append.follows(table.version.snapshot_id),
-            Some(Pin::Written(previous)) => append.follows(Some(*previous)),
+            Some(Pin::Written { snapshot_id: previous, .. }) => append.follows(Some(*previous)),
             Some(Pin::Overtaken | Pin::Exported(_)) => false,
             Some(Pin::Created) => append.follows(None),
             None => append.follows_version_at(self.reused_pins().map(|pins| pins.moment)),
         };
-        tables.insert(name.clone(), if follows { Pin::Written(snapshot_id) } else { Pin::Overtaken });
+        tables.insert(
+            name.clone(),
+            if follows { Pin::Written { snapshot_id, was_read } } else { Pin::Overtaken },
+        );
     }
 
     /// Lets later statements see an attached table that this transaction has created.
@@ -244,12 +290,13 @@ impl Transaction {
     /// For an attached table that this transaction has dropped.
     pub fn unpin(&self, name: &TableRef) {
         let is_other = |other: &TableRef| TableRef { version: None, ..other.clone() } != *name;
-        self.pins.iter().for_each(|pins| pins.tables.lock().retain(|other, _| is_other(other)));
+        let Some(pins) = self.pins_after_write() else { return };
+        pins.tables.lock().retain(|other, _| is_other(other));
     }
 
     /// Lets later statements see the files at `urls`, which this transaction exports to `destination`.
     pub(super) fn note_export(&self, destination: &str, urls: impl Iterator<Item = String>) {
-        let Some(pins) = &self.pins else { return };
+        let Some(pins) = self.pins_after_write() else { return };
         let is_affected = |name: &TableRef| matches!(&name.origin, Origin::Files(set) if Folder::overlaps(set, destination));
         for (_, pin) in pins.tables.lock().iter_mut().filter(|(name, _)| is_affected(name)) {
             if let Pin::Read { table, .. } = pin {
@@ -260,21 +307,23 @@ impl Transaction {
     }
 }
 
-/// Patterns are listed one by one, and the caches may still answer for a file's old version.
-fn check_one_version_of_each_file<'a>(
-    table: &'a Table,
+/// A later statement may list more than an earlier one did, and so find that a file has been replaced or deleted.
+fn check_agreement<'a>(
+    table: &Table,
     earlier: impl Iterator<Item = &'a Pin>,
+    listings: &Listings,
 ) -> Result<()> {
-    let earlier =
-        earlier.filter_map(|pin| if let Pin::Read { table, .. } = pin { Some(table) } else { None });
+    let earlier = earlier.filter_map(|pin| match pin {
+        Pin::Read { table, .. } | Pin::Exported(table) => Some(table),
+        _ => None,
+    });
     let versions: HashMap<_, _> = listed_files(table).map(|file| (&file.url, &file.version)).collect();
-    let mut files = listed_files(table).chain(earlier.flat_map(|table| listed_files(table)));
-    match files.find(|file| versions.get(&file.url).is_some_and(|&version| *version != file.version)) {
-        Some(file) => {
-            Err(ErrorKind::Corrupt.with(format!("{} was replaced while it was being read", file.url)))
-        }
-        None => Ok(()),
-    }
+    let has_changed = |file: &&File| match versions.get(&file.url) {
+        Some(&version) => *version != file.version,
+        None => file.version.as_ref().is_some_and(|version| listings.lack(&file.url, version)),
+    };
+    let changed = earlier.flat_map(|table| listed_files(table)).find(has_changed);
+    changed.map_or(Ok(()), |file| Err(changed_since_snapshot(&file.url)))
 }
 
 fn listed_files(table: &Table) -> impl Iterator<Item = &File> {

@@ -6,7 +6,8 @@
 //!
 //! 1. Before it copies its first file into place, the export writes `_publishing-N`, where N counts its files.
 //! 2. After the last, it writes `_published`. It succeeds only if it then finds no `_abandoned`.
-//! 3. The other coordinator writes `_abandoned`. It deletes the files only if it then finds no `_published`.
+//! 3. Once the [lease](super::lease) has expired, the other coordinator writes `_abandoned`.
+//!    It deletes the files only if it then finds no `_published`.
 //!
 //! Each writes before it reads, so at most one of them goes ahead. Those two objects are deleted only after the
 //! hidden folder, so the lack of one counts only if that folder is still there afterwards. Neither is ever
@@ -121,7 +122,7 @@ impl Publication<'_> {
     }
 }
 
-fn outcome_folder(hidden_folder: &str) -> String {
+pub(super) fn outcome_folder(hidden_folder: &str) -> String {
     format!("{hidden_folder}-outcome")
 }
 

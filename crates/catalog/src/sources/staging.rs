@@ -20,8 +20,8 @@ use tokio::task::{JoinError, JoinSet};
 use tokio::time::Instant;
 use uuid::Uuid;
 
-use super::export;
 use super::publication::{Progress, Publication, delete_hidden};
+use super::{export, lease};
 use crate::Shared;
 use crate::expiry::unless_gone;
 use crate::files::Files;
@@ -65,6 +65,12 @@ pub(crate) struct Leftovers {
     /// its files, which must not be deleted until it has been abandoned.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_go_on: bool,
+    /// The record may be from a backup, and its export's writer may be alive. Nothing is touched until the [`lease`] expires.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_alive: bool,
+    /// Whether the writer renews that lease. Earlier versions did not.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_lease: bool,
 }
 
 impl Leftovers {
@@ -79,6 +85,7 @@ impl Leftovers {
     pub fn allow_for_completion(&mut self) {
         if !self.has_ended {
             self.may_be_complete = self.destination.is_some();
+            self.may_be_alive = self.table.is_none();
             self.files.clear();
             self.folder.take_if(|_| self.table.is_some() && self.manifests.is_empty());
         }
@@ -177,7 +184,7 @@ async fn settle(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<Le
     let commit = shared.ledger.commit(|root| {
         let Some(current) = root.leftovers.get_mut(&id) else { return Ok(Leftovers::default()) };
         if current.may_be_complete == record.may_be_complete && current.may_go_on == record.may_go_on {
-            current.clone_from(&settled);
+            *current = Leftovers { may_be_alive: current.may_be_alive, ..settled.clone() };
         }
         Ok(current.clone())
     });
@@ -312,6 +319,10 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<
     if record.may_be_complete {
         record = settle(shared, id, &record).await?;
     }
+    if let Some(folder) = record.folder.as_ref().filter(|_| record.may_be_alive) {
+        lease::expiry(&location_of(shared, folder, false)?, folder, record.has_lease).await?;
+        amend(shared, id, |record| record.may_be_alive = false).await?;
+    }
     if record.may_go_on {
         record = settle(shared, id, &record).await?;
     }
@@ -353,8 +364,12 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<
 /// Later cleanings must not bring the mark back, since the folder's owner may have emptied it by then.
 async fn mark_once(shared: &Shared, storage: &Storage, id: Uuid, destination: &str) -> Result<()> {
     export::mark_success(storage, destination).await?;
+    amend(shared, id, |record| record.unmarked = None).await
+}
+
+async fn amend(shared: &Shared, id: Uuid, change: fn(&mut Leftovers)) -> Result<()> {
     let commit = shared.ledger.commit(|root| {
-        root.leftovers.entry(id).and_modify(|record| record.unmarked = None);
+        root.leftovers.entry(id).and_modify(change);
         Ok(())
     });
     commit.await

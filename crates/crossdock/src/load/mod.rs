@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use crossdock_catalog::is_hidden;
+use crossdock_catalog::{is_hidden, refuse_table_formats};
 use crossdock_plan::TableColumn;
 use crossdock_protocol::Secret;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -110,6 +110,7 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
             bail!("{} holds no files to load", path.display());
         }
     }
+    refuse_table_formats(files.iter().map(|file| file.path.as_path()))?;
     let load = Load::begin(login, table).await?;
     let (text_files, parquet_files): (Vec<_>, Vec<_>) =
         files.iter().cloned().partition(|file| reading.is_text(&file.path));

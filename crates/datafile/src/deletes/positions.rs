@@ -64,16 +64,21 @@ impl Positions {
         for split in files {
             for delete in split.deletes.iter() {
                 match delete {
-                    DeleteFile::Positions(file) if !lists.contains(&file) => lists.push(file),
-                    DeleteFile::Vector { file, range } => {
-                        let read = read_vector(source, file.clone(), range.clone());
+                    DeleteFile::Positions { file, rows } if !lists.contains(&(file, *rows)) => {
+                        lists.push((file, *rows))
+                    }
+                    DeleteFile::Vector { file, range, rows } => {
+                        let read = read_vector(source, file.clone(), range.clone(), *rows);
                         vectors.push((split.file.url.clone(), source.resources.spawn(read)));
                     }
                     _ => {}
                 }
             }
         }
-        let lists = lists.into_iter().map(|file| FileSplit::whole(file.clone(), 0)).collect();
+        let lists = lists
+            .into_iter()
+            .map(|(file, file_rows)| FileSplit { file_rows, ..FileSplit::whole(file.clone(), 0) })
+            .collect();
         let columns = [
             TableColumn::new(DeleteFile::PATH_FIELD_ID, "file_path", DataType::Utf8View),
             TableColumn::new(DeleteFile::POSITION_FIELD_ID, "pos", DataType::Int64),
@@ -126,11 +131,13 @@ fn read_vector(
     source: &Source,
     file: FileId,
     range: Range<u64>,
+    rows: u64,
 ) -> impl Future<Output = Result<RoaringTreemap>> + use<> {
     let storage = source.reader.storage.clone();
     async move {
         let blob = storage.read_file(&file, range).await?;
         decode_vector(&blob)
+            .filter(|positions| positions.len() == rows)
             .ok_or_else(|| ErrorKind::Corrupt.with(format!("a deletion vector in {file} is damaged")))
     }
 }

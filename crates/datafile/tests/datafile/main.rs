@@ -6,4 +6,5 @@ mod decoding;
 mod fetching;
 mod fixture;
 mod pruning;
+mod statistics;
 mod writing;

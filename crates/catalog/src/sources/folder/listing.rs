@@ -4,15 +4,14 @@
 
 use std::path::{Component, PathBuf};
 
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, Result};
 use crossdock_storage::{ListedFile, Storage, canonical_url};
 use futures::{StreamExt, TryStreamExt, stream};
 use regex_automata::meta::Regex;
 
+use super::listings::{Depth, Listing, Listings, MAX_FILES, too_many};
 use crate::version::CONCURRENT_READS;
 
-/// Each query lists them anew, and holds the list. A larger table should be an Iceberg table.
-pub(super) const MAX_FILES: usize = 500_000;
 const WILDCARDS: [char; 3] = ['*', '?', '['];
 
 /// A local path is taken from the coordinator's working folder. The result has no final slash.
@@ -48,8 +47,13 @@ pub(super) fn fixed_part(pattern: &str) -> &str {
 }
 
 /// Brackets are wildcards. The URL is refused if, taken literally, they would name files that they do not match.
-pub(super) async fn files_at(storage: &Storage, url: &str, is_folder: bool) -> Result<Vec<ListedFile>> {
-    let files = files_matching(storage, url, is_folder).await?;
+pub(super) async fn files_at(
+    storage: &Storage,
+    listings: &Listings,
+    url: &str,
+    is_folder: bool,
+) -> Result<Vec<ListedFile>> {
+    let files = files_matching(storage, listings, url, is_folder).await?;
     if !url.contains('[') {
         return Ok(files);
     }
@@ -58,7 +62,7 @@ pub(super) async fn files_at(storage: &Storage, url: &str, is_folder: bool) -> R
     let is_matched =
         |file: &ListedFile| files.binary_search_by(|other| other.id.url.cmp(&file.id.url)).is_ok();
     for pattern in std::iter::once(escaped).chain(as_folder) {
-        if !files_matching(storage, &pattern, false).await?.iter().all(is_matched) {
+        if !files_matching(storage, listings, &pattern, false).await?.iter().all(is_matched) {
             let message = format!("the brackets in {url} are wildcards, but are also part of a name there");
             return Err(ErrorKind::InvalidPattern
                 .with(message)
@@ -70,17 +74,21 @@ pub(super) async fn files_at(storage: &Storage, url: &str, is_folder: bool) -> R
 
 /// In order of name, and without hidden or empty files. A store may have both an object and a folder of one
 /// name. The object is meant, unless it is empty or the URL was given as that of a folder.
-async fn files_matching(storage: &Storage, pattern: &str, is_folder: bool) -> Result<Vec<ListedFile>> {
+async fn files_matching(
+    storage: &Storage,
+    listings: &Listings,
+    pattern: &str,
+    is_folder: bool,
+) -> Result<Vec<ListedFile>> {
     let base = fixed_part(pattern);
-    let named = if base == pattern && !is_folder { storage.find_file(pattern).await? } else { None };
+    let named =
+        if base == pattern && !is_folder { listings.find_file(storage, pattern).await? } else { None };
     if named.as_ref().is_some_and(|file| file.id.bytes > 0) {
         return Ok(Vec::from_iter(named));
     }
     let wanted = pattern.get(base.len() + 1..).unwrap_or("**");
-    let (mut files, mut links) = candidates(storage, base, wanted).await?;
-    if files.len() > MAX_FILES {
-        return Err(too_many(pattern));
-    }
+    let Listing { mut files, dangling_links: mut links, .. } =
+        candidates(storage, listings, base, wanted).await?;
     let matcher = matcher_of(wanted)?;
     // A hidden name is taken only by a part of the pattern that begins as it does.
     let hidden_parts = wanted.split('/').filter(|part| part.starts_with(['.', '_']));
@@ -134,55 +142,31 @@ fn path_below<'a>(base: &str, file: &'a ListedFile) -> &'a str {
 }
 
 /// Goes down one level at a time, into only the folders that match, until `**` calls for all that is below.
-/// Returns the files, and the dangling links that it met, any of which may stand for a folder.
-async fn candidates(
-    storage: &Storage,
-    base: &str,
-    wanted: &str,
-) -> Result<(Vec<ListedFile>, Vec<ListedFile>)> {
-    let mut links = Vec::new();
-    let mut note_link = |(file, is_dangling): (ListedFile, bool)| {
-        if is_dangling {
-            links.push(file.clone());
-        }
-        file
-    };
-    let mut folders = vec![base.to_owned()];
-    let mut files = Vec::new();
+async fn candidates(storage: &Storage, listings: &Listings, base: &str, wanted: &str) -> Result<Listing> {
+    let mut found = Listing { folders: vec![base.to_owned()], ..Listing::default() };
     for name in wanted.split('/') {
-        files.clear();
-        let parents = stream::iter(std::mem::take(&mut folders));
-        if name.contains("**") {
-            let listings = parents.map(|folder| async move {
-                let files = storage.list_files(&folder, MAX_FILES + 1).await?;
-                Ok::<_, Error>((files, storage.unreadable_files(&folder, true).await?))
-            });
-            let mut listings = listings.buffer_unordered(CONCURRENT_READS);
-            while files.len() <= MAX_FILES
-                && let Some((found, unreadable)) = listings.try_next().await?
-            {
-                files.extend(found);
-                files.extend(unreadable.into_iter().map(&mut note_link));
-            }
-            break;
-        }
+        let depth = if name.contains("**") { Depth::AllLevels } else { Depth::OneLevel };
         let matcher = matcher_of(name)?;
-        let matches = |url: &str| url.rsplit('/').next().is_some_and(|name| matcher.is_match(name));
-        let listings = parents.map(|folder| async move {
-            let listing = storage.list_folder(&folder).await?;
-            Ok::<_, Error>((listing, storage.unreadable_files(&folder, false).await?))
-        });
-        let mut listings = listings.buffer_unordered(CONCURRENT_READS);
-        while let Some((mut listing, unreadable)) = listings.try_next().await? {
-            listing.files.extend(unreadable.into_iter().map(&mut note_link));
-            files.extend(listing.files.into_iter().filter(|file| matches(&file.id.url)));
-            folders.extend(listing.folders.into_iter().filter(|folder| matches(folder)));
-            if files.len() + folders.len() > MAX_FILES {
+        let matches = |url: &str| {
+            depth == Depth::AllLevels || url.rsplit('/').next().is_some_and(|name| matcher.is_match(name))
+        };
+        found.files.clear();
+        let parents = stream::iter(std::mem::take(&mut found.folders));
+        let contents = parents.map(|folder| async move { listings.list(storage, &folder, depth).await });
+        let mut contents = contents.buffer_unordered(CONCURRENT_READS);
+        while let Some(listing) = contents.try_next().await? {
+            found.files.extend(listing.files.iter().filter(|file| matches(&file.id.url)).cloned());
+            found.folders.extend(listing.folders.iter().filter(|folder| matches(folder)).cloned());
+            found.dangling_links.extend_from_slice(&listing.dangling_links);
+            if found.files.len() + found.folders.len() > MAX_FILES {
                 return Err(too_many(base));
             }
         }
+        if depth == Depth::AllLevels {
+            break;
+        }
     }
-    Ok((files, links))
+    Ok(found)
 }
 
 fn matcher_of(pattern: &str) -> Result<Regex> {
@@ -214,12 +198,6 @@ fn class_of(members: &str) -> String {
 
 fn escaped(character: char) -> String {
     format!("\\x{{{:x}}}", u32::from(character))
-}
-
-pub(super) fn too_many(pattern: &str) -> Error {
-    ErrorKind::TooComplex
-        .with(format!("{pattern} has more than {MAX_FILES} files"))
-        .with_hint("Name fewer of its folders.")
 }
 
 #[cfg(test)]

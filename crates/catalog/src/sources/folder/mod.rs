@@ -5,8 +5,10 @@
 
 pub mod hive;
 mod listing;
+mod listings;
 pub(crate) mod options;
 mod shape;
+mod table_formats;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -19,16 +21,18 @@ use crossdock_datafile::prune::Bounds;
 use crossdock_datafile::text::{Conversion, infer};
 use crossdock_expression::cast;
 use crossdock_plan::{Extension, FileFormat, FileSet, TableColumn, TextFormat, with_strings_as};
-use crossdock_protocol::{Access, ErrorKind, FileId, FileVersion, Result};
+use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Result};
 use crossdock_storage::{ListedFile, Object, Storage};
 use futures::future::BoxFuture;
 pub(crate) use listing::absolute_url;
 pub use listing::is_hidden;
+pub(crate) use listings::Listings;
 use options::{Given, format_of_name};
 use shape::Shape;
+pub use table_formats::refuse_table_formats;
 
 use super::export::{Exports, is_partitioned_by};
-use super::pins::{Past, Statement, changed_since_snapshot};
+use super::pins::{Observations, Past, changed_since_snapshot};
 use crate::files::Files;
 use crate::foreign_snapshots::is_in;
 use crate::manifest::{Constants, Content, File, Manifest, ManifestColumn};
@@ -73,32 +77,43 @@ impl Folder {
     pub(super) fn pin<'a>(
         &'a self,
         past: Option<Past>,
-        statement: &'a Statement,
+        observations: &'a Observations,
     ) -> BoxFuture<'a, Result<Arc<Table>>> {
         Box::pin(async move {
             let given = Given::check(&self.set.options, OPTIONS)?;
-            let (files, listed) = self.list(past.as_ref(), statement).await?;
-            let first = &listed[0].id.url;
-            let format = given.format(format_of_name(first).unwrap_or("parquet"), first)?;
-            if given.text("format").is_none() {
-                check_one_format(&listed)?;
-            }
-            let mut shape = Shape::of(&files, &listed, format, &given, !self.set.columns.is_empty()).await?;
-            let mut from_paths = self.path_columns(&listed, &shape, &given)?;
-            let mut columns = self.columns(&mut shape, &mut from_paths)?;
-            if given.flag(FILENAME, false)? && shape.has(FILENAME) {
-                return Err(ErrorKind::DuplicateColumn
-                    .with(format!("the files have a column \"{FILENAME}\" already")));
-            }
-            let manifest = manifest_of(listed, &shape, &columns, &from_paths, self.time_zone.as_deref())?;
-            for column in &mut columns {
-                column.scan.is_pruned_by_folders = manifest.columns.contains_key(&column.field_id);
-            }
-            let statistics = statistics_of(&manifest, &shape, &columns);
-            let version =
-                Version::of_files(columns, manifest, statistics, shape.format, shape.has_one_line_records);
-            Ok(Arc::new(Table::new(Arc::new(version), files, Arc::new(()))))
+            let (files, listed) = self.list(past.as_ref(), observations).await?;
+            // A file that is named in full is read as what it is.
+            let named: HashSet<_> = self.roots()?.into_iter().collect();
+            let found = listed.iter().map(|file| &*file.id.url).filter(|url| !named.contains(*url)).collect();
+            // The search for a table format's log takes a round trip, which the sample of the files hides.
+            let check = table_formats::check_listed(found, &files.storage, &observations.listings);
+            let (check, table) = tokio::join!(check, self.table_of(files.clone(), listed.clone(), given));
+            check.and(table)
         })
+    }
+
+    async fn table_of(&self, files: Files, listed: Vec<ListedFile>, given: Given) -> Result<Arc<Table>> {
+        let first = &listed[0].id.url;
+        let format = given.format(format_of_name(first).unwrap_or("parquet"), first)?;
+        if given.text("format").is_none() {
+            check_one_format(&listed)?;
+        }
+        let mut shape = Shape::of(&files, &listed, format, &given, !self.set.columns.is_empty()).await?;
+        let mut from_paths = self.path_columns(&listed, &shape, &given)?;
+        let mut columns = self.columns(&mut shape, &mut from_paths)?;
+        if given.flag(FILENAME, false)? && shape.has(FILENAME) {
+            return Err(
+                ErrorKind::DuplicateColumn.with(format!("the files have a column \"{FILENAME}\" already"))
+            );
+        }
+        let manifest = manifest_of(listed, &shape, &columns, &from_paths, self.time_zone.as_deref())?;
+        for column in &mut columns {
+            column.scan.is_pruned_by_folders = manifest.columns.contains_key(&column.field_id);
+        }
+        let statistics = statistics_of(&manifest, &shape, &columns);
+        let version =
+            Version::of_files(columns, manifest, statistics, shape.format, shape.has_one_line_records);
+        Ok(Arc::new(Table::new(Arc::new(version), files, Arc::new(()))))
     }
 }
 
@@ -144,23 +159,57 @@ impl Folder {
         self.set.patterns.iter().map(root).collect()
     }
 
-    /// There is at least one file.
-    async fn list(&self, past: Option<&Past>, statement: &Statement) -> Result<(Files, Vec<ListedFile>)> {
-        let patterns =
-            self.set.patterns.iter().map(|pattern| absolute_url(pattern)).collect::<Result<Vec<_>>>()?;
+    /// The way to the set's files, with the grant of each location that a pattern lies in.
+    fn files(&self) -> Result<Files> {
         let connections = self.catalog.connections();
         let access = Access::to(Vec::new());
-        for pattern in &patterns {
-            let grant = connections.grant_for(listing::fixed_part(pattern), self.is_administrator, false);
-            grant.into_iter().for_each(|grant| access.add(grant));
+        for root in self.roots()? {
+            connections
+                .grant_for(&root, self.is_administrator, false)
+                .into_iter()
+                .for_each(|grant| access.add(grant));
         }
-        let files = self.catalog.shared.files.with_access(&access, FileVersion::Unique);
+        Ok(self.catalog.shared.files.with_access(&access, FileVersion::Unique))
+    }
+
+    /// Tries every pattern of `folders`, so that `listings` agree when they are pinned. The outermost go first, and
+    /// their listings serve the others. An error comes with the place of its folder.
+    pub(super) async fn list_together(folders: &[Self], listings: &Listings) -> Result<(), (usize, Error)> {
+        let mut patterns = Vec::new();
+        for (place, folder) in folders.iter().enumerate() {
+            let storage = folder.files().map_err(|error| (place, error))?.storage;
+            for given in &folder.set.patterns {
+                let pattern = absolute_url(given).map_err(|error| (place, error))?;
+                patterns.push((pattern, given.ends_with('/'), storage.clone(), place));
+            }
+        }
+        if patterns.len() == 1 {
+            return Ok(());
+        }
+        patterns.sort_by_key(|(pattern, ..)| (listing::fixed_part(pattern).len(), pattern.len()));
+        for (pattern, is_folder, storage, place) in patterns {
+            listing::files_at(&storage, listings, &pattern, is_folder)
+                .await
+                .map_err(|error| (place, error))?;
+        }
+        Ok(())
+    }
+
+    /// There is at least one file.
+    async fn list(
+        &self,
+        past: Option<&Past>,
+        observations: &Observations,
+    ) -> Result<(Files, Vec<ListedFile>)> {
+        let patterns =
+            self.set.patterns.iter().map(|pattern| absolute_url(pattern)).collect::<Result<Vec<_>>>()?;
+        let files = self.files()?;
         let mut listed = Vec::new();
-        let exports = Exports::as_of(&self.catalog, statement.root.clone());
+        let exports = Exports::as_of(&self.catalog, observations.root.clone());
         for (pattern, given) in patterns.iter().zip(&self.set.patterns) {
-            let found = listing::files_at(&files.storage, pattern, given.ends_with('/')).await?;
             let mut found =
-                statement.first_listing(pattern, given.ends_with('/'), self.is_administrator, found);
+                listing::files_at(&files.storage, &observations.listings, pattern, given.ends_with('/'))
+                    .await?;
             exports.check_settled(&found)?;
             found.retain(|file| !exports.is_unfinished(file));
             if let Some(past) = past.filter(|past| past.listed.is_none()) {
@@ -170,8 +219,8 @@ impl Folder {
                 return Err(ErrorKind::UndefinedTable.with(format!("no files match {pattern}")));
             }
             listed.extend(found);
-            if listed.len() > listing::MAX_FILES {
-                return Err(listing::too_many(pattern));
+            if listed.len() > listings::MAX_FILES {
+                return Err(listings::too_many(pattern));
             }
         }
         if let Some(Past { listed: Some(earlier), own_files, .. }) = past {
@@ -198,10 +247,12 @@ impl Folder {
         let is_own = |file: &ListedFile| past.own_files.contains(&*file.id.url);
         files.retain(|file| is_own(file) || !exports.is_unfinished(file));
         let base = listing::fixed_part(pattern);
-        let moment_ms = past.moment.by(storage.resolve(base)?.0.clock());
+        let clock = storage.resolve(base)?.0.clock();
         let mut others = files.iter().filter(|file| !is_own(file));
-        let has_changed = match storage.local_changes(base, listing::reach_of(pattern)?, moment_ms).await? {
-            None => others.any(|file| file.modified > moment_ms),
+        let local_changes =
+            storage.local_changes(base, listing::reach_of(pattern)?, past.moment.by_file_system());
+        let has_changed = match local_changes.await? {
+            None => others.any(|file| !past.moment.is_after(file.modified, clock, exports.is_complete(file))),
             Some(changes) => {
                 let has_own_file = |folder: &String| past.own_files.iter().any(|url| is_in(url, folder));
                 others.any(|file| changes.files.contains(&*file.id.url))

@@ -30,7 +30,7 @@ pub use write::AttachedAppend;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::in_doubt;
-use super::pins::{Moment, Statement};
+use super::pins::{Moment, Observations};
 use crate::files::Files;
 use crate::names::{missing, quoted};
 use crate::version::Version;
@@ -55,6 +55,7 @@ pub struct AttachedCatalog {
 #[serde(rename_all = "kebab-case")]
 struct Loaded {
     metadata: Value,
+    metadata_location: Option<String>,
     #[serde(flatten)]
     vended: Vended,
 }
@@ -76,16 +77,18 @@ impl AttachedCatalog {
         &'a self,
         name: &'a TableRef,
         moment: Option<Moment>,
-        statement: &'a Statement,
+        observations: &'a Observations,
     ) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
         Box::pin(async move {
             let Some(mut loaded) = self.load(name).await? else { return Ok(None) };
-            loaded.metadata = statement.first_metadata(name, loaded.metadata);
+            (loaded.metadata, loaded.metadata_location) =
+                observations.first_metadata(name, (loaded.metadata, loaded.metadata_location));
             let (files, renewal) = self.files_of(name, &mut loaded).await?;
             let rewound = match moment {
                 Some(moment) => {
                     let metadata = metadata::parse(&loaded.metadata)?;
-                    rewind(&self.client, &files, &metadata, name, moment).await?
+                    rewind(&self.client, &files, &metadata, loaded.metadata_location.as_deref(), name, moment)
+                        .await?
                 }
                 None => Rewound::Unchanged,
             };
@@ -256,7 +259,11 @@ impl AttachedCatalog {
 
     /// The way to a folder of the table, which may not exist.
     pub(crate) async fn storage_for(&self, name: &TableRef, folder: &str) -> Result<Storage> {
-        let unknown = || Loaded { metadata: json!({"location": folder}), vended: Vended::default() };
+        let unknown = || Loaded {
+            metadata: json!({"location": folder}),
+            metadata_location: None,
+            vended: Vended::default(),
+        };
         let mut loaded = self.load(name).await?.unwrap_or_else(unknown);
         Ok(self.files_of(name, &mut loaded).await?.0.storage)
     }

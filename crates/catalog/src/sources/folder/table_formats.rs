@@ -1,0 +1,128 @@
+//! Refuses files that belong to a table format, such as Delta Lake.
+//!
+//! Only the format's log says which files are current and which of their rows are deleted. Read as a plain folder,
+//! such a table gives deleted, outdated and uncommitted rows too. A format is known by its log, in any folder above
+//! a file, or by the names that it gives to its files.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_storage::{ListedFile, Storage};
+use futures::{StreamExt, TryStreamExt, stream};
+use regex_automata::meta::Regex;
+
+use super::listing::is_hidden;
+use super::listings::{Depth, Listings, folders_above};
+use crate::version::CONCURRENT_READS;
+
+const ICEBERG: &str = "an Iceberg table";
+const HUDI: &str = "a Hudi table";
+const PAIMON: &str = "a Paimon table";
+
+/// Each has a format, the folder of its log within a table's, and the names of the files that prove that to be one.
+static LOGS: LazyLock<[(&str, &str, Regex); 5]> = LazyLock::new(|| {
+    [
+        ("a Delta Lake table", "_delta_log", regex("")),
+        ("the output of a Spark stream", "_spark_metadata", regex("")),
+        (HUDI, ".hoodie", regex("")),
+        (
+            ICEBERG,
+            "metadata",
+            regex(r"/((v?\d|[0-9a-f]{32})[^/]*\.metadata\.json(\.gz)?|(snap-\d[^/]*|[^/]*-m\d+)\.avro)$"),
+        ),
+        (PAIMON, "snapshot", regex(r"/snapshot/snapshot-\d+$")),
+    ]
+});
+
+/// Each has a format, and the paths of its data files.
+static DATA_FILES: LazyLock<[(&str, Regex); 4]> = LazyLock::new(|| {
+    [
+        ("a transactional table of Hive", regex(r"/(base|(delete_)?delta_\d{7})_\d{7}(_v?\d+)*/")),
+        ("a DuckLake table", regex(r"/ducklake-[0-9a-f-]{36}(-delete)?\.parquet$")),
+        (HUDI, regex(r"/[0-9a-f-]{36}-\d+_\d+-\d+-\d+_\d{14,17}\.parquet$")),
+        (PAIMON, regex(r"/bucket-\d+/data-[0-9a-f-]{36}-\d+\.parquet$")),
+    ]
+});
+
+/// A log is known by the first page of its listing.
+const PROBED_FILES: usize = 1000;
+
+/// Fails if any of `files` belongs to a table format. They were found through `listings`.
+pub(super) async fn check_listed(files: Vec<&str>, storage: &Storage, listings: &Listings) -> Result<()> {
+    let mut probes = Vec::new();
+    for folder in folders_of(files.into_iter())? {
+        let service = storage.service_of(folder);
+        for (format, log_name, proof) in &*LOGS {
+            let log = format!("{folder}/{log_name}");
+            let check =
+                move |found: &[ListedFile]| match found.iter().any(|file| proof.is_match(&*file.id.url)) {
+                    true => Err(refusal(folder, format)),
+                    false => Ok(()),
+                };
+            match listings.recall(service, &log, Depth::AllLevels) {
+                Some(known) => check(&known.files)?,
+                None => probes.push(async move { check(&probe(storage, &log).await?) }),
+            }
+        }
+    }
+    stream::iter(probes).buffer_unordered(CONCURRENT_READS).try_collect().await
+}
+
+/// Fails if any of a load's `files` belongs to a table format.
+pub fn refuse_table_formats<'a>(files: impl IntoIterator<Item = &'a Path>) -> Result<()> {
+    // A link to a single file is its maker's choice of that file, so only the links among its folders are followed.
+    let located = |file: &Path| {
+        let file = std::path::absolute(file).ok()?;
+        Some(file.parent()?.canonicalize().ok()?.join(file.file_name()?).to_string_lossy().into_owned())
+    };
+    let files: Vec<_> = files.into_iter().filter(|file| file.is_file()).filter_map(located).collect();
+    for folder in folders_of(files.iter().map(String::as_str))? {
+        for (format, log_name, proof) in &*LOGS {
+            let entries = std::fs::read_dir(format!("{folder}/{log_name}")).into_iter().flatten().flatten();
+            if entries.take(PROBED_FILES).any(|entry| proof.is_match(&*entry.path().to_string_lossy())) {
+                return Err(refusal(folder, format));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The folders that may be the table of one of `files`. Fails if a file's own path shows a format.
+fn folders_of<'a>(files: impl Iterator<Item = &'a str>) -> Result<BTreeSet<&'a str>> {
+    let mut folders = BTreeSet::new();
+    for file in files {
+        if let Some((format, _)) = DATA_FILES.iter().find(|(_, path)| path.is_match(file)) {
+            return Err(refusal(file, format));
+        }
+        for folder in folders_above(file) {
+            // A hidden folder holds no rows of the table above it. So a log itself can be read.
+            let name = folder.rsplit('/').next().unwrap_or(folder);
+            if !folders.insert(folder) || is_hidden(name, true) {
+                break;
+            }
+        }
+    }
+    Ok(folders)
+}
+
+/// A folder above the location, or above what its keys may list, counts as empty.
+async fn probe(storage: &Storage, folder: &str) -> Result<Vec<ListedFile>> {
+    match storage.list_files(folder, PROBED_FILES).await {
+        Err(error) if matches!(error.kind, ErrorKind::Forbidden | ErrorKind::Configuration) => Ok(Vec::new()),
+        listed => listed,
+    }
+}
+
+fn refusal(path: &str, format: &str) -> Error {
+    let message = format!("{path} belongs to {format}, whose files also hold deleted and outdated rows");
+    ErrorKind::Unsupported.with(message).with_hint(match format {
+        ICEBERG => "Read it with CREATE CATALOG or CALL register_table.",
+        _ => "Have a program that knows the format export the table to Parquet or Iceberg.",
+    })
+}
+
+fn regex(pattern: &str) -> Regex {
+    Regex::new(&pattern.replace(r"\d", "[0-9]")).expect("the patterns in this file are valid")
+}
