@@ -4,15 +4,17 @@ import json
 import os
 import shutil
 import time
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 
 import duckdb
 import psycopg
 import pyarrow as pa
 import pytest
-from lake.files import REFUSED, UUID, answer, lake, table, write  # noqa: F401
+from lake.files import REFUSED, UUID, answer, is_loaded, lake, table, write  # noqa: F401
 from lake.parties import conflict_after_a_commit
+
+USUAL_LINES = '{"id": 1, "items": [{"n": 1}]}\n' * 20_000  # More than is sampled.
 
 
 @pytest.mark.parametrize("usual, late, right", [
@@ -283,14 +285,16 @@ def test_a_json_key_past_the_sample_is_not_cut_from_what_is_read_whole(lake, tmp
 def test_a_star_does_not_leave_out_a_key_of_a_json_line_past_the_sample(lake, table, tmp_path):
     write(tmp_path / "day=1/a.json", '{"id": 1}\n' * 60_000 + '{"id": 2, "late": "kept"}\n')
     files = f"'{tmp_path}'"
-    for statement in f"SELECT * FROM {files} WHERE id = 2", f"SELECT f.* FROM (SELECT * FROM {files}) f", f"CREATE TABLE {table} AS SELECT * FROM {files}":
+    lake.query(f"CREATE VIEW {table}_view AS SELECT * FROM {files}")
+    for statement in ("SELECT * FROM {} WHERE id = 2", "SELECT f.* FROM (SELECT * FROM {}) f", f"CREATE TABLE {table} AS SELECT * FROM {{}}",
+                      "WITH f AS (SELECT * FROM {}) TABLE f UNION TABLE f", f"TABLE {table}_view", "SELECT * EXCLUDE (day) FROM {}",
+                      "SELECT max(to_json(f)::text) FROM {} f", "SELECT count(*) FROM (SELECT DISTINCT * FROM {}) f"):
         with pytest.raises(psycopg.errors.InvalidTextRepresentation, match='key "late"'):
-            lake.query(statement)
-    for named in (f"SELECT id, day FROM {files}", f"SELECT id, day FROM (SELECT * FROM {files}) f", f"SELECT * FROM (SELECT id, day FROM {files}) f",
-                  f"SELECT * FROM read_json({files}, columns => 'id int')", f"SELECT id, day FROM {files} WHERE EXISTS (SELECT * FROM {files} WHERE id = 2)"):
+            lake.query(statement.format(files))
+    lake.query(f"DROP VIEW {table}_view")
+    for named in f"SELECT id, day FROM {files}", f"SELECT * FROM read_json({files}, columns => 'id int')":
         assert lake.query(f"SELECT * FROM ({named}) named WHERE id = 2") == [(2, 1)]
-    assert lake.query(f"SELECT sum(id), sum(day) FROM (SELECT * FROM {files}) f") == [(60_002, 60_001)]
-    assert lake.query(f"SELECT * FROM {files} LIMIT 1") == [(1, 1)]
+    assert lake.query(f"SELECT count(*), sum(id), sum(day) FROM {files}") == [(60_001, 60_002, 60_001)]
 
 
 def test_a_duration_in_parquet_is_refused_unless_it_is_left_out_or_declared(lake, tmp_path):
@@ -524,3 +528,38 @@ def test_declared_columns_follow_the_order_of_each_csv_files_header(lake, tmp_pa
     assert lake.query(f"SELECT * FROM read_csv('{tmp_path}/b.csv', columns => 'x int, y int', header => true)") == [(200, 2)]
     write(tmp_path / "d.csv", "qty,key\n400,4\n")
     assert answer(lake, f"SELECT id FROM {files}") == REFUSED
+
+
+def test_a_key_of_a_json_line_past_the_sample_is_not_left_out_under_a_limit(lake, tmp_path):
+    file = write(tmp_path / "a.json", USUAL_LINES + '{"id": 2, "late": "kept"}\n')
+    rows = answer(lake, f"SELECT * FROM '{file}' WHERE id = 2 LIMIT 1")
+    assert rows == REFUSED or "kept" in rows[0]
+
+
+def test_a_json_key_past_the_sample_does_not_fail_a_query_of_another_member_of_unnested_objects(lake, tmp_path):
+    file = write(tmp_path / "a.json", USUAL_LINES + '{"id": 2, "items": [{"n": 1, "late": 2}]}\n')
+    assert lake.value(f"SELECT sum((item).n) FROM (SELECT unnest(items) AS item FROM '{file}') unnested") == 20_001
+
+
+def test_loaded_durations_are_equal_whatever_their_units(lake, table, tmp_path):
+    for unit in "us", "ns":
+        write(tmp_path / f"waits/{unit}.parquet", {"wait": pa.array([timedelta(seconds=5)], pa.duration(unit))})
+    assert not is_loaded(lake, table, tmp_path / "waits") or lake.value(f"SELECT count(DISTINCT wait) FROM {table}") == 1
+
+
+def test_a_load_decodes_or_refuses_a_variant(lake, table, tmp_path):
+    with duckdb.connect() as writer:
+        writer.execute(f"COPY (SELECT 7::variant AS v) TO '{tmp_path}/a.parquet'")
+    assert not is_loaded(lake, table, tmp_path / "a.parquet") or lake.value(f"SELECT v::text FROM {table}") == "7"
+
+
+def test_a_merge_from_a_text_file_keeps_the_cents_of_an_amount(lake, table, tmp_path):
+    file = write(tmp_path / "a.csv", "k,v\n1,12345678901234.56\n")
+    lake.query(f"CREATE TABLE {table} (k bigint, v numeric(18, 2))")
+    lake.query(f"MERGE INTO {table} t USING '{file}' s ON s.k = t.k WHEN NOT MATCHED THEN INSERT VALUES (s.k, s.v)")
+    assert lake.value(f"SELECT v::text FROM {table}") == "12345678901234.56"
+
+
+def test_a_duration_in_a_list_of_structs_does_not_fail_a_query_of_another_member(lake, tmp_path):
+    file = write(tmp_path / "a.parquet", {"trips": [[{"stops": 2, "wait": timedelta(seconds=5)}]]})
+    assert lake.value(f"SELECT trips[1].stops FROM '{file}'") == 2

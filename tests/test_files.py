@@ -98,7 +98,7 @@ def test_csv_and_json_lines_plain_or_compressed(cluster, folder):
     assert cluster.query(f"SELECT id, tags, (at).depot, (at).bay, ok FROM '{folder}/json/*' ORDER BY id") == [
         (1, ["x"], 7, None, None), (2, None, None, None, True), (2.5, None, None, "b", None)]
     assert cluster.value(f"SELECT count(*) FROM read_json('{folder}/json')") == 3
-    with pytest.raises(psycopg.errors.InvalidTextRepresentation, match='b.jsonl.gz: column "id"'):
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation, match='b.jsonl.gz: line 1, column "id"'):
         cluster.query(f"SELECT * FROM read_json('{folder}/json', columns => 'id bigint')")
 
 
@@ -133,12 +133,12 @@ def test_large_text_files_are_shared_out_with_every_line_read_once(cluster, fold
 
 
 @pytest.mark.parametrize("name, content, complaint", [
-    ("ragged.csv", "a,b\n1,2\n3\n", "ragged.csv: line 3 has 1 fields, and 2 are expected"),
+    ("ragged.csv", "a,b\n1,2\n3\n", "ragged.csv: line 3 has 1 fields, not 2"),
     ("open.csv", 'a,b\n1,"2\n', "does not end"),
     ("cut.csv.gz", gzip.compress(b"a\n" + b"1\n" * 1000, mtime=0)[:-9], "cannot be decompressed"),
     ("latin.csv", b"a\n\xe9\n", "(?i)utf-8"),
     ("text.parquet", "a,b\n1,2\n" * 9, "not a Parquet file"),
-    ("cut.json", '{"a": 1}\n{"a": ', "not JSON lines"),
+    ("cut.json", '{"a": 1}\n{"a": ', "line 2 has a JSON object or array that does not end"),
 ])
 def test_a_bad_file_is_named(cluster, folder, name, content, complaint):
     write(folder / name, content)

@@ -2,6 +2,7 @@
 import datetime
 import json
 import struct
+from decimal import Decimal
 
 import numpy as np
 import psycopg
@@ -120,9 +121,9 @@ def test_sparks_legacy_calendar_is_read_as_spark_reads_it(start_cluster, tmp_pat
     assert cluster.value("SELECT day::text FROM modern WHERE name = '1500-01-01'") == "1500-01-10"
 
 
-def test_a_csv_number_that_a_double_would_round_stays_text(start_cluster, tmp_path):
+def test_a_csv_number_that_a_double_would_round_is_numeric(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     (tmp_path / "n.csv").write_text("a,b,c,d\n9007199254740993,1.5,9007199254740992,-9007199254740993.25\n1.5,9007199254740993,1.5,2\n")
     cluster.load("numbers", tmp_path / "n.csv")
     assert sorted(cluster.query("SELECT * FROM numbers")) == [
-        ("1.5", "9007199254740993", 1.5, "2"), ("9007199254740993", "1.5", 9007199254740992.0, "-9007199254740993.25")]
+        (Decimal("1.5"), 9007199254740993, Decimal("1.5"), 2), (9007199254740993, Decimal("1.5"), 9007199254740992, Decimal("-9007199254740993.25"))]

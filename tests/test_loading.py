@@ -314,7 +314,7 @@ def test_a_bad_csv_row_is_named_by_file_and_line(cluster, tmp_path):
     rows = b"ID,amount,note\n" + b'1,1.50,"two\nlines"\n' * 10000
     for last, reason in [(b"2,much,x", 'line 20002, column "amount"'), (b"2,3", "line 20002 has 2 fields, not 3"),
                          (b"2,3,\xff", "line 20002 is not UTF-8"), (b"99999999999,1,x", 'line 20002, column "id"'),
-                         (b'2,3,"open\n4,5,x', "line 20002 opens a quote")]:
+                         (b'2,3,"open\n4,5,x', "line 20002 opens a quoted field")]:
         (tmp_path / "bad.csv").write_bytes(rows + last + b"\n")
         message = refusal(cluster, "typed_csv", tmp_path / "bad.csv")
         assert "bad.csv" in message and reason in message

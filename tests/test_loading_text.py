@@ -44,12 +44,12 @@ def test_json_keeps_its_types_and_its_nulls(cluster, tmp_path):
     (tmp_path / "b.json").write_text(json.dumps([{"id": 3, "late": True}, {}], indent=2))
     cluster.load("objects", tmp_path)
     assert columns(cluster, "objects") == [
-        ("id", "bigint"), ("zip", "text"), ("day", "date"), ("note", "text"), ("tags", "text"),
+        ("id", "bigint"), ("zip", "text"), ("day", "date"), ("note", "text"), ("tags", "ARRAY"),
         ("weight", "double precision"), ("late", "boolean")]
     assert cluster.query("SELECT * FROM objects ORDER BY id") == [
-        (1, "10115", datetime.date(2024, 5, 1), "", '["a", 1]', None, None),
+        (1, "10115", datetime.date(2024, 5, 1), "", ["a", "1"], None, None),
         (2, None, None, 'two\n"lines"', None, 1.5, None), (3, *[None] * 5, True), (None,) * 7]
-    for text, reason in [('{"note": "\\n"}\n{"id": 1.5}', 'object 2, column "id"'), ('{"id": 1}\n{"id":', "line 2"),
+    for text, reason in [('{"note": "\\n"}\n{"id": 1.5}', 'line 2, column "id"'), ('{"id": 1}\n{"id":', "line 2"),
                          ('{"colour": 1}', '"colour" that the table does not have'), ("[1]", "an object for each row")]:
         assert reason in load(cluster, "objects", "-", input=text).stderr
     assert cluster.value("SELECT count(*) FROM objects") == 4
@@ -59,7 +59,8 @@ def test_options_say_what_a_file_does_not_show(cluster, tmp_path):
     path = tmp_path / "export.dat"
     path.write_bytes('Prices, "in brief\n\n1:Café €:NA\n2:NA:7\n'.encode("cp1252"))
     options = ["--format", "csv", "--skip", "2", "--delimiter", ":", "--null", "NA", "--no-header"]
-    assert "line 3 is not UTF-8; --encoding" in load(cluster, "export", path, *options).stderr
+    refusal = load(cluster, "export", path, *options).stderr
+    assert "line 3 is not UTF-8" in refusal and "--encoding" in refusal
     assert load(cluster, "export", path, *options, "--encoding", "latin-1").returncode == 0
     assert columns(cluster, "export") == [("column1", "bigint"), ("column2", "text"), ("column3", "bigint")]
     cluster.query("ALTER TABLE export RENAME column1 TO id")
@@ -72,7 +73,8 @@ def test_headers_and_encodings_of_other_programs_need_no_options(cluster, tmp_pa
         (tmp_path / f"{encoding}.txt").write_bytes("\ufeff\ta\ta\r\n0\té\t🚚\r\n".encode(encoding))
     cluster.load("saved", tmp_path)
     assert cluster.query("SELECT column1, a, a_3 FROM saved") == [(0, "é", "🚚")] * 3
-    assert "use --no-header" in load(cluster, "headless", "-", input="1,tea\n2,milk\n").stderr
+    assert load(cluster, "headless", "-", input="1,tea\n2,milk\n").returncode == 0
+    assert cluster.query("SELECT column1, column2 FROM headless ORDER BY 1") == [(1, "tea"), (2, "milk")]
     with zipfile.ZipFile(tmp_path / "saved.zip", "w") as archive:
         archive.writestr("a.csv", "a\n1\n")
     assert "it is a ZIP archive" in load(cluster, "saved", tmp_path / "saved.zip").stderr

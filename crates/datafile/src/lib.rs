@@ -1,4 +1,4 @@
-//! Reads and writes a table's Parquet files. `text` does the same for CSV and JSON lines.
+//! Reads and writes a table's Parquet files. `text` does the same for CSV and JSON.
 //!
 //! A scan skips what the files' statistics and indexes rule out, fetches the rest ahead of its decoders
 //! within its memory, and decodes a column only for the rows that have passed the filters so far. Files
@@ -32,7 +32,7 @@ use crossdock_plan::{Batches, FileFormat, FileSplit, KeyFilter, Scan};
 use crossdock_protocol::{Access, FileId, Result};
 use crossdock_resources::Resources;
 use crossdock_storage::{Priority, Storage};
-pub use decode::{PageCache, PageFiller, may_be_exported_uuid, widens};
+pub use decode::{PageCache, PageFiller, may_be_exported_uuid, may_convert, widens};
 pub use footer::Footer;
 pub use import::LocalFile;
 pub use limits::check_column_count;

@@ -1,5 +1,6 @@
 //! How the bytes of a table's files are to be understood.
 
+use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -9,31 +10,56 @@ pub enum FileFormat {
     Text(TextFormat),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TextFormat {
-    /// `None` for JSON lines.
+    /// `None` for JSON.
     pub csv: Option<CsvDialect>,
-    /// `None` if each file's name tells.
+    /// `None` if each file shows its own.
     pub codec: Option<Codec>,
     /// In which a `timestamptz` that has no offset is read. `None` stands for UTC.
     pub time_zone: Option<String>,
-    /// The keys in the sample of JSON lines, if the query asked for all that there are. A scan of them all then
-    /// refuses any other.
-    pub inferred_keys: Option<Vec<String>>,
+    /// The name of the encoding of files that have no byte order mark. `None` stands for UTF-8.
+    pub encoding: Option<String>,
+    /// Whether the query asked for all the columns of JSON, so that a key which the sample lacked is an error.
+    pub refuses_other_keys: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CsvDialect {
     pub delimiter: u8,
+    /// Whether a file that shows another of the usual delimiters is read by that.
+    pub detects_delimiter: bool,
     pub quote: Option<u8>,
     /// What comes before a quote inside quotes, if that is not another quote.
     pub escape: Option<u8>,
     pub null: String,
-    pub has_header: bool,
-    /// If set, fields are known by their places, unless a header has `names` in another order. The first has the field id -1, the next -2.
-    pub field_count: Option<usize>,
-    /// The names in the sampled headers. Every file's header must have one of them. With `field_count`, the fields' own names.
-    pub names: Vec<String>,
+    /// Whether an empty field of text without quotes is null too, whatever `null` is.
+    pub is_empty_null: bool,
+    /// `None` if each file's first lines tell. A new file then gets a header.
+    pub has_header: Option<bool>,
+    /// How many lines come before the header. `None` if each file's first lines tell.
+    pub skipped_lines: Option<u64>,
+    /// The name and the type of each field, if the user has declared them.
+    pub declared: Vec<(String, DataType)>,
+    /// The names in the sampled headers. Without a declaration, every file's header must have one of them.
+    pub sampled_names: Vec<String>,
+}
+
+impl Default for CsvDialect {
+    fn default() -> Self {
+        Self {
+            delimiter: b',',
+            detects_delimiter: true,
+            quote: Some(b'"'),
+            escape: None,
+            null: String::new(),
+            is_empty_null: false,
+            has_header: None,
+            skipped_lines: None,
+            declared: Vec::new(),
+            sampled_names: Vec::new(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

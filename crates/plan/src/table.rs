@@ -106,6 +106,8 @@ pub struct ScanOptions {
     pub ignores_case: bool,
     /// Whether its type is our guess from a sample of files, which a later value may prove wrong.
     pub is_inferred: bool,
+    /// Whether the sample of a text file had exponents or NaN here, so that a long fraction is a double too.
+    pub has_floats: bool,
     /// Whether the query looks only at members that it names, and so would not miss others.
     pub is_narrowed: bool,
     /// Whether files are skipped by what their folders' names say of it. See [`TableColumn::folder_value`].

@@ -4,13 +4,22 @@ use std::fs::{File, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use crossdock_catalog::hive::{self, Key};
+use crossdock_datafile::as_stored;
+use crossdock_datafile::text::Conversion;
+use crossdock_plan::{Literal, TableColumn};
+use datafusion_common::ScalarValue;
+
+pub const STANDARD_INPUT: &str = "-";
 
 /// A file as it was when the load began.
 #[derive(Clone)]
 pub struct Input {
     pub path: PathBuf,
     pub bytes: u64,
+    /// One for each column that the folders of any of the load's files give.
+    pub keys: Vec<Key>,
     /// `None` for a pipe, which is read only once.
     version: Option<Version>,
 }
@@ -31,8 +40,30 @@ impl Input {
         Self {
             path: path.to_owned(),
             bytes: metadata.map_or(0, Metadata::len),
+            keys: Vec::new(),
             version: metadata.map(Version::of),
         }
+    }
+
+    pub fn is_pipe(&self) -> bool {
+        self.version.is_none()
+    }
+
+    /// Says which file an error is about.
+    pub fn blame(&self) -> String {
+        format!("cannot load {}", self.path.display())
+    }
+
+    /// The value that the file's folders give to `column`, as it is stored. `None` if the column is not theirs to give.
+    pub fn folder_value(&self, column: &TableColumn) -> Result<Option<Literal>> {
+        let Some(key) = self.keys.iter().find(|key| key.name.eq_ignore_ascii_case(&column.name)) else {
+            return Ok(None);
+        };
+        let value =
+            hive::values_of([Some(key)].into_iter(), &column.input_type(), Conversion::into_column(column));
+        let folder = || format!("the folder {}={}", key.name, key.value.as_deref().unwrap_or_default());
+        let stored = value.and_then(|value| as_stored(&value, column)).with_context(folder)?;
+        Ok(Some(Literal(ScalarValue::try_from_array(&stored, 0)?)))
     }
 
     /// If this succeeds after the last read, every read saw the same contents.

@@ -1,16 +1,13 @@
 //! `crossdock load`: appends files to a table as one new version.
 
 mod client;
-mod csv;
-mod csv_parts;
-mod encoding;
-mod hive;
 mod input;
-mod json;
 mod parquet;
+mod reading;
 mod send;
 mod store;
 mod text_file;
+mod widen;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -19,7 +16,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
+use crossdock_catalog::hive::{self, Key, PathColumn};
 use crossdock_catalog::{is_hidden, refuse_table_formats};
+use crossdock_datafile::text::Inference;
 use crossdock_plan::TableColumn;
 use crossdock_protocol::Secret;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -28,15 +27,16 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use self::client::Load;
-use self::csv_parts::Part;
-use self::hive::Folders;
-use self::input::Input;
+use self::input::{Input, STANDARD_INPUT};
+pub use self::reading::Reading;
 use self::send::{Sender, Upload};
-pub use self::text_file::Reading;
-use self::text_file::{STANDARD_INPUT, TextFile};
+use self::text_file::{Part, TextFile};
 use crate::{local::Target, process, progress, settings};
 
 const MAX_FILES_AT_ONCE: usize = 32;
+/// Each part of a text file becomes a file of the table, so parts should be neither tiny nor huge.
+const LEAST_PART_BYTES: u64 = 16 << 20;
+const MOST_PART_BYTES: u64 = 512 << 20;
 /// Stops a loop of symbolic links.
 const DEEPEST_FOLDER: usize = 32;
 
@@ -112,48 +112,35 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
     }
     refuse_table_formats(files.iter().map(|file| file.path.as_path()))?;
     let load = Load::begin(login, table).await?;
+    let from_folders = read_folder_names(paths, &mut files);
     let (text_files, parquet_files): (Vec<_>, Vec<_>) =
-        files.iter().cloned().partition(|file| reading.is_text(&file.path));
-    let names: Vec<_> = load.columns.iter().flatten().map(|column| column.name.clone()).collect();
+        files.iter().cloned().partition(|file| reading.is_text(file));
+    let existing = load.columns.clone();
     let text_reading = reading.clone();
-    let open = move |Input { path, .. }: &Input| {
-        let file = TextFile::open(path, &text_reading, &names).map(Arc::new);
-        file.with_context(|| format!("cannot load {}", path.display()))
-    };
-    let text_files = spawn_blocking(move || in_parallel(&text_files, open)).await??;
-    if load.columns.is_none()
-        && let Some(name) = text_files.first().and_then(|file| csv::name_like_a_value(file))
-    {
-        process::warn(format!(
-            "a column will be called \"{name}\". If the first line is a row, use --no-header"
-        ));
+    let cutting = spawn_blocking(move || cut_text(&text_files, &text_reading, &existing.unwrap_or_default()));
+    let (parts, text_bytes) = cutting.await??;
+    if parts.is_empty() && parquet_files.is_empty() {
+        bail!("{}: it has no line to show its columns", files[0].blame());
     }
-    let text_bytes = text_files.iter().map(|file| file.bytes.end - file.bytes.start);
-    let bytes = parquet_files.iter().map(|file| file.bytes).chain(text_bytes).sum();
+    let bytes = text_bytes + parquet_files.iter().map(|file| file.bytes).sum::<u64>();
     let bar = progress::bar("Loading", bytes);
-    let parquet_paths: Vec<_> = parquet_files.into_iter().map(|file| file.path).collect();
-    let csv_parts = spawn_blocking(move || csv_parts::cut(&text_files)).await??;
-    let folders = Folders::below(paths);
-    let (columns, folders) = match &load.columns {
-        Some(columns) => (columns.clone(), folders),
+    let columns = match &load.columns {
+        Some(columns) => columns.clone(),
         None => {
-            let (paths, parts) = (parquet_paths.clone(), csv_parts.clone());
-            spawn_blocking(move || infer_columns(&paths, &parts, folders)).await??
+            let inputs = (parquet_files.clone(), parts.clone());
+            spawn_blocking(move || infer_columns(&inputs.0, &inputs.1, &from_folders)).await??
         }
     };
+    if columns.is_empty() {
+        bail!("{}: it shows no columns", files[0].blame());
+    }
     // The first file defines a new table, so it must not race others that may have different columns.
-    let first_goes_alone = load.columns.is_none() && !parquet_paths.is_empty();
-    let mut uploads: Vec<_> = parquet_paths.into_iter().map(Upload::Parquet).collect();
-    let csv_position = if reading.is_text(&files[0].path) { 0 } else { uploads.len() };
-    uploads.splice(csv_position..csv_position, csv_parts.into_iter().map(Upload::Csv));
+    let first_goes_alone = load.columns.is_none() && !parquet_files.is_empty();
+    let uploads: Vec<_> =
+        parts.into_iter().map(Upload::Text).chain(parquet_files.into_iter().map(Upload::Parquet)).collect();
 
-    let sender = Sender {
-        load: &load,
-        columns: &columns,
-        folders: &folders,
-        drops_nanoseconds: reading.drop_nanoseconds,
-        bar: &bar,
-    };
+    let sender =
+        Sender { load: &load, columns: &columns, drops_nanoseconds: reading.drop_nanoseconds, bar: &bar };
     let mut sends = uploads.iter().enumerate().map(|(number, upload)| sender.send(number, upload));
     if first_goes_alone && let Some(first) = sends.next() {
         first.await?;
@@ -171,20 +158,50 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
     ))
 }
 
-/// The columns of a new table, and those of them that folders give.
+/// Gives each of `files` its keys, and returns the columns that those make. `named` are the paths that the user gave.
+fn read_folder_names(named: &[PathBuf], files: &mut [Input]) -> Vec<PathColumn> {
+    let depth = hive::shared_depth(&named.iter().map(|path| path.to_string_lossy()).collect::<Vec<_>>());
+    let columns =
+        PathColumn::all_of(files.iter().map(|file| hive::keys_of(&file.path.to_string_lossy(), depth)));
+    for column in &columns {
+        for (file, key) in files.iter_mut().zip(&column.keys) {
+            file.keys.push(key.clone().unwrap_or_else(|| Key { name: column.name.clone(), value: None }));
+        }
+    }
+    columns
+}
+
+/// Returns the parts of all the text files in order, and the length of their text. An empty CSV file has no part.
+fn cut_text(inputs: &[Input], reading: &Reading, columns: &[TableColumn]) -> Result<(Vec<Part>, u64)> {
+    let open =
+        |input: &Input| TextFile::open(input, reading, columns).map(Arc::new).with_context(|| input.blame());
+    let mut files = in_parallel(inputs, open)?;
+    files.retain(|file| file.layout.as_ref().is_none_or(|layout| !layout.names.is_empty()));
+    let bytes: u64 = files.iter().map(|file| file.bytes).sum();
+    let part_bytes = (bytes / (2 * u64::from(process::cores()))).clamp(LEAST_PART_BYTES, MOST_PART_BYTES);
+    let parts = in_parallel(&files, |file| file.cut(part_bytes).with_context(|| file.input.blame()))?;
+    Ok((parts.concat(), bytes))
+}
+
+/// The columns of a new table. They come from every row of text, if there is any, and otherwise from every footer.
 fn infer_columns(
-    parquet_paths: &[PathBuf],
-    csv_parts: &[Part],
-    folders: Folders,
-) -> Result<(Vec<TableColumn>, Folders)> {
-    let paths = parquet_paths.iter().chain(csv_parts.iter().map(|part| &part.file.path));
-    let folders = folders.with_columns_of(paths.map(PathBuf::as_path));
-    let columns = match (parquet_paths, csv_parts) {
-        ([first, ..], []) => parquet::infer_columns(first, &folders)
-            .with_context(|| format!("cannot load {}", first.display()))?,
-        _ => csv::infer_columns(csv_parts, &folders)?,
-    };
-    Ok((columns, folders))
+    parquet_files: &[Input],
+    parts: &[Part],
+    from_folders: &[PathColumn],
+) -> Result<Vec<TableColumn>> {
+    let mut inference = Inference::default();
+    let by_part = in_parallel(parts, |part| part.infer().with_context(|| part.file.input.blame()))?;
+    for (part, found) in parts.iter().zip(by_part) {
+        inference.add(found).with_context(|| part.file.input.blame())?;
+    }
+    let mut columns =
+        if parts.is_empty() { parquet::infer_columns(parquet_files)? } else { inference.columns() };
+    for column in from_folders {
+        if !columns.iter().any(|known| known.name.eq_ignore_ascii_case(&column.name)) {
+            columns.push(TableColumn::new(0, &column.name, column.inferred_type()));
+        }
+    }
+    Ok(columns)
 }
 
 /// Applies `work` to each item, on all cores. The results, or the first error, come in the items' order.

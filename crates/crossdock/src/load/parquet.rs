@@ -6,23 +6,24 @@
 use std::fs::File;
 use std::io::{BufReader, Seek, Write};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail};
 use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
-use arrow::datatypes::{Field, FieldRef};
-use crossdock_catalog::table_type;
+use arrow::datatypes::{DataType, Field, FieldRef};
+use crossdock_catalog::{ParquetSchema, table_type};
+use crossdock_datafile::text::unreadable_kind;
 use crossdock_datafile::{
-    ChecksumWriter, LocalFile, StatisticsCheck, as_stored, file_batch, file_schema, parquet_writer,
+    ChecksumWriter, LocalFile, StatisticsCheck, as_stored, file_batch, file_schema, may_convert,
+    parquet_writer,
 };
 use crossdock_expression::{cast, cast_exactly, finer_than_microseconds};
 use crossdock_plan::{Extension, NUMERIC, TableColumn};
 use crossdock_protocol::Error;
 use indicatif::ProgressBar;
 
-use super::hive::{self, Folders};
-use super::text_file;
+use super::input::Input;
+use super::{in_parallel, widen::widen};
 
 pub struct ParquetFile {
     local: LocalFile,
@@ -34,36 +35,53 @@ pub struct ParquetFile {
     drops_nanoseconds: bool,
 }
 
-/// The columns of a new table that the file at `path` defines.
-pub fn infer_columns(path: &Path, folders: &Folders) -> Result<Vec<TableColumn>> {
-    let meant = open(path)?.footer.meant_fields();
-    let fields = (1..).zip(&meant);
-    let columns = fields.map(|(field_id, field)| Ok(TableColumn { field_id, ..own_column(field)? }));
-    let mut columns = columns.collect::<Result<_>>()?;
-    folders.add_columns_to(&mut columns);
-    Ok(columns)
+/// The columns of a new table: those of the first file, with types that hold the values of all.
+pub fn infer_columns(inputs: &[Input]) -> Result<Vec<TableColumn>> {
+    let fields_of = |input: &Input| {
+        let footer = open(input)?.footer;
+        let fields = footer.meant_fields();
+        for (place, field) in fields.iter().enumerate() {
+            footer.refuse_unsupported_type(place, &own_column(field)?.inferred())?;
+        }
+        anyhow::Ok(fields)
+    };
+    // To open a pipe could take for ever. It is refused when its turn comes.
+    let files: Vec<_> =
+        inputs[..1].iter().chain(inputs[1..].iter().filter(|input| !input.is_pipe())).collect();
+    let fields = in_parallel(&files, |input| fields_of(input).with_context(|| input.blame()))?;
+    let mut schema = ParquetSchema::default();
+    fields.iter().try_for_each(|fields| schema.add(fields))?;
+    let columns = schema.columns().into_iter().take(fields[0].len());
+    Ok((1..).zip(columns).map(|(field_id, column)| TableColumn { field_id, ..column }).collect())
 }
 
 impl ParquetFile {
     /// A column that does not fit the table's `columns` keeps its own type, and the coordinator says what is wrong.
+    /// The file that `defines_table` must have the very types of the columns, and not narrower ones.
     pub fn open(
-        path: &Path,
+        input: &Input,
         columns: &[TableColumn],
-        folders: &Folders,
+        defines_table: bool,
         drops_nanoseconds: bool,
     ) -> Result<Self> {
-        let local = open(path)?;
+        let local = open(input)?;
+        let mut is_widened = false;
         let target = |(field, meant): (&FieldRef, &FieldRef)| {
             let own = own_column(meant)?;
             let stored_type = own_column(field)?.data_type;
-            let column = columns
-                .iter()
-                .find(|column| column.name == own.name || column.stored_names.contains(&own.name));
+            let is_named =
+                |column: &&TableColumn| column.name == own.name || column.stored_names.contains(&own.name);
+            let is_alike = |column: &&TableColumn| {
+                column.name.eq_ignore_ascii_case(&own.name)
+                    && local.footer.fields().find(&column.name).is_none()
+            };
+            let column = columns.iter().find(is_named).or_else(|| columns.iter().find(is_alike));
             let fitting = column.filter(|column| {
                 [&own.data_type, &stored_type].contains(&&column.data_type)
-                    || field.data_type().is_null()
+                    || may_hold(column, meant.data_type())
                     || is_converted(&own, column)
             });
+            is_widened |= fitting.is_some_and(|column| column.input_type() != own.input_type());
             Ok(fitting.map_or(own, without_ids))
         };
         let own = local
@@ -76,9 +94,9 @@ impl ParquetFile {
         let mut added = Vec::new();
         for column in columns {
             if !own.iter().any(|own| own.name.eq_ignore_ascii_case(&column.name))
-                && let Some(key) = folders.key_for(path, column)
+                && let Some(value) = input.folder_value(column)?
             {
-                added.push((without_ids(column), hive::value_of(&key, column)?));
+                added.push((without_ids(column), value.0.to_array()?));
             }
         }
         let changes_values = |column: &TableColumn| {
@@ -86,6 +104,7 @@ impl ParquetFile {
                 || column.sql_type.modifier.is_some_and(|modifier| !modifier.holds(None))
         };
         let must_be_encoded = !local.footer.is_data_file_of(columns)
+            || defines_table && is_widened
             || own.iter().any(changes_values)
             || !added.is_empty()
                 && (local.footer.has_field_ids() || added.iter().any(|(it, _)| !it.children.is_empty()));
@@ -106,7 +125,7 @@ impl ParquetFile {
         if !self.added.is_empty() {
             let (columns, values): (Vec<_>, Vec<_>) = self.added.iter().cloned().unzip();
             let row = file_batch(&file_schema(&columns), &values, 1)?;
-            return hive::widen(&self.local.file, self.local.metadata(), &row, bar.wrap_write(output));
+            return widen(&self.local.file, self.local.metadata(), &row, bar.wrap_write(output));
         }
         let mut file = &self.local.file;
         file.rewind()?;
@@ -158,18 +177,39 @@ impl ParquetFile {
     }
 }
 
-fn open(path: &Path) -> Result<LocalFile> {
-    let file = File::open(path)?;
-    let mut start = [0; 4];
-    if file.read_exact_at(&mut start, 0).is_ok()
-        && let Some(kind) = text_file::unreadable_kind(&start)
-    {
-        bail!("it is {kind}");
+fn open(input: &Input) -> Result<LocalFile> {
+    let file = File::open(&input.path)?;
+    let mut start = [0; 8];
+    file.read_at(&mut start, 0)?;
+    if !start.starts_with(b"PAR1") {
+        bail!(
+            "it is {}",
+            unreadable_kind(&start).unwrap_or("not a Parquet file; --format says what else it is")
+        );
     }
-    if &start != b"PAR1" {
-        bail!("it is not a Parquet file; --format says what else it is");
+    Ok(LocalFile::open(file, &input.path.to_string_lossy())?)
+}
+
+/// Whether `column` has a place for every part of a `stored` value. Each value is still checked as it is read.
+fn may_hold(column: &TableColumn, stored: &DataType) -> bool {
+    match (stored, &column.data_type) {
+        (DataType::Null, _) => true,
+        (DataType::Struct(members), DataType::Struct(_)) => members.iter().all(|member| {
+            column
+                .children
+                .iter()
+                .any(|child| child.name == *member.name() && may_hold(child, member.data_type()))
+        }),
+        (DataType::List(element), DataType::List(_)) => may_hold(&column.children[0], element.data_type()),
+        (DataType::Map(entries, _), DataType::Map(..))
+            if let DataType::Struct(pair) = entries.data_type() =>
+        {
+            column.children.iter().zip(pair).all(|(child, part)| may_hold(child, part.data_type()))
+        }
+        // A load has no time zone in which to read a local time.
+        (DataType::Timestamp(_, None), DataType::Timestamp(_, Some(_))) => false,
+        (_, wanted) => table_type(stored).is_ok_and(|own| may_convert(&own, wanted)),
     }
-    Ok(LocalFile::open(file, &path.to_string_lossy())?)
 }
 
 /// An export writes a UUID as text or, inside another value, as a struct. It writes a computed column with a scale

@@ -1,7 +1,6 @@
 //! Sends one file of a load, as Parquet with checksums that guard it from there on.
 
 use std::io::{BufWriter, Write};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -13,11 +12,10 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use super::client::Load;
-use super::csv;
-use super::csv_parts::Part;
-use super::hive::Folders;
+use super::input::Input;
 use super::parquet::ParquetFile;
 use super::store::NoDirectWay;
+use super::text_file::Part;
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// Encoders pass errors on as text, so this one is known by its words.
@@ -27,15 +25,14 @@ pub struct Sender<'a> {
     pub load: &'a Load<'a>,
     /// Those of the table, as far as they are known before the first file has been sent.
     pub columns: &'a [TableColumn],
-    pub folders: &'a Folders,
     pub drops_nanoseconds: bool,
     pub bar: &'a ProgressBar,
 }
 
 /// What becomes one file of the table.
 pub enum Upload {
-    Parquet(PathBuf),
-    Csv(Part),
+    Parquet(Input),
+    Text(Part),
 }
 
 impl Sender<'_> {
@@ -50,22 +47,24 @@ impl Sender<'_> {
     }
 
     async fn send_once(&self, number: usize, upload: &Upload) -> Result<()> {
-        let (path, sent) = match upload {
-            Upload::Csv(part) => (&part.file.path, self.send_csv(number, part.clone()).await),
-            Upload::Parquet(path) => (path, self.send_parquet(number, path).await),
-        };
-        sent.with_context(|| format!("cannot load {}", path.display()))
+        match upload {
+            Upload::Text(part) => self.send_text(number, part.clone()).await.context(part.file.input.blame()),
+            Upload::Parquet(input) => self.send_parquet(number, input.clone()).await.context(input.blame()),
+        }
     }
 
-    async fn send_csv(&self, number: usize, part: Part) -> Result<()> {
-        let (columns, folders, bar) = (self.columns.to_vec(), self.folders.clone(), self.bar.clone());
-        self.send_converted(number, move |output| csv::convert(&part, &columns, &folders, output, &bar)).await
+    async fn send_text(&self, number: usize, part: Part) -> Result<()> {
+        let columns = self.columns.to_vec();
+        let bar = self.bar.clone();
+        self.send_converted(number, move |output| part.convert(&columns, output, &bar)).await
     }
 
-    async fn send_parquet(&self, number: usize, path: &Path) -> Result<()> {
-        let (path, columns, folders) = (path.to_owned(), self.columns.to_vec(), self.folders.clone());
+    async fn send_parquet(&self, number: usize, input: Input) -> Result<()> {
+        let columns = self.columns.to_vec();
+        let defines_table = number == 0 && self.load.columns.is_none();
         let drops_nanoseconds = self.drops_nanoseconds;
-        let file = spawn_blocking(move || ParquetFile::open(&path, &columns, &folders, drops_nanoseconds));
+        let file =
+            spawn_blocking(move || ParquetFile::open(&input, &columns, defines_table, drops_nanoseconds));
         let file = file.await.context("it is damaged")??;
         let bar = self.bar.clone();
         self.send_converted(number, move |output| file.write(output, &bar)).await

@@ -106,16 +106,25 @@ pub(crate) fn all_leaves(data_type: &DataType) -> usize {
     }
 }
 
-fn place_of(member: &TableColumn, stored: &Fields) -> Option<usize> {
+pub(super) fn place_of(member: &TableColumn, stored: &Fields) -> Option<usize> {
     member.place_among(stored.iter().map(|field| (field_id(field), field.name().as_str())))
 }
 
 /// Whether a stored column can be read as `column` exactly. Iceberg sees to that itself, but a folder may hold anything.
 pub(crate) fn fits(stored: &DataType, column: &TableColumn) -> bool {
+    fits_by(widens, stored, column)
+}
+
+/// Whether a stored column has the shape of `column`, and `converts` holds for the types of each of their leaves.
+pub(super) fn fits_by(
+    converts: fn(&DataType, &DataType) -> bool,
+    stored: &DataType,
+    column: &TableColumn,
+) -> bool {
     // Only a whole column's text is parsed as UUIDs.
     let part_fits = |stored: &DataType, part: &TableColumn| {
         !(stored.is_string() && part.extension() == Some(Extension::Uuid) && part.field_id < 0)
-            && fits(stored, part)
+            && fits_by(converts, stored, part)
     };
     match (stored, column.children.as_slice()) {
         _ if column.field_id >= 0 => true,
@@ -127,7 +136,7 @@ pub(crate) fn fits(stored: &DataType, column: &TableColumn) -> bool {
         (DataType::Map(entries, _), [key, value]) if let DataType::Struct(pair) = entries.data_type() => {
             pair.iter().zip([key, value]).all(|(field, child)| part_fits(field.data_type(), child))
         }
-        _ => widens(&canonical_type(stored), &column.data_type),
+        _ => converts(&canonical_type(stored), &column.data_type),
     }
 }
 
@@ -144,8 +153,8 @@ pub fn widens(from: &DataType, to: &DataType) -> bool {
         (Null, _) | (Float32, Float64) => true,
         (_, Int16 | Int32 | Int64) if from.is_integer() => from == to || bytes(from) < bytes(to),
         (_, Float64) if from.is_integer() => bytes(from) <= 4,
-        (_, &Decimal128(precision, scale)) if from.is_integer() => {
-            i16::from(precision) - i16::from(scale) >= 20
+        (_, &Decimal128(precision, scale)) if from.is_signed_integer() => {
+            i16::from(precision) - i16::from(scale) >= if bytes(from) <= 4 { 10 } else { 19 }
         }
         (&Decimal128(precision, scale), &Decimal128(wider, finer)) => {
             scale <= finer && i16::from(precision) - i16::from(scale) <= i16::from(wider) - i16::from(finer)
@@ -153,6 +162,17 @@ pub fn widens(from: &DataType, to: &DataType) -> bool {
         // Spark's 96-bit timestamps are instants, though they are read without a zone.
         (Timestamp(_, from), Timestamp(_, to)) => from.is_none() || to.is_some(),
         _ => from == to,
+    }
+}
+
+/// Whether some values of one plain type are also values of the other. Unless it [`widens`], each must be checked.
+pub fn may_convert(from: &DataType, to: &DataType) -> bool {
+    use DataType::*;
+    match (from, to) {
+        // A double gives 15 digits back. But a float's fraction is hardly ever that of a decimal.
+        (Decimal128(..=15, _), Float64) | (Date32, Timestamp(_, None)) => true,
+        (Decimal128(_, 1..), Float32 | Float64) | (Float32 | Float64, Decimal128(..)) => false,
+        _ => from.is_numeric() && to.is_numeric() || widens(from, to),
     }
 }
 

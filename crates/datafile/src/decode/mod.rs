@@ -25,12 +25,12 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array};
 use arrow::buffer::BooleanBuffer;
-use crossdock_expression::{cast, refuse_finer_times};
+use crossdock_expression::{canonical_type, cast, cast_exactly, refuse_finer_times};
 use crossdock_plan::{TableColumn, with_zone};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 pub(crate) use self::evolution::{FILLED_LEAF_BYTES, all_leaves, defaults, evolved, field_id, fits, leaves};
-pub use self::evolution::{may_be_exported_uuid, widens};
+pub use self::evolution::{may_be_exported_uuid, may_convert, widens};
 pub use self::page_cache::{PageCache, PageFiller};
 pub(crate) use self::validation::check_against_folder;
 use crate::calendar::LegacyCalendar;
@@ -53,6 +53,11 @@ pub(crate) enum Column {
     Flat(Box<flat::Decoder>),
     Library(Box<library::Decoder>),
     Reopening(Box<reopening::Decoder>),
+    /// The file has another type, of which only some values fit. Any other fails with this message.
+    Checked {
+        decoder: Box<Column>,
+        mismatch: String,
+    },
     /// See [`validation`].
     Validated {
         decoder: Box<Column>,
@@ -76,14 +81,22 @@ impl Column {
             return Ok(Self::Missing(column.clone()));
         };
         let stored = fetcher.footer.fields()[field].data_type();
-        if !fits(stored, column) {
-            let [stored, wanted] = [stored, &column.data_type].map(crossdock_plan::type_name);
-            let message = format!(
-                "column \"{}\" is {stored} in {}, and {wanted} in the table",
-                column.name, fetcher.footer.file
-            );
-            return Err(ErrorKind::TypeMismatch.with(message));
+        if fits(stored, column) {
+            return Self::open_stored(fetcher, field, column, piece_rows);
         }
+        let [found, wanted] = [stored, &column.data_type].map(crossdock_plan::type_name);
+        let mismatch = format!(
+            "column \"{}\" is {found} in {}, and {wanted} in the table",
+            column.name, fetcher.footer.file
+        );
+        if !evolution::fits_by(may_convert, stored, column) {
+            return Err(ErrorKind::TypeMismatch.with(mismatch));
+        }
+        let decoder = Box::new(Self::open_stored(fetcher, field, column, piece_rows)?);
+        Ok(Self::Checked { decoder, mismatch })
+    }
+
+    fn open_stored(fetcher: &Fetcher, field: usize, column: &TableColumn, piece_rows: usize) -> Result<Self> {
         fetcher.footer.refuse_unsupported_type(field, column)?;
         let mut column = Cow::Borrowed(column);
         if column.scan.zone_of_local_times.is_some() && !fetcher.footer.has_local_times(field) {
@@ -108,7 +121,9 @@ impl Column {
             Self::Flat(decoder) => Ok(decoder.rows_within(first, bytes)?.min(count)),
             Self::Library(decoder) => decoder.rows_within(first, count, bytes),
             Self::Reopening(decoder) => Ok(decoder.rows_in_run(first)?.min(count)),
-            Self::Validated { decoder, .. } => decoder.rows_within(first, count, bytes),
+            Self::Checked { decoder, .. } | Self::Validated { decoder, .. } => {
+                decoder.rows_within(first, count, bytes)
+            }
         }
     }
 
@@ -125,6 +140,10 @@ impl Column {
             Self::Flat(decoder) => decoder.read(rows),
             Self::Library(decoder) => decoder.read(rows),
             Self::Reopening(decoder) => decoder.read(rows),
+            Self::Checked { decoder, mismatch } => decoder.read(rows).map_err(|error| match error.kind {
+                ErrorKind::OutOfRange => ErrorKind::TypeMismatch.with(error.message).context(mismatch),
+                _ => error,
+            }),
             Self::Validated { decoder, column, is_text } => {
                 validation::validated(decoder.read(rows)?, column, *is_text)
             }
@@ -140,7 +159,17 @@ fn converted(array: ArrayRef, column: &TableColumn, calendar: Option<LegacyCalen
         Some(zone) => cast(&array, &with_zone(&column.data_type, zone))?,
         None => array,
     };
-    let array = if *array.data_type() == column.data_type { array } else { cast(&array, &column.data_type)? };
+    let array = match array.data_type() {
+        stored if *stored == column.data_type => array,
+        stored
+            if stored.is_numeric()
+                && column.field_id < 0
+                && !widens(&canonical_type(stored), &column.data_type) =>
+        {
+            cast_exactly(&array, &column.data_type, false)?
+        }
+        _ => cast(&array, &column.data_type)?,
+    };
     match calendar {
         Some(calendar) => calendar.rebase(array),
         None => Ok(array),

@@ -1,7 +1,8 @@
 //! Types whose stored values mean something else than they show, and so are not inferred.
 //!
 //! A duration is stored as a bare integer, and only the writer's Arrow schema has its unit. A variant is stored as a
-//! struct of bytes. A query that declares such a column's type gets what is stored.
+//! struct of bytes. A query that declares such a column's type gets what is stored, and so does a load
+//! into a table that exists.
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{TableColumn, type_name};
@@ -10,15 +11,17 @@ use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{LogicalType, Type as PhysicalType};
 use parquet::schema::types::Type;
 
+use super::evolution::{all_leaves, place_of};
 use crate::Footer;
 
 impl Footer {
-    pub(super) fn refuse_unsupported_type(&self, field: usize, column: &TableColumn) -> Result<()> {
+    pub fn refuse_unsupported_type(&self, field: usize, column: &TableColumn) -> Result<()> {
         let Some(name) = self.unsupported_type(field, column) else { return Ok(()) };
         let message = format!("column \"{}\" holds {name}, which is not supported", column.name);
         let stored = type_name(&column.data_type);
-        let hint =
-            format!("Leave it out, or declare it in `columns` as {stored} to read it as it is stored.");
+        let hint = format!(
+            "Leave it out. To have it as it is stored, declare it as {stored} in `columns` or in CREATE TABLE."
+        );
         Err(ErrorKind::Unsupported.with(message).with_hint(hint))
     }
 
@@ -28,7 +31,8 @@ impl Footer {
             return None;
         }
         let schema = self.arrow.parquet_schema();
-        self.leaves_for(field, column).into_iter().find_map(|leaf| {
+        let first = self.leaves[field].start;
+        leaves_read(self.fields()[field].data_type(), column, first).into_iter().find_map(|leaf| {
             let stored = schema.column(leaf);
             if is_in_variant(schema.get_column_root(leaf), &stored.path().parts()[1..]) {
                 return Some("a variant");
@@ -50,6 +54,24 @@ impl Footer {
             let durations = leaves.enumerate().filter(|(_, leaf)| matches!(leaf, DataType::Duration(_)));
             durations.map(|(place, _)| place).collect()
         })
+    }
+}
+
+/// The numbers of the leaves that give `column` its values, if those of `stored` count from `first`.
+fn leaves_read(stored: &DataType, column: &TableColumn, first: usize) -> Vec<usize> {
+    match (stored, &column.children[..]) {
+        (DataType::List(element), [child]) => leaves_read(element.data_type(), child, first),
+        (DataType::Struct(fields), members @ [_, ..]) => {
+            let mut starts = vec![first];
+            fields
+                .iter()
+                .for_each(|field| starts.push(starts[starts.len() - 1] + all_leaves(field.data_type())));
+            let found = members.iter().filter_map(|member| Some((member, place_of(member, fields)?)));
+            found
+                .flat_map(|(member, place)| leaves_read(fields[place].data_type(), member, starts[place]))
+                .collect()
+        }
+        _ => (first..first + all_leaves(stored)).collect(),
     }
 }
 

@@ -11,8 +11,8 @@ use crossdock_expression::{cast, cast_exactly, check_map_keys, refuse_invalid_va
 use crossdock_plan::{Extension, TableColumn, type_name, with_zone};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
-use super::infer::would_keep;
 use super::json::Keys;
+use super::scalars::Scalars;
 
 /// What may happen to a value on its way to its column's type. Anything else is an error.
 #[derive(Clone, Copy, PartialEq)]
@@ -44,17 +44,35 @@ impl Conversion<'_> {
         if matches!(self, Self::Stored { .. }) {
             refuse_invalid_values(&values)?;
         }
-        if self == Self::Inferred
-            && *target != DataType::Utf8View
-            && let Some(text) = texts.iter().flatten().find(|text| !would_keep(target, text))
-        {
-            return Err(misfit(text, target));
-        }
         Ok(values)
     }
 
+    pub(super) fn of_fields(self, texts: &StringViewArray, column: &TableColumn) -> Result<ArrayRef> {
+        self.check_guess(texts.iter(), column, Scalars::see_field)?;
+        self.of_text(texts, &column.input_type())
+    }
+
+    fn check_guess<'a>(
+        self,
+        texts: impl Iterator<Item = Option<&'a str>>,
+        column: &TableColumn,
+        see: impl Fn(&mut Scalars, &str),
+    ) -> Result<()> {
+        if self != Self::Inferred || column.data_type == DataType::Utf8View {
+            return Ok(());
+        }
+        for text in texts.flatten() {
+            let mut seen = Scalars::default();
+            see(&mut seen, text);
+            if !seen.fit(column) {
+                return Err(misfit(text, &column.data_type));
+            }
+        }
+        Ok(())
+    }
+
     /// `texts` are valid JSON.
-    pub fn of_json(self, texts: &StringViewArray, column: &TableColumn) -> Result<ArrayRef> {
+    pub(super) fn of_json(self, texts: &StringViewArray, column: &TableColumn) -> Result<ArrayRef> {
         self.of_json_values(texts.iter().collect(), column)
     }
 
@@ -87,6 +105,7 @@ impl Conversion<'_> {
                 Arc::new(MapArray::try_new(field.clone(), offsets, entries, nulls(), *sorted)?)
             }
             _ => {
+                self.check_guess(values.iter().copied(), column, Scalars::see_json)?;
                 let texts =
                     values.iter().map(|value| value.map(|value| self.text_of(value, target)).transpose());
                 self.of_text(&texts.collect::<Result<_>>()?, target)?
@@ -100,21 +119,13 @@ impl Conversion<'_> {
         column: &TableColumn,
     ) -> Result<Vec<ArrayRef>> {
         let members = &column.children;
-        let keys = Keys::of(members);
+        // A query names the members that it wants, but a load must have a place for all.
+        let wants_all =
+            matches!(self, Self::Stored { .. }) || self == Self::Inferred && !column.scan.is_narrowed;
+        let keys = Keys::of(members, wants_all);
         let mut columns = vec![Vec::new(); members.len()];
         for object in objects {
-            let values = keys.values_in(object);
-            // A query names the members that it wants, but a load must have a place for all.
-            if matches!(self, Self::Stored { .. })
-                && json::members(object).count() > values.iter().flatten().count()
-            {
-                return Err(
-                    ErrorKind::TypeMismatch.with(format!("{object:.200} has a key that the column has not"))
-                );
-            }
-            if self == Self::Inferred && !column.scan.is_narrowed {
-                keys.refuse_others(object)?;
-            }
+            let values = keys.values_in(object)?;
             columns.iter_mut().zip(values).for_each(|(column, value)| column.push(value));
         }
         columns.into_iter().zip(members).map(|(values, member)| self.of_json_values(values, member)).collect()
@@ -137,7 +148,7 @@ impl Conversion<'_> {
     fn text_of<'a>(self, value: &'a str, target: &DataType) -> Result<Cow<'a, str>> {
         let fits = match Kind::of(value) {
             _ if *target == DataType::Utf8View => true,
-            Kind::String => self != Self::Inferred,
+            Kind::String => true,
             Kind::Number | Kind::Boolean => target.is_numeric() || *target == DataType::Boolean,
             _ => false,
         };

@@ -1,199 +1,185 @@
-//! The text of one split: fetched in windows, decompressed, and cut at the ends of lines.
-//!
-//! A line belongs to the split in which it begins. Only a file that is not compressed has several splits.
+//! Makes UTF-8 of a file's bytes, however they are compressed or encoded.
 
-use std::io::{self, BufRead, BufReader, Read};
-use std::ops::Range;
+use std::io::{self, BufRead, BufReader, Cursor, Read};
 
-use bytes::{Buf, Bytes};
-use crossdock_plan::{Codec, FileSplit, TextFormat};
-use crossdock_protocol::{Error, ErrorKind, FileId, Result};
-use crossdock_resources::{AbortOnDropHandle, Resources};
-use crossdock_storage::Storage;
+use crossdock_plan::{Codec, TextFormat};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_resources::Resources;
+use encoding_rs::{Decoder, DecoderResult, Encoding, UTF_8};
 
 use crate::memory::{Held, Memory};
 use crate::zstd_frames::Frames;
 
-const WINDOW_BYTES: u64 = 4 << 20;
-/// Past the end of a split, only the rest of one line is wanted.
-const OVERRUN_BYTES: u64 = 64 << 10;
+pub(super) const BUFFER_BYTES: usize = 64 << 10;
+pub(super) const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// A parser holds the text of a batch several times over: raw, split into values, and as arrays.
 const COPIES_OF_TEXT: usize = 6;
+const SIGNATURE_BYTES: usize = 5;
 
-pub(super) struct Input {
-    /// `None` until the first read, since a decompressor takes memory.
-    text: Option<Box<dyn Read + Send>>,
-    download: Option<Download>,
-    codec: Codec,
+type Stream = Box<dyn Read + Send>;
+
+pub struct Text {
+    stream: Stream,
+    /// What has been looked at, and is still to be read.
+    peeked: Cursor<Vec<u8>>,
+    /// Whether the text is just the file's bytes. Only then can a reader begin in the middle of the file.
+    pub is_as_stored: bool,
+    budget: Option<Budget>,
+    /// How much has been read since the last batch was finished.
+    pub(super) pending_bytes: usize,
+}
+
+/// A scan counts its memory and can be stopped. A sample and a load have no such limits.
+struct Budget {
     resources: Resources,
-    pub memory: Memory,
-    held: Held,
-    /// What the download's windows take.
-    fixed_bytes: usize,
-    /// Read since the last batch was finished.
-    pub pending_bytes: usize,
+    memory: Memory,
+    for_text: Held,
+    for_values: Held,
 }
 
-impl Input {
-    /// Starts to fetch.
-    pub fn open(
-        storage: &Storage,
-        split: &FileSplit,
-        format: &TextFormat,
-        resources: &Resources,
-    ) -> Result<Self> {
-        let window_bytes = WINDOW_BYTES.min(resources.memory_bytes() as u64 / 16).max(OVERRUN_BYTES);
-        Self::with_window(storage, split, format, resources, window_bytes)
+impl Text {
+    pub fn new(bytes: impl Read + Send + 'static) -> Self {
+        let stream = Box::new(bytes);
+        Self { stream, peeked: Cursor::default(), is_as_stored: true, budget: None, pending_bytes: 0 }
     }
 
-    /// The text that comes before `split`, for a reader that wants only its first record.
-    pub fn open_before(
-        storage: &Storage,
-        split: &FileSplit,
-        format: &TextFormat,
-        resources: &Resources,
-    ) -> Result<Self> {
-        let before = FileSplit { range: 0..split.range.start, ..split.clone() };
-        Self::with_window(storage, &before, format, resources, OVERRUN_BYTES)
+    pub(super) fn with_budget(self, resources: &Resources, memory: Memory) -> Result<Self> {
+        let resources = resources.clone();
+        let budget = Budget { resources, for_text: memory.hold(0)?, for_values: memory.hold(0)?, memory };
+        Ok(Self { budget: Some(budget), ..self })
     }
 
-    fn with_window(
-        storage: &Storage,
-        split: &FileSplit,
-        format: &TextFormat,
-        resources: &Resources,
-        window_bytes: u64,
-    ) -> Result<Self> {
-        let fixed_bytes = (2 * window_bytes).min(split.file.bytes) as usize;
-        let memory = Memory::new(resources.reservation("a scan of text"));
-        let held = memory.hold(fixed_bytes)?;
-        let mut download = Download {
-            storage: storage.clone(),
-            resources: resources.clone(),
-            file: split.file.clone(),
-            range: split.range.clone(),
-            window_bytes,
-            window: Bytes::new(),
-            // The byte before a split tells whether a line begins at its start.
-            position: split.range.start.saturating_sub(1),
-            ahead: None,
-            is_at_line_start: split.range.start == 0,
+    /// Decompresses and decodes text that begins where its file does. The first bytes say what `format` leaves open.
+    pub fn unpacked(mut self, format: &TextFormat) -> Result<Self> {
+        let marked_codec = match self.peek(SIGNATURE_BYTES)? {
+            [0x1f, 0x8b, ..] => Codec::Gzip,
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => Codec::Zstd,
+            _ => Codec::Plain,
         };
-        download.ahead = download.request(download.position);
-        Ok(Self {
-            text: None,
-            download: Some(download),
-            codec: format.codec_of(&split.file.url),
-            resources: resources.clone(),
-            memory,
-            held,
-            fixed_bytes,
-            pending_bytes: 0,
-        })
+        match format.codec.unwrap_or(marked_codec) {
+            Codec::Plain => {}
+            Codec::Gzip => self.stream = Box::new(flate2::bufread::MultiGzDecoder::new(self.take_stream())),
+            Codec::Zstd => {
+                let held = self.budget.as_ref().map(|budget| budget.memory.hold(0)).transpose()?;
+                self.stream = Box::new(Frames::new(self.take_stream(), held)?);
+            }
+        }
+        let start = self.peek(SIGNATURE_BYTES)?;
+        if let Some(kind) = unreadable_kind(start) {
+            return Err(ErrorKind::BadFile.with(format!("it is {kind}")));
+        }
+        let given = format.encoding.as_deref().map_or(Ok(UTF_8), encoding_named)?;
+        let encoding = Encoding::for_bom(start).map_or(given, |(marked, _)| marked);
+        if encoding != UTF_8 {
+            let transcoder = Transcoder { bytes: self.take_stream(), decoder: Some(encoding.new_decoder()) };
+            // The buffer gives the decoder room for a whole character, however little is asked for.
+            self.stream = Box::new(BufReader::new(transcoder));
+        }
+        Ok(self)
+    }
+
+    fn take_stream(&mut self) -> BufReader<Stream> {
+        self.is_as_stored = false;
+        let stream = std::mem::replace(&mut self.stream, Box::new(io::empty()));
+        BufReader::with_capacity(BUFFER_BYTES, Box::new(std::mem::take(&mut self.peeked).chain(stream)))
+    }
+
+    /// Returns the first `length` bytes, or all if there are fewer. Nothing may have been read yet.
+    pub fn peek(&mut self, length: usize) -> Result<&[u8]> {
+        let mut peeked = std::mem::take(&mut self.peeked).into_inner();
+        let missing = length.saturating_sub(peeked.len());
+        self.by_ref().take(missing as u64).read_to_end(&mut peeked).map_err(explain)?;
+        let length = length.min(peeked.len());
+        self.peeked = Cursor::new(peeked);
+        Ok(&self.peeked.get_ref()[..length])
+    }
+
+    /// Writes all of the text, and returns its length.
+    pub fn copy_to(self, output: &mut impl io::Write) -> Result<u64> {
+        io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, self), output).map_err(explain)
+    }
+
+    /// Passes over the first `length` bytes, which have been peeked at.
+    pub(super) fn skip(&mut self, length: u64) {
+        self.peeked.set_position(length);
+    }
+
+    pub(super) fn reserve_for_values(&mut self, bytes: usize) -> Result<()> {
+        self.budget.as_mut().map_or(Ok(()), |budget| budget.for_values.grow_to(bytes))
     }
 }
 
-impl Read for Input {
+impl Read for Text {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.resources.check().map_err(io::Error::other)?;
-        if let Some(download) = self.download.take() {
-            let held = self.memory.hold(0).map_err(io::Error::other)?;
-            self.text = Some(decompressed(download, self.codec, Some(held))?);
+        if let length @ 1.. = self.peeked.read(buffer)? {
+            return Ok(length);
         }
-        let length = self.text.as_mut().map_or(Ok(0), |text| text.read(buffer))?;
+        let length = self.stream.read(buffer)?;
         self.pending_bytes += length;
-        self.held
-            .grow_to(self.fixed_bytes + COPIES_OF_TEXT * self.pending_bytes)
-            .map_err(io::Error::other)?;
+        if let Some(budget) = &mut self.budget {
+            budget.resources.check().map_err(io::Error::other)?;
+            budget.for_text.grow_to(COPIES_OF_TEXT * self.pending_bytes).map_err(io::Error::other)?;
+        }
         Ok(length)
     }
 }
 
-pub(super) fn decompressed<'a>(
-    bytes: impl Read + Send + 'a,
-    codec: Codec,
-    held: Option<Held>,
-) -> io::Result<Box<dyn Read + Send + 'a>> {
-    Ok(match codec {
-        Codec::Plain => Box::new(bytes),
-        Codec::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(BufReader::new(bytes))),
-        Codec::Zstd => Box::new(Frames::new(BufReader::with_capacity(128 << 10, bytes), held)?),
+/// Unlike the library's own adapter, this fails on bytes that are no character, and does not replace them.
+struct Transcoder {
+    bytes: BufReader<Stream>,
+    /// `None` after the end.
+    decoder: Option<Decoder>,
+}
+
+impl Read for Transcoder {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while let Some(decoder) = &mut self.decoder {
+            let bytes = self.bytes.fill_buf()?;
+            let is_end = bytes.is_empty();
+            let (result, taken, written) = decoder.decode_to_utf8_without_replacement(bytes, buffer, is_end);
+            self.bytes.consume(taken);
+            if let DecoderResult::Malformed(..) = result {
+                let message = format!("it is not {}", decoder.encoding().name());
+                return Err(io::Error::other(ErrorKind::BadFile.with(message)));
+            }
+            if is_end {
+                self.decoder = None;
+            }
+            if written > 0 {
+                return Ok(written);
+            }
+        }
+        Ok(0)
+    }
+}
+
+/// Takes the names that browsers know, with or without a dash.
+pub fn encoding_named(name: &str) -> Result<&'static Encoding> {
+    let spellings =
+        [name.to_owned(), name.replace('-', ""), name.to_ascii_lowercase().replace("utf", "utf-")];
+    let found = spellings.iter().find_map(|label| Encoding::for_label_no_replacement(label.as_bytes()));
+    found.ok_or_else(|| ErrorKind::InvalidArgument.with(format!("there is no encoding \"{name:.100}\"")))
+}
+
+/// Names the kinds of file that people take for text, by their first bytes.
+pub fn unreadable_kind(start: &[u8]) -> Option<&'static str> {
+    Some(match start {
+        [b'P', b'K', 3, 4, ..] => "a ZIP archive or a workbook, which must be unpacked or saved as CSV first",
+        [0xd0, 0xcf, 0x11, 0xe0, ..] => "a workbook, which must be saved as CSV first",
+        [b'B', b'Z', b'h', b'1'..=b'9', b'1', ..] => "compressed with bzip2, and only gzip and zstd are read",
+        [0xfd, b'7', b'z', b'X', ..] => "compressed with xz, and only gzip and zstd are read",
+        [b'O', b'b', b'j', 1, ..] => "an Avro file, and only Parquet, CSV and JSON are read",
+        [b'P', b'A', b'R', b'1', 0x15, ..] => "Parquet, which cannot be read as text or from a pipe",
+        [0xff, 0xfe, 0, 0, ..] | [0, 0, 0xfe, 0xff, ..] => "in UTF-32, and must be saved as UTF-8 first",
+        _ => return None,
     })
 }
 
-/// One of our own errors keeps its kind. Any other comes from a decompressor.
+/// Our own errors and the system's keep their kind. Any other comes from a decompressor.
 pub(super) fn explain(error: io::Error) -> Error {
-    error
-        .downcast()
-        .unwrap_or_else(|error| ErrorKind::BadFile.with(format!("it cannot be decompressed: {error}")))
-}
-
-/// The lines that begin within `range`.
-struct Download {
-    storage: Storage,
-    resources: Resources,
-    file: FileId,
-    range: Range<u64>,
-    window_bytes: u64,
-    /// What is left of the window in use, which begins at `position`.
-    window: Bytes,
-    position: u64,
-    ahead: Option<AbortOnDropHandle<Result<Bytes>>>,
-    is_at_line_start: bool,
-}
-
-impl Download {
-    fn request(&self, start: u64) -> Option<AbortOnDropHandle<Result<Bytes>>> {
-        let length = self.window_bytes.min(self.range.end.saturating_sub(start) + OVERRUN_BYTES);
-        let range = start..self.file.bytes.min(start + length);
-        let storage = self.storage.clone();
-        let file = self.file.clone();
-        (!range.is_empty())
-            .then(|| self.resources.spawn(async move { storage.read_file(&file, range).await }))
-    }
-}
-
-impl BufRead for Download {
-    fn fill_buf(&mut self) -> io::Result<&[u8]> {
-        if self.window.is_empty()
-            && let Some(fetch) = self.ahead.take().or_else(|| self.request(self.position))
-        {
-            self.window = self.resources.join(fetch).map_err(io::Error::other)?;
-            self.resources.record_input(0, self.window.len() as u64);
-            self.resources.record_fetched(self.window.len() as u64);
-            let next = self.position + self.window.len() as u64;
-            if next < self.range.end {
-                self.ahead = self.request(next);
-            }
-        }
-        Ok(&self.window)
-    }
-
-    fn consume(&mut self, length: usize) {
-        self.is_at_line_start =
-            self.window[..length].last().map_or(self.is_at_line_start, |&byte| byte == b'\n');
-        self.window.advance(length);
-        self.position += length as u64;
-    }
-}
-
-impl Read for Download {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.position < self.range.start {
-            self.skip_until(b'\n')?;
-        }
-        let remaining = self.range.end.saturating_sub(self.position) as usize;
-        if remaining == 0 && self.is_at_line_start {
-            return Ok(0);
-        }
-        let window = self.fill_buf()?;
-        let wanted = match remaining {
-            0 => window.iter().position(|&byte| byte == b'\n').map_or(window.len(), |end| end + 1),
-            _ => remaining,
-        };
-        let length = wanted.min(window.len()).min(buffer.len());
-        buffer[..length].copy_from_slice(&window[..length]);
-        self.consume(length);
-        Ok(length)
+    match error.downcast() {
+        Ok(ours) => ours,
+        Err(error) if error.raw_os_error().is_some() => error.into(),
+        Err(error) => ErrorKind::BadFile.with(format!("it cannot be decompressed: {error}")),
     }
 }

@@ -1,127 +1,188 @@
-//! Reads JSON lines: one object for each row, with a key for each column.
+//! Splits JSON into objects, one for each row, and finds their members.
+//!
+//! The objects may follow each other with any blanks or none between them, or be the elements of arrays.
 
-use std::collections::HashMap;
-use std::io::{BufRead, BufReader};
+use std::io::BufRead;
 
-use arrow::array::StringViewBuilder;
 use crossdock_expression::json::{self, Kind};
 use crossdock_plan::TableColumn;
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, Result};
+use hashbrown::HashMap;
 
-use super::input::{Input, explain};
-use super::leaves::Leaves;
-use super::{BATCH_BYTES, INFERENCE_HINT, Parsed, Parser};
+use super::faults::{Fault, Position};
+use super::input::{BUFFER_BYTES, BYTE_ORDER_MARK};
 
-pub(super) struct Objects {
-    text: BufReader<Input>,
-    keys: Keys,
-    refuses_other_keys: bool,
-    leaves: Leaves,
+pub(super) struct ObjectReader<R> {
+    pub input: R,
+    /// The current object, and where it begins in the input.
+    pub object: String,
+    pub position: Position,
+    /// Whether the current object has only one line, and is in no array.
+    pub is_splittable: bool,
+    array: Array,
+    /// How much has been read.
+    lines: u64,
+    pub bytes: u64,
 }
 
-impl Objects {
-    /// For `inferred_keys`, see [`crossdock_plan::TextFormat`].
-    pub fn open(input: Input, columns: &[TableColumn], inferred_keys: Option<&[String]>) -> Result<Self> {
-        let leaves = Leaves::of(columns, &input.memory)?;
-        let keys = Keys::of(columns);
-        let refuses_other_keys =
-            inferred_keys.is_some_and(|all| all.iter().all(|key| keys.places.contains_key(key)));
-        Ok(Self { text: BufReader::with_capacity(64 << 10, input), keys, refuses_other_keys, leaves })
-    }
+/// What the reader has last seen of an array of rows.
+#[derive(Clone, Copy, PartialEq)]
+enum Array {
+    Outside,
+    Opened,
+    AfterObject,
+    AfterComma,
 }
 
-impl Parser for Objects {
-    fn next_rows(&mut self) -> Result<Option<Parsed>> {
-        let mut builders: Vec<_> = (0..self.keys.count).map(|_| StringViewBuilder::new()).collect();
-        let mut line = Vec::new();
-        let mut is_empty = true;
-        self.text.get_mut().pending_bytes = 0;
-        while self.leaves.have_room() && (is_empty || self.text.get_ref().pending_bytes < BATCH_BYTES) {
-            line.clear();
-            if self.text.read_until(b'\n', &mut line).map_err(explain)? == 0 {
-                break;
-            }
-            let Some(object) = object_on(&line)? else {
-                // Empty lines are not kept, however many there are.
-                let input = self.text.get_mut();
-                input.pending_bytes = input.pending_bytes.saturating_sub(line.len());
-                continue;
-            };
-            if self.refuses_other_keys {
-                self.keys.refuse_others(object).map_err(|error| error.with_hint(INFERENCE_HINT))?;
-            }
-            let values = self.keys.values_in(object);
-            for (column, (builder, value)) in builders.iter_mut().zip(values).enumerate() {
-                builder.append_option(value);
-                self.leaves.add_value(column, value.unwrap_or_default());
-            }
-            self.leaves.add_row();
-            is_empty = false;
+impl<R: BufRead> ObjectReader<R> {
+    pub fn new(input: R) -> Self {
+        let position = Position::START;
+        Self {
+            input,
+            object: String::new(),
+            position,
+            is_splittable: true,
+            array: Array::Outside,
+            lines: 0,
+            bytes: 0,
         }
-        let rows = self.leaves.finish_batch()?;
-        let columns = builders.iter_mut().zip(&self.keys.is_stored);
-        let columns = columns.map(|(builder, is_stored)| is_stored.then(|| builder.finish()));
-        Ok((rows > 0).then(|| Parsed { rows, columns: columns.collect() }))
+    }
+
+    pub fn is_in_array(&self) -> bool {
+        self.array != Array::Outside
+    }
+
+    /// Goes to the next object, and tells whether there is one. Returns `None` after a whole buffer of blanks.
+    pub fn advance(&mut self) -> Result<Option<bool>, Fault> {
+        let found = self.find_object()?;
+        if found == Some(true) {
+            let mut text = std::mem::take(&mut self.object).into_bytes();
+            text.clear();
+            self.take_object(|bytes| text.extend_from_slice(bytes))?;
+            self.object = String::from_utf8(text).map_err(|_| Fault::NotUtf8)?;
+            if !is_valid(&self.object) {
+                return Err(no_object(self.object.as_bytes()));
+            }
+        }
+        Ok(found)
+    }
+
+    /// As [`Self::advance`], but this stops before the object's opening brace.
+    pub fn find_object(&mut self) -> Result<Option<bool>, Fault> {
+        for _ in 0..BUFFER_BYTES {
+            self.position = Position { bytes: self.bytes, lines: Some(self.lines) };
+            let buffer = self.input.fill_buf()?;
+            self.array = match (buffer.first(), self.array) {
+                (None, Array::Outside) => return Ok(Some(false)),
+                (None, _) => return Err(Fault::OpenBracket),
+                (Some(b'{'), Array::Outside | Array::Opened | Array::AfterComma) => return Ok(Some(true)),
+                (Some(b'['), Array::Outside) => Array::Opened,
+                (Some(b','), Array::AfterObject) => Array::AfterComma,
+                (Some(b']'), Array::Opened | Array::AfterObject) => Array::Outside,
+                (Some(byte), array) if byte.is_ascii_whitespace() || BYTE_ORDER_MARK.contains(byte) => array,
+                _ => return Err(no_object(buffer)),
+            };
+            self.lines += u64::from(buffer[0] == b'\n');
+            self.bytes += 1;
+            self.input.consume(1);
+        }
+        Ok(None)
+    }
+
+    /// Gives the bytes from an opening brace to the one that closes it. Nothing else about them is checked.
+    pub fn take_object(&mut self, mut keep: impl FnMut(&[u8])) -> Result<(), Fault> {
+        let mut depth = 0_usize;
+        let mut is_quoted = false;
+        let mut is_escaped = false;
+        loop {
+            let buffer = self.input.fill_buf()?;
+            let mut length = 0;
+            for &byte in buffer {
+                length += 1;
+                match byte {
+                    b'\n' if is_quoted => return Err(Fault::OpenBracket),
+                    b'\n' => self.lines += 1,
+                    _ if is_escaped => is_escaped = false,
+                    b'\\' => is_escaped = true,
+                    b'"' => is_quoted = !is_quoted,
+                    b'{' if !is_quoted => depth += 1,
+                    b'}' if !is_quoted => depth -= 1,
+                    _ => continue,
+                }
+                if depth == 0 {
+                    break;
+                }
+            }
+            keep(&buffer[..length]);
+            self.input.consume(length);
+            self.bytes += length as u64;
+            match (depth, length) {
+                (0, _) => break,
+                (_, 0) => return Err(Fault::OpenBracket),
+                _ => {}
+            }
+        }
+        self.is_splittable = self.position.lines == Some(self.lines) && !self.is_in_array();
+        if self.is_in_array() {
+            self.array = Array::AfterObject;
+        }
+        Ok(())
     }
 }
 
-/// `None` for an empty line.
-pub(super) fn object_on(line: &[u8]) -> Result<Option<&str>> {
-    let line = str::from_utf8(line).map_err(|_| not_json("a line is not UTF-8"))?;
-    match line.trim_start_matches('\u{feff}').trim_ascii() {
-        "" => Ok(None),
-        object if Kind::of(object) == Kind::Object && json::is_valid(object) => Ok(Some(object)),
-        other => Err(not_json(&format!("a line is not one object: {other:.100}"))),
-    }
+/// Python writes floats that are not finite as bare words, which JSON does not have.
+fn is_valid(object: &str) -> bool {
+    let without_words = || object.replace("-Infinity", "[]").replace("Infinity", "[]").replace("NaN", "[]");
+    json::is_valid(object) || json::is_valid(&without_words())
 }
 
-pub(super) fn not_json(reason: &str) -> Error {
-    ErrorKind::BadFile.with(format!("it is not JSON lines of the expected shape: {reason}"))
+fn no_object(text: &[u8]) -> Fault {
+    let start = String::from_utf8_lossy(&text[..text.len().min(100)]);
+    Fault::NoObject(start.replace(char::is_control, " ").trim_end().to_owned())
 }
 
 /// Finds the members of objects that belong to some columns.
 pub(super) struct Keys {
     count: usize,
-    is_stored: Vec<bool>,
     places: HashMap<String, usize>,
     /// By their names in lower case, for the columns that ignore case.
     loose_places: HashMap<String, usize>,
+    /// Whether it is an error if a value other than null belongs to no column.
+    refuses_others: bool,
 }
 
 impl Keys {
-    pub fn of(columns: &[TableColumn]) -> Self {
+    pub fn of(columns: &[TableColumn], refuses_others: bool) -> Self {
         let stored = columns.iter().enumerate().filter(|(_, column)| !column.stored_names.is_empty());
         let loose = stored.clone().filter(|(_, column)| column.scan.ignores_case);
         Self {
             count: columns.len(),
-            is_stored: columns.iter().map(|column| !column.stored_names.is_empty()).collect(),
             places: stored.map(|(place, column)| (column.name.clone(), place)).collect(),
             loose_places: loose.map(|(place, column)| (column.name.to_ascii_lowercase(), place)).collect(),
-        }
-    }
-
-    /// Fails if `object` has a value, other than null, under a key that none of the columns has.
-    pub fn refuse_others(&self, object: &str) -> Result<()> {
-        let is_known = |key: &str| {
-            self.places.contains_key(key) || self.loose_places.contains_key(&key.to_ascii_lowercase())
-        };
-        match json::members(object).find(|(key, value)| !is_known(key) && Kind::of(value) != Kind::Null) {
-            Some((key, _)) => Err(ErrorKind::InvalidText
-                .with(format!("the key \"{key:.200}\" is not among those that were inferred"))),
-            None => Ok(()),
+            refuses_others,
         }
     }
 
     /// For each column, the JSON text of its value, if the object has one.
-    pub fn values_in<'a>(&self, object: &'a str) -> Vec<Option<&'a str>> {
+    pub fn values_in<'a>(&self, object: &'a str) -> Result<Vec<Option<&'a str>>> {
         let mut values = vec![None; self.count];
+        let mut others = Vec::new();
         for (key, value) in json::members(object) {
-            if let Some(&place) = self.places.get(&*key) {
-                values[place] = Some(value);
-            } else if let Some(&place) = self.loose_places.get(&key.to_ascii_lowercase()) {
-                values[place].get_or_insert(value);
+            match self.places.get(&*key) {
+                Some(&place) => values[place] = Some(value),
+                None => others.push((key, value)),
             }
         }
-        values
+        for (key, value) in others {
+            match self.loose_places.get(&key.to_ascii_lowercase()) {
+                Some(&place) if values[place].is_none() => values[place] = Some(value),
+                _ if self.refuses_others && Kind::of(value) != Kind::Null => {
+                    let message = format!("it has a key \"{key:.200}\" that the table does not have");
+                    return Err(ErrorKind::InvalidText.with(message));
+                }
+                _ => {}
+            }
+        }
+        Ok(values)
     }
 }

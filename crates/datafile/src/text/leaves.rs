@@ -3,11 +3,9 @@
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{BATCH_ROWS, TableColumn};
-use crossdock_protocol::Result;
 
 use super::BATCH_BYTES;
 use crate::decode::leaves;
-use crate::memory::{Held, Memory};
 
 /// For one leaf of the schema in one row: as text, and again in its own type.
 const LEAF_BYTES: usize = 40;
@@ -22,19 +20,17 @@ pub(super) struct Leaves {
     object_bytes: Vec<Option<usize>>,
     rows: usize,
     bytes: usize,
-    held: Held,
 }
 
 impl Leaves {
-    pub fn of(columns: &[TableColumn], memory: &Memory) -> Result<Self> {
+    pub fn of(columns: &[TableColumn]) -> Self {
         let types = || columns.iter().map(|column| &column.data_type);
-        Ok(Self {
+        Self {
             row_bytes: LEAF_BYTES * types().map(leaves).sum::<usize>(),
             object_bytes: types().map(|of| Some(LEAF_BYTES * widest_element(of)?)).collect(),
             rows: 0,
             bytes: 0,
-            held: memory.hold(0)?,
-        })
+        }
     }
 
     pub fn have_room(&self) -> bool {
@@ -55,10 +51,10 @@ impl Leaves {
         }
     }
 
-    /// Reserves memory for the batch's values, and begins the next batch. Returns the number of its rows.
-    pub fn finish_batch(&mut self) -> Result<usize> {
-        self.held.grow_to(std::mem::take(&mut self.bytes))?;
-        Ok(std::mem::take(&mut self.rows))
+    /// Begins the next batch. Returns the memory that the values of this one will take.
+    pub fn finish_batch(&mut self) -> usize {
+        self.rows = 0;
+        std::mem::take(&mut self.bytes)
     }
 }
 

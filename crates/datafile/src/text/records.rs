@@ -1,25 +1,33 @@
-//! Splits CSV into records and fields.
+//! Splits CSV into records and fields, for queries, loads and `COPY`.
 //!
 //! A CSV library would not do, since three things that it hides decide what the values are: whether a field had
 //! quotes, where the empty lines are, and whether the last quote was closed.
 
 use std::io::BufRead;
 
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+use super::faults::{Fault, Position};
+
 /// Far more than any table has columns. A field takes many times more memory than its delimiter does.
 const MAX_FIELDS: usize = 1 << 18;
 
-pub struct RecordReader<R> {
-    input: R,
-    delimiter: u8,
-    quote: Option<u8>,
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Syntax {
+    pub delimiter: u8,
+    pub quote: Option<u8>,
     /// Inside quotes, it comes before a quote or before itself. Before anything else it is an ordinary character.
-    escape: Option<u8>,
+    pub escape: Option<u8>,
+    /// Whether spaces at the start of a field are no part of it.
+    pub skips_spaces: bool,
+    /// Whether quotes may open and close anywhere in a field, as in PostgreSQL's `COPY`.
+    pub has_inner_quotes: bool,
+}
+
+pub struct RecordReader<R> {
+    pub(super) input: R,
+    syntax: Syntax,
     /// How much has been read.
     lines: u64,
     bytes: u64,
-    /// Whether the last record ended in a carriage return, to which a line feed may belong.
-    is_after_return: bool,
 }
 
 #[derive(Clone, Default)]
@@ -28,19 +36,9 @@ pub struct Record {
     text: String,
     /// Where each field ends, and whether it had quotes.
     ends: Vec<(usize, bool)>,
-    /// How many lines and bytes come before it.
-    pub lines_before: u64,
-    pub bytes_before: u64,
-}
-
-#[derive(Debug)]
-pub enum Fault {
-    Io(std::io::Error),
-    OpenQuote,
-    /// More than blanks follow a closing quote. The file has another dialect, so its values would be misread.
-    TextAfterQuote,
-    NotUtf8,
-    TooManyFields,
+    /// Where the record begins in the reader's input.
+    pub position: Position,
+    pub has_line_break: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -50,40 +48,9 @@ enum State {
     Quoted,
     AfterEscape,
     AfterQuote,
+    /// A line feed may still belong to the record.
+    AfterReturn,
     Ended,
-}
-
-/// A tie goes to the last.
-const USUAL_DELIMITERS: &[u8] = b"|\t;,";
-
-/// Whichever of the usual ones the first record of `text` has most of, outside quotes.
-pub fn likely_delimiter(text: &[u8], quote: Option<u8>, escape: Option<u8>) -> u8 {
-    let found = delimiters_of_first_record(text, quote, escape);
-    let count = |delimiter: &u8| found.iter().filter(|&byte| byte == delimiter).count();
-    USUAL_DELIMITERS.iter().copied().max_by_key(count).unwrap_or(b',')
-}
-
-/// A quote in the middle of a field, as for inches, opens nothing.
-pub fn delimiters_of_first_record(text: &[u8], quote: Option<u8>, escape: Option<u8>) -> Vec<u8> {
-    let is_break = |byte: &u8| matches!(byte, b'\n' | b'\r');
-    let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);
-    let mut found = Vec::new();
-    let mut is_quoted = false;
-    let mut may_open = true;
-    let mut bytes = text.iter().copied().skip_while(is_break);
-    while let Some(byte) = bytes.next() {
-        if is_quoted && Some(byte) == escape && escape != quote {
-            bytes.next();
-        } else if is_quoted || Some(byte) == quote && may_open {
-            is_quoted ^= Some(byte) == quote;
-        } else if is_break(&byte) {
-            break;
-        } else {
-            may_open = USUAL_DELIMITERS.contains(&byte) || may_open && byte == b' ';
-            found.extend(USUAL_DELIMITERS.contains(&byte).then_some(byte));
-        }
-    }
-    found
 }
 
 impl Record {
@@ -91,82 +58,66 @@ impl Record {
         self.ends.len()
     }
 
+    #[inline]
     pub fn field(&self, place: usize) -> &str {
         let start = place.checked_sub(1).map_or(0, |before| self.ends[before].0 + 1);
         &self.text[start..self.ends[place].0]
     }
 
-    pub fn fields(&self) -> impl Iterator<Item = &str> {
+    pub fn fields(&self) -> impl DoubleEndedIterator<Item = &str> + ExactSizeIterator + Clone {
         (0..self.field_count()).map(|place| self.field(place))
     }
 
+    #[inline]
     pub fn is_quoted(&self, place: usize) -> bool {
         self.ends[place].1
     }
 
-    /// In a file of one column that is a row. In any other it is passed over.
-    pub fn is_empty_line(&self) -> bool {
-        self.ends == [(0, false)]
+    pub(super) fn is_blank_line(&self) -> bool {
+        matches!(self.ends[..], [(_, false)]) && self.text.trim_ascii().is_empty()
     }
 }
 
 impl<R: BufRead> RecordReader<R> {
-    pub fn new(input: R, delimiter: u8, quote: Option<u8>, escape: Option<u8>) -> Self {
-        let escape = escape.filter(|_| escape != quote);
-        Self { input, delimiter, quote, escape, lines: 0, bytes: 0, is_after_return: false }
+    pub fn new(input: R, syntax: Syntax) -> Self {
+        let escape = syntax.escape.filter(|_| syntax.escape != syntax.quote);
+        Self { input, syntax: Syntax { escape, ..syntax }, lines: 0, bytes: 0 }
     }
 
-    pub fn input(&mut self) -> &mut R {
-        &mut self.input
+    /// Where the next record begins.
+    pub(super) fn position(&self) -> Position {
+        Position { bytes: self.bytes, lines: Some(self.lines) }
     }
 
-    /// For the start of a file.
-    pub fn skip_byte_order_mark(&mut self) -> Result<(), Fault> {
-        if self.input.fill_buf().map_err(Fault::Io)?.starts_with(BYTE_ORDER_MARK) {
-            self.input.consume(BYTE_ORDER_MARK.len());
-        }
-        Ok(())
-    }
-
-    /// Reads the next record that is not an empty line. Returns false at the end of the input.
-    pub fn read_filled(&mut self, record: &mut Record) -> Result<bool, Fault> {
+    /// Reads the next row of a file that has `field_count` columns. A blank line is a row only if that is one.
+    pub(super) fn read_row(&mut self, record: &mut Record, field_count: usize) -> Result<bool, Fault> {
         while self.read(record)? {
-            if !record.is_empty_line() {
+            if field_count == 1 || !record.is_blank_line() {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    /// Reads the next row of a file that has `field_count` columns. The row may have another number of fields.
-    pub fn read_row(&mut self, record: &mut Record, field_count: usize) -> Result<bool, Fault> {
-        if field_count == 1 { self.read(record) } else { self.read_filled(record) }
-    }
-
-    fn read(&mut self, record: &mut Record) -> Result<bool, Fault> {
-        if std::mem::take(&mut self.is_after_return)
-            && self.input.fill_buf().map_err(Fault::Io)?.starts_with(b"\n")
-        {
-            self.input.consume(1);
-            self.lines += 1;
-            self.bytes += 1;
-        }
+    /// Returns false at the end of the input.
+    pub fn read(&mut self, record: &mut Record) -> Result<bool, Fault> {
         let mut text = std::mem::take(&mut record.text).into_bytes();
         text.clear();
         record.ends.clear();
-        record.lines_before = self.lines;
-        record.bytes_before = self.bytes;
+        record.position = self.position();
+        record.has_line_break = false;
         let mut field = (State::FieldStart, false);
         while field.0 != State::Ended {
             if record.ends.len() > MAX_FIELDS {
                 return Err(Fault::TooManyFields);
             }
-            if self.scan(&mut field, &mut text, &mut record.ends)? > 0 {
+            if self.scan(&mut field, &mut text, record)? > 0 {
                 continue;
             }
             match field {
                 (State::Quoted | State::AfterEscape, _) => return Err(Fault::OpenQuote),
                 (State::FieldStart, _) if record.ends.is_empty() => return Ok(false),
+                (State::AfterReturn | State::Ended, _) => {}
                 (_, is_quoted) => record.ends.push((text.len(), is_quoted)),
             }
             break;
@@ -180,62 +131,81 @@ impl<R: BufRead> RecordReader<R> {
         &mut self,
         (state, is_quoted): &mut (State, bool),
         text: &mut Vec<u8>,
-        ends: &mut Vec<(usize, bool)>,
+        record: &mut Record,
     ) -> Result<usize, Fault> {
-        let buffer = self.input.fill_buf().map_err(Fault::Io)?;
+        let Syntax { delimiter, quote, escape, skips_spaces, has_inner_quotes } = self.syntax;
+        let inner_quote = quote.filter(|_| has_inner_quotes).unwrap_or(b'\n');
+        let [closing, escaping] = [quote, escape].map(|special| special.unwrap_or(b'\n'));
+        let buffer = self.input.fill_buf()?;
         let mut taken = 0;
         while *state != State::Ended
             && let Some(&byte) = buffer.get(taken)
         {
-            taken += 1;
-            self.lines += u64::from(byte == b'\n');
-            let is_quote = Some(byte) == self.quote;
+            let rest = &buffer[taken..];
+            let is_quote = Some(byte) == quote;
+            // How many bytes from here on belong to the field's value.
+            let mut kept = 0;
             *state = match *state {
-                State::Quoted if is_quote => State::AfterQuote,
-                State::Quoted if Some(byte) == self.escape => State::AfterEscape,
-                State::AfterEscape if !is_quote && Some(byte) != self.escape => {
-                    text.extend(self.escape.into_iter().chain([byte]));
-                    State::Quoted
+                State::AfterReturn if byte == b'\n' => State::Ended,
+                State::AfterReturn => {
+                    *state = State::Ended;
+                    break;
                 }
+                State::Quoted if is_quote => State::AfterQuote,
+                State::Quoted if Some(byte) == escape => State::AfterEscape,
                 State::Quoted | State::AfterEscape => {
-                    text.push(byte);
+                    if *state == State::AfterEscape && !is_quote && Some(byte) != escape {
+                        text.extend(escape);
+                    }
+                    record.has_line_break |= byte == b'\n';
+                    kept = run_length(rest, |byte| byte == b'\n' || byte == closing || byte == escaping);
                     State::Quoted
                 }
                 State::AfterQuote if is_quote => {
-                    text.push(byte);
+                    // With an escape character, PostgreSQL takes two quotes as one that closes and one that opens.
+                    kept = usize::from(!has_inner_quotes || escape.is_none());
                     State::Quoted
                 }
-                State::FieldStart if is_quote => {
+                _ if is_quote && (*state == State::FieldStart || has_inner_quotes) => {
                     *is_quoted = true;
                     State::Quoted
                 }
-                _ if byte == self.delimiter => {
-                    ends.push((text.len(), std::mem::take(is_quoted)));
+                _ if byte == delimiter => {
+                    record.ends.push((text.len(), std::mem::take(is_quoted)));
                     text.push(b',');
                     State::FieldStart
                 }
                 _ if byte == b'\n' || byte == b'\r' => {
-                    ends.push((text.len(), *is_quoted));
-                    self.is_after_return = byte == b'\r';
-                    State::Ended
+                    record.ends.push((text.len(), *is_quoted));
+                    if byte == b'\r' { State::AfterReturn } else { State::Ended }
                 }
+                State::FieldStart if byte == b' ' && skips_spaces => State::FieldStart,
                 _ => {
-                    let rest = &buffer[taken - 1..];
-                    let is_end = |&byte: &u8| byte == self.delimiter || byte == b'\n' || byte == b'\r';
-                    let length = rest.iter().position(is_end).unwrap_or(rest.len());
-                    if *is_quoted && !rest[..length].trim_ascii().is_empty() {
+                    kept = run_length(rest, |byte| {
+                        byte == delimiter || byte == b'\n' || byte == b'\r' || byte == inner_quote
+                    });
+                    if *is_quoted && !has_inner_quotes && !rest[..kept].trim_ascii().is_empty() {
                         return Err(Fault::TextAfterQuote);
                     }
-                    text.extend_from_slice(&rest[..length]);
-                    taken += length - 1;
                     State::Plain
                 }
             };
+            if kept > 0 {
+                text.extend_from_slice(&rest[..kept]);
+            }
+            taken += kept.max(1);
+            self.lines += u64::from(byte == b'\n');
         }
         self.input.consume(taken);
         self.bytes += taken as u64;
         Ok(taken)
     }
+}
+
+/// The length of the first of `bytes` and of those that follow it before an end.
+#[inline]
+fn run_length(bytes: &[u8], is_end: impl Fn(u8) -> bool) -> usize {
+    bytes[1..].iter().position(|&byte| is_end(byte)).map_or(bytes.len(), |length| length + 1)
 }
 
 #[cfg(test)]
@@ -247,17 +217,14 @@ mod tests {
     #[test]
     fn records_do_not_depend_on_where_the_buffers_end() {
         let text = "a,\"b,\"\"c\"\r\n\n5\" nail,\"\"\r\"C:\\new \\\"é\\\\\",\n\"x\ny\" ";
+        let syntax = Syntax { delimiter: b',', quote: Some(b'"'), escape: Some(b'\\'), ..Syntax::default() };
         for capacity in 1..text.len() {
-            let input = BufReader::with_capacity(capacity, text.as_bytes());
-            let mut reader = RecordReader::new(input, b',', Some(b'"'), Some(b'\\'));
+            let mut reader = RecordReader::new(BufReader::with_capacity(capacity, text.as_bytes()), syntax);
             let mut record = Record::default();
             let mut found = Vec::new();
             while reader.read(&mut record).unwrap() {
-                found.push(format!(
-                    "{}: {}",
-                    record.lines_before,
-                    record.fields().collect::<Vec<_>>().join("|")
-                ));
+                let fields: Vec<_> = record.fields().collect();
+                found.push(format!("{}: {}", record.position.lines.unwrap(), fields.join("|")));
             }
             assert_eq!(found, ["0: a|b,\"c", "1: ", "2: 5\" nail|", "2: C:\\new \"é\\|", "3: x\ny "]);
         }

@@ -1,16 +1,15 @@
-//! What the first lines of a text file say about its columns.
+//! The first lines of a text file, from which a query infers its columns.
 
-use std::io::Read;
+use std::io::{Cursor, Read};
 
-use crossdock_plan::{Codec, CsvDialect};
+use bytes::{Buf, Bytes};
+use crossdock_plan::TextFormat;
 use crossdock_protocol::{FileId, Result};
 use crossdock_storage::Storage;
+use parking_lot::Mutex;
 
-use super::csv::{check_header, column_names, read_start, reader_of, unreadable};
-use super::infer::{Inference, JsonInference, places_among};
-use super::input::{decompressed, explain};
-use super::json::object_on;
-use super::records::{Fault, Record, likely_delimiter};
+use super::input::{Text, explain};
+use super::rows::{Rows, Survey};
 
 const FETCHED_BYTES: u64 = 512 << 10;
 const TEXT_BYTES: u64 = 2 << 20;
@@ -18,101 +17,63 @@ const TEXT_BYTES: u64 = 2 << 20;
 const LONG_LINE_BYTES: u64 = 4 << 20;
 
 pub struct Sample {
-    /// Whole lines.
+    /// Whole lines, unless the first is too long.
     text: Vec<u8>,
     is_whole_file: bool,
+    is_as_stored: bool,
     /// Roughly what those lines take in the file.
     pub stored_bytes: u64,
 }
 
+/// The bytes that a decompressor has not taken yet.
+#[derive(Clone)]
+struct Unread(std::sync::Arc<Mutex<Bytes>>);
+
+impl Read for Unread {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        // Small pieces keep the count close to what has really been decompressed.
+        let length = buffer.len().min(8 << 10);
+        (&mut *self.0.lock()).reader().read(&mut buffer[..length])
+    }
+}
+
 impl Sample {
-    pub async fn read(storage: &Storage, file: &FileId, codec: Codec) -> Result<Self> {
+    pub async fn read(storage: &Storage, file: &FileId, format: &TextFormat) -> Result<Self> {
         let start = |bytes| storage.read_file(file, 0..file.bytes.min(bytes));
-        let sample = Self::of(&start(FETCHED_BYTES).await?, file, codec, TEXT_BYTES)?;
-        if !sample.ends_within_first_line() {
+        let sample = Self::of(start(FETCHED_BYTES).await?, file, format, TEXT_BYTES)?;
+        if sample.is_whole_file || sample.text.last().is_some_and(is_line_break) {
             return Ok(sample);
         }
-        Self::of(&start(LONG_LINE_BYTES).await?, file, codec, LONG_LINE_BYTES)
+        Self::of(start(LONG_LINE_BYTES).await?, file, format, LONG_LINE_BYTES)
     }
 
     /// `stored` is the start of `file`.
-    fn of(stored: &[u8], file: &FileId, codec: Codec, text_bytes: u64) -> Result<Self> {
-        let mut unread = stored;
+    fn of(stored: Bytes, file: &FileId, format: &TextFormat, text_bytes: u64) -> Result<Self> {
+        let unread = Unread(Mutex::new(stored.clone()).into());
+        let all = Text::new(unread.clone()).unpacked(format)?;
+        let is_as_stored = all.is_as_stored;
         let mut text = Vec::new();
-        let outcome = decompressed(Read::by_ref(&mut unread), codec, None)
-            .and_then(|all| all.take(text_bytes).read_to_end(&mut text));
+        let outcome = all.take(text_bytes).read_to_end(&mut text);
         let is_whole_file = stored.len() as u64 == file.bytes && (text.len() as u64) < text_bytes;
         // A decompressor rightly complains of a stream that we have cut short.
-        if is_whole_file || text.is_empty() {
+        if is_whole_file {
             outcome.map_err(explain)?;
+        } else {
+            // The line break after a lone `[` would leave no row. Any ASCII character is the end of a whole one.
+            let last = text.iter().rposition(is_line_break).filter(|&last| last > "\u{feff}[\r".len());
+            let last = last.or_else(|| text.iter().rposition(u8::is_ascii));
+            text.truncate(last.map_or(0, |last| last + 1));
         }
-        if !is_whole_file {
-            text.truncate(text.iter().rposition(|&byte| byte == b'\n').map_or(text.len(), |end| end + 1));
-        }
-        Ok(Self { text, is_whole_file, stored_bytes: (stored.len() - unread.len()) as u64 })
+        let stored_bytes = (stored.len() - unread.0.lock().len()) as u64;
+        Ok(Self { text, is_whole_file, is_as_stored, stored_bytes })
     }
 
-    pub fn ends_within_first_line(&self) -> bool {
-        !self.is_whole_file && !self.text.ends_with(b"\n")
+    pub fn survey(self, format: &TextFormat) -> Result<Survey> {
+        let survey = Rows::open(Text::new(Cursor::new(self.text)), format)?.survey(self.is_whole_file)?;
+        Ok(Survey { is_splittable: survey.is_splittable && self.is_as_stored, ..survey })
     }
+}
 
-    pub fn lines(&self) -> u64 {
-        self.text.iter().filter(|&&byte| byte == b'\n').count() as u64
-    }
-
-    pub fn likely_delimiter(&self, dialect: &CsvDialect) -> u8 {
-        likely_delimiter(&self.text, dialect.quote, dialect.escape)
-    }
-
-    /// Adds what this file shows to `columns`. Returns whether any field holds a line break.
-    pub fn infer_csv(&self, dialect: &CsvDialect, columns: &mut Vec<(String, Inference)>) -> Result<bool> {
-        let mut reader = reader_of(&self.text[..], dialect);
-        let mut record = Record::default();
-        read_start(&mut reader, dialect, &mut record).map_err(|fault| unreadable(fault, &record, 0))?;
-        let mut places = Self::places_of(record.fields(), columns)?;
-        let mut is_multiline = record.fields().any(|name| name.contains('\n'));
-        loop {
-            match reader.read_filled(&mut record) {
-                Ok(true) => {}
-                Ok(false) => return Ok(is_multiline),
-                // The sample ends within the quotes.
-                Err(Fault::OpenQuote) if !self.is_whole_file => return Ok(true),
-                Err(fault) => return Err(unreadable(fault, &record, 0)),
-            }
-            if places.is_empty() {
-                places = Self::places_of(record.fields().map(|_| ""), columns)?;
-            }
-            for (field, (text, &place)) in record.fields().zip(&places).enumerate() {
-                is_multiline |= text.contains('\n');
-                if text != dialect.null || record.is_quoted(field) {
-                    columns[place].1.see(text);
-                }
-            }
-        }
-    }
-
-    /// Where each field of a header is among `columns`, to which the new ones are added.
-    fn places_of<'a>(
-        header: impl Iterator<Item = &'a str>,
-        columns: &mut Vec<(String, Inference)>,
-    ) -> Result<Vec<usize>> {
-        let names = column_names(header)?;
-        let known: Vec<_> = columns.iter().map(|(name, _)| name.clone()).collect();
-        check_header(&names, &known)?;
-        let places = places_among(&names, &known).into_iter().zip(names).map(|(place, name)| {
-            place.unwrap_or_else(|| {
-                columns.push((name, Inference::default()));
-                columns.len() - 1
-            })
-        });
-        Ok(places.collect())
-    }
-
-    /// Adds what this file shows to `rows`.
-    pub fn infer_json(&self, rows: &mut JsonInference) -> Result<()> {
-        for line in self.text.split(|&byte| byte == b'\n') {
-            object_on(line)?.into_iter().for_each(|object| rows.see(object, 0));
-        }
-        Ok(())
-    }
+fn is_line_break(byte: &u8) -> bool {
+    matches!(byte, b'\n' | b'\r')
 }

@@ -32,7 +32,7 @@ pub(crate) fn write(
     let mut upload = store.upload(path)?;
     let codec = format.codec.unwrap_or(Codec::Plain);
     let mut text = Vec::new();
-    if let Some(dialect) = format.csv.as_ref().filter(|dialect| dialect.has_header) {
+    if let Some(dialect) = format.csv.as_ref().filter(|dialect| dialect.has_header != Some(false)) {
         write_record(target.columns.iter().map(|column| Some(column.name.as_str())), dialect, &mut text);
     }
     let mut row_count = 0;

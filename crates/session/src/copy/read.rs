@@ -1,12 +1,12 @@
 //! Reads the rows of `COPY ... FROM STDIN` in PostgreSQL's text format or its dialect of CSV.
 //!
-//! A CSV library would not do: here an empty field is null only if it has no quotes, and quotes may
-//! open and close anywhere in a field. The bytes are cut into runs of whole lines, which are then
-//! parsed side by side.
+//! The bytes are cut into runs of whole lines as they arrive, and the runs are then parsed side by side.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringViewBuilder};
+use crossdock_datafile::text::Fault;
+use crossdock_datafile::text::records::{Record, RecordReader, Syntax};
 use crossdock_plan::{batch_of, schema_of};
 use crossdock_protocol::{Error, ErrorKind};
 
@@ -80,58 +80,89 @@ impl LineFormat {
     }
 
     /// `bytes` are whole lines, of which the last may lack its line break.
-    pub fn read_rows(&self, mut bytes: &[u8], columns: &[LoadColumn]) -> Result<RecordBatch, BadRow> {
+    pub fn read_rows(&self, bytes: &[u8], columns: &[LoadColumn]) -> Result<RecordBatch, BadRow> {
         let mut builders: Vec<_> = columns.iter().map(|_| StringViewBuilder::new()).collect();
-        let mut unescaped = Vec::new();
         let mut row = 0;
-        while let Some(line) = self.first_line(bytes, true) {
-            let read = self.read_line(line.text, columns, &mut builders, &mut unescaped);
-            read.map_err(|error| BadRow { row, error })?;
-            bytes = &bytes[line.length()..];
-            row += 1;
-        }
+        let read = if self.csv { Self::read_csv } else { Self::read_text };
+        read(self, bytes, columns, &mut builders, &mut row).map_err(|error| BadRow { row, error })?;
         let texts = builders.iter_mut().map(|builder| Arc::new(builder.finish()) as ArrayRef);
         let arrays = texts.zip(columns).map(|(texts, column)| parse_column(&texts, column));
         let schema = schema_of(columns.iter().map(|column| column.data_type.clone()));
         batch_of(&schema, arrays.collect::<Result<_, _>>()?, row).map_err(|error| BadRow { row: 0, error })
     }
 
-    fn read_line(
+    /// Counts each whole row in `rows`.
+    fn read_csv(
         &self,
-        line: &[u8],
+        bytes: &[u8],
         columns: &[LoadColumn],
         builders: &mut [StringViewBuilder],
-        unescaped: &mut Vec<u8>,
+        rows: &mut usize,
     ) -> Result<(), Error> {
-        let mut rest = Some(line);
-        for (column, builder) in columns.iter().zip(builders) {
-            let missing = || ErrorKind::BadFile.with(format!("missing data for column \"{}\"", column.name));
-            let bytes = rest.ok_or_else(missing)?;
-            let (length, is_plain) =
-                if self.csv { self.csv_field(bytes, unescaped)? } else { self.text_field(bytes, unescaped) };
-            let raw = &bytes[..length];
-            rest = bytes.get(length + 1..);
-            let value = if is_plain { raw } else { unescaped.as_slice() };
-            let is_null = match (self.csv, is_plain) {
-                (false, _) => raw == self.null().as_bytes(),
-                (true, true) => raw == self.null().as_bytes() && !self.force_not_null.contains(&column.name),
-                (true, false) => value == self.null().as_bytes() && self.force_null.contains(&column.name),
-            };
-            if is_null {
-                builder.append_null();
-            } else {
-                let invalid = || {
-                    ErrorKind::InvalidText.with(format!(
-                        "column \"{}\": invalid byte sequence for encoding \"UTF8\"",
-                        column.name
-                    ))
-                };
-                builder.append_value(
-                    str::from_utf8(value).ok().filter(|text| !text.contains('\0')).ok_or_else(invalid)?,
-                );
+        let syntax = Syntax {
+            delimiter: self.delimiter() as u8,
+            quote: Some(self.quote() as u8),
+            escape: Some(self.escape() as u8),
+            skips_spaces: false,
+            has_inner_quotes: true,
+        };
+        let explain = |fault| match fault {
+            Fault::OpenQuote => ErrorKind::BadFile.with("unterminated CSV quoted field"),
+            Fault::TooManyFields => extra_data(),
+            _ => not_utf8(),
+        };
+        let mut reader = RecordReader::new(bytes, syntax);
+        let mut record = Record::default();
+        while reader.read(&mut record).map_err(explain)? {
+            if record.field_count() != columns.len() {
+                return Err(columns.get(record.field_count()).map_or_else(extra_data, missing_data));
             }
+            for (place, (column, builder)) in columns.iter().zip(&mut *builders).enumerate() {
+                let may_be_null = if record.is_quoted(place) {
+                    self.force_null.contains(&column.name)
+                } else {
+                    !self.force_not_null.contains(&column.name)
+                };
+                match record.field(place) {
+                    text if may_be_null && text == self.null() => builder.append_null(),
+                    text => builder.append_value(checked_text(Some(text), column)?),
+                }
+            }
+            *rows += 1;
         }
-        rest.map_or(Ok(()), |_| Err(ErrorKind::BadFile.with("extra data after last expected column")))
+        Ok(())
+    }
+
+    /// As [`Self::read_csv`].
+    fn read_text(
+        &self,
+        mut bytes: &[u8],
+        columns: &[LoadColumn],
+        builders: &mut [StringViewBuilder],
+        rows: &mut usize,
+    ) -> Result<(), Error> {
+        let mut unescaped = Vec::new();
+        while let Some(line) = self.first_line(bytes, true) {
+            let mut rest = Some(line.text);
+            for (column, builder) in columns.iter().zip(&mut *builders) {
+                let fields = rest.ok_or_else(|| missing_data(column))?;
+                let (length, is_plain) = self.text_field(fields, &mut unescaped);
+                rest = fields.get(length + 1..);
+                match &fields[..length] {
+                    raw if raw == self.null().as_bytes() => builder.append_null(),
+                    raw => {
+                        let text = str::from_utf8(if is_plain { raw } else { &unescaped });
+                        builder.append_value(checked_text(text.ok(), column)?);
+                    }
+                }
+            }
+            if rest.is_some() {
+                return Err(extra_data());
+            }
+            bytes = &bytes[line.length()..];
+            *rows += 1;
+        }
+        Ok(())
     }
 
     /// Returns the length of the first field, and whether it stands for itself. If it does not, its
@@ -152,35 +183,24 @@ impl LineFormat {
         }
         (index, false)
     }
+}
 
-    /// As [`Self::text_field`].
-    fn csv_field(&self, bytes: &[u8], unescaped: &mut Vec<u8>) -> Result<(usize, bool), Error> {
-        let (delimiter, quote, escape) = (self.delimiter() as u8, self.quote() as u8, self.escape() as u8);
-        let mut index =
-            bytes.iter().position(|&byte| byte == delimiter || byte == quote).unwrap_or(bytes.len());
-        if bytes.get(index) != Some(&quote) {
-            return Ok((index, true));
-        }
-        unescaped.clear();
-        unescaped.extend(&bytes[..index]);
-        let mut is_quoted = false;
-        while let Some(&byte) = bytes.get(index).filter(|&&byte| is_quoted || byte != delimiter) {
-            index += 1;
-            match bytes.get(index) {
-                Some(&next) if is_quoted && byte == escape && (next == quote || next == escape) => {
-                    unescaped.push(next);
-                    index += 1;
-                }
-                _ if byte == quote => is_quoted = !is_quoted,
-                _ => unescaped.push(byte),
-            }
-        }
-        if is_quoted {
-            Err(ErrorKind::BadFile.with("unterminated CSV quoted field"))
-        } else {
-            Ok((index, false))
-        }
-    }
+/// `text` is `None` if it is not UTF-8.
+fn checked_text<'a>(text: Option<&'a str>, column: &LoadColumn) -> Result<&'a str, Error> {
+    let invalid = || not_utf8().context(format_args!("column \"{}\"", column.name));
+    text.filter(|text| !text.contains('\0')).ok_or_else(invalid)
+}
+
+fn not_utf8() -> Error {
+    ErrorKind::InvalidText.with("invalid byte sequence for encoding \"UTF8\"")
+}
+
+fn missing_data(column: &LoadColumn) -> Error {
+    ErrorKind::BadFile.with(format!("missing data for column \"{}\"", column.name))
+}
+
+fn extra_data() -> Error {
+    ErrorKind::BadFile.with("extra data after last expected column")
 }
 
 /// The byte that a backslash followed by `bytes` stands for, and how many of `bytes` that takes.

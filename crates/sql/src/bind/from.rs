@@ -141,6 +141,7 @@ impl Binder<'_> {
         }
         let keeps_names = !matches!(origin, Origin::Files(_));
         let hidden = self.context.hidden_columns.get(&(self.view.clone(), reference.clone()));
+        let mut json_scan = None;
         let result = match self.context.tables.get(&reference).ok_or_else(missing)? {
             Table::Stored { columns, statistics, files } => {
                 let table = StoredTable {
@@ -151,20 +152,17 @@ impl Binder<'_> {
                 };
                 let types: Vec<_> = columns.iter().map(type_as_read).collect();
                 let output = self.tree.columns.read(Source::Table(Arc::new(table)), types);
+                if matches!(&files.format, FileFormat::Text(format) if format.csv.is_none())
+                    && columns.iter().all(|column| column.scan.is_inferred)
+                {
+                    json_scan = output.columns.first().copied();
+                }
                 let stored = self.tree.columns.values(&output.columns).into_iter().zip(columns);
                 let values = stored.map(|(stored, column)| {
                     let value = typed_column(stored, column);
                     if column.sql_type.has_derived_scale() { read_stored(value) } else { value }
                 });
                 let output = self.tree.columns.project(output.node, values);
-                if files.format != FileFormat::Parquet {
-                    let guessed = output
-                        .columns
-                        .iter()
-                        .zip(columns)
-                        .filter(|(_, stored)| stored.scan.is_inferred && stored.data_type.is_floating());
-                    self.guessed_doubles.extend(guessed.map(|(&column, _)| column));
-                }
                 let modifiers = columns.iter().map(|column| column.sql_type.modifier).collect();
                 Named { output, names: columns.iter().map(|column| column.name.clone()).collect(), modifiers }
             }
@@ -185,6 +183,7 @@ impl Binder<'_> {
         }
         for field in &mut item.fields {
             field.schema = schema.clone();
+            field.json_scan = json_scan;
             field.defined_name = keeps_names.then(|| field.name.clone());
         }
         Ok(item)

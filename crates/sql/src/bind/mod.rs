@@ -12,7 +12,6 @@ mod from;
 mod grouping;
 mod hypothetical;
 mod joins;
-mod late_keys;
 mod limit;
 mod modifiers;
 mod parameters;
@@ -113,10 +112,8 @@ struct Binder<'a> {
     named_columns: ColumnSet,
     /// The types of the operands so far of the value that is being bound. See `modifiers`.
     operand_types: Option<Vec<SqlType>>,
-    /// The columns of text files that are doubles only by our guess.
-    guessed_doubles: ColumnSet,
-    /// The columns that a select list has by name, or that a view has, rather than by a `*` of the statement.
-    selected_columns: ColumnSet,
+    /// The [scans of JSON](scope::Field::json_scan) over which a `*` has been expanded.
+    starred_scans: ColumnSet,
     parameters: Vec<Expression>,
     /// See [`Context::parameter_types`].
     declared_types: Vec<DataType>,
@@ -176,8 +173,7 @@ impl<'a> Binder<'a> {
             starred_names: BTreeSet::new(),
             named_columns: ColumnSet::new(),
             operand_types: None,
-            guessed_doubles: ColumnSet::new(),
-            selected_columns: ColumnSet::new(),
+            starred_scans: ColumnSet::new(),
             declared_types,
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
@@ -209,14 +205,10 @@ impl<'a> Binder<'a> {
                 *data_type = crossdock_plan::with_fixed_scales(data_type);
             }
         }
-        let Named { mut output, names, .. } = result;
-        self.refuse_late_keys(&mut output);
+        let Named { output, names, .. } = result;
         let values = (0..names.len()).map(|position| {
             let value = self.tree.columns.value(output.columns[position]);
             match wanted.and_then(|types| types.get(position)) {
-                Some(column) if self.guessed_doubles.contains(&output.columns[position]) => {
-                    typing::assign_with_all_digits(value, column)
-                }
                 Some(column) => {
                     parameters::assign(literal_behind(&output, position).unwrap_or(value), column)
                 }
@@ -246,6 +238,7 @@ impl<'a> Binder<'a> {
         } else {
             self.tree.root = self.tree.columns.project(output.node, values);
         }
+        self.refuse_other_keys();
         Ok((names, sql_types))
     }
 

@@ -33,6 +33,8 @@ pub struct Field {
     pub is_whole: bool,
     /// Null only where an outer join found no row of the field's table. See `whole_rows`.
     pub presence: Option<Column>,
+    /// For a field that comes straight from JSON whose keys were inferred, the first column of that scan.
+    pub json_scan: Option<Column>,
     /// In a view, the last field of a table has the columns that were added since. Only the whole row shows them.
     pub later_columns: Vec<Field>,
 }
@@ -100,6 +102,7 @@ impl Field {
             is_merged: false,
             is_whole: false,
             presence: None,
+            json_scan: None,
             later_columns: Vec::new(),
         }
     }

@@ -210,7 +210,6 @@ impl Binder<'_> {
     }
 
     fn select_item<'a>(&mut self, item: &'a SelectItem, items: &mut Vec<Item<'a>>) -> Result<()> {
-        let first = items.len();
         match item {
             SelectItem::UnnamedExpr(syntax) if let Some(unit) = unit_or_alias(syntax) => {
                 let hint = "PostgreSQL would take the unit for the column's name. Put it inside the quotes.";
@@ -232,8 +231,6 @@ impl Binder<'_> {
             }
             _ => return Err(unsupported(item)),
         }
-        let selected = items[first..].iter().filter(|item| item.syntax.is_some() || self.view.is_some());
-        self.selected_columns.extend(selected.filter_map(|item| item.value.identity()));
         if let Some(item) = items.last() {
             self.note_whole_item(&item.value);
         }
@@ -270,6 +267,7 @@ impl Binder<'_> {
                 }
             }
         }
+        self.starred_scans.extend(fields.iter().filter_map(|field| field.json_scan));
         let mut items = fields
             .into_iter()
             .map(|field| Item {

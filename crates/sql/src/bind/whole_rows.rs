@@ -4,9 +4,10 @@
 //! table that is used in this way gets one more column, which is true.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Expression, row_member_name};
+use crossdock_plan::{Expression, FileFormat, row_member_name};
 use crossdock_protocol::Result;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
 
@@ -15,7 +16,7 @@ use super::scope::{Field, FromItem};
 use super::{Binder, unsupported};
 use crate::identifier;
 use crate::references::name_parts;
-use crate::tree::scalar;
+use crate::tree::{Operator, Source, scalar};
 use crate::typing::{self, calls::scalar_call};
 
 impl Binder<'_> {
@@ -64,6 +65,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn values_of(&mut self, table: &[String]) -> Result<Vec<Expression>> {
+        self.note_star(table)?;
         let values: Vec<_> = self.row_of(table)?.map(|field| field.value.clone()).collect();
         self.note_width(format_args!("row {}", table.join(".")), values.len());
         Ok(values)
@@ -74,7 +76,27 @@ impl Binder<'_> {
         Ok(self.row_of(table)?.flat_map(|field| std::iter::once(field).chain(&field.later_columns)))
     }
 
-    pub(super) fn whole_row(&self, table: &[String]) -> Result<Expression> {
+    /// Notes that the statement wants all the columns of `table`.
+    fn note_star(&mut self, table: &[String]) -> Result<()> {
+        let scans: Vec<_> = self.row_of(table)?.filter_map(|field| field.json_scan).collect();
+        self.starred_scans.extend(scans);
+        Ok(())
+    }
+
+    /// Makes the scans of JSON under a `*` fail on a key that the sample lacked, which the `*` would leave out.
+    pub(super) fn refuse_other_keys(&mut self) {
+        self.tree.for_each_operator(&mut |operator| {
+            if let Operator::Read { source: Source::Table(table), columns } = operator
+                && columns.first().is_some_and(|(first, _)| self.starred_scans.contains(first))
+                && let FileFormat::Text(format) = &mut Arc::make_mut(table).files.format
+            {
+                format.refuses_other_keys = true;
+            }
+        });
+    }
+
+    pub(super) fn whole_row(&mut self, table: &[String]) -> Result<Expression> {
+        self.note_star(table)?;
         if let Some(field) = self.fields_of(table)?.find(|field| field.is_whole) {
             return Ok(field.value.clone());
         }

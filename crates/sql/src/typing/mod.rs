@@ -338,26 +338,6 @@ pub fn assign_to_column(value: Expression, column: &Assignment) -> Result<Expres
     Ok(scalar::cast(exact, &column.data_type))
 }
 
-/// As [`assign_to_column`], but a `numeric` gets all the digits of the `double`'s text, where a cast keeps only 15.
-pub fn assign_with_all_digits(double: Expression, column: &Assignment) -> Result<Expression> {
-    let assigned = assign_to_column(double.clone(), column)?;
-    let whole = scalar::cast(scalar::cast(double.clone(), &TEXT), &column.data_type);
-    if column.may_round && column.data_type.is_decimal() {
-        return Ok(whole);
-    }
-    if column.data_type != names::NUMERIC {
-        return Ok(assigned);
-    }
-    // The 15 digits of a smaller number fill all its 16 places.
-    let size = calls::scalar_call("abs", vec![double])?;
-    let is_small = Expression::predicate(
-        size,
-        crossdock_plan::BinaryOperator::Less,
-        Expression::literal(0.1_f64.into()),
-    );
-    Ok(scalar::when(is_small, assigned, whole))
-}
-
 /// Converts a value for storing in a column. Text is read as another type only if it is a literal.
 pub fn assign(value: Expression, data_type: &DataType) -> Result<Expression> {
     let are_json = [&value.data_type, data_type]

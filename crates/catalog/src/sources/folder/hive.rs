@@ -1,8 +1,10 @@
 //! Columns that are kept in folders' names, as in `trips/year=2024/part-0.parquet`.
 
+use std::collections::HashSet;
+
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::DataType;
-use crossdock_datafile::text::Conversion;
+use crossdock_datafile::text::{Conversion, type_of_all};
 use crossdock_expression::cast;
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
@@ -22,6 +24,46 @@ impl Key {
     /// Nothing after the sign is an empty string, and null in a column of any other type.
     pub fn text_for(&self, data_type: &DataType) -> Option<&str> {
         self.value.as_deref().filter(|text| !text.is_empty() || *data_type == DataType::Utf8View)
+    }
+}
+
+/// A column whose values come from the files' paths, unless a file holds the column itself.
+pub struct PathColumn {
+    pub name: String,
+    /// One for each file. A file that lies in no folder for the column has a null there.
+    pub keys: Vec<Option<Key>>,
+}
+
+impl PathColumn {
+    /// Gathers the keys of all the files by their names. Of two with one name, the later counts.
+    pub fn all_of(files: impl ExactSizeIterator<Item = Vec<Key>>) -> Vec<Self> {
+        let count = files.len();
+        let mut columns: Vec<Self> = Vec::new();
+        for (index, keys) in files.enumerate() {
+            for key in keys {
+                let known = columns.iter().position(|column| column.name.eq_ignore_ascii_case(&key.name));
+                let place = known.unwrap_or(columns.len());
+                if known.is_none() {
+                    columns.push(Self { name: key.name.clone(), keys: vec![None; count] });
+                }
+                columns[place].keys[index] = Some(key);
+            }
+        }
+        columns
+    }
+
+    /// The type is inferred as for CSV. But a folder's name is a label: two names are two values, and 1.10 is not 1.1.
+    pub fn inferred_type(&self) -> DataType {
+        let texts = self.keys.iter().flatten().filter_map(|key| key.value.as_deref());
+        let texts: HashSet<_> = texts.filter(|text| !text.is_empty()).collect();
+        let data_type = type_of_all(texts.iter().copied());
+        let loses_zero = |text: &&str| text.contains('.') && text.ends_with('0') && !text.ends_with(".0");
+        let values = Conversion::Inferred.of_text(&texts.iter().map(Some).collect(), &data_type);
+        let shown = values.and_then(|values| cast(&values, &DataType::Utf8View));
+        let are_distinct = shown
+            .is_ok_and(|shown| shown.as_string_view().iter().collect::<HashSet<_>>().len() == texts.len());
+        let has_versions = data_type.is_numeric() && texts.iter().any(loses_zero);
+        if are_distinct && !has_versions { data_type } else { DataType::Utf8View }
     }
 }
 

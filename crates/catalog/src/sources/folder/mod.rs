@@ -7,6 +7,7 @@ pub mod hive;
 mod listing;
 mod listings;
 pub(crate) mod options;
+mod parquet_schema;
 mod shape;
 mod table_formats;
 
@@ -18,16 +19,18 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use crossdock_datafile::Footer;
 use crossdock_datafile::prune::Bounds;
-use crossdock_datafile::text::{Conversion, infer};
+use crossdock_datafile::text::Conversion;
 use crossdock_expression::cast;
-use crossdock_plan::{Extension, FileFormat, FileSet, TableColumn, TextFormat, with_strings_as};
+use crossdock_plan::{Extension, FileFormat, FileSet, SqlType, TableColumn, TextFormat, with_strings_as};
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Result};
 use crossdock_storage::{ListedFile, Object, Storage};
 use futures::future::BoxFuture;
+use hive::PathColumn;
 pub(crate) use listing::absolute_url;
 pub use listing::is_hidden;
 pub(crate) use listings::Listings;
-use options::{Given, format_of_name};
+use options::{Given, format_to_read};
+pub use parquet_schema::ParquetSchema;
 use shape::Shape;
 pub use table_formats::refuse_table_formats;
 
@@ -46,6 +49,8 @@ const OPTIONS: &[&str] = &[
     "union_by_name",
     "filename",
     "compression",
+    "encoding",
+    "skip",
     "header",
     "delimiter",
     "quote",
@@ -63,13 +68,6 @@ pub(crate) struct Folder {
     is_administrator: bool,
     /// In which a folder's `timestamptz` that has no offset is read. `None` stands for UTC.
     time_zone: Option<String>,
-}
-
-/// A column whose values come from the files' paths, unless a file holds the column itself.
-struct PathColumn {
-    name: String,
-    /// For each file.
-    keys: Vec<Option<hive::Key>>,
 }
 
 impl Folder {
@@ -94,7 +92,7 @@ impl Folder {
 
     async fn table_of(&self, files: Files, listed: Vec<ListedFile>, given: Given) -> Result<Arc<Table>> {
         let first = &listed[0].id.url;
-        let format = given.format(format_of_name(first).unwrap_or("parquet"), first)?;
+        let format = given.format(format_to_read(first).unwrap_or("parquet"), first)?;
         if given.text("format").is_none() {
             check_one_format(&listed)?;
         }
@@ -127,9 +125,7 @@ impl Catalog {
         };
         let listed: Vec<_> = objects.iter().map(listed).collect();
         let shape = Shape::of_parquet(&files, &[&listed[listed.len() - 1]]).await?;
-        let columns = shape.columns.iter().enumerate();
-        let columns: Vec<_> =
-            columns.map(|(place, (name, data_type))| TableColumn::by_name(place, name, data_type)).collect();
+        let columns = shape.columns.clone();
         let manifest = manifest_of(listed, &shape, &columns, &[], None)?;
         let statistics = statistics_of(&manifest, &shape, &columns);
         let version = Version::of_files(columns, manifest, statistics, FileFormat::Parquet, false);
@@ -271,20 +267,11 @@ impl Folder {
         let keys_of = |file: &ListedFile| {
             let mut keys = if unfilled.is_empty() { Vec::new() } else { hive::keys_of(&file.id.url, 0) };
             keys.retain(|key| unfilled.iter().any(|name| name.eq_ignore_ascii_case(&key.name)));
-            keys.into_iter().chain(hive::keys_of(&file.id.url, shared_depth))
+            keys.into_iter().chain(hive::keys_of(&file.id.url, shared_depth)).collect()
         };
-        let mut columns: Vec<PathColumn> = Vec::new();
+        let mut columns = Vec::new();
         if given.flag("hive_partitioning", true)? {
-            for (index, file) in listed.iter().enumerate() {
-                for key in keys_of(file) {
-                    let known = columns.iter().position(|column| column.name.eq_ignore_ascii_case(&key.name));
-                    let place = known.unwrap_or(columns.len());
-                    if known.is_none() {
-                        columns.push(PathColumn { name: key.name.clone(), keys: vec![None; listed.len()] });
-                    }
-                    columns[place].keys[index] = Some(key);
-                }
-            }
+            columns = PathColumn::all_of(listed.iter().map(keys_of));
         }
         // `filename` tells which file a row is from, which is no gain to measure. Off because it adds a column to
         // `*`. Turn it on to trace rows. It has no journal entry.
@@ -302,66 +289,50 @@ impl Folder {
     /// takes the spelling of its column's name.
     fn columns(&self, shape: &mut Shape, from_paths: &mut [PathColumn]) -> Result<Vec<TableColumn>> {
         let is_declared = !self.set.columns.is_empty();
-        let declared = self.set.columns.iter().map(|(name, sql_type)| {
-            (name.clone(), with_strings_as(&sql_type.data_type, &Extension::storage))
-        });
-        let mut named = if is_declared { declared.collect() } else { shape.columns.clone() };
+        let mut columns: Vec<_> = if is_declared {
+            self.set.columns.iter().map(|(name, sql_type)| declared_column(name, sql_type, shape)).collect()
+        } else {
+            shape.columns.clone()
+        };
         for column in from_paths.iter_mut() {
-            let names = named.iter().map(|(name, _)| name);
+            let mut names = columns.iter().map(|known| &known.name);
             let loosely = names.clone().find(|name| name.eq_ignore_ascii_case(&column.name));
-            match names.clone().find(|name| **name == column.name).or(loosely) {
+            match names.find(|name| **name == column.name).or(loosely) {
                 Some(name) => column.name = name.clone(),
-                None => {
-                    let texts = column.keys.iter().flatten().filter_map(|key| key.value.as_deref());
-                    named.push((column.name.clone(), infer::type_of_all(texts)));
-                }
+                None => columns.push(TableColumn::by_name(0, &column.name, &column.inferred_type())),
             }
         }
-        if named.is_empty() {
+        if columns.is_empty() {
             return Err(ErrorKind::BadFile.with(format!("{} has no columns", self.set.patterns[0])));
         }
-        // A CSV field's id says where it is in a line. The columns that are in no line count on from the last field.
-        let is_field = |name: &str| !from_paths.iter().any(|column| column.name == name) || shape.has(name);
-        let fields: Vec<_> =
-            named.iter().map(|(name, _)| name.clone()).filter(|name| is_field(name)).collect();
-        let field_count = fields.len();
-        let is_by_place = matches!(&shape.format,
-            FileFormat::Text(TextFormat { csv: Some(dialect), .. }) if is_declared || !dialect.has_header);
-        let mut field_places = 0..field_count;
-        let mut other_places = field_count..;
-        let mut columns = Vec::new();
-        for (name, data_type) in &named {
-            let place = if is_field(name) { field_places.next() } else { other_places.next() };
-            let mut column = TableColumn::by_name(place.unwrap_or_default(), name, data_type);
-            if let Some((_, declared)) = self.set.columns.iter().find(|(declared, _)| declared == name) {
-                column.sql_type = declared.clone();
-            }
-            if !is_declared && let Some(field) = shape.fields.iter().find(|field| field.name() == name) {
-                column.take_uuids_from(field);
-            }
-            if shape.format == FileFormat::Parquet && Extension::of(data_type) == Some(Extension::Uuid) {
-                column.data_type = Extension::Uuid.storage();
-                column.children.clear();
-            }
-            if is_by_place && !is_field(name) {
-                column.stored_names.clear();
-            }
-            columns.push(if is_declared { column } else { column.inferred() });
+        for (column, number) in columns.iter_mut().zip(1..) {
+            column.field_id = -number;
         }
         TableColumn::ignore_case(&mut columns);
+        if !is_declared {
+            return Ok(columns.into_iter().map(TableColumn::inferred).collect());
+        }
+        let is_field = |name: &str| !from_paths.iter().any(|column| column.name == name) || shape.has(name);
+        let fields = columns.iter().filter(|column| is_field(&column.name));
+        let fields = fields.map(|column| (column.name.clone(), column.input_type())).collect();
         if let FileFormat::Text(TextFormat { csv: Some(dialect), .. }) = &mut shape.format {
-            dialect.field_count = is_by_place.then_some(field_count);
-            if is_by_place {
-                dialect.names = fields;
-            }
+            dialect.declared = fields;
         }
         Ok(columns)
     }
 }
 
+fn declared_column(name: &str, sql_type: &SqlType, shape: &Shape) -> TableColumn {
+    let stored = match Extension::of(&sql_type.data_type) {
+        Some(Extension::Uuid) if shape.format == FileFormat::Parquet => Extension::Uuid.storage(),
+        _ => with_strings_as(&sql_type.data_type, &Extension::storage),
+    };
+    TableColumn { sql_type: sql_type.clone(), ..TableColumn::by_name(0, name, &stored) }
+}
+
 /// All the files are read as the first one's name suggests.
 fn check_one_format(listed: &[ListedFile]) -> Result<()> {
-    let mut named = listed.iter().filter_map(|file| Some((&file.id, format_of_name(&file.id.url)?)));
+    let mut named = listed.iter().filter_map(|file| Some((&file.id, options::format_of_name(&file.id.url)?)));
     let Some((first, format)) = named.next() else { return Ok(()) };
     match named.find(|(_, other)| *other != format) {
         Some((other, _)) => {

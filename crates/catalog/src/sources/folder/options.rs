@@ -54,21 +54,24 @@ impl Given {
             Some("zstd") => Some(Codec::Zstd),
             Some(_) => return Err(invalid("compression", "none, gzip or zstd")),
         };
-        Ok(FileFormat::Text(TextFormat { csv, codec, time_zone: None, inferred_keys: None }))
+        let encoding = self.text("encoding").map(str::to_owned);
+        Ok(FileFormat::Text(TextFormat { csv, codec, encoding, ..TextFormat::default() }))
     }
 
     fn dialect(&self, url: &str) -> Result<CsvDialect> {
-        let usual_delimiter = if is_tsv(url) { b'\t' } else { b',' };
+        let usual = usual_dialect(url);
+        let skipped_lines = self.text("skip").map(str::parse).transpose();
         Ok(CsvDialect {
             delimiter: self
-                .character("delimiter", Some(usual_delimiter))?
+                .character("delimiter", Some(usual.delimiter))?
                 .ok_or_else(|| invalid("delimiter", "one character"))?,
-            quote: self.character("quote", Some(b'"'))?,
+            detects_delimiter: self.text("delimiter").is_none(),
+            quote: self.character("quote", usual.quote)?,
             escape: self.character("escape", None)?,
             null: self.text("null").unwrap_or_default().to_owned(),
-            has_header: self.flag("header", true)?,
-            field_count: None,
-            names: Vec::new(),
+            has_header: self.text("header").map(|_| self.flag("header", true)).transpose()?,
+            skipped_lines: skipped_lines.map_err(|_| invalid("skip", "a number of lines"))?,
+            ..usual
         })
     }
 
@@ -93,8 +96,16 @@ pub(crate) fn format_of_name(url: &str) -> Option<&'static str> {
     }
 }
 
-pub(super) fn is_tsv(url: &str) -> bool {
-    extension(url).eq_ignore_ascii_case("tsv")
+/// As [`format_of_name`], for a file that exists. People name those more freely than an export may.
+pub fn format_to_read(url: &str) -> Option<&'static str> {
+    let url = url.to_ascii_lowercase();
+    format_of_name(&url).or((extension(&url) == "txt").then_some("csv"))
+}
+
+/// How a CSV file of this name is read and written if no option is given.
+pub fn usual_dialect(url: &str) -> CsvDialect {
+    let delimiter = if extension(&url.to_ascii_lowercase()) == "tsv" { b'\t' } else { b',' };
+    CsvDialect { delimiter, ..CsvDialect::default() }
 }
 
 /// The one before that of any compression.

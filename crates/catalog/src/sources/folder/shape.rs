@@ -1,23 +1,22 @@
 //! Works out the columns of a set of files, and roughly how many rows it has, from a sample of them.
 //!
 //! A file outside the sample may lack columns, which are then null. If it has another type for one, and its
-//! values might not fit, reading it is an error.
+//! values do not fit, reading that column is an error.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use arrow::datatypes::{DataType, Field, FieldRef};
-use crossdock_datafile::text::Sample;
-use crossdock_datafile::text::infer::{JsonInference, places_among};
-use crossdock_datafile::{Footer, check_column_count, may_be_exported_uuid, widens};
-use crossdock_plan::{FileFormat, TextFormat, is_marked_as_uuid, marked_as_uuid, type_name};
-use crossdock_protocol::{Error, ErrorKind, Result};
+use arrow::datatypes::DataType;
+use crossdock_datafile::Footer;
+use crossdock_datafile::text::{Inference, Sample};
+use crossdock_plan::{FileFormat, TableColumn, TextFormat};
+use crossdock_protocol::{Error, Result};
 use crossdock_storage::ListedFile;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::options::{Given, is_tsv};
+use super::ParquetSchema;
+use super::options::Given;
 use crate::files::Files;
-use crate::types::table_type;
 
 const FOOTERS_SAMPLED: usize = 128;
 /// Footers are kept only for estimates, so those beyond this are let go as soon as they are read.
@@ -27,9 +26,7 @@ const TEXTS_SAMPLED: usize = 16;
 const CONCURRENT_SAMPLES: usize = 128;
 
 pub(super) struct Shape {
-    pub columns: Vec<(String, DataType)>,
-    /// The same columns as Parquet files describe them. Empty for text.
-    pub fields: Vec<FieldRef>,
+    pub columns: Vec<TableColumn>,
     pub format: FileFormat,
     /// Whether a file that is not compressed may be cut at any line break.
     pub has_one_line_records: bool,
@@ -62,7 +59,7 @@ impl Shape {
 
     /// Whether a sampled file has a column of this name, in any case.
     pub fn has(&self, name: &str) -> bool {
-        self.columns.iter().any(|(stored, _)| stored.eq_ignore_ascii_case(name))
+        self.columns.iter().any(|stored| stored.name.eq_ignore_ascii_case(name))
     }
 
     pub async fn of_parquet(files: &Files, sampled: &[&ListedFile]) -> Result<Self> {
@@ -73,12 +70,12 @@ impl Shape {
             Ok::<_, Error>((file, footer.meant_fields(), footer.rows(), is_kept.then_some(footer)))
         });
         let mut reads = stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_SAMPLES);
-        let mut fields = Vec::new();
+        let mut schema = ParquetSchema::default();
         let mut footers = Vec::new();
         let mut rows = 0;
         let mut bytes = 0;
         while let Some((file, found, file_rows, footer)) = reads.try_next().await? {
-            merge_fields(&mut fields, &found).map_err(|error| error.context(&file.id))?;
+            schema.add(&found).map_err(|error| error.context(&file.id))?;
             rows = file_rows.saturating_add(rows);
             bytes += file.id.bytes;
             if footers.len() < FOOTERS_SAMPLED {
@@ -87,8 +84,7 @@ impl Shape {
         }
         let rows_per_byte = rows as f64 / bytes.max(1) as f64;
         Ok(Self {
-            columns: columns_of(&fields)?,
-            fields,
+            columns: schema.columns(),
             format: FileFormat::Parquet,
             has_one_line_records: false,
             rows_per_byte,
@@ -103,63 +99,53 @@ impl Shape {
         given: &Given,
         has_declared_columns: bool,
     ) -> Result<Self> {
-        let reads = sampled.iter().map(|&file| {
-            let codec = format.codec_of(&file.id.url);
-            async move {
-                Ok::<_, Error>((
-                    file,
-                    Sample::read(&files.storage, &file.id, codec).await.map_err(in_file(file))?,
-                ))
-            }
+        let mut sampled_format = format.clone();
+        // With declared columns, the sample only shows which of them are in the files, and which in folders' names.
+        if let Some(dialect) = sampled_format.csv.as_mut().filter(|_| has_declared_columns) {
+            dialect.has_header.get_or_insert(true);
+        }
+        let sampled_format = &sampled_format;
+        let reads = sampled.iter().map(|&file| async move {
+            let sample = Sample::read(&files.storage, &file.id, sampled_format).await;
+            Ok::<_, Error>((file, sample.map_err(in_file(file))?))
         });
         let mut reads = stream::iter(reads.collect::<Vec<_>>()).buffered(TEXTS_SAMPLED);
         // `multiline` reads line breaks in quotes that come after the sample. Off because one task must then
         // read the whole file, which was not timed. Turn it on when a query's error asks for it. It has no
         // journal entry.
         let mut is_multiline = given.flag("multiline", false)?;
-        let mut inferences = Vec::new();
-        let mut objects = JsonInference::default();
-        let mut lines = 0;
+        let mut inference = Inference::default();
+        let mut rows = 0;
         let mut bytes = 0;
         while let Some((file, sample)) = reads.try_next().await? {
-            match &mut format.csv {
-                Some(dialect) => {
-                    if inferences.is_empty() && given.text("delimiter").is_none() && !is_tsv(&file.id.url) {
-                        dialect.delimiter = sample.likely_delimiter(dialect);
-                    }
-                    is_multiline |= dialect.escape.is_some()
-                        | sample.infer_csv(dialect, &mut inferences).map_err(in_file(file))?;
-                }
-                None if sample.ends_within_first_line() && has_declared_columns => {}
-                None => sample.infer_json(&mut objects).map_err(in_file(file))?,
-            }
-            lines += sample.lines();
             bytes += sample.stored_bytes;
+            let survey = sample.survey(sampled_format);
+            is_multiline |= !survey.as_ref().is_ok_and(|survey| survey.is_splittable);
+            rows += survey.as_ref().map_or(0, |survey| survey.rows);
+            let added = survey.and_then(|survey| inference.add(survey.inference));
+            // A scan knows the declaration, and so can judge a file better.
+            if !has_declared_columns {
+                added.map_err(in_file(file))?;
+            }
             tokio::task::yield_now().await;
         }
         if let Some(dialect) = &mut format.csv {
-            dialect.names = inferences.iter().map(|(name, _)| name.clone()).collect();
+            dialect.sampled_names = inference.names();
+            is_multiline |= dialect.escape.is_some();
         }
-        let mut columns = objects.members();
-        if format.csv.is_none() && !has_declared_columns && given.flag("union_by_name", false)? {
-            format.inferred_keys = Some(columns.iter().map(|(key, _)| key.clone()).collect());
-        }
-        columns.extend(inferences.into_iter().map(|(name, inference)| (name, inference.data_type())));
-        check_column_count(columns.len())?;
+        let mut columns = inference.columns();
         // `all_varchar` reads values that do not fit the inferred types, which is no gain to measure. Off
         // because every use then needs a cast. Turn it on for untidy files. It has no journal entry.
         if given.flag("all_varchar", false)? {
-            columns
-                .iter_mut()
-                .filter(|(_, kind)| !kind.is_nested())
-                .for_each(|(_, kind)| *kind = DataType::Utf8View);
+            for column in columns.iter_mut().filter(|column| !column.data_type.is_nested()) {
+                *column = TableColumn::new(column.field_id, &column.name, DataType::Utf8View);
+            }
         }
         Ok(Self {
             columns,
-            fields: Vec::new(),
             format: FileFormat::Text(format),
             has_one_line_records: !is_multiline,
-            rows_per_byte: lines as f64 / bytes.max(1) as f64,
+            rows_per_byte: rows as f64 / bytes.max(1) as f64,
             footers: Vec::new(),
         })
     }
@@ -181,66 +167,4 @@ fn sample(listed: &[ListedFile], count: usize) -> Vec<&ListedFile> {
 
 fn in_file(file: &ListedFile) -> impl Fn(Error) -> Error {
     |error| error.context(format_args!("cannot read {}", file.id))
-}
-
-fn columns_of(fields: &[FieldRef]) -> Result<Vec<(String, DataType)>> {
-    let column = |field: &FieldRef| {
-        let data_type = table_type(field.data_type());
-        Ok((
-            field.name().clone(),
-            data_type.map_err(|error| error.context(format_args!("column \"{}\"", field.name())))?,
-        ))
-    };
-    fields.iter().map(column).collect()
-}
-
-/// Matches fields by name. New ones come last.
-fn merge_fields(known: &mut Vec<FieldRef>, found: &[FieldRef]) -> Result<()> {
-    check_column_count(known.len().max(found.len()))?;
-    let names = |fields: &[FieldRef]| fields.iter().map(|field| field.name().clone()).collect::<Vec<_>>();
-    for (field, place) in found.iter().zip(places_among(&names(found), &names(known))) {
-        match place {
-            Some(place) => {
-                let merged = merged(&known[place], field);
-                known[place] =
-                    merged.map_err(|error| error.context(format_args!("column \"{}\"", field.name())))?;
-            }
-            None => known.push(field.clone()),
-        }
-    }
-    Ok(())
-}
-
-/// A type for the values of two different plain ones.
-fn common_type(left: &DataType, right: &DataType) -> Result<DataType> {
-    let [left, right] = [table_type(left)?, table_type(right)?];
-    let holds_both = |wider: &&DataType| widens(&left, wider) && widens(&right, wider);
-    let common = [&left, &right, &DataType::Float64].into_iter().find(holds_both).cloned();
-    common.ok_or_else(|| {
-        let message = format!("it is {} here, and {} in another file", type_name(&right), type_name(&left));
-        ErrorKind::TypeMismatch.with(message)
-    })
-}
-
-fn merged(left: &FieldRef, right: &FieldRef) -> Result<FieldRef> {
-    let data_type = match (left.data_type(), right.data_type()) {
-        (one, other) if one == other => one.clone(),
-        (DataType::Null, only) | (only, DataType::Null) => only.clone(),
-        (_, exported) if is_marked_as_uuid(left) && may_be_exported_uuid(exported) => DataType::BinaryView,
-        (exported, _) if is_marked_as_uuid(right) && may_be_exported_uuid(exported) => DataType::BinaryView,
-        (DataType::List(one), DataType::List(other)) => DataType::List(merged(one, other)?),
-        (DataType::Map(one, sorted), DataType::Map(other, _)) => DataType::Map(merged(one, other)?, *sorted),
-        (DataType::Struct(one), DataType::Struct(other)) => {
-            let mut members = one.to_vec();
-            merge_fields(&mut members, other)?;
-            DataType::Struct(members.into())
-        }
-        (one, other) => common_type(one, other)?,
-    };
-    let field = Field::new(left.name(), data_type, true);
-    Ok(Arc::new(if is_marked_as_uuid(left) || is_marked_as_uuid(right) {
-        marked_as_uuid(field)
-    } else {
-        field
-    }))
 }

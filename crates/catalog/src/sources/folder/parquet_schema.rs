@@ -1,0 +1,97 @@
+//! The columns that some Parquet files have together, for a query of them or for a new table.
+//!
+//! Where files differ in a column's type, it gets one that holds both. If there is none, it keeps the first file's,
+//! and only a reader of that column in the other file fails.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef};
+use crossdock_datafile::text::places_among;
+use crossdock_datafile::{check_column_count, may_be_exported_uuid, may_convert, widens};
+use crossdock_plan::{TableColumn, is_marked_as_uuid, marked_as_uuid};
+use crossdock_protocol::Result;
+
+use crate::types::table_type;
+
+#[derive(Default)]
+pub struct ParquetSchema(Vec<FieldRef>);
+
+impl ParquetSchema {
+    /// Takes in one more file's [fields](crossdock_datafile::Footer::meant_fields).
+    pub fn add(&mut self, fields: &[FieldRef]) -> Result<()> {
+        merge_fields(&mut self.0, fields)
+    }
+
+    /// A column of a type that no table has counts as text, so that only its own readers fail.
+    pub fn columns(&self) -> Vec<TableColumn> {
+        let column = |(place, field): (usize, &FieldRef)| {
+            let data_type = table_type(field.data_type()).unwrap_or(DataType::Utf8View);
+            let mut column = TableColumn::by_name(place, field.name(), &data_type);
+            column.take_uuids_from(field);
+            column
+        };
+        self.0.iter().enumerate().map(column).collect()
+    }
+}
+
+/// Matches fields by name. New ones come last.
+fn merge_fields(known: &mut Vec<FieldRef>, found: &[FieldRef]) -> Result<()> {
+    check_column_count(known.len().max(found.len()))?;
+    let names = |fields: &[FieldRef]| fields.iter().map(|field| field.name().clone()).collect::<Vec<_>>();
+    for (field, place) in found.iter().zip(places_among(&names(found), &names(known))) {
+        match place {
+            Some(place) => known[place] = merged(&known[place], field)?,
+            None => known.push(field.clone()),
+        }
+    }
+    Ok(())
+}
+
+fn merged(left: &FieldRef, right: &FieldRef) -> Result<FieldRef> {
+    let data_type = match (left.data_type(), right.data_type()) {
+        (one, other) if one == other => one.clone(),
+        (DataType::Null, only) | (only, DataType::Null) => only.clone(),
+        (_, exported) if is_marked_as_uuid(left) && may_be_exported_uuid(exported) => DataType::BinaryView,
+        (exported, _) if is_marked_as_uuid(right) && may_be_exported_uuid(exported) => DataType::BinaryView,
+        (DataType::List(one), DataType::List(other)) => DataType::List(merged(one, other)?),
+        (DataType::Map(one, sorted), DataType::Map(other, _)) => DataType::Map(merged(one, other)?, *sorted),
+        (DataType::Struct(one), DataType::Struct(other)) => {
+            let mut members = one.to_vec();
+            merge_fields(&mut members, other)?;
+            DataType::Struct(members.into())
+        }
+        (one, other) => match common_type(one, other) {
+            Some(common) => common,
+            None => return Ok(left.clone()),
+        },
+    };
+    let field = Field::new(left.name(), data_type, true);
+    let is_uuid = is_marked_as_uuid(left) || is_marked_as_uuid(right);
+    Ok(Arc::new(if is_uuid { marked_as_uuid(field) } else { field }))
+}
+
+/// A type for the values of two different plain ones. One that holds all possible values comes first. Failing that,
+/// the reader checks each value, as it must for a `bigint` beside a double.
+fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
+    let both = [table_type(left).ok()?, table_type(right).ok()?];
+    let mut candidates = Vec::from_iter(common_decimal(&both[0], &both[1]));
+    candidates.push(DataType::Float64);
+    let holds_all = |wider: &&DataType| both.iter().all(|own| widens(own, wider));
+    let may_hold = |wider: &&DataType| both.iter().all(|own| may_convert(own, wider));
+    let found = both.iter().chain(&candidates).find(holds_all);
+    found.or_else(|| candidates.iter().chain(&both).find(may_hold)).cloned()
+}
+
+fn common_decimal(left: &DataType, right: &DataType) -> Option<DataType> {
+    let digits = |number: &DataType| match *number {
+        DataType::Int32 => Some((10, 0)),
+        DataType::Int64 => Some((19, 0)),
+        DataType::Decimal128(precision, scale @ 0..) => Some((precision - scale as u8, scale as u8)),
+        _ => None,
+    };
+    let (left_whole, left_scale) = digits(left)?;
+    let (right_whole, right_scale) = digits(right)?;
+    let scale = left_scale.max(right_scale);
+    let precision = (left_whole.max(right_whole) + scale).min(DECIMAL128_MAX_PRECISION);
+    Some(DataType::Decimal128(precision, scale as i8))
+}

@@ -1,0 +1,227 @@
+//! Converts the rows of a text file to batches of a table's columns.
+
+use std::collections::HashSet;
+
+use arrow::array::{Array, ArrayRef, RecordBatch, StringViewArray, StringViewBuilder};
+use arrow::compute::{is_null, kernels::zip::zip};
+use arrow::datatypes::DataType;
+use crossdock_plan::{CsvDialect, Extension, TableColumn, TextFormat, batch_of, schema_of};
+use crossdock_protocol::{Error, ErrorKind, Result};
+
+use super::infer::check_names;
+use super::json::Keys;
+use super::leaves::Leaves;
+use super::rows::Source;
+use super::{BATCH_BYTES, Conversion, Fault, Layout, Position, Rows};
+use crate::decode::{check_against_folder, defaults};
+use crate::write::as_stored;
+
+const INFERENCE_HINT: &str =
+    "Types are inferred from the first rows. To choose them, give columns => 'name type, ...'.";
+
+/// A column that the file lacks gets its `initial_default`, which is how a folder's name gives it a value.
+pub struct BatchReader {
+    rows: Rows,
+    columns: Vec<TableColumn>,
+    /// For CSV, the field of each column that the file has.
+    fields: Vec<Option<Field>>,
+    /// For JSON, the keys of the columns.
+    keys: Keys,
+    leaves: Leaves,
+    is_load: bool,
+    time_zone: Option<String>,
+}
+
+#[derive(Clone, Copy)]
+struct Field {
+    place: usize,
+    is_text: bool,
+    /// Blanks around a number, a time or a boolean mean nothing.
+    is_trimmed: bool,
+}
+
+impl BatchReader {
+    pub fn for_query(rows: Rows, columns: Vec<TableColumn>, format: &TextFormat) -> Result<Self> {
+        let names = match (&rows.source, &format.csv) {
+            (Source::Csv { layout, .. }, Some(dialect)) => names_in_query(layout, dialect)?,
+            _ => Vec::new(),
+        };
+        let reader = Self::new(rows, columns, &names, format.refuses_other_keys);
+        Ok(Self { time_zone: format.time_zone.clone(), ..reader })
+    }
+
+    /// Unlike a query, a load must have a column for every value, and rounds to the scale that a column declares.
+    pub fn for_load(rows: Rows, mut columns: Vec<TableColumn>) -> Result<Self> {
+        TableColumn::ignore_case(&mut columns);
+        let mut names = Vec::new();
+        if let Source::Csv { layout, .. } = &rows.source {
+            names.clone_from(&layout.names);
+            for (name, column) in names.iter_mut().zip(&columns).filter(|_| !layout.has_header) {
+                name.clone_from(&column.name);
+            }
+            // A header's names are trimmed, but a table's need not be.
+            columns.iter_mut().for_each(|column| column.stored_names.push(column.name.trim().to_owned()));
+        }
+        let reader = Self { is_load: true, ..Self::new(rows, columns, &names, true) };
+        let mut fields = reader.columns.iter().zip(&reader.fields).filter(|_| !names.is_empty());
+        if let Some((column, _)) =
+            fields.find(|(column, field)| field.is_none() && column.initial_default.is_none())
+        {
+            return Err(ErrorKind::BadFile.with(format!("it has no column \"{}\"", column.name)));
+        }
+        let read: HashSet<_> = reader.fields.iter().flatten().map(|field| field.place).collect();
+        if let Some(place) = (0..names.len()).find(|place| !read.contains(place)) {
+            let message = format!("it has a column \"{}\" that the table does not have", names[place]);
+            return Err(ErrorKind::BadFile.with(message));
+        }
+        Ok(reader)
+    }
+
+    fn new(rows: Rows, columns: Vec<TableColumn>, names: &[String], refuses_other_keys: bool) -> Self {
+        let field = |column: &TableColumn| {
+            Some(Field {
+                place: column.place_among(names.iter().map(|name| (None, name.as_str())))?,
+                is_text: column.data_type == DataType::Utf8View
+                    && column.extension().is_none_or(Extension::is_string),
+                is_trimmed: column.data_type.is_primitive() || column.data_type == DataType::Boolean,
+            })
+        };
+        Self {
+            rows,
+            fields: columns.iter().map(field).collect(),
+            keys: Keys::of(&columns, refuses_other_keys),
+            leaves: Leaves::of(&columns),
+            columns,
+            is_load: false,
+            time_zone: None,
+        }
+    }
+
+    /// The values are as a table stores them.
+    pub fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        let mut texts: Vec<_> = self.columns.iter().map(|_| StringViewBuilder::new()).collect();
+        let mut positions = Vec::new();
+        self.rows.text().pending_bytes = 0;
+        while self.leaves.have_room()
+            && (positions.is_empty() || self.rows.text().pending_bytes < BATCH_BYTES)
+            && self.rows.advance().map_err(|fault| fault.at(self.rows.position()))?
+        {
+            positions.push(self.rows.position());
+            self.append_row(&mut texts)?;
+        }
+        self.rows.text().reserve_for_values(self.leaves.finish_batch())?;
+        if positions.is_empty() {
+            return Ok(None);
+        }
+        let columns = self.columns.iter().zip(&mut texts);
+        let arrays = columns.map(|(column, texts)| self.values_of(column, &texts.finish(), &positions));
+        let schema = schema_of(self.columns.iter().map(|column| column.data_type.clone()));
+        batch_of(&schema, arrays.collect::<Result<_>>()?, positions.len()).map(Some)
+    }
+
+    /// Appends nothing for a column that the file lacks.
+    fn append_row(&mut self, texts: &mut [StringViewBuilder]) -> Result<()> {
+        match &self.rows.source {
+            Source::Csv { record, layout, .. } => {
+                if record.field_count() != layout.names.len() {
+                    let fault =
+                        Fault::FieldCount { found: record.field_count(), expected: layout.names.len() };
+                    return Err(fault.at(self.rows.position()));
+                }
+                for (column, field) in self.fields.iter().enumerate() {
+                    let &Some(Field { place, is_text, is_trimmed }) = field else { continue };
+                    let mut value = layout.value(record, place, is_text);
+                    if is_trimmed {
+                        value = value.map(str::trim_ascii).filter(|text| !text.is_empty());
+                    }
+                    texts[column].append_option(value);
+                    self.leaves.add_value(column, value.unwrap_or_default());
+                }
+            }
+            Source::Json(objects) => {
+                let values = self.keys.values_in(&objects.object);
+                let values = values.map_err(|error| self.hinted(error.context(self.rows.position())))?;
+                for (column, value) in values.into_iter().enumerate() {
+                    if !self.columns[column].stored_names.is_empty() {
+                        texts[column].append_option(value);
+                        self.leaves.add_value(column, value.unwrap_or_default());
+                    }
+                }
+            }
+        }
+        self.leaves.add_row();
+        Ok(())
+    }
+
+    fn values_of(
+        &self,
+        column: &TableColumn,
+        texts: &StringViewArray,
+        positions: &[Position],
+    ) -> Result<ArrayRef> {
+        if texts.is_empty() {
+            return defaults(column, positions.len());
+        }
+        let mut values = self.convert(column, texts).map_err(|error| {
+            let alone = |row| Some((row, self.convert(column, &texts.slice(row, 1)).err()?));
+            let (row, error) = (0..texts.len()).find_map(alone).unwrap_or((0, error));
+            self.hinted(error.context(format_args!("{}, column \"{}\"", positions[row], column.name)))
+        })?;
+        // An object that lacks the key takes the value of its folder.
+        if matches!(self.rows.source, Source::Json(_))
+            && column.initial_default.is_some()
+            && texts.null_count() > 0
+        {
+            values = zip(&is_null(texts)?, &defaults(column, texts.len())?, &values)?;
+        }
+        check_against_folder(&values, column)?;
+        Ok(values)
+    }
+
+    fn convert(&self, column: &TableColumn, texts: &StringViewArray) -> Result<ArrayRef> {
+        let conversion = if self.is_load {
+            Conversion::into_column(column)
+        } else if column.scan.is_inferred {
+            Conversion::Inferred
+        } else {
+            Conversion::Declared { zone: self.time_zone.as_deref() }
+        };
+        let values = match self.rows.source {
+            Source::Csv { .. } => conversion.of_fields(texts, column),
+            Source::Json(_) => conversion.of_json(texts, column),
+        };
+        as_stored(&values?, column)
+    }
+
+    fn hinted(&self, error: Error) -> Error {
+        if self.is_load { error } else { error.with_hint(INFERENCE_HINT) }
+    }
+}
+
+/// What a query calls the fields of a file. A declaration may rename them, so they go by place, unless the header has
+/// the declared names in another order.
+fn names_in_query(layout: &Layout, dialect: &CsvDialect) -> Result<Vec<String>> {
+    let own = &layout.names;
+    let declared: Vec<_> = dialect.declared.iter().map(|(name, _)| name.clone()).collect();
+    if declared.is_empty() || own.is_empty() {
+        return check_names(own, &dialect.sampled_names).map(|()| own.clone());
+    }
+    if own.len() != declared.len() {
+        let message = format!("it has {} fields in a line, and {} are declared", own.len(), declared.len());
+        return Err(ErrorKind::BadFile.with(message));
+    }
+    let place_of = |name: &String| {
+        let loosely = || own.iter().position(|other| other.eq_ignore_ascii_case(name));
+        own.iter().position(|other| other == name).or_else(loosely).filter(|_| layout.has_header)
+    };
+    let found: Vec<_> = declared.iter().map(place_of).collect();
+    let Some(moved) = (0..found.len()).find(|&place| found[place].is_some_and(|other| other != place)) else {
+        return Ok(declared);
+    };
+    let name_at = |place| Some(declared[found.iter().position(|&other| other == Some(place))?].clone());
+    (0..own.len()).map(name_at).collect::<Option<_>>().ok_or_else(|| {
+        let message =
+            format!("its header has column \"{}\" in another place than the declaration", declared[moved]);
+        ErrorKind::BadFile.with(message).with_hint("Declare all of the header's names, or keep their order.")
+    })
+}

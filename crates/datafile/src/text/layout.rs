@@ -1,0 +1,226 @@
+//! Finds a CSV file's delimiter, its header and its first row.
+//!
+//! The answer depends only on the options and on the file's own first records, so every reader of the file finds the
+//! same. Where those records could mean two things, the error names the option that decides.
+
+use std::collections::HashSet;
+
+use crossdock_plan::CsvDialect;
+use crossdock_protocol::{ErrorKind, Result};
+
+use super::faults::{ENCODING_HINT, Fault, Position};
+use super::header::{Line, has_header, title_length};
+use super::input::{BUFFER_BYTES, BYTE_ORDER_MARK, Text};
+use super::records::{Record, RecordReader, Syntax};
+
+const USUAL_DELIMITERS: &[u8] = b",;\t|";
+const HEAD_RECORDS: usize = 32;
+const MAX_HEAD_BYTES: usize = 64 << 20;
+/// As many as a query may give.
+const MAX_COLUMNS: usize = 1664;
+
+#[derive(Clone, Debug)]
+pub struct Layout {
+    pub syntax: Syntax,
+    /// One for each field of a record. An empty file has none.
+    pub names: Vec<String>,
+    pub has_header: bool,
+    pub first_row: Position,
+    null: String,
+    is_empty_null: bool,
+}
+
+/// A file's first records, if they are read with one syntax.
+struct Head {
+    syntax: Syntax,
+    lines: Vec<Line>,
+    /// What ended them early.
+    fault: Option<(Fault, Position)>,
+}
+
+impl Layout {
+    /// Leaves `text` at its first row.
+    pub fn read(text: &mut Text, dialect: &CsvDialect) -> Result<Self> {
+        let mut length = BUFFER_BYTES;
+        loop {
+            let bytes = text.peek(length)?;
+            if let Some(layout) = Self::of(bytes, bytes.len() < length, dialect)? {
+                text.skip(layout.first_row.bytes);
+                return Ok(layout);
+            }
+            if length >= MAX_HEAD_BYTES {
+                return Err(ErrorKind::BadFile.with(format!("its first {length} bytes have no whole record")));
+            }
+            length *= 2;
+        }
+    }
+
+    /// Returns `None` if more of the file is needed.
+    fn of(bytes: &[u8], is_whole: bool, dialect: &CsvDialect) -> Result<Option<Self>> {
+        if let [0, 1..=127, 0, 1..=127, ..] | [1..=127, 0, 1..=127, 0, ..] = bytes {
+            return Err(ErrorKind::BadFile
+                .with("it seems to be in UTF-16LE or UTF-16BE")
+                .with_hint(ENCODING_HINT));
+        }
+        let (start, named_delimiter) = after_skipped_lines(bytes, dialect);
+        let mut delimiters = vec![dialect.delimiter];
+        match named_delimiter {
+            _ if !dialect.detects_delimiter => {}
+            Some(named) => delimiters = vec![named],
+            None => delimiters.extend(USUAL_DELIMITERS.iter().filter(|&&it| it != dialect.delimiter)),
+        }
+        let read = |delimiter| {
+            let syntax =
+                Syntax { delimiter, quote: dialect.quote, escape: dialect.escape, ..Syntax::default() };
+            let head = Head::read(bytes, start, is_whole, syntax);
+            let padded = Syntax { skips_spaces: true, ..syntax };
+            if head.is_padded() { Head::read(bytes, start, is_whole, padded) } else { head }
+        };
+        let mut heads: Vec<_> = delimiters.into_iter().map(read).collect();
+        heads.sort_by_key(|head| std::cmp::Reverse(head.plausibility(dialect)));
+        let lacks_records = heads[0].lines.len() < if bytes.len() < 1 << 20 { 2 } else { 1 };
+        if !is_whole && lacks_records && heads[0].fault.is_none() {
+            return Ok(None);
+        }
+        let mut title = 0;
+        // A title need not have the table's delimiter.
+        for place in (0..heads.len()).filter(|_| dialect.skipped_lines.is_none()) {
+            title = title_length(&heads[place].lines, dialect, place == 0)?;
+            if title > 0 {
+                heads.swap(0, place);
+            }
+            if title > 0 || heads[place].is_table() {
+                break;
+            }
+        }
+        let head = heads.swap_remove(0);
+        if let (Some((fault, position)), []) = (head.fault, &head.lines[..]) {
+            return Err(fault.at(position));
+        }
+        Self::of_table(head.syntax, &head.lines[title..], start, dialect).map(Some)
+    }
+
+    fn of_table(syntax: Syntax, lines: &[Line], start: Position, dialect: &CsvDialect) -> Result<Self> {
+        let first = lines.first();
+        if first.is_some_and(|first| first.record.field_count() > MAX_COLUMNS) {
+            return Err(ErrorKind::TooComplex.with(format!("it has more than {MAX_COLUMNS} columns")));
+        }
+        let has_header = first.is_some() && has_header(lines, dialect)?;
+        let fields = first.into_iter().flat_map(|first| first.record.fields());
+        Ok(Self {
+            syntax,
+            names: column_names(fields.map(|field| if has_header { field.trim() } else { "" }).collect()),
+            has_header,
+            first_row: if has_header { lines[0].end } else { start },
+            null: dialect.null.clone(),
+            is_empty_null: dialect.is_empty_null,
+        })
+    }
+
+    /// Quotes set text apart from null. In other columns they mean nothing, since some programs quote every field.
+    #[inline]
+    pub(super) fn value<'a>(&self, record: &'a Record, place: usize, is_text: bool) -> Option<&'a str> {
+        let text = record.field(place);
+        let is_marked = text == self.null || text.is_empty() && (self.is_empty_null || !is_text);
+        (!is_marked || is_text && record.is_quoted(place)).then_some(text)
+    }
+}
+
+impl Head {
+    fn read(bytes: &[u8], start: Position, is_whole: bool, syntax: Syntax) -> Self {
+        let mut reader = RecordReader::new(&bytes[start.bytes as usize..], syntax);
+        let mut head = Self { syntax, lines: Vec::new(), fault: None };
+        let mut record = Record::default();
+        let mut follows_blank = false;
+        while head.lines.len() < HEAD_RECORDS {
+            let outcome = reader.read(&mut record);
+            record.position = start.plus(record.position);
+            match outcome {
+                // The rest of this record has not been read yet.
+                _ if !is_whole && reader.input.is_empty() => break,
+                Ok(true) if record.is_blank_line() => follows_blank = true,
+                Ok(true) => head.lines.push(Line {
+                    record: std::mem::take(&mut record),
+                    end: start.plus(reader.position()),
+                    follows_blank: std::mem::take(&mut follows_blank),
+                }),
+                Ok(false) => break,
+                Err(fault) => return Self { fault: Some((fault, record.position)), ..head },
+            }
+        }
+        head
+    }
+
+    /// Whether a space follows every delimiter. Only each line's first is known to be outside quotes.
+    fn is_padded(&self) -> bool {
+        let mut wide = self.lines.iter().map(|line| &line.record).filter(|record| record.field_count() > 1);
+        let has_space =
+            |record: &Record, place| record.field(place).starts_with(' ') && !record.is_quoted(place);
+        wide.next().is_some_and(|first| (1..first.field_count()).all(|place| has_space(first, place)))
+            && wide.all(|record| has_space(record, 1) || record.is_quoted(1) || record.field(1).is_empty())
+    }
+
+    /// Whether all lines have the same several fields, and no quoted name has been cut apart.
+    fn is_table(&self) -> bool {
+        let Some(Line { record: first, .. }) = self.lines.first() else { return false };
+        let is_cut = |place| {
+            !first.is_quoted(place) && first.field(place).bytes().any(|it| Some(it) == self.syntax.quote)
+        };
+        first.field_count() > 1
+            && !(0..first.field_count()).any(is_cut)
+            && self.lines.iter().all(|line| line.record.field_count() == first.field_count())
+    }
+
+    /// The delimiter with the greatest result is taken for the file's. A file that is named `.tsv` prefers tabs.
+    fn plausibility(&self, dialect: &CsvDialect) -> (bool, bool, usize) {
+        let Some(Line { record: first, .. }) = self.lines.first() else {
+            // A fault in the first record is reported, unless another delimiter gives several fields.
+            return (false, false, 1);
+        };
+        let is_decimal_comma = |&place: &usize| {
+            self.syntax.delimiter == b','
+                && first.field(place - 1).ends_with(|last: char| last.is_ascii_digit())
+                && first.field(place).starts_with(|next: char| next.is_ascii_digit())
+        };
+        let decimal_commas = (1..first.field_count()).filter(is_decimal_comma).count();
+        let has_tabs = self.syntax.delimiter == b'\t' && first.field_count() > 1;
+        (has_tabs && dialect.delimiter == b'\t', self.is_table(), first.field_count() - decimal_commas)
+    }
+}
+
+/// Passes over a byte order mark, the lines that the user skips, and a line such as `sep=;`, whose delimiter it returns.
+fn after_skipped_lines(bytes: &[u8], dialect: &CsvDialect) -> (Position, Option<u8>) {
+    let mut rest = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
+    let mut lines = 0;
+    let mut delimiter = None;
+    while !rest.is_empty() {
+        let (line, after) = rest.split_at(memchr::memchr2(b'\n', b'\r', rest).unwrap_or(rest.len()));
+        match line.strip_prefix(b"\"").and_then(|line| line.strip_suffix(b"\"")).unwrap_or(line) {
+            [word @ .., named] if lines == 0 && word.eq_ignore_ascii_case(b"sep=") => {
+                delimiter = Some(*named)
+            }
+            _ if lines < dialect.skipped_lines.unwrap_or(0) => {}
+            _ => break,
+        }
+        rest = after.strip_prefix(b"\r\n").or(after.get(1..)).unwrap_or_default();
+        lines += 1;
+    }
+    (Position { bytes: (bytes.len() - rest.len()) as u64, lines: Some(lines) }, delimiter)
+}
+
+/// A field with no name is called after its place. A name that has been used already gets that number too.
+fn column_names(given: Vec<&str>) -> Vec<String> {
+    let all: HashSet<_> = given.iter().copied().collect();
+    let mut seen = HashSet::new();
+    let name = |(name, number): (&&str, usize)| {
+        if !name.is_empty() && seen.insert(name.to_string()) {
+            return name.to_string();
+        }
+        let mut name = if name.is_empty() { format!("column{number}") } else { name.to_string() };
+        while all.contains(name.as_str()) {
+            name = format!("{name}_{number}");
+        }
+        name
+    };
+    given.iter().zip(1..).map(name).collect()
+}

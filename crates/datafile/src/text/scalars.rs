@@ -1,0 +1,254 @@
+//! Chooses the type of a column of plain values, of which only the text is known.
+//!
+//! Each value has some traits, and each type allows some. A column gets the first type that allows the traits of all
+//! its values. A value after the sample must have only traits that its column's type allows.
+
+use std::sync::LazyLock;
+
+use arrow::compute::kernels::cast_utils::Parser;
+use arrow::datatypes::{DataType, Date32Type, TimeUnit};
+use crossdock_expression::json::{self, Kind};
+use crossdock_expression::{has_digits, has_nanoseconds};
+use crossdock_plan::{NUMERIC, PLAIN_SCALE, TableColumn};
+
+type Traits = u16;
+
+const TEXT: Traits = 1;
+const BOOLEAN: Traits = 1 << 1;
+const DATE: Traits = 1 << 2;
+const LOCAL_TIME: Traits = 1 << 3;
+const INSTANT: Traits = 1 << 4;
+const INTEGER: Traits = 1 << 5;
+const FRACTION: Traits = 1 << 6;
+/// It has more digits than the 15 that a double keeps through every conversion.
+const LONG: Traits = 1 << 7;
+/// A double would not even print it again.
+const NO_DOUBLE: Traits = 1 << 8;
+/// It is written as only a float is: with an exponent, as NaN, or with more places than a `numeric` column has.
+const FLOAT: Traits = 1 << 9;
+/// It may be a code, as `12e3` and `7.` may. It is a number only beside fractions.
+const MAYBE_CODE: Traits = 1 << 10;
+/// It is a number that could not be a version such as 1.10.
+const NO_VERSION: Traits = 1 << 11;
+
+const SHORT_NUMBER: Traits = INTEGER | FRACTION | MAYBE_CODE | NO_VERSION;
+
+static TYPES: LazyLock<[(DataType, Traits); 8]> = LazyLock::new(|| {
+    [
+        (DataType::Boolean, BOOLEAN),
+        (DataType::Date32, DATE),
+        (DataType::Timestamp(TimeUnit::Microsecond, None), DATE | LOCAL_TIME),
+        (DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())), INSTANT),
+        (DataType::Int64, INTEGER | NO_VERSION | LONG | NO_DOUBLE),
+        (DataType::Float64, SHORT_NUMBER | FLOAT),
+        (NUMERIC, SHORT_NUMBER | LONG | NO_DOUBLE),
+        (DataType::Float64, SHORT_NUMBER | FLOAT | LONG),
+    ]
+});
+
+/// No double needs more digits than this to be told from its neighbours.
+const MAX_DOUBLE_DIGITS: usize = 17;
+const MAX_WHOLE_DIGITS: usize = 38 - PLAIN_SCALE as usize;
+
+/// What the values of a column have shown so far.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Scalars {
+    traits: Traits,
+    /// One bit for each whole part that has come with one place, as in 1.9, and with a round ten, as in 1.10. No
+    /// program writes numbers in both ways, so a column that has both holds versions.
+    with_one_place: u64,
+    with_round_ten: u64,
+}
+
+impl Scalars {
+    #[inline]
+    pub fn see_field(&mut self, text: &str) {
+        let text = text.trim_ascii();
+        if text.is_empty() || self.traits & TEXT != 0 {
+            return;
+        }
+        let is_boolean = || text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false");
+        let traits = time_traits(text).or_else(|| self.number_traits(text));
+        self.traits |= traits.unwrap_or_else(|| if is_boolean() { BOOLEAN } else { TEXT });
+    }
+
+    /// JSON has numbers and booleans of its own, but can write a time only as a string.
+    pub fn see_json(&mut self, value: &str) {
+        if self.traits & TEXT != 0 {
+            return;
+        }
+        self.traits |= match Kind::of(value) {
+            Kind::Null => 0,
+            Kind::Boolean => BOOLEAN,
+            Kind::Number => match self.number_traits(value) {
+                Some(traits) if traits & FLOAT != 0 => traits | FRACTION | NO_VERSION,
+                traits => traits.map_or(TEXT, |traits| traits | NO_VERSION),
+            },
+            Kind::String => json::as_text(value).and_then(|text| time_traits(&text)).unwrap_or(TEXT),
+            Kind::Array | Kind::Object => TEXT,
+        };
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.traits |= other.traits;
+        self.with_one_place |= other.with_one_place;
+        self.with_round_ten |= other.with_round_ten;
+    }
+
+    pub fn data_type(self) -> DataType {
+        let has = |traits| self.traits & traits != 0;
+        let has_versions = self.with_one_place & self.with_round_ten != 0 && !has(NO_VERSION);
+        let has_only_words = has(FLOAT) && !has(INTEGER | FRACTION);
+        if self.traits == 0 || has_versions || has_only_words || has(MAYBE_CODE) && !has(FRACTION) {
+            return DataType::Utf8View;
+        }
+        let found = TYPES.iter().find(|(_, allowed)| !has(!allowed));
+        found.map_or(DataType::Utf8View, |(data_type, _)| data_type.clone())
+    }
+
+    pub fn has_floats(self) -> bool {
+        self.traits & FLOAT != 0
+    }
+
+    /// Whether an inferred column would have kept its type, had these values been in the sample too.
+    pub fn fit(self, column: &TableColumn) -> bool {
+        let extra = if column.scan.has_floats { LONG } else { 0 };
+        let found = TYPES.iter().find(|(data_type, _)| *data_type == column.data_type);
+        found.is_some_and(|(_, allowed)| self.traits & !(allowed | extra) == 0)
+    }
+
+    /// A number with leading zeros, or an integer that is too long for `bigint`, is a code.
+    fn number_traits(&mut self, text: &str) -> Option<Traits> {
+        let unsigned = text.strip_prefix('-').unwrap_or(text);
+        let (whole, rest) = split_digits(unsigned);
+        let (places, exponent) = rest.strip_prefix('.').map_or(("", rest), split_digits);
+        if whole.len() > 1 && whole.starts_with('0') || unsigned.starts_with('+') {
+            return None;
+        }
+        let mut traits = match (whole, places, exponent) {
+            ("", "", _) => return text.parse::<f64>().ok().map(|_| FLOAT | NO_VERSION),
+            _ if rest.is_empty() => (whole.len() < 19 || text.parse::<i64>().is_ok()).then_some(INTEGER)?,
+            (_, "", "") => MAYBE_CODE,
+            (_, _, "") if whole.len() < text.len() - rest.len() => FRACTION | NO_VERSION,
+            (_, _, "") => FRACTION | self.version_traits(whole, places),
+            _ if !text.parse().is_ok_and(f64::is_finite) => return None,
+            _ if rest.contains(['.', '+', '-']) => FLOAT | NO_VERSION | FRACTION,
+            _ => FLOAT | NO_VERSION | MAYBE_CODE,
+        };
+        if whole.len() + places.len() <= f64::DIGITS as usize && exponent.is_empty() {
+            return Some(traits);
+        }
+        let places = places.trim_end_matches('0');
+        let digits = match whole {
+            "" | "0" => places.trim_start_matches('0').len(),
+            _ => whole.len() + places.len(),
+        };
+        if places.len() > PLAIN_SCALE as usize || whole.len() > MAX_WHOLE_DIGITS {
+            traits |= FLOAT;
+        } else if digits > f64::DIGITS as usize && exponent.is_empty() {
+            traits |= LONG;
+        }
+        // A double that was printed with digits to spare does come back.
+        let is_plausible = digits <= MAX_DOUBLE_DIGITS || !exponent.is_empty();
+        let is_double = is_plausible && text.parse().is_ok_and(|value| has_digits(value, text));
+        Some(if is_double { traits } else { traits | NO_DOUBLE })
+    }
+
+    fn version_traits(&mut self, major: &str, minor: &str) -> Traits {
+        let bit = || major.parse().map_or(0, |major: u64| 1 << (major % 64));
+        match minor.as_bytes() {
+            _ if self.traits & NO_VERSION != 0 => {}
+            [_] => self.with_one_place |= bit(),
+            [b'1'..=b'4', b'0'] => self.with_round_ten |= bit(),
+            [b'1'..=b'4', _] => {}
+            _ => return NO_VERSION,
+        }
+        0
+    }
+}
+
+pub fn type_of_all<'a>(texts: impl IntoIterator<Item = &'a str>) -> DataType {
+    let mut scalars = Scalars::default();
+    texts.into_iter().for_each(|text| scalars.see_field(text));
+    scalars.data_type()
+}
+
+fn split_digits(text: &str) -> (&str, &str) {
+    text.split_at(text.bytes().position(|byte| !byte.is_ascii_digit()).unwrap_or(text.len()))
+}
+
+/// Only ISO 8601 counts, since other notations do not say which number is the day. The time must exist.
+fn time_traits(text: &str) -> Option<Traits> {
+    let [year @ .., b'-', _, _, b'-', _, b'0'..=b'9'] = text.as_bytes().get(..10)? else { return None };
+    if year == b"0000" || !year[0].is_ascii_digit() {
+        return None;
+    }
+    let (date, time) = text.split_at(10);
+    Date32Type::parse(date)?;
+    if time.is_empty() {
+        return Some(DATE);
+    }
+    let minutes = after_number_below(24, time.strip_prefix([' ', 'T'])?)?;
+    let mut zone = after_number_below(60, minutes.strip_prefix(':')?)?;
+    if let Some(seconds) = zone.strip_prefix(':') {
+        zone = after_number_below(60, seconds)?;
+        if let Some((fraction, rest)) = zone.strip_prefix('.').map(split_digits) {
+            zone = (!fraction.is_empty() && !has_nanoseconds(text)).then_some(rest)?;
+        }
+    }
+    match zone {
+        "" => Some(LOCAL_TIME),
+        "Z" => Some(INSTANT),
+        _ => match after_number_below(16, zone.strip_prefix(['+', '-'])?)? {
+            "" => Some(INSTANT),
+            rest => {
+                after_number_below(60, rest.strip_prefix(':').unwrap_or(rest))?.is_empty().then_some(INSTANT)
+            }
+        },
+    }
+}
+
+/// What follows the two digits with which `text` begins.
+fn after_number_below(limit: u8, text: &str) -> Option<&str> {
+    let [tens @ b'0'..=b'9', ones @ b'0'..=b'9', ..] = text.as_bytes() else { return None };
+    (10 * (tens - b'0') + (ones - b'0') < limit).then(|| &text[2..])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_column_gets_a_type_only_if_that_keeps_what_its_values_mean() {
+        let cases = [
+            (DataType::Int64, "1|-2| 3 |, 9007199254740993"),
+            (
+                DataType::Float64,
+                "9.5|10.50, 1.10|2.20, 1.1|1.10|2.99, 1|NaN, -inf|.5, 1e-05, 1e5|2.5, 1.5E10",
+            ),
+            (DataType::Float64, "0.30000000000000004|1.2345678901234567, 1.2345678901234567|NaN"),
+            (NUMERIC, "12345678901234.56|1, 9007199254740993|0.5, 1234567890123456789012.5"),
+            (DataType::Date32, "2024-02-29"),
+            (TYPES[2].0.clone(), "2024-01-01|2024-01-01T10:00, 2024-01-01 10:00:00.123456000"),
+            (TYPES[3].0.clone(), "2024-01-01T10:00:00Z|2024-01-01 10:00+0530|2024-01-01 10:00-05"),
+            (
+                DataType::Utf8View,
+                "007|1, +4930123, 1.9|1.10, 3.1|3.10|3.11|4, 12e3|45, 1.|2., Nan|Inf, -, ., 1e999",
+            ),
+            (DataType::Utf8View, "18446744073709551615, 9007199254740993|NaN, 0.1234567890123456789, 1.2.3"),
+            (
+                DataType::Utf8View,
+                "2024-13-45, 2023-02-29, 0000-00-00, 01/02/2024, 2024-01-01 25:00, 1234-56-7é",
+            ),
+            (
+                DataType::Utf8View,
+                "2024-01-01 10:00-x, 2024-01-01 10:00:00.1234567, 2024-01-01|2024-01-01T10:00Z",
+            ),
+        ];
+        for (expected, columns) in cases {
+            for column in columns.split(", ") {
+                assert_eq!(type_of_all(column.split('|')), expected, "{column}");
+            }
+        }
+    }
+}
