@@ -48,6 +48,14 @@ def test_a_script_stops_at_its_first_error_and_points_at_it(cluster, url):
     assert "[42601]\n  FROM depots WHERE )\n                    ^" in done.stderr
 
 
+def test_what_the_url_sets_is_obeyed_or_refused(cluster, url):
+    run = lambda url: cluster.command("sql", "--url", url, "--format", "csv", "SHOW application_name")
+    assert "hostaddr" in run(f"{url}?hostaddr={cluster.host}").stderr
+    with socket.create_server((cluster.host, 0)) as silent:
+        both = url.replace("//", f"//{cluster.host}:{silent.getsockname()[1]},")
+        assert run(f"{both}?connect_timeout=3&application_name=nightly").stdout == "application_name\nnightly\n"
+
+
 def test_a_wrong_password_is_named(url):
     done = crossdock("sql", "--url", url, "SELECT 1", environment={"CROSSDOCK_PASSWORD": "a guess"})
     assert done.returncode == 1 and "password" in done.stderr

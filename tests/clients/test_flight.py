@@ -99,6 +99,13 @@ def test_errors_carry_their_sqlstate(cursor):
             cursor.execute(sql)
 
 
+@pytest.mark.parametrize("header", ["crossdock-timezone", "crossdock_compression"])
+def test_a_header_that_would_be_ignored_is_refused(cluster, header):
+    with flight(cluster, **{f"adbc.flight.sql.rpc.call_header.{header}": "zstd"}) as connection, connection.cursor() as cursor:
+        with pytest.raises(adbc.Error, match=f"{header} is not known"):
+            cursor.execute("SELECT 1")
+
+
 def test_strangers_are_refused(cluster):
     with pytest.raises(adbc.Error, match="password authentication failed"):
         flight(cluster, password="wrong")

@@ -330,6 +330,16 @@ def test_settings(cluster):
                 connection.execute(sql)
 
 
+def test_a_setting_at_login_arrives_whole_or_fails_the_login(cluster):
+    with cluster.connect(options=r"-c search_path=north,\ south --application-name=night\ run") as connection:
+        assert connection.execute("SELECT current_setting('search_path'), current_setting('application_name')").fetchone() == (
+            "north, south", "night run")
+    for options, reason in [("-c search_path=north, south", '"south" is not a setting'), ("-c statement_timeout", "requires a value"),
+                            (r"-c statement_timeout=1\ 0s", "invalid value"), ("-c TimeZone=NaN", "invalid value")]:
+        with pytest.raises(psycopg.OperationalError, match=reason):
+            cluster.connect(options=options)
+
+
 def test_a_date_style_that_would_be_ignored_is_refused_at_login(cluster):
     with pytest.raises(psycopg.OperationalError, match="DateStyle"):
         cluster.connect(options="-c DateStyle=ISO,DMY")

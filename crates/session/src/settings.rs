@@ -329,7 +329,9 @@ impl Definition {
                 _ => None,
             },
             Accepts::Amount(_) if plain == self.default => Some(plain),
-            Accepts::Amount(units) => parse_amount(&plain, units).map(|amount| format_amount(amount, units)),
+            Accepts::Amount(units) => {
+                parse_amount(value.trim(), units).map(|amount| format_amount(amount, units))
+            }
         };
         let invalid = || format!("invalid value for parameter \"{}\": \"{value}\"", self.name);
         accepted.ok_or_else(|| ErrorKind::InvalidArgument.with(invalid()))
@@ -361,10 +363,12 @@ fn text_of(values: &[ast::Expr]) -> Option<String> {
 /// A number of hours or an interval counts east of Greenwich. Any other offset is POSIX's, and counts west.
 fn zone_name(value: &str) -> Option<String> {
     let interval = value.to_ascii_lowercase().strip_prefix("interval '").and_then(|rest| {
-        let (hours, minutes) = rest.split('\'').next()?.split_once(':')?;
+        let offset = rest.strip_suffix("' hour to minute").or_else(|| rest.strip_suffix('\''))?;
+        let (hours, minutes) = offset.split_once(':')?;
         Some(hours.parse::<f64>().ok()? + (minutes.parse::<f64>().ok()? / 60.0).copysign(hours.parse().ok()?))
     });
-    let Some(hours) = interval.or_else(|| value.parse().ok()) else { return zone_spelling(value) };
+    let hours = interval.or_else(|| value.parse().ok());
+    let Some(hours) = hours.filter(|hours| hours.is_finite()) else { return zone_spelling(value) };
     let offset = match (hours.abs() * 60.0).round() as u32 {
         minutes if minutes % 60 == 0 => format!("{:02}", minutes / 60),
         minutes => format!("{:02}:{:02}", minutes / 60, minutes % 60),
@@ -415,7 +419,7 @@ fn parse_amount(text: &str, units: Units) -> Option<u64> {
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
     let worth =
         if unit.is_empty() { 1 } else { units.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit))?.1 };
-    let amount = number.parse::<f64>().ok()? * worth as f64;
+    let amount = number.trim_end().parse::<f64>().ok()? * worth as f64;
     (0.0..1e15).contains(&amount).then_some(amount.ceil() as u64)
 }
 

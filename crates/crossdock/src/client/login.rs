@@ -43,6 +43,7 @@ pub fn config_for(url: &str) -> Result<Config> {
         url.replace("sslmode=verify-full", "sslmode=require").replace("sslmode=verify-ca", "sslmode=require");
     let mut config: Config =
         url.parse().context("--url must be like postgresql://admin@10.0.0.1:5432/crossdock")?;
+    ensure!(config.get_hostaddrs().is_empty(), "--url cannot have a hostaddr: give the address as its host");
     config.user(config.get_user().unwrap_or("admin").to_owned());
     config.dbname(config.get_dbname().unwrap_or("crossdock").to_owned());
     if config.get_password().is_none() {
@@ -59,7 +60,10 @@ impl Client {
             let mut failure = anyhow::Error::msg("the URL names no host");
             for host in 0..config.get_hosts().len() {
                 let (name, port) = address(&config, host)?;
-                match Self::connect_to(config.clone(), host).await {
+                // As in libpq, the URL's limit is for the whole login at each host.
+                let limit = config.get_connect_timeout().copied().unwrap_or(Duration::MAX);
+                let login = tokio::time::timeout(limit, Self::connect_to(config.clone(), host));
+                match login.await.context("connect_timeout has passed").flatten() {
                     Ok(client) => return Ok(client),
                     Err(error) => failure = error.context(format!("cannot connect to {name}:{port}")),
                 }
@@ -82,7 +86,7 @@ impl Client {
             ("user", config.get_user()),
             ("database", config.get_dbname()),
             ("options", config.get_options()),
-            ("application_name", Some("crossdock")),
+            ("application_name", config.get_application_name().or(Some("crossdock"))),
             ("client_encoding", Some("UTF8")),
         ];
         let mut startup = BytesMut::new();

@@ -25,6 +25,9 @@ pub async fn ingest(
         return Err(ErrorKind::Unsupported
             .with("Flight SQL keeps no temporary tables or transactions between statements"));
     }
+    if let Some(option) = command.options.keys().next() {
+        return Err(ErrorKind::Unsupported.with(format!("an ingestion has no option \"{option}\"")));
+    }
     if let Some(catalog) = command.catalog.as_deref().filter(|catalog| !["", DATABASE_NAME].contains(catalog))
     {
         return Err(ErrorKind::Unsupported.with(format!("cannot ingest into the catalog \"{catalog}\"")));

@@ -5,8 +5,6 @@ use arrow_ipc::CompressionType;
 use axum::http::{HeaderMap, Uri};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
-const COMPRESSION_HEADER: &str = "crossdock-compression";
-const CONNECTIONS_HEADER: &str = "crossdock-connections";
 /// ADBC keeps 20 connections open, and closes the oldest even in the middle of a result.
 const MAX_CONNECTIONS: usize = 16;
 
@@ -18,20 +16,34 @@ pub struct Options {
 }
 
 impl Options {
+    /// A header that has our prefix is obeyed or refused, and never passed over.
     pub fn of(uri: &Uri, headers: &HeaderMap) -> Result<Self> {
-        let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
-        let compression = match header(COMPRESSION_HEADER) {
-            None | Some("none") => None,
-            Some("zstd") => Some(CompressionType::ZSTD),
-            Some("lz4") => Some(CompressionType::LZ4_FRAME),
-            Some(_) => return Err(invalid(COMPRESSION_HEADER, "zstd, lz4 or none")),
-        };
-        let locations = match header(CONNECTIONS_HEADER).map(str::parse) {
-            None | Some(Ok(1)) => Vec::new(),
-            Some(Ok(count @ 2..=MAX_CONNECTIONS)) => locations(uri, count)?,
-            Some(_) => return Err(invalid(CONNECTIONS_HEADER, &format!("from 1 to {MAX_CONNECTIONS}"))),
-        };
-        Ok(Self { compression, locations })
+        let mut options = Self::default();
+        for (name, value) in headers.iter().filter(|(name, _)| name.as_str().starts_with("crossdock")) {
+            if headers[name] != value {
+                return Err(invalid(name.as_str(), "given only one value"));
+            }
+            options.set(name.as_str(), value.to_str().unwrap_or_default(), uri)?;
+        }
+        Ok(options)
+    }
+
+    fn set(&mut self, name: &str, value: &str, uri: &Uri) -> Result<()> {
+        match name {
+            "crossdock-compression" => match value {
+                "none" => {}
+                "zstd" => self.compression = Some(CompressionType::ZSTD),
+                "lz4" => self.compression = Some(CompressionType::LZ4_FRAME),
+                _ => return Err(invalid(name, "zstd, lz4 or none")),
+            },
+            "crossdock-connections" => match value.parse() {
+                Ok(1) => {}
+                Ok(count @ 2..=MAX_CONNECTIONS) => self.locations = locations(uri, count)?,
+                _ => return Err(invalid(name, &format!("from 1 to {MAX_CONNECTIONS}"))),
+            },
+            _ => return Err(ErrorKind::InvalidArgument.with(format!("the header {name} is not known"))),
+        }
+        Ok(())
     }
 }
 

@@ -26,7 +26,12 @@ pub(super) async fn run(
     LoggedIn(user): LoggedIn,
     request: Request,
 ) -> Result<Response, HttpError> {
-    let (mut session, (head, body)) = (database.session(user), request.into_parts());
+    if request.uri().query().is_some_and(|query| !query.is_empty()) {
+        let error = ErrorKind::InvalidArgument.with("this URL takes no parameters");
+        return Err(error.with_hint("Nothing was run. For a setting, begin the text with SET.").into());
+    }
+    let mut session = database.session(user);
+    let (head, body) = request.into_parts();
     let (body, _charge) = bodies::incoming(body, &session.allowance(), |refusal| refusal);
     let text = match String::from_request(Request::from_parts(head, body), &()).await {
         Ok(text) => text,

@@ -16,6 +16,7 @@ use tokio::net::TcpStream;
 use super::Server;
 use super::cancel::CancelKey;
 use super::latecomer::{Introduction, PassedOn};
+use super::options::settings_in;
 use super::wire::{Wire, malformed};
 use crate::sockets::{CONFIRMATION_TIMEOUT, Socket};
 
@@ -153,18 +154,19 @@ async fn start_session(server: &Server, wire: &mut Wire, login: Login) -> Result
 
 /// Applies the startup parameters that are settings, with `options` spread into its own.
 fn apply_settings(session: &mut Session, parameters: &BTreeMap<String, String>) -> Result<()> {
-    let all = parameters.iter().flat_map(|(name, value)| match name.as_str() {
-        "options" => options(value).collect(),
-        name => vec![(name, value.as_str())],
-    });
-    all.filter(|(name, _)| !matches!(*name, "user" | "database") && !name.starts_with(EXTENSION_PREFIX))
-        .try_for_each(|(name, value)| session.set_at_login(name, value))
-}
-
-/// The settings in `-c name=value --name=value`.
-fn options(text: &str) -> impl Iterator<Item = (&str, &str)> {
-    let words = text.split_ascii_whitespace();
-    words.filter_map(|word| word.trim_start_matches("-c").trim_start_matches("--").split_once('='))
+    for (name, value) in parameters {
+        match name.as_str() {
+            "user" | "database" => {}
+            "options" => {
+                for (name, value) in settings_in(value)? {
+                    session.set_at_login(&name, &value)?;
+                }
+            }
+            name if name.starts_with(EXTENSION_PREFIX) => {}
+            name => session.set_at_login(name, value)?,
+        }
+    }
+    Ok(())
 }
 
 async fn authenticate(server: &Server, wire: &mut Wire, name: &str, login: &Login) -> Result<User> {

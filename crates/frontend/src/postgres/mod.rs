@@ -15,6 +15,7 @@ mod copy_in;
 mod extended;
 mod latecomer;
 mod login;
+mod options;
 mod parameters;
 mod results;
 mod rows;
