@@ -6,8 +6,8 @@ Wrong answer. Fixed.
 
 **Cause.** That driver writes milliseconds into whatever unit a parameter is said to have. We allowed for that in timestamps, but not in times.
 
-**Fix.** A prepared statement asks for times in milliseconds too. Other drivers send the types that they have.
+**Fix.** At first a prepared statement asked for times in milliseconds too. Now it asks that driver [for text](flight-jdbc-driver-stores-other-values.md).
 
-**Test.** `tests/clients/test_flight.py::test_times_are_asked_for_in_the_milliseconds_that_the_jdbc_driver_sends`. The driver itself, 18.3.0, was tried by hand.
+**Test.** `tests/clients/test_flight_jdbc.py`
 
 **Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

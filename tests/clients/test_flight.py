@@ -61,8 +61,8 @@ def test_a_null_is_stored_wherever_the_text_beside_it_would_be(cluster, cursor):
     cursor.execute("DROP TABLE flown_dates")
 
 
-def test_times_are_asked_for_in_the_milliseconds_that_the_jdbc_driver_sends(cursor):
-    assert cursor.adbc_prepare("SELECT $1::time, $2::timestamp").types == [pyarrow.time32("ms"), pyarrow.timestamp("ms")]
+def test_times_are_asked_for_in_microseconds(cursor):
+    assert cursor.adbc_prepare("SELECT $1::time, $2::timestamp").types == [pyarrow.time64("us"), pyarrow.timestamp("us")]
 
 
 def test_integers_are_asked_for_in_a_width_that_the_jdbc_driver_does_not_cut(cluster, cursor):

@@ -45,6 +45,9 @@ use crate::sockets::{Rationed, Socket, Tls, serve_each, too_late_to_log_in};
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 const MAX_CALLS_A_CONNECTION: u32 = 64;
 const DO_GET_PATH: &str = "/arrow.flight.protocol.FlightService/DoGet";
+/// Flight SQL has no other way to a read-only session.
+const WHY_READ_ONLY: &str = "Flight SQL's JDBC driver commits each statement, and its rollback() does nothing. Write with \
+    PostgreSQL's driver, or accept that with crossdock-autocommit=true in the URL or as a header.";
 
 /// A caller who may take the parts of their results. They may do no more unless the call also has its [`User`].
 #[derive(Clone, Copy)]
@@ -166,6 +169,7 @@ fn status(error: Error) -> Status {
     };
     // The message travels in a header, whose size is limited.
     let message = &error.message[..error.message.floor_char_boundary(1000)];
-    let hint = error.hint.map(|hint| format!(" {hint}")).unwrap_or_default();
+    let hint = if error.kind == ReadOnlyTransaction { Some(WHY_READ_ONLY) } else { error.hint.as_deref() };
+    let hint = hint.map(|hint| format!(" {hint}")).unwrap_or_default();
     Status::new(code, format!("{message} (SQLSTATE {}).{hint}", error.kind.sqlstate()))
 }

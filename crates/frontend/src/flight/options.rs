@@ -1,7 +1,10 @@
-//! What a client may ask for with headers. Both are off unless asked for, because Flight SQL's JDBC driver cannot read
+//! What a call's headers ask for, and what they say of its driver.
+//!
+//! Compression and several connections are off unless asked for, because Flight SQL's JDBC driver cannot read
 //! compressed batches, and takes endpoints in whatever order they answer.
 
 use arrow_ipc::CompressionType;
+use axum::http::header::USER_AGENT;
 use axum::http::{HeaderMap, Uri};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
@@ -13,12 +16,17 @@ pub struct Options {
     pub compression: Option<CompressionType>,
     /// One location for each connection that a result is to be spread over. Empty for a plain single stream.
     pub locations: Vec<String>,
+    /// Before its version 19, the JDBC driver cannot be told from any other client that is written in Java.
+    pub may_be_jdbc: bool,
+    /// The client knows that each statement commits by itself.
+    accepts_autocommit: bool,
 }
 
 impl Options {
     /// A header that has our prefix is obeyed or refused, and never passed over.
     pub fn of(uri: &Uri, headers: &HeaderMap) -> Result<Self> {
-        let mut options = Self::default();
+        let agent = headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok()).unwrap_or_default();
+        let mut options = Self { may_be_jdbc: agent.contains("grpc-java"), ..Self::default() };
         for (name, value) in headers.iter().filter(|(name, _)| name.as_str().starts_with("crossdock")) {
             if headers[name] != value {
                 return Err(invalid(name.as_str(), "given only one value"));
@@ -28,8 +36,16 @@ impl Options {
         Ok(options)
     }
 
+    /// The JDBC driver lets a program turn autocommit off and roll back, and tells the server of neither.
+    pub fn is_read_only(&self) -> bool {
+        self.may_be_jdbc && !self.accepts_autocommit
+    }
+
     fn set(&mut self, name: &str, value: &str, uri: &Uri) -> Result<()> {
         match name {
+            "crossdock-autocommit" => {
+                self.accepts_autocommit = value.parse().map_err(|_| invalid(name, "true or false"))?
+            }
             "crossdock-compression" => match value {
                 "none" => {}
                 "zstd" => self.compression = Some(CompressionType::ZSTD),

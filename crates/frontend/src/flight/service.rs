@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Schema};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow_flight::decode::DecodedPayload;
 use arrow_flight::sql::server::{FlightSqlService, PeekableFlightDataStream};
@@ -51,7 +51,11 @@ impl Service {
     }
 
     fn session<T>(&self, request: &Request<T>) -> Result<Session, Status> {
-        Ok(self.database.session(user(request)?.clone()).with_fixed_scales())
+        let mut session = self.database.session(user(request)?.clone()).with_fixed_scales();
+        if options(request)?.is_read_only() {
+            session.set_at_login("default_transaction_read_only", "on").map_err(status)?;
+        }
+        Ok(session)
     }
 
     fn decode(&self, handle: &[u8]) -> Result<Handle, Status> {
@@ -148,9 +152,14 @@ impl FlightSqlService for Service {
         action: ActionCreatePreparedStatementRequest,
         request: Request<Action>,
     ) -> Result<ActionCreatePreparedStatementResult, Status> {
-        prepare(self.session(&request)?, Handle::new(action.query), self.database.users())
-            .await
-            .map_err(status)
+        prepare(
+            self.session(&request)?,
+            Handle::new(action.query),
+            &options(&request)?,
+            self.database.users(),
+        )
+        .await
+        .map_err(status)
     }
 
     async fn do_put_prepared_statement_query(
@@ -455,13 +464,14 @@ async fn rows_changed(outcome: Outcome) -> Result<i64> {
 async fn prepare(
     mut session: Session,
     handle: Handle,
+    options: &Options,
     users: &Users,
 ) -> Result<ActionCreatePreparedStatementResult> {
     let statement = parse(&session, &handle).await?;
     let description = session.describe_request(&statement, Vec::new()).await?;
     let parameters = description.parameters.into_iter().zip(1..);
     let parameters: Vec<_> = parameters
-        .map(|(data_type, number)| Column::new(format!("${number}"), as_parameter(data_type)))
+        .map(|(data_type, number)| Column::new(format!("${number}"), as_parameter(data_type, options)))
         .collect();
     let encode = |columns: &[Column]| -> Result<Bytes> {
         let IpcMessage(bytes) =
@@ -475,15 +485,14 @@ async fn prepare(
     })
 }
 
-/// The JDBC driver sends milliseconds in whatever kind of time or timestamp it is asked for, and cuts an integer
-/// to the width that it is asked for. Other drivers send the types that they have, and those are taken as they come.
-fn as_parameter(data_type: DataType) -> DataType {
+/// The JDBC driver converts each value to the type that it is asked for. It would cut an integer to that width, and
+/// would cut a time to milliseconds of the JVM's zone. Other drivers send the types that they have.
+fn as_parameter(data_type: DataType, options: &Options) -> DataType {
     match data_type {
-        DataType::Timestamp(_, zone) => DataType::Timestamp(TimeUnit::Millisecond, zone),
-        DataType::Time64(_) => DataType::Time32(TimeUnit::Millisecond),
+        DataType::Timestamp(..) | DataType::Time64(_) if options.may_be_jdbc => DataType::Utf8,
         DataType::Int16 | DataType::Int32 => DataType::Int64,
         DataType::List(element) => {
-            let data_type = as_parameter(element.data_type().clone());
+            let data_type = as_parameter(element.data_type().clone(), options);
             DataType::List(Arc::new(Arc::unwrap_or_clone(element).with_data_type(data_type)))
         }
         other => other,
