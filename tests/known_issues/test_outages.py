@@ -10,7 +10,6 @@ import psycopg
 import pytest
 from harness import Relay, wait_until
 from harness.clients import http, silent_query
-from harness.tap import cluster_behind_a_tap
 from test_handover import Handover, wait_until_it_lingers
 
 
@@ -26,17 +25,6 @@ def test_a_session_whose_login_waited_while_the_old_port_closed_can_cancel(start
         threading.Timer(2, last_but_one.close).start()
         with handover.cluster.connect() as last:
             last.cancel_safe()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a commit is dated when it begins, and reads go on while it waits for the store")
-def test_an_earlier_time_has_the_rows_that_were_read_while_a_commit_waited(start_cluster, seaweedfs):
-    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
-    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
-    seen = []
-    tap.rule = lambda request: seen.extend(cluster.query("SELECT now(), count(*) FROM t")) if "/snapshot-" in request.path and request.method == "PUT" else None
-    cluster.query("INSERT INTO t VALUES (2)")
-    moment, rows = seen[-1]
-    assert cluster.value(f"SELECT count(*) FROM t FOR TIMESTAMP AS OF timestamptz '{moment}'") == rows
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a standby cannot tell that it is better placed than a holder that no worker reaches")

@@ -12,11 +12,12 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::commit_dates::{CommitDate, TableKey};
 use crate::definitions::check_size_of_views;
 use crate::draft::{Applied, Draft};
 use crate::interruption::{commit_unless, note_sent};
 use crate::names::{already_exists, changed_meanwhile};
-use crate::root::{Entry, Pointer, Root};
+use crate::root::{Entry, Pointer, Root, TableTurn};
 use crate::sweep::{Chore, Writer};
 use crate::transaction::{Change, Changes};
 use crate::{Catalog, Object, TEMPORARY_SCHEMA, Transaction};
@@ -35,6 +36,8 @@ struct Prepared {
     writers: Vec<Arc<Writer>>,
     /// The paths of its new files, both data and metadata.
     new_files: Vec<String>,
+    /// Those of its new files that are waste if the commit has to take another date.
+    metadata_urls: Vec<String>,
 }
 
 impl Transaction {
@@ -90,12 +93,43 @@ impl Transaction {
 }
 
 impl Catalog {
+    /// Whether any commit has taken its date, and has not yet ended.
+    pub fn has_dated_commits(&self) -> bool {
+        !self.shared.commit_dates.is_empty()
+    }
+
+    /// A snapshot that is taken after this has every version of the `tables` that is dated before the call.
+    /// `None` stands for all tables.
+    pub async fn wait_for_dated_commits(&self, tables: Option<&HashSet<TableRef>>) -> Result<()> {
+        let mut keys = BTreeSet::new();
+        for table in tables.into_iter().flatten() {
+            keys.insert(TableKey::named(table));
+            keys.extend(self.pointer(table).map(|pointer| TableKey::Folder(pointer.folder.clone())));
+        }
+        self.shared.commit_dates.wait_for(|key| tables.is_none() || keys.contains(key)).await;
+        // A commit may have ended without knowing its outcome.
+        self.settle().await
+    }
+
     async fn commit(&self, changes: &Changes, reads: &BTreeMap<String, String>) -> Result<()> {
         let ledger = &self.shared.ledger;
         let turn =
             ledger.table_turn(changes.drafts.keys().chain(changes.watched.keys()).cloned().collect()).await?;
-        let root = ledger.root();
-        let date_ms = crate::history::now_ms();
+        let folders = changes.drafts.keys().cloned().map(TableKey::Folder);
+        let names = changes.drafts.keys().filter_map(|folder| changes.name_of(folder));
+        let tables = folders.chain(names.map(|name| TableKey::named(&name))).collect();
+        self.shared.commit_dates.commit(tables, |date| self.commit_at(date, &turn, changes, reads)).await
+    }
+
+    async fn commit_at(
+        &self,
+        date: CommitDate,
+        turn: &TableTurn<'_>,
+        changes: &Changes,
+        reads: &BTreeMap<String, String>,
+    ) -> Result<()> {
+        let root = self.shared.ledger.root();
+        let date_ms = date.milliseconds;
         let preparations = changes.drafts.values().map(|draft| self.prepare(draft, changes, &root, date_ms));
         let preparations = stream::iter(preparations.collect::<Vec<_>>()).buffered(CONCURRENT_TABLES);
         let tables: Vec<_> = preparations.try_collect().await?;
@@ -105,6 +139,7 @@ impl Catalog {
         tables.iter().flat_map(|table| &table.writers).for_each(|writer| writer.leave_to_root());
         let new_files: Vec<_> = tables.iter().flat_map(|table| table.new_files.iter().cloned()).collect();
         let commit = turn.commit(&new_files, |root| {
+            date.fix()?;
             note_sent();
             // It is judged by the root as it was, but a conflict is the better explanation.
             let permission = self.check_requester(root);
@@ -116,11 +151,15 @@ impl Catalog {
             permission?;
             self.shared.column_races.settle(root, &changes.column_races)
         });
-        commit.await?;
+        let outcome = commit.await;
         for table in tables {
-            self.shared.writers.forget_metadata(&table.folder, table.applied.unlisted_metadata);
+            if outcome.is_ok() {
+                self.shared.writers.forget_metadata(&table.folder, table.applied.unlisted_metadata);
+            } else if date.is_to_blame_for(&outcome) {
+                self.shared.writers.forget_metadata(&table.folder, table.metadata_urls);
+            }
         }
-        Ok(())
+        outcome
     }
 
     async fn prepare(&self, draft: &Draft, changes: &Changes, root: &Root, date_ms: i64) -> Result<Prepared> {
@@ -140,9 +179,10 @@ impl Catalog {
             draft.apply(files, base.as_deref(), &name, writers[0].folder(), may_expire, date_ms).await;
         let data = draft.batches.iter().flat_map(|batch| &batch.files);
         let mut new_files = files.written_paths();
+        let metadata_urls = new_files.iter().map(|path| files.storage.url_of(path)).collect();
         new_files.extend(data.filter_map(|file| files.own_path(file.file_path())).map(str::to_owned));
         match applied {
-            Ok(applied) => Ok(Prepared { name, folder, base, applied, writers, new_files }),
+            Ok(applied) => Ok(Prepared { name, folder, base, applied, writers, new_files, metadata_urls }),
             Err(error) => Err(self.shared.ledger.explain_by_loss(error, &new_files).await),
         }
     }

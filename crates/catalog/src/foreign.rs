@@ -4,6 +4,7 @@
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::io::Read;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_plan::TableRef;
@@ -18,12 +19,13 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::append::new_table_folder;
+use crate::commit_dates::{CommitDate, TableKey};
 use crate::files::{Files, LARGEST_METADATA_BYTES, loose_metadata_path};
 use crate::history::{Update, milliseconds_of};
 use crate::interruption::note_sent;
 use crate::layout::{built, changing, creating, with_structs_marked, with_updates};
 use crate::names::check_name;
-use crate::root::Root;
+use crate::root::{Pointer, Root, TableTurn};
 use crate::succession::VacancyChange;
 use crate::sweep::Chore;
 use crate::version::Version;
@@ -52,7 +54,7 @@ pub struct ForeignCreation {
     properties: Option<HashMap<String, String>>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct ForeignCommit {
     requirements: Vec<TableRequirement>,
     updates: Vec<TableUpdate>,
@@ -77,6 +79,7 @@ pub struct ForeignTable {
 
 impl Catalog {
     pub async fn load_foreign(&self, name: &TableRef) -> Result<ForeignTable> {
+        self.wait_for_dated_commits(Some(&[name.clone()].into())).await?;
         let pointer = self.pointer(name)?;
         Ok(self.foreign_table(
             &pointer.metadata,
@@ -268,12 +271,24 @@ impl Catalog {
             return Err(ErrorKind::InvalidArgument.with("a transaction must name each table once"));
         }
         let (turn, pointers) = self.turn_at(&names).await?;
+        let folders = pointers.iter().map(|pointer| TableKey::Folder(pointer.folder.clone())).collect();
+        let attempt = |date| self.commit_foreign_at(date, &turn, commits.clone(), &pointers);
+        self.shared.commit_dates.commit(folders, attempt).await
+    }
+
+    async fn commit_foreign_at(
+        &self,
+        date: CommitDate,
+        turn: &TableTurn<'_>,
+        commits: Vec<(TableRef, ForeignCommit)>,
+        pointers: &[Arc<Pointer>],
+    ) -> Result<Vec<ForeignTable>> {
         let mut checked = Vec::new();
         let mut paths = Vec::new();
         let mut changed_views = Vec::new();
-        for ((name, commit), pointer) in commits.into_iter().zip(&pointers) {
+        for ((name, commit), pointer) in commits.into_iter().zip(pointers) {
             let update = self.begin_update(&name, pointer).await?;
-            let after = self.apply_foreign(&update, commit)?;
+            let after = self.apply_foreign(&update, commit, date.milliseconds)?;
             paths.extend(self.check_new_snapshots(&pointer.folder, Some(&update.before), &after).await?);
             if is_changed_view(&update.before, &after) {
                 changed_views.push(Object::relation(&name));
@@ -287,6 +302,7 @@ impl Catalog {
             updates.push(update);
         }
         turn.commit(&paths, |root| {
+            date.fix()?;
             for view in &changed_views {
                 root.acls.set(
                     view,
@@ -299,13 +315,15 @@ impl Catalog {
         Ok(updates.into_iter().map(|update| self.foreign_table(&update.path, update.json)).collect())
     }
 
-    fn apply_foreign(&self, update: &Update, commit: ForeignCommit) -> Result<TableMetadata> {
+    fn apply_foreign(&self, update: &Update, commit: ForeignCommit, date_ms: i64) -> Result<TableMetadata> {
         for requirement in &commit.requirements {
             requirement
                 .check(Some(&update.before))
                 .map_err(|error| ErrorKind::Conflict.with(error.message()))?;
         }
-        let after = with_updates(update.builder(self)?, update.before.last_updated_ms(), commit.updates)?;
+        // The client dated its snapshots before it sent them, and reads have gone on since.
+        let earliest_ms = date_ms.max(update.before.last_updated_ms());
+        let after = with_updates(update.builder(self)?, earliest_ms, commit.updates)?;
         if after.location() != update.before.location() {
             return Err(ErrorKind::Unsupported.with("a table cannot be moved"));
         }

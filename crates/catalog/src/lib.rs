@@ -21,6 +21,7 @@ mod catch_up;
 mod checksum;
 mod column_types;
 mod commit;
+mod commit_dates;
 mod definitions;
 mod deletes;
 mod draft;
@@ -145,6 +146,7 @@ struct Shared {
     crowded_out: late_files::CrowdedOut,
     stagings: sources::staging::Stagings,
     rewrites: locks::TableLocks,
+    commit_dates: commit_dates::CommitDates,
     column_races: added_columns::ColumnRaces,
 }
 
@@ -179,6 +181,7 @@ impl Catalog {
             crowded_out: late_files::CrowdedOut::default(),
             stagings: Default::default(),
             rewrites: locks::TableLocks::default(),
+            commit_dates: Default::default(),
             column_races: Default::default(),
         });
         // No write that an earlier coordinator began can commit any more.

@@ -389,7 +389,11 @@ pub(crate) struct TableTurn<'a> {
 
 impl TableTurn<'_> {
     /// As [`Ledger::commit_files`].
-    pub async fn commit<T>(self, new_files: &[String], change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
+    pub async fn commit<T>(
+        &self,
+        new_files: &[String],
+        change: impl Fn(&mut Root) -> Result<T>,
+    ) -> Result<T> {
         self.ledger.commit_files(new_files, change).await
     }
 }

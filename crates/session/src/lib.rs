@@ -11,6 +11,7 @@ mod copy;
 mod cursors;
 mod database;
 mod groups;
+mod pending_commits;
 mod pg_catalog;
 mod query;
 mod relations;

@@ -200,8 +200,10 @@ impl Session {
         }
         // A batch of inserts only gathers rows for a commit, which is fenced by itself.
         let is_batched = statement.inserts_only_values() && !self.ingestions.is_empty();
-        let mut confirm =
+        let epoch =
             if is_batched { coordinator.confirm_epoch_recently() } else { coordinator.confirm_epoch() };
+        let mut confirm =
+            Box::pin(async { tokio::try_join!(self.wait_for_dated_commits(statement), epoch).map(drop) });
         if let Ok(confirmed) = tokio::time::timeout(UNLISTED_WAIT, &mut confirm).await {
             return confirmed;
         }

@@ -44,6 +44,16 @@ pub(crate) fn attached_target(statement: &Statement) -> Option<(String, TableRef
     Some((catalog.clone(), name))
 }
 
+impl Statement {
+    /// The query whose rows an export writes.
+    pub(crate) fn with_query_of(&self, export: &Export) -> Result<Self> {
+        let mut source = export.source.clone();
+        copy::select_from_table(&mut source)?;
+        let ast::CopySource::Query(query) = source else { return Err(unsupported("this form of COPY")) };
+        self.with_query(*query)
+    }
+}
+
 impl Session {
     pub(crate) fn is_administrator(&self) -> bool {
         self.user.role == Role::Administer
@@ -117,10 +127,7 @@ impl Session {
     pub(crate) async fn export(&mut self, statement: &Statement, export: &Export) -> Result<Outcome> {
         self.permit_change()?;
         self.catalog.require(Privilege::Create, &Object::own_catalog())?;
-        let mut source = export.source.clone();
-        copy::select_from_table(&mut source)?;
-        let ast::CopySource::Query(query) = source else { return Err(unsupported("this form of COPY")) };
-        let statement = statement.with_query(*query)?;
+        let statement = statement.with_query_of(export)?;
         let statement = self.qualify(&statement);
         let (handle, _deadline) = self.begin_query(&statement)?;
         let plan = handle.attend(async {

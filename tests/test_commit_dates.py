@@ -1,0 +1,91 @@
+"""`FOR TIMESTAMP AS OF` the time of a read gives what that read saw, even if a commit was under way."""
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import wait_until
+from harness.tap import cluster_behind_a_tap
+
+
+def count_as_of(cluster, moment):
+    return cluster.value(f"SELECT count(*) FROM t FOR TIMESTAMP AS OF timestamptz '{moment}'")
+
+
+def test_an_earlier_time_has_the_rows_that_were_read_while_a_commit_waited(start_cluster, seaweedfs):
+    """The commit's first attempt cannot end before the read has."""
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    seen, has_begun, has_read = [], threading.Lock(), threading.Event()
+
+    def read_meanwhile(request):
+        if "/snapshot-" in request.path and request.method == "PUT":
+            if has_begun.acquire(blocking=False):
+                seen.extend(cluster.query("SELECT now(), count(*) FROM t"))
+                has_read.set()
+            has_read.wait(60)
+
+    tap.rule = read_meanwhile
+    cluster.query("INSERT INTO t VALUES (2)")
+    [(moment, rows)] = seen
+    assert (rows, count_as_of(cluster, moment), cluster.value("SELECT count(*) FROM t FOR TIMESTAMP AS OF now()")) == (1, 1, 2)
+    stored = lambda: [found["Key"] for found in seaweedfs.client.list_objects_v2(Bucket=tap.bucket)["Contents"]]
+    wait_until(lambda: sum("/snapshot-" in key and key.endswith(".avro") for key in stored()) == 2, "the first attempt's files to go")
+
+
+def test_only_reads_of_its_table_wait_for_a_commit_that_may_land(start_cluster, seaweedfs):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE other AS SELECT 1 AS n; CREATE VIEW v AS TABLE t")
+    is_held, may_go_on = threading.Event(), threading.Event()
+
+    def hold(request):
+        if request.is_root("PUT") and b'"marker"' in request.body:
+            is_held.set()
+            may_go_on.wait(60)
+
+    def read_in_a_later_statement():
+        with cluster.connect() as connection:
+            connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            connection.execute("SELECT count(*) FROM other AS first")
+            return connection.execute("SELECT count(*) FROM t").fetchone()[0]
+
+    tap.rule = hold
+    with ThreadPoolExecutor(4) as threads:
+        commit = threads.submit(cluster.query, "INSERT INTO t VALUES (2); CREATE SCHEMA marker")
+        assert is_held.wait(60)
+        reads = [threads.submit(cluster.value, f"SELECT count(*) FROM {name}") for name in "tv"] + [threads.submit(read_in_a_later_statement)]
+        wait_until(lambda: len(cluster.query("SELECT 1 FROM system.queries WHERE starts_with(sql, 'SELECT count(*) FROM') AND state = 'planning'")) == 3, "the reads to wait")
+        assert cluster.query("TABLE other") == [(1,)] and not commit.done()
+        may_go_on.set()
+        assert [read.result() for read in reads] == [2, 2, 2]
+
+
+@pytest.mark.parametrize("harm, heal", [("kill", "start"), ("pause", "resume")])
+def test_a_commit_that_waits_for_the_second_store_stops_no_read(start_cluster, harm, heal):
+    cluster = start_cluster(workers=1, stores=2)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    with cluster.connect() as writer, cluster.connect(options="-c statement_timeout=30s") as reader, ThreadPoolExecutor() as threads:
+        reader.execute("SELECT count(*) FROM t")
+        writer.execute("BEGIN; INSERT INTO t SELECT n + 1 FROM t; TABLE t")
+        getattr(cluster.stores[1], harm)()
+        commit = threads.submit(writer.execute, "COMMIT")
+        try:
+            wait_until(lambda: reader.execute("SELECT 1 FROM pg_stat_activity WHERE query = 'COMMIT' AND state = 'active'").fetchall(), "the commit")
+            seen = [reader.execute("SELECT now(), count(*) FROM t").fetchone() for _ in range(5)]
+        finally:
+            getattr(cluster.stores[1], heal)()
+        commit.result()
+    assert [(rows, count_as_of(cluster, moment)) for moment, rows in seen] == [(1, 1)] * 5
+    assert cluster.value("SELECT count(*) FROM t") == 2
+
+
+def test_reads_among_commits_are_repeated_by_their_times(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 0 AS n")
+    seen = []
+    with cluster.connect() as writer, cluster.connect() as reader, ThreadPoolExecutor() as threads:
+        writing = threads.submit(lambda: [writer.execute("INSERT INTO t VALUES (1)") for _ in range(40)])
+        while not writing.done():
+            seen.append(reader.execute("SELECT now(), count(*) FROM t").fetchone())
+        writing.result()
+    # A read may also see a commit that was dated just after it began.
+    assert len({rows for _, rows in seen}) > 1 and all(count_as_of(cluster, moment) <= rows for moment, rows in seen)
