@@ -5,6 +5,8 @@ import socket
 import ssl
 import subprocess
 import threading
+import time
+from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from http.client import HTTPConnection
@@ -352,6 +354,14 @@ def test_a_stranger_cannot_pose_as_a_predecessor(cluster):
         ssl._create_unverified_context().wrap_socket(link).recv(1)
 
 
+def join(one, other):
+    """Copies between two sockets until either ends."""
+    other_end = {one: other, other: one}
+    with suppress(OSError):
+        while data := (source := select.select(list(other_end), [], [])[0][0]).recv(1 << 16):
+            other_end[source].sendall(data)
+
+
 def test_whoever_listens_at_the_successors_address_cannot_lead_a_latecomer_to_another_node(start_cluster, tmp_path):
     """A latecomer chooses the bytes that its coordinator passes on, and need not have logged in."""
     handover = Handover(start_cluster, tmp_path)
@@ -363,9 +373,95 @@ def test_whoever_listens_at_the_successors_address_cannot_lead_a_latecomer_to_an
         while (passed_on := impostor.accept()[0]).recv(1) != b"\xff":
             passed_on.close()
         store = socket.create_connection((cluster.stores[0].host, cluster.store_port))
-        with passed_on, store, suppress(OSError):
-            other_end = {passed_on: store, store: passed_on}
-            while data := (source := select.select(list(other_end), [], [])[0][0]).recv(1 << 16):
-                other_end[source].sendall(data)
+        with passed_on, store:
+            join(passed_on, store)
     with stranger, suppress(OSError):
         assert stranger.recv(100) == b""
+
+
+def test_a_session_whose_login_waited_while_the_old_port_closed_can_cancel(start_cluster):
+    handover = Handover(start_cluster)
+    latecomer = handover.cluster.connect()
+    handover.job.cancel()
+    wait_until_it_lingers(handover)
+    threading.Timer(2, latecomer.close).start()
+    with handover.cluster.connect() as last_but_one:
+        time.sleep(2)
+        threading.Timer(2, last_but_one.close).start()
+        with handover.cluster.connect() as last:
+            with pytest.raises(psycopg.OperationalError, match="shutting down"):
+                handover.cluster.connect()
+            last.cancel_safe()
+    assert handover.cluster.coordinator.wait() == 0
+
+
+def test_a_statement_over_http_that_waits_for_the_successor_ends_at_its_time_limit(start_cluster):
+    handover = Handover(start_cluster, prepare="ALTER ROLE ana SET max_seconds = 1")
+    with ThreadPoolExecutor() as threads:
+        answer = threads.submit(http, f"{handover.cluster.http_url}/api/sql", ("ana", "her-own-password"), "SELECT 1")
+        try:
+            assert "57014" in str(answer.result(timeout=5))
+        finally:
+            handover.job.cancel()
+
+
+def test_a_statements_wait_for_the_successor_counts_towards_its_time_limit(start_cluster):
+    """It is a race only in that after a slow handover the old coordinator ends the statement, on time."""
+    handover = Handover(start_cluster)
+    handover.cluster.add_worker(f"{handover.standby.host}:{handover.cluster.worker_port}").start()
+    with handover.cluster.connect() as latecomer:
+        latecomer.execute("SET statement_timeout = '5s'")
+        began = time.monotonic()
+        threading.Timer(2, handover.job.cancel).start()
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            latecomer.execute(silent_query())
+        assert time.monotonic() - began < 6
+
+
+def test_the_trail_has_the_address_of_a_client_that_was_passed_on(start_cluster):
+    handover = Handover(start_cluster)
+    cluster, sql = handover.cluster, "DROP VIEW sales.total"
+    login = b64encode(f"admin:{cluster.password}".encode()).decode()
+    with closing(HTTPConnection(cluster.host, cluster.http_port, timeout=60, source_address=("127.9.9.9", 0))) as client:
+        client.request("POST", "/api/sql", sql, {"Authorization": "Basic " + login})
+        handover.job.cancel()
+        client.getresponse().read()
+    cluster.coordinator.wait()
+    handover.at_successor().add_worker().start()
+    assert cluster.query("SELECT address FROM system.audit WHERE sql = %s", [sql]) == [("127.9.9.9",)]
+
+
+def test_a_statement_over_flight_that_waits_for_the_successor_ends_at_its_time_limit(start_cluster):
+    handover = Handover(start_cluster, prepare="ALTER ROLE ana SET max_seconds = 1")
+    with flight(handover.cluster, "ana", "her-own-password") as connection, connection.cursor() as cursor:
+        with pytest.raises(dbapi.Error, match="57014"):
+            cursor.execute("TABLE sales.total")
+    assert "handed over" not in handover.cluster.coordinator.log()
+
+
+def test_the_trail_has_the_addresses_of_flight_clients_and_of_later_logins_too(start_cluster):
+    """The drivers cannot choose their address, so they connect through a socket that does."""
+    handover = Handover(start_cluster)
+    cluster = handover.cluster
+
+    def port_from(address, target):
+        def serve():
+            with listener, listener.accept()[0] as client, socket.create_connection((cluster.host, target), source_address=(address, 0)) as server:
+                join(client, server)
+
+        listener = socket.create_server((cluster.host, 0))
+        threading.Thread(target=serve, daemon=True).start()
+        return listener.getsockname()[1]
+
+    login = {"username": "admin", "password": cluster.password}
+    with cluster.connect():
+        threading.Timer(1, handover.job.cancel).start()
+        with dbapi.connect(f"grpc://{cluster.host}:{port_from('127.9.9.1', cluster.flight_port)}", login, autocommit=True) as connection:
+            with connection.cursor() as cursor:
+                cursor.execute("CREATE SCHEMA late_1")
+        wait_until_it_lingers(handover)
+        with cluster.connect(port=port_from("127.9.9.2", cluster.postgres_port)) as connection:
+            connection.execute("CREATE SCHEMA late_2")
+    assert cluster.coordinator.wait() == 0
+    handover.at_successor().add_worker().start()
+    assert cluster.query("SELECT address FROM system.audit WHERE starts_with(sql, 'CREATE SCHEMA late') ORDER BY sql") == [("127.9.9.1",), ("127.9.9.2",)]

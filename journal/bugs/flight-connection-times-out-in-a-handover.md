@@ -6,7 +6,7 @@ Broken promise. Fixed.
 
 **Cause.** The connection was held unread for the successor. A gRPC client counts the wait for the server's first HTTP/2 frame as part of connecting, which it gives 20 s or less.
 
-**Fix.** The old coordinator ends the connection's TLS and sends an empty `SETTINGS` at once. When it passes the connection on, it leaves out the client's acknowledgement of that.
+**Fix.** The old coordinator speaks HTTP/2 itself, and [passes on single calls](../passing-clients-on.md).
 
 **Test.** `tests/test_handover.py::test_a_flight_connection_is_greeted_while_it_waits_for_the_successor`
 

@@ -1,6 +1,6 @@
 # A client that was passed on in a handover cannot cancel at the old address
 
-Broken promise. Partly fixed.
+Broken promise. Fixed.
 
 **How it showed.** Two clients connected during a drain, and their endless queries ran at the successor. Their cancels went to the old coordinator's address, and were refused.
 Cancelling at the successor's address works, as does closing the connection.
@@ -15,15 +15,14 @@ as from a paused coordinator, which a client with a list of hosts must be set to
 
 The port closed when the last session that was passed on ended, though a login that was waiting just then was still passed on. Now it waits once, for up to 4.5 s, for such logins and for the sessions that they become.
 
-**What cannot be fixed.** A login that is waiting when the port closes after that. Three things are wanted: no login fails, every session can cancel at the address that it knows, and the old process exits. A cancel
-comes on a new connection, which the kernel accepts like any other. So while a session lasts, logins can arrive. If none may fail, each becomes a session, and clients that keep coming keep the port open without end.
-One of the three has to go, and the cancel costs least: it still works at the successor's address, and closing the connection cancels too.
+That left a login that was waiting when the port closed after that. We thought that it could not be mended, since an open port lets further logins in. But a closed port fails those too.
+So where the port used to close, it now refuses logins with 57P03, and closes after the last session.
 Closing the port, and opening it again only if such a login stays, was built and undone. It passed this bug's test. But four clients that wait and connect for each statement then got in at every reopening, so the old
 coordinator never exited, and `test_an_upgrade_to_another_build_fails_no_statement` failed.
 
 **Cost.** While a passed-on session lasts, a login at the old address takes 3.5 s longer, and no new process can have those ports, now for up to 4.5 s more. Clients that wait so long, as JDBC's do, keep the old process
 running for as long as their sessions overlap. A predecessor has two new messages for its successor.
 
-**Test.** `tests/test_handover.py::test_a_client_that_was_passed_on_can_cancel_at_the_old_address`, and the three after it. For what is open, `tests/known_issues/test_outages.py::test_a_session_whose_login_waited_while_the_old_port_closed_can_cancel`
+**Test.** `tests/test_handover.py::test_a_client_that_was_passed_on_can_cancel_at_the_old_address`, and the three after it. Also `test_a_session_whose_login_waited_while_the_old_port_closed_can_cancel`
 
 **Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

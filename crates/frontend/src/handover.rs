@@ -1,38 +1,36 @@
 //! Moves clients to another coordinator without failing what they are doing.
 //!
 //! First the coordinator drains: connections that are open finish their statements and transactions, and are
-//! then closed. New connections are held. Once the successor serves, each of those is joined to it byte for byte,
-//! so a client only sees a slow answer.
+//! then closed. A client that connects meanwhile is late. It may watch and cancel queries, since the drain may be waiting
+//! for one. Anything else waits until the successor serves, and goes there through a [`crate::tunnel`], so the client
+//! only sees a slow answer.
 //!
-//! The drain may be waiting for a query that someone wants to cancel. So a PostgreSQL or HTTP client that comes
-//! during it, a latecomer, is decrypted and listened to. What only watches or cancels queries is served. For anything
-//! else the connection is passed on as it then stands, inside TLS whose key comes from the cluster's secret.
-//!
-//! A client that was passed on knows only the old address, and comes back there to cancel, to send a load's next file or
-//! to fetch a result's next part. So a port lingers for as long as such a client may need it.
+//! A client that was passed on knows only the old address, and comes back there to cancel or to send a load's next file.
+//! So a port lingers for as long as such a client may need it.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossdock_coordinator::ClientAddresses;
-use crossdock_protocol::{Result, Secret};
+use crossdock_protocol::{Error, ErrorKind, Result, Secret};
 use crossdock_session::Audit;
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use serde_json::Value;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::SetOnce;
+use tokio::sync::{Semaphore, SetOnce};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::rustls::pki_types::ServerName;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use crate::sockets::{Socket, accept};
+use crate::presence::while_present;
+use crate::sockets::{Socket, Tls, accept, too_late_to_log_in};
+use crate::tunnel::{Accepted, Arrival, Tunnels};
 
 /// Lets a client that has just connected run its first few statements before it is asked to leave.
-const GRACE: Duration = Duration::from_secs(2);
+pub(crate) const GRACE: Duration = Duration::from_secs(2);
 /// A client may have been refused by the successor a moment before it served, and be on its way here.
 const LAST_CALL: Duration = Duration::from_secs(1);
 /// Just longer than the 3 s after which the documents have a client try its next host. Whoever comes to cancel waits it out.
@@ -42,8 +40,7 @@ const AUDIT_PATIENCE: Duration = Duration::from_secs(2);
 const CONNECT_PAUSE: Duration = Duration::from_millis(20);
 /// For each port. Further clients wait in the kernel's queue.
 const MAX_FORWARDED: usize = 4096;
-/// The first byte of a connection on which a predecessor passes on a latecomer. No client's protocol begins with it.
-const PASSED_ON: u8 = 0xff;
+const MAX_CONNECTIONS: usize = 2048;
 
 /// A cheap handle; clones share everything.
 #[derive(Clone)]
@@ -60,11 +57,13 @@ pub(crate) struct Gate {
     draining: CancellationToken,
     /// Open connections are to end as soon as they are idle.
     pub closing: CancellationToken,
-    /// Nothing more is done for latecomers, and new connections are held unread.
+    /// The drain is over, so nothing more is served here.
     leaving: CancellationToken,
     /// The successor has its ports open, and ours are only for clients that were passed on.
     lingering: CancellationToken,
-    closed: CancellationToken,
+    /// No further session is passed on. The port stays open for the cancel requests of those that were.
+    refusing: CancellationToken,
+    pub closed: CancellationToken,
     /// Loads, and results that are sent in parts. They open new connections as they go, and a successor would
     /// not know them. So the drain waits for them.
     pub under_way: TaskTracker,
@@ -77,8 +76,7 @@ pub(crate) struct Gate {
     /// Those of them for which the port lingers. If that were all, new clients could keep it open for ever.
     lingered_for: TaskTracker,
     successor: Arc<SetOnce<String>>,
-    acceptor: TlsAcceptor,
-    connector: TlsConnector,
+    pub tunnels: Tunnels,
 }
 
 /// A client that is to be served. The drain waits while this is held, though only briefly if the client is late.
@@ -99,7 +97,7 @@ impl Handover {
 
     /// Returns once every connection that was being served has ended.
     pub async fn drain(&self) {
-        let gates = [&self.postgres, &self.http];
+        let gates = [&self.postgres, &self.flight, &self.http];
         let leave_when_dropped = gates.map(|gate| gate.leaving.clone().drop_guard());
         tokio::join!(self.postgres.drain(), self.flight.drain(), self.http.drain());
         drop(leave_when_dropped);
@@ -131,11 +129,7 @@ impl Handover {
             self.flight.closed.cancelled().await;
             self.http.close_when_unneeded().await;
         };
-        let close_postgres = async {
-            self.postgres.wait_for_last_logins().await;
-            self.postgres.close_when_unneeded().await;
-        };
-        tokio::join!(close_postgres, self.flight.close_when_unneeded(), close_http);
+        tokio::join!(self.postgres.close_after_last_session(), self.flight.close_when_unneeded(), close_http);
     }
 
     /// Returns once the clients that were passed on have all left.
@@ -149,14 +143,12 @@ impl Handover {
 
 impl Gate {
     fn new(secret: &Secret, protocol: &str) -> Self {
-        // A stranger chooses the bytes that are passed on. So they travel under a key that only the same port of another
-        // coordinator accepts, or someone on the path could lead them to a port that takes them for a node's own.
-        let secret = &Secret::new(&format!("{protocol} clients that are passed on:{}", secret.reveal()));
         Self {
             draining: CancellationToken::new(),
             closing: CancellationToken::new(),
             leaving: CancellationToken::new(),
             lingering: CancellationToken::new(),
+            refusing: CancellationToken::new(),
             closed: CancellationToken::new(),
             under_way: TaskTracker::new(),
             is_opaque: false,
@@ -165,41 +157,85 @@ impl Gate {
             forwarded: TaskTracker::new(),
             lingered_for: TaskTracker::new(),
             successor: Arc::default(),
-            acceptor: crossdock_link::tls::server_config(secret).into(),
-            connector: crossdock_link::tls::client_config(secret).into(),
+            tunnels: Tunnels::new(secret, protocol),
         }
     }
 
     /// The next client to serve. `None` once the port is to close.
     pub async fn admit(&self, listener: &TcpListener) -> Option<(TcpStream, SocketAddr, Admission)> {
-        loop {
-            while self.forwarded.len() >= MAX_FORWARDED {
-                self.closed.run_until_cancelled(sleep(CONNECT_PAUSE)).await?;
-            }
-            let (client, peer) = self.closed.run_until_cancelled(accept(listener)).await?;
-            let usual = Admission { is_late: false, _token: self.served.token() };
-            let is_awaited = self.is_opaque && !self.under_way.is_empty() && !self.successor.initialized();
-            if !self.is_draining() || is_awaited {
-                return Some((client, peer, usual));
-            }
-            match self.admit_late() {
-                Some(late) => return Some((client, peer, late)),
-                None if self.is_lingering() => {
-                    return Some((client, peer, Admission { is_late: true, ..usual }));
+        while self.forwarded.len() >= MAX_FORWARDED {
+            self.closed.run_until_cancelled(sleep(CONNECT_PAUSE)).await?;
+        }
+        let (client, peer) = self.closed.run_until_cancelled(accept(listener)).await?;
+        let usual = self.served.token();
+        let is_awaited = self.is_opaque && !self.under_way.is_empty() && !self.has_drained();
+        let is_late = self.is_draining() && !is_awaited;
+        Some((
+            client,
+            peer,
+            Admission { is_late, _token: if is_late { self.served_late.token() } else { usual } },
+        ))
+    }
+
+    /// Serves a protocol that is encrypted from its first byte, if at all. `attend` is told whether its client is late.
+    /// Dropping this closes every connection that is not.
+    pub async fn serve_each<Attending: Future<Output = Result<()>> + Send>(
+        &self,
+        listener: TcpListener,
+        tls: Option<Tls>,
+        protocol: &'static [u8],
+        attend: impl Fn(Accepted, bool) -> Attending + Clone + Send + 'static,
+    ) {
+        let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        let mut connections = JoinSet::new();
+        while let Ok(place) = places.clone().acquire_owned().await {
+            let Some((socket, peer, admission)) = self.admit(&listener).await else { return };
+            while connections.try_join_next().is_some() {}
+            let is_late = admission.is_late;
+            let (tls, gate, attend) = (tls.clone(), self.clone(), attend.clone());
+            let attending = while_present(socket, move |socket| async move {
+                let mut accepted = tokio::select! {
+                    accepted = gate.tunnels.accept(socket) => accepted?,
+                    error = too_late_to_log_in() => return Err(error),
+                    () = gate.closing.cancelled(), if !is_late => return Ok(()),
+                };
+                if let Some(tls) = tls.filter(|_| accepted.state.is_none()) {
+                    accepted.socket = tls.encrypt(accepted.socket, protocol).await?;
                 }
-                None => self.pass_on(Box::new(client), false),
+                attend(accepted, is_late).await
+            });
+            let attending = async move {
+                if let Err(error) = attending.await {
+                    tracing::debug!(%peer, %error, "a connection ended");
+                }
+            };
+            if is_late {
+                self.spawn(attending);
+                continue;
             }
+            connections.spawn(async move {
+                attending.await;
+                drop((place, admission));
+            });
         }
     }
 
     /// For a latecomer's login, or one of its requests. `None` once the drain is over.
     pub fn admit_late(&self) -> Option<Admission> {
         let admission = Admission { is_late: true, _token: self.served_late.token() };
-        (!self.leaving.is_cancelled()).then_some(admission)
+        (!self.has_drained()).then_some(admission)
     }
 
     pub fn is_draining(&self) -> bool {
         self.draining.is_cancelled()
+    }
+
+    pub fn has_drained(&self) -> bool {
+        self.leaving.is_cancelled()
+    }
+
+    pub fn is_refusing(&self) -> bool {
+        self.refusing.is_cancelled()
     }
 
     pub fn is_lingering(&self) -> bool {
@@ -219,51 +255,29 @@ impl Gate {
         self.successor.wait().await;
     }
 
-    /// Joins `client` to the successor, once there is one. `is_decrypted` says that its own TLS ends here.
-    pub fn pass_on(&self, client: Socket, is_decrypted: bool) {
-        self.forward(move |gate| async move { gate.join(client, is_decrypted).await });
-    }
-
-    /// The same as a part of some [`Self::forward`].
-    pub async fn join(&self, mut client: Socket, is_decrypted: bool) -> Result<()> {
-        let mut successor = self.connect_for(is_decrypted).await?;
-        Ok(copy_bidirectional(&mut client, &mut successor).await.map(drop)?)
-    }
-
-    pub async fn connect_for(&self, is_decrypted: bool) -> Result<Socket> {
-        if is_decrypted { self.connect_as_predecessor().await } else { Ok(Box::new(self.connect().await?)) }
-    }
-
     /// Runs `work` even after the ports have closed. The process stays until it has ended.
-    pub fn forward<Work: Future<Output = Result<()>> + Send + 'static>(
-        &self,
-        work: impl FnOnce(Self) -> Work,
-    ) {
+    pub fn spawn(&self, work: impl Future + Send + 'static) {
         let lingering = (!self.is_lingering()).then(|| self.linger());
-        let work = work(self.clone());
         self.forwarded.spawn(async move {
-            let _until_the_end = lingering;
-            work.await
+            work.await;
+            drop(lingering);
         });
     }
 
-    pub async fn connect_as_predecessor(&self) -> Result<Socket> {
-        let mut socket = self.connect().await?;
-        socket.write_u8(PASSED_ON).await?;
-        let name = ServerName::from(socket.peer_addr()?.ip());
-        let handshake = timeout(SUCCESSOR_TIMEOUT, self.connector.connect(name, socket));
-        Ok(Box::new(handshake.await.map_err(std::io::Error::from)??))
-    }
-
-    /// Waits for the first byte. Also returns whether the caller is a predecessor, and has proved the cluster's secret.
-    pub async fn recognize(&self, mut socket: TcpStream) -> Result<(Socket, bool)> {
-        let mut first = [0];
-        socket.peek(&mut first).await?;
-        if first != [PASSED_ON] {
-            return Ok((Box::new(socket), false));
-        }
-        socket.read_u8().await?;
-        Ok((Box::new(self.acceptor.accept(socket).await?), true))
+    /// Waits for the successor, and opens a tunnel to it. `waiting_since` is when the client sent its statement, if it has.
+    pub async fn tunnel(
+        &self,
+        client: SocketAddr,
+        waiting_since: Option<Instant>,
+        state: Value,
+    ) -> Result<Socket> {
+        let address = self.successor.wait().await;
+        let open = async {
+            let successor = connect(address).await?;
+            let waited = waiting_since.map_or(Duration::ZERO, |since| since.elapsed());
+            self.tunnels.open(successor, Arrival { client, waited }, state).await
+        };
+        timeout(SUCCESSOR_TIMEOUT, open).await.ok().and_then(Result::ok).ok_or_else(handed_over)
     }
 
     async fn drain(&self) {
@@ -280,19 +294,23 @@ impl Gate {
         // The drain may have run out of time before it got this far.
         self.draining.cancel();
         self.closing.cancel();
-        self.successor.set(successor).ok();
-        self.connect().await.ok();
+        self.successor.set(successor.clone()).ok();
+        timeout(SUCCESSOR_TIMEOUT, connect(&successor)).await.ok();
         sleep(LAST_CALL).await;
         self.lingering.cancel();
     }
 
-    /// A login that is waiting when the last session ends may become one, and need the port for its cancels. This is
+    /// A login that is waiting when the last session ends may become one, and then others may follow it. This is
     /// granted only once, since on a busy cluster some login is always waiting.
-    async fn wait_for_last_logins(&self) {
+    async fn close_after_last_session(&self) {
         self.lingered_for.close();
-        self.lingered_for.wait().await;
         self.forwarded.close();
+        self.lingered_for.wait().await;
         timeout(LOGIN_DELAY + LAST_CALL, self.forwarded.wait()).await.ok();
+        self.lingered_for.wait().await;
+        self.refusing.cancel();
+        self.forwarded.wait().await;
+        self.closed.cancel();
     }
 
     async fn close_when_unneeded(&self) {
@@ -300,18 +318,20 @@ impl Gate {
         self.lingered_for.wait().await;
         self.closed.cancel();
     }
+}
 
-    /// The successor is named a moment before it listens.
-    async fn connect(&self) -> std::io::Result<TcpStream> {
-        let address = self.successor.wait().await;
-        let connect = async {
-            loop {
-                match TcpStream::connect(address).await {
-                    Ok(socket) => return socket.set_nodelay(true).map(|()| socket),
-                    Err(_) => sleep(CONNECT_PAUSE).await,
-                }
-            }
-        };
-        timeout(SUCCESSOR_TIMEOUT, connect).await?
+/// The successor is named a moment before it listens.
+async fn connect(address: &str) -> std::io::Result<TcpStream> {
+    loop {
+        match TcpStream::connect(address).await {
+            Ok(socket) => return socket.set_nodelay(true).map(|()| socket),
+            Err(_) => sleep(CONNECT_PAUSE).await,
+        }
     }
+}
+
+pub(crate) fn handed_over() -> Error {
+    let error =
+        ErrorKind::Superseded.with("terminating connection because another coordinator is taking over");
+    error.with_hint("Connect again. No statement was interrupted, and one that was just sent has not run.")
 }

@@ -12,7 +12,9 @@ mod handover;
 mod http;
 mod postgres;
 mod presence;
+mod relay;
 mod sockets;
+mod tunnel;
 
 use std::net::{IpAddr, SocketAddr};
 

@@ -1,7 +1,7 @@
 //! Accepting clients' connections, and encrypting them.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -12,16 +12,13 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
-use crate::handover::Gate;
-use crate::presence::{keep_asking, while_present};
+use crate::presence::keep_asking;
 
 /// The answer to a cancel cannot pass rows that are queued for the client, so few are. With the
 /// kernel's usual megabytes, a slow client would wait many seconds for it.
@@ -31,7 +28,6 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
 /// For a login's wait for the catalog. It ends early enough for the client to be told why.
 pub(crate) const CONFIRMATION_TIMEOUT: Duration = LOGIN_TIMEOUT.saturating_sub(Duration::from_secs(2));
 const BYTES_BEFORE_LOGIN: usize = 64 << 10;
-const MAX_CONNECTIONS: usize = 2048;
 
 pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
@@ -39,43 +35,6 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
 
 /// A connection, encrypted or not.
 pub(crate) type Socket = Box<dyn Duplex>;
-
-/// For a protocol that is encrypted from its first byte, if at all. Dropping this closes every connection.
-/// `attend` is told whether the client is a latecomer to a handover.
-pub(crate) async fn serve_each<Attending: Future<Output = Result<()>> + Send>(
-    listener: TcpListener,
-    tls: Option<Tls>,
-    protocol: &'static [u8],
-    gate: &Gate,
-    attend: impl Fn(Socket, IpAddr, bool) -> Attending + Clone + Send + 'static,
-) {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    let mut connections = JoinSet::new();
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let Some((socket, peer, serving)) = gate.admit(&listener).await else { return };
-        while connections.try_join_next().is_some() {}
-        let (tls, gate, attend, is_late) = (tls.clone(), gate.clone(), attend.clone(), serving.is_late);
-        let attending = while_present(socket, move |socket| async move {
-            let socket: Socket = match tls {
-                Some(tls) => tokio::select! {
-                    recognized = gate.recognize(socket) => match recognized? {
-                        (from_predecessor, true) => from_predecessor,
-                        (from_client, false) => tls.encrypt(from_client, protocol).await?,
-                    },
-                    error = too_late_to_log_in() => return Err(error),
-                },
-                None => Box::new(socket),
-            };
-            attend(socket, peer.ip(), is_late).await
-        });
-        connections.spawn(async move {
-            if let Err(error) = attending.await {
-                tracing::debug!(%peer, %error, "a connection ended");
-            }
-            drop((place, serving));
-        });
-    }
-}
 
 pub(crate) async fn too_late_to_log_in() -> Error {
     crossdock_resources::sleep_unpaused(LOGIN_TIMEOUT).await;

@@ -81,6 +81,8 @@ pub enum ErrorKind {
     Conflict,
     /// This coordinator has been replaced, or is shutting down.
     Superseded,
+    /// This coordinator takes no new session, and the client should try another.
+    CannotConnectNow,
     Configuration,
     Io,
     /// A broken invariant: our bug.
@@ -145,6 +147,7 @@ impl ErrorKind {
             Self::Corrupt => "XX001",
             Self::Conflict => "40001",
             Self::Superseded => "57P01",
+            Self::CannotConnectNow => "57P03",
             Self::Configuration | Self::StoreLostData => "F0000",
             Self::Internal => "XX000",
         }
@@ -186,7 +189,7 @@ impl ErrorKind {
             | NotEnoughWorkers | CrashesWorkers | UndefinedDatabase | UndefinedStatement
             | UndefinedCursor | ActiveTransaction | FailedTransaction | ReadOnlyTransaction
             | DuplicateColumn | WrongObjectType | HasDependents | NotNull | Superseded | StoreLostData
-            | Configuration | TextTooLong | Internal => false,
+            | Configuration | CannotConnectNow | TextTooLong | Internal => false,
         }
     }
 }

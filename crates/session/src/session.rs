@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction, commit_unless};
@@ -45,6 +46,8 @@ pub struct Session {
     pub(crate) voided: Option<Moment>,
     /// Present during a statement or a load.
     pub(crate) statement_began: Option<DateTime<Utc>>,
+    /// See [`Self::after_waiting`].
+    pub(crate) waited: Duration,
     pub(crate) cursors: Cursors,
     pub(crate) canceller: Canceller,
     pub(crate) backend: Arc<Backend>,
@@ -104,6 +107,7 @@ impl Session {
             moment: Moment::default(),
             voided: None,
             statement_began: None,
+            waited: Duration::ZERO,
             cursors: Cursors::default(),
             canceller,
             warnings: Vec::new(),
@@ -113,6 +117,13 @@ impl Session {
     /// For a client that is sent the batches themselves, which must then have their columns' types.
     pub fn with_fixed_scales(mut self) -> Self {
         self.shows_exact_numbers = false;
+        self
+    }
+
+    /// The time that the client has `waited` at another coordinator counts towards the limits of its first statement,
+    /// other than those which only set the session up.
+    pub fn after_waiting(mut self, waited: Duration) -> Self {
+        self.waited = waited;
         self
     }
 
@@ -158,6 +169,9 @@ impl Session {
             let mut entry = self.begin_entry("statement").of_statement(statement);
             let outcome = self.execute_for(&entry, statement, parameters).await;
             self.stop_statement_clock();
+            if statement.takes_a_snapshot() {
+                self.waited = Duration::ZERO;
+            }
             let outcome = self.conclude(outcome).await;
             if let Err(error) = &outcome
                 && entry.note_failure_of(statement, error)

@@ -11,13 +11,11 @@ mod endpoints;
 mod handle;
 mod ingest;
 mod keys;
-mod latecomer;
 mod metadata;
 mod options;
 mod results;
 mod service;
 
-use std::net::IpAddr;
 use std::sync::Arc;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
@@ -30,6 +28,7 @@ use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 use crossdock_session::{Database, User};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::service::TowerToHyperService;
+use serde_json::json;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tonic::{Code, Status};
@@ -40,10 +39,13 @@ use self::service::Service;
 use crate::bodies;
 use crate::handover::Gate;
 use crate::http::{authenticate, bearer_token};
-use crate::sockets::{Rationed, Socket, Tls, serve_each, too_late_to_log_in};
+use crate::relay;
+use crate::sockets::{Rationed, Socket, Tls, too_late_to_log_in};
+use crate::tunnel::{Accepted, Arrival};
 
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 const MAX_CALLS_A_CONNECTION: u32 = 64;
+const HANDSHAKE_PATH: &str = "/arrow.flight.protocol.FlightService/Handshake";
 const DO_GET_PATH: &str = "/arrow.flight.protocol.FlightService/DoGet";
 /// Flight SQL has no other way to a read-only session.
 const WHY_READ_ONLY: &str = "Flight SQL's JDBC driver commits each statement, and its rollback() does nothing. Write with \
@@ -57,38 +59,38 @@ struct ReaderOfParts(UserId);
 struct Door {
     database: Database,
     parted: Arc<PartedResults>,
-    peer: IpAddr,
+    gate: Gate,
+    arrival: Arrival,
+    /// The connection was opened during a handover, so its calls are for the successor.
+    is_late: bool,
+    /// Ends the connection once it is idle.
+    closing: CancellationToken,
     /// Cancelled by the first call that logs in.
     login: CancellationToken,
 }
 
 /// Serves until dropped, which closes every connection.
 pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, gate: &Gate) {
-    let (own_gate, has_tls) = (gate.clone(), tls.is_some());
     let parted = Arc::new(PartedResults::new(gate.under_way.clone()));
-    serve_each(listener, tls, b"h2", gate, move |socket, peer, is_late| {
-        let (gate, database, parted) = (own_gate.clone(), database.clone(), parted.clone());
-        async move {
-            if is_late {
-                gate.forward(|gate| latecomer::pass_on(socket, gate, has_tls));
-                return Ok(());
-            }
-            attend(socket, peer, database, parted, gate.closing).await
-        }
-    })
-    .await;
+    let own_gate = gate.clone();
+    let attend = move |Accepted { socket, arrival, .. }, is_late| {
+        let door = Door {
+            database: database.clone(),
+            parted: parted.clone(),
+            gate: own_gate.clone(),
+            arrival,
+            is_late,
+            closing: if is_late { CancellationToken::new() } else { own_gate.closing.clone() },
+            login: CancellationToken::new(),
+        };
+        attend(socket, Arc::new(door))
+    };
+    gate.serve_each(listener, tls, b"h2", attend).await;
 }
 
-async fn attend(
-    socket: Socket,
-    peer: IpAddr,
-    database: Database,
-    parted: Arc<PartedResults>,
-    closing: CancellationToken,
-) -> Result<()> {
-    let service = FlightServiceServer::new(Service::new(database.clone(), parted.clone()))
+async fn attend(socket: Socket, door: Arc<Door>) -> Result<()> {
+    let service = FlightServiceServer::new(Service::new(door.database.clone(), door.parted.clone()))
         .max_decoding_message_size(MAX_REQUEST_BYTES);
-    let door = Arc::new(Door { database, parted, peer, login: CancellationToken::new() });
     let socket = Rationed::until(door.login.clone(), socket);
     let router = Router::new().fallback_service(service).layer(from_fn_with_state(door.clone(), admit));
     let connection = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
@@ -96,7 +98,7 @@ async fn attend(
         .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router));
     let mut connection = std::pin::pin!(connection);
     let serving = async {
-        if let Some(ended) = closing.run_until_cancelled(connection.as_mut()).await {
+        if let Some(ended) = door.closing.run_until_cancelled(connection.as_mut()).await {
             return ended;
         }
         connection.as_mut().graceful_shutdown();
@@ -117,7 +119,29 @@ impl Door {
         {
             return self.database.confirm_token(Some(&user)).await.map(|()| (user, false));
         }
-        Ok((authenticate(headers, self.peer, &self.database).await?, true))
+        Ok((authenticate(headers, self.arrival.client.ip(), &self.database).await?, true))
+    }
+
+    async fn pass_on(&self, mut request: Request) -> Result<Response> {
+        let headers = request.headers().clone();
+        let address = self.arrival.client.ip();
+        let user = match self.gate.has_drained() {
+            false => Some(authenticate(&headers, address, &self.database).await?),
+            // Only the successor can refuse a login now.
+            true => bearer_token(&headers)
+                .and_then(|token| self.database.users().redeem_token(token, address).ok()),
+        };
+        if user.is_some() {
+            self.login.cancel();
+        }
+        // The parts of a result would need further connections to a port that is about to close.
+        request.headers_mut().remove(options::CONNECTIONS_HEADER);
+        let session = user.map(|user| self.database.session(user));
+        let response = relay::pass_on(&self.gate, request, self.arrival, session, json!({})).await?;
+        if Status::from_header_map(response.headers()).is_none_or(|end| end.code() != Code::Unauthenticated) {
+            self.login.cancel();
+        }
+        Ok(response)
     }
 
     /// Resolves only if the time to log in passes and no call has done so.
@@ -131,10 +155,21 @@ impl Door {
 }
 
 async fn admit(State(door): State<Arc<Door>>, mut request: Request, next: Next) -> Response {
+    let admission =
+        door.is_late.then(|| door.gate.admit_late().filter(|_| request.uri().path() == HANDSHAKE_PATH));
+    if let Some(None) = admission {
+        return door.pass_on(request).await.unwrap_or_else(|error| {
+            if error.kind == ErrorKind::Superseded {
+                door.closing.cancel();
+            }
+            status(error).into_http()
+        });
+    }
     match door.identify(request.uri().path(), request.headers()).await {
         Ok((user, is_logged_in)) => {
             door.login.cancel();
             let allowance = door.database.allowance(&user);
+            request.extensions_mut().insert(door.arrival);
             request.extensions_mut().insert(ReaderOfParts(user.id));
             if is_logged_in {
                 request.extensions_mut().insert(user);

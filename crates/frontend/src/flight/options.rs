@@ -8,6 +8,7 @@ use axum::http::header::USER_AGENT;
 use axum::http::{HeaderMap, Uri};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
+pub const CONNECTIONS_HEADER: &str = "crossdock-connections";
 /// ADBC keeps 20 connections open, and closes the oldest even in the middle of a result.
 const MAX_CONNECTIONS: usize = 16;
 
@@ -52,7 +53,7 @@ impl Options {
                 "lz4" => self.compression = Some(CompressionType::LZ4_FRAME),
                 _ => return Err(invalid(name, "zstd, lz4 or none")),
             },
-            "crossdock-connections" => match value.parse() {
+            CONNECTIONS_HEADER => match value.parse() {
                 Ok(1) => {}
                 Ok(count @ 2..=MAX_CONNECTIONS) => self.locations = locations(uri, count)?,
                 _ => return Err(invalid(name, &format!("from 1 to {MAX_CONNECTIONS}"))),

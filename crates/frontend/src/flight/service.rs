@@ -35,6 +35,7 @@ use super::ingest::{decoder_of, ingest, next_payload};
 use super::options::Options;
 use super::results::{Messages, schema_of, send_batch, send_rows};
 use super::{ReaderOfParts, metadata, status};
+use crate::tunnel::Arrival;
 
 type Reply<T> = Result<Response<T>, Status>;
 type Submission = Request<FlightDescriptor>;
@@ -55,7 +56,8 @@ impl Service {
         if options(request)?.is_read_only() {
             session.set_at_login("default_transaction_read_only", "on").map_err(status)?;
         }
-        Ok(session)
+        let waited = request.extensions().get().map(|arrival: &Arrival| arrival.waited);
+        Ok(session.after_waiting(waited.unwrap_or_default()))
     }
 
     fn decode(&self, handle: &[u8]) -> Result<Handle, Status> {

@@ -10,33 +10,35 @@ mod metrics;
 mod sql;
 mod status;
 
-use std::net::IpAddr;
 use std::time::Duration;
 
-use axum::extract::State;
-use axum::http::{HeaderValue, Request, StatusCode, header};
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn, from_fn_with_state, map_response, map_response_with_state};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use crossdock_coordinator::WorkerState;
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::Database;
 use crossdock_storage::wire::MAX_HEADER_BYTES;
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncBufReadExt, BufReader};
+use serde_json::json;
 use tokio::net::TcpListener;
-use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::error::HttpError;
 use self::login::Peer;
 pub(crate) use self::login::{LoggedIn, authenticate, bearer_token};
 use crate::Handover;
-use crate::handover::Gate;
-use crate::sockets::{Socket, Tls, serve_each, too_late_to_log_in};
+use crate::handover::{Gate, handed_over};
+use crate::relay;
+use crate::sockets::Tls;
+use crate::tunnel::{Accepted, Arrival};
 
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -88,90 +90,89 @@ fn router(database: Database, has_tls: bool) -> Router {
 
 /// Serves until dropped, which closes every connection.
 pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, handover: &Handover) {
-    let (gate, has_tls) = (handover.http.clone(), tls.is_some());
-    let router = router(database, has_tls)
+    let gate = handover.http.clone();
+    let router = router(database.clone(), tls.is_some())
         .layer(Extension(gate.under_way.clone()))
         .layer(map_response_with_state(gate.clone(), close_if_draining));
-    let attend = move |socket, peer, is_late| {
-        let (router, gate) = (router.clone(), gate.clone());
-        async move {
-            match is_late {
-                true => attend_latecomer(socket, peer, router, &gate, has_tls).await,
-                false => attend(socket, peer, router, gate.closing).await,
-            }
-        }
-    };
-    serve_each(listener, tls, b"http/1.1", &handover.http, attend).await;
+    let server = Server { router, database, gate };
+    let attend = move |accepted, is_late| server.clone().attend(accepted, is_late);
+    handover.http.serve_each(listener, tls, b"http/1.1", attend).await;
 }
 
-async fn attend_latecomer(
-    socket: Socket,
-    peer: IpAddr,
+#[derive(Clone)]
+struct Server {
     router: Router,
-    gate: &Gate,
-    has_tls: bool,
-) -> Result<()> {
-    let mut socket = BufReader::new(socket);
-    if gate.is_lingering() {
-        gate.forward(|gate| pass_on_after_the_handover(socket, gate, has_tls));
-        return Ok(());
-    }
-    let start = tokio::select! {
-        biased;
-        () = gate.until_drained() => &[],
-        start = socket.fill_buf() => start?,
-    };
-    if !URGENT_REQUESTS.iter().any(|request| start.starts_with(request.as_bytes())) {
-        gate.pass_on(Box::new(socket), has_tls);
-        return Ok(());
-    }
-    let closing = CancellationToken::new();
-    closing.cancel();
-    attend(Box::new(socket), peer, router, closing).await
+    database: Database,
+    gate: Gate,
 }
 
-async fn pass_on_after_the_handover(mut socket: BufReader<Socket>, gate: Gate, has_tls: bool) -> Result<()> {
-    let start = tokio::select! {
-        start = socket.fill_buf() => start?,
-        error = too_late_to_log_in() => return Err(error),
-    };
-    // A load balancer must send nobody else here.
-    if start.starts_with(b"GET /health") || start.starts_with(b"GET /ready") {
-        return Ok(());
+impl Server {
+    async fn attend(self, Accepted { socket, arrival, .. }: Accepted, is_late: bool) -> Result<()> {
+        let service =
+            service_fn(|request: Request<Incoming>| self.answer(request.map(Body::new), arrival, is_late));
+        let connection = hyper::server::conn::http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_TIMEOUT)
+            .max_header_size(MAX_HEADER_BYTES)
+            .serve_connection(TokioIo::new(socket), service);
+        let mut connection = std::pin::pin!(connection);
+        let ended = tokio::select! {
+            ended = connection.as_mut() => ended,
+            () = self.gate.closing.cancelled(), if !is_late => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
+        };
+        Ok(ended.map_err(std::io::Error::other)?)
     }
-    let _until_the_end = start.starts_with(b"POST /api/loads?").then(|| gate.linger());
-    gate.join(Box::new(socket), has_tls).await
-}
 
-async fn attend(socket: Socket, peer: IpAddr, router: Router, closing: CancellationToken) -> Result<()> {
-    let service = service_fn(move |mut request: Request<Incoming>| {
-        request.extensions_mut().insert(Peer(peer));
-        TowerToHyperService::new(router.clone()).call(request)
-    });
-    // One that is let in during a drain gets a single answer.
-    let is_late = closing.is_cancelled();
-    let closing = if is_late { CancellationToken::new() } else { closing };
-    let connection = hyper::server::conn::http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(HEADER_TIMEOUT)
-        .max_header_size(MAX_HEADER_BYTES)
-        .keep_alive(!is_late)
-        .serve_connection(TokioIo::new(socket), service);
-    let mut connection = std::pin::pin!(connection);
-    let ended = match closing.run_until_cancelled(connection.as_mut()).await {
-        Some(ended) => ended,
-        None => {
-            connection.as_mut().graceful_shutdown();
-            connection.await
+    /// An error closes the connection without an answer, as the successor's own failure would.
+    async fn answer(&self, mut request: Request, arrival: Arrival, is_late: bool) -> Result<Response> {
+        let admission = is_late.then(|| self.gate.admit_late().filter(|_| is_urgent(&request)));
+        if let Some(None) = admission {
+            // A load balancer must send nobody else here.
+            if self.gate.is_lingering() && matches!(request.uri().path(), "/health" | "/ready") {
+                return Err(handed_over());
+            }
+            return match self.pass_on(request, arrival).await {
+                Err(error) if matches!(error.kind, ErrorKind::Superseded | ErrorKind::Io) => Err(error),
+                answer => Ok(answer.map_err(HttpError).into_response()),
+            };
         }
-    };
-    Ok(ended.map_err(std::io::Error::other)?)
+        request.extensions_mut().insert(Peer(arrival.client.ip()));
+        request.extensions_mut().insert(arrival);
+        let Ok(response) = TowerToHyperService::new(self.router.clone()).call(request).await;
+        Ok(response)
+    }
+
+    async fn pass_on(&self, request: Request, arrival: Arrival) -> Result<Response> {
+        let mut session = None;
+        if request.uri().path() == "/api/sql" && !self.gate.has_drained() {
+            login::refuse_other_sites(request.headers())?;
+            let user = authenticate(&request.headers().clone(), arrival.client.ip(), &self.database).await?;
+            session = Some(self.database.session(user));
+        }
+        // A load lasts as long as the answer to this request, and sends its files on further connections.
+        let lingering = (request.uri().path() == "/api/loads").then(|| self.gate.linger());
+        let response = relay::pass_on(&self.gate, request, arrival, session, json!({})).await?;
+        Ok(response.map(|body| {
+            Body::new(body.map_err(move |error| {
+                let _until_the_end = &lingering;
+                error
+            }))
+        }))
+    }
+}
+
+fn is_urgent(request: &Request) -> bool {
+    let line = format!("{} {} ", request.method(), request.uri().path());
+    URGENT_REQUESTS.iter().any(|start| line.starts_with(start))
 }
 
 /// A coordinator that has been replaced serves no name, right or file that it knew.
 async fn confirm_epoch(
     State(database): State<Database>,
-    request: axum::extract::Request,
+    request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
     database.coordinator().confirm_epoch().await?;

@@ -2,9 +2,9 @@
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::DataType;
-use axum::Json;
 use axum::extract::{FromRequest, Request, State};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use crossdock_coordinator::Charge;
 use crossdock_expression::{cast, check_escapes};
 use crossdock_plan::type_name;
@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 
 use super::{HttpError, LoggedIn};
 use crate::bodies;
+use crate::tunnel::Arrival;
 
 const SHOWN_ROWS: usize = 1000;
 const SHOWN_BYTES: usize = 8 << 20;
@@ -24,13 +25,14 @@ const SHOWN_BYTES: usize = 8 << 20;
 pub(super) async fn run(
     State(database): State<Database>,
     LoggedIn(user): LoggedIn,
+    Extension(arrival): Extension<Arrival>,
     request: Request,
 ) -> Result<Response, HttpError> {
     if request.uri().query().is_some_and(|query| !query.is_empty()) {
         let error = ErrorKind::InvalidArgument.with("this URL takes no parameters");
         return Err(error.with_hint("Nothing was run. For a setting, begin the text with SET.").into());
     }
-    let mut session = database.session(user);
+    let mut session = database.session(user).after_waiting(arrival.waited);
     let (head, body) = request.into_parts();
     let (body, _charge) = bodies::incoming(body, &session.allowance(), |refusal| refusal);
     let text = match String::from_request(Request::from_parts(head, body), &()).await {

@@ -16,6 +16,7 @@ use super::extended::Extended;
 use super::latecomer::{Latecomer, Verdict};
 use super::results::{OpenResult, copy_out, describe_rows, wire_columns};
 use super::wire::{Input, Output, Wire};
+use crate::handover::handed_over;
 
 /// How long a connection that is being closed waits for its client's next request.
 const LINGER: Duration = Duration::from_millis(250);
@@ -339,10 +340,4 @@ async fn under_watch(
 
 pub fn cancelled_by_user() -> Error {
     ErrorKind::Cancelled.with("canceling statement due to user request")
-}
-
-pub fn handed_over() -> Error {
-    let error =
-        ErrorKind::Superseded.with("terminating connection because another coordinator is taking over");
-    error.with_hint("Connect again. No statement was interrupted, and one that was just sent has not run.")
 }

@@ -11,24 +11,26 @@
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_session::{Purpose, Session, Statement, TransactionState};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
 
 use super::cancel::{CancelKey, Cancels};
-use super::connection::{cancelled_by_user, handed_over};
+use super::connection::cancelled_by_user;
 use super::login::Login;
 use super::wire::{Input, Wire, split_message};
-use crate::handover::{Admission, Gate, LOGIN_DELAY};
+use crate::handover::{Admission, Gate, LOGIN_DELAY, handed_over};
 use crate::sockets::Socket;
 
 /// For the requests that are looked at together, and for all that are to be repeated.
 const MAX_BYTES: usize = 32 << 10;
 
-/// What a predecessor says first.
+/// How far a connection has got, as its tunnel's header says.
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum PassedOn {
@@ -43,48 +45,43 @@ pub struct Introduction {
     pub user: String,
     /// See [`crossdock_session::Users::vouch_for`].
     pub voucher: String,
-    pub client: SocketAddr,
     /// Those of the client's startup message.
     pub parameters: BTreeMap<String, String>,
     pub key: CancelKey,
 }
 
-impl PassedOn {
-    pub async fn read(predecessor: &mut Socket) -> Result<Self> {
-        let mut json = vec![0; predecessor.read_u32().await? as usize];
-        predecessor.read_exact(&mut json).await?;
-        serde_json::from_slice(&json).map_err(|error| ErrorKind::Protocol.with(error.to_string()))
-    }
-
-    fn encode(&self) -> Bytes {
-        let json = serde_json::json!(self).to_string();
-        [&(json.len() as u32).to_be_bytes(), json.as_bytes()].concat().into()
-    }
-}
-
 /// Returns once the successor has acted on it.
-pub async fn pass_on_cancel(gate: &Gate, key: CancelKey) -> Result<()> {
-    let mut successor = gate.connect_as_predecessor().await?;
-    successor.write_all(&PassedOn::Cancel(key).encode()).await?;
-    successor.flush().await?;
+pub async fn pass_on_cancel(gate: &Gate, client: SocketAddr, key: CancelKey) -> Result<()> {
+    let mut successor = gate.tunnel(client, None, json!(PassedOn::Cancel(key))).await?;
     Ok(successor.read(&mut [0]).await.map(drop)?)
 }
 
-pub fn pass_on_if_it_waits(gate: &Gate, login: Login, mut wire: Wire) {
-    gate.forward(|gate| async move {
-        if let Ok(error) = tokio::time::timeout(LOGIN_DELAY, wire.input.hung_up()).await {
-            return Err(error);
-        }
-        let _until_the_end = gate.linger();
-        let mut successor = gate.connect_as_predecessor().await?;
-        successor.write_all(&PassedOn::Login(login).encode()).await?;
-        successor.flush().await?;
-        Ok(copy_bidirectional(&mut wire.into_socket_with_unread(), &mut successor).await.map(drop)?)
-    });
+pub async fn pass_on_login(gate: Gate, client: SocketAddr, login: Login, mut wire: Wire) -> Result<()> {
+    if gate.is_lingering() {
+        delay_login(&mut wire).await?;
+    }
+    let _until_the_end = gate.linger();
+    let mut successor = gate.tunnel(client, None, json!(PassedOn::Login(login))).await?;
+    Ok(copy_bidirectional(&mut wire.into_socket_with_unread(), &mut successor).await.map(drop)?)
+}
+
+/// Answers as PostgreSQL does while its last sessions end. Most clients then try their next host.
+pub async fn refuse_login(gate: &Gate, mut wire: Wire) -> Result<()> {
+    gate.closed.run_until_cancelled(delay_login(&mut wire)).await.transpose()?;
+    let error = ErrorKind::CannotConnectNow.with("this coordinator is shutting down");
+    wire.output.refuse(error.with_hint("Connect to the one that has taken over.")).await
+}
+
+/// Fails if the client leaves meanwhile.
+async fn delay_login(wire: &mut Wire) -> Result<()> {
+    tokio::time::timeout(LOGIN_DELAY, wire.input.hung_up()).await.map_or(Ok(()), Err)
 }
 
 pub struct Latecomer {
     gate: Gate,
+    client: SocketAddr,
+    /// When the batch came that is to be passed on.
+    waiting_since: Option<Instant>,
     introduction: Introduction,
     /// The batches of requests that have been answered here. `None` if they cannot be repeated.
     answered: Option<Vec<Answered>>,
@@ -108,8 +105,16 @@ pub enum Verdict {
 }
 
 impl Latecomer {
-    pub fn new(gate: Gate, introduction: Introduction, login: Admission) -> Self {
-        Self { gate, introduction, answered: Some(Vec::new()), messages_left: 0, serving: Some(login) }
+    pub fn new(gate: Gate, client: SocketAddr, introduction: Introduction, login: Admission) -> Self {
+        Self {
+            gate,
+            client,
+            waiting_since: None,
+            introduction,
+            answered: Some(Vec::new()),
+            messages_left: 0,
+            serving: Some(login),
+        }
     }
 
     pub async fn screen(
@@ -150,6 +155,7 @@ impl Latecomer {
         if self.answered.is_none() {
             return Ok(Verdict::Close);
         }
+        self.waiting_since = Some(Instant::now());
         let reason = tokio::select! {
             biased;
             error = input.hung_up() => return Err(error),
@@ -157,6 +163,7 @@ impl Latecomer {
             timed_out = session.interruption() => timed_out,
             () = self.gate.until_there_is_a_successor() => return Ok(Verdict::PassOn),
         };
+        self.waiting_since = None;
         // Without its `BEGIN`, the rest of a transaction would commit by itself.
         let may_begin = runs_an_earlier_statement(&messages)
             || statements.is_none_or(|statements| statements.iter().any(Statement::begins_a_transaction));
@@ -192,8 +199,8 @@ impl Latecomer {
     }
 
     pub fn pass_on(self, mut wire: Wire) {
-        self.gate.clone().forward(|gate| async move {
-            let Ok(mut successor) = self.resume_at_successor(&gate).await else {
+        self.gate.clone().spawn(async move {
+            let Ok(mut successor) = self.resume_at_successor().await else {
                 return wire.output.refuse(handed_over()).await;
             };
             let mut client = wire.into_socket_with_unread();
@@ -202,11 +209,11 @@ impl Latecomer {
     }
 
     /// Returns once the successor has said all that the client has already heard from us.
-    async fn resume_at_successor(&self, gate: &Gate) -> Result<BufReader<Socket>> {
+    async fn resume_at_successor(&self) -> Result<BufReader<Socket>> {
         let answered = self.answered.as_ref().ok_or_else(handed_over)?;
-        let mut successor = BufReader::new(gate.connect_as_predecessor().await?);
-        let login =
-            Answered { requests: PassedOn::Session(self.introduction.clone()).encode(), has_failed: false };
+        let state = json!(PassedOn::Session(self.introduction.clone()));
+        let mut successor = BufReader::new(self.gate.tunnel(self.client, self.waiting_since, state).await?);
+        let login = Answered { requests: Bytes::new(), has_failed: false };
         for batch in [&login].into_iter().chain(answered) {
             successor.write_all(&batch.requests).await?;
             successor.flush().await?;

@@ -2,7 +2,7 @@
 //! client on says instead how far that has got.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::IpAddr;
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
@@ -11,7 +11,6 @@ use pgwire::api::auth::sasl::scram::{ScramSecret, ScramServerAuth};
 use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion, PasswordMessageFamily};
 use pgwire::messages::{PgWireFrontendMessage as Request, SslNegotiationMetaMessage as Encryption};
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpStream;
 
 use super::Server;
 use super::cancel::CancelKey;
@@ -19,6 +18,7 @@ use super::latecomer::{Introduction, PassedOn};
 use super::options::settings_in;
 use super::wire::{Wire, malformed};
 use crate::sockets::{CONFIRMATION_TIMEOUT, Socket};
+use crate::tunnel::{Accepted, Arrival};
 
 /// Begins a startup parameter that asks for an extension of the protocol. We know none.
 const EXTENSION_PREFIX: &str = "_pq_.";
@@ -32,24 +32,22 @@ pub enum Greeting {
 /// A client's startup message, and how it came.
 #[derive(Serialize, Deserialize)]
 pub struct Login {
-    client: SocketAddr,
     minor_version: u16,
     parameters: BTreeMap<String, String>,
     /// The one that the client was shown, as PEM, if it asked for TLS. SCRAM binds the login to it.
     certificate: Option<Vec<u8>>,
 }
 
-pub async fn greet(server: &Server, socket: TcpStream) -> Result<Greeting> {
-    let client = socket.peer_addr()?;
-    let (mut socket, is_passed_on) = server.gate.recognize(socket).await?;
-    if is_passed_on {
-        let passed_on = PassedOn::read(&mut socket).await?;
+pub async fn greet(server: &Server, Accepted { socket, arrival, state }: Accepted) -> Result<Greeting> {
+    let client = arrival.client.ip();
+    if let Some(state) = state {
+        let passed_on = serde_json::from_value(state).map_err(std::io::Error::from)?;
         let mut wire = Wire::new(socket);
         wire.input.context.awaiting_frontend_ssl = false;
         return match passed_on {
             PassedOn::Cancel(key) => Ok(Greeting::Cancel(key, wire)),
-            PassedOn::Session(introduction) => resume_session(server, wire, introduction).await,
-            PassedOn::Login(login) => log_in(server, wire, login).await,
+            PassedOn::Session(introduction) => resume_session(server, wire, introduction, arrival).await,
+            PassedOn::Login(login) => log_in(server, wire, login, client).await,
         };
     }
     let (mut wire, encrypted) = negotiate_encryption(server, socket).await?;
@@ -60,7 +58,6 @@ pub async fn greet(server: &Server, socket: TcpStream) -> Result<Greeting> {
         }
         Ok(Request::Startup(startup)) => {
             let login = Login {
-                client,
                 minor_version: startup.protocol_number_minor,
                 parameters: startup.parameters,
                 certificate: server
@@ -69,32 +66,38 @@ pub async fn greet(server: &Server, socket: TcpStream) -> Result<Greeting> {
                     .filter(|_| encrypted)
                     .map(|tls| tls.certificate_pem().into()),
             };
-            log_in(server, wire, login).await
+            log_in(server, wire, login, client).await
         }
         Ok(_) => wire.output.refuse(ErrorKind::Protocol.with("expected a startup message")).await,
         Err(error) => wire.output.refuse(error).await,
     }
 }
 
-async fn log_in(server: &Server, mut wire: Wire, login: Login) -> Result<Greeting> {
+async fn log_in(server: &Server, mut wire: Wire, login: Login, client: IpAddr) -> Result<Greeting> {
     if server.tls.is_some() && login.certificate.is_none() {
         let error = ErrorKind::Authentication.with("this server requires TLS");
         return wire.output.refuse(error.with_hint("Set sslmode=verify-full.")).await;
     }
-    if server.gate.is_lingering() {
+    if server.gate.has_drained() {
         return Ok(Greeting::ForTheSuccessor(login, wire));
     }
-    match start_session(server, &mut wire, login).await {
+    match start_session(server, &mut wire, login, client).await {
         Ok((session, introduction)) => Ok(Greeting::Session(wire, Box::new(session), Box::new(introduction))),
         Err(error) => wire.output.refuse(error).await,
     }
 }
 
-async fn resume_session(server: &Server, mut wire: Wire, mut introduction: Introduction) -> Result<Greeting> {
+async fn resume_session(
+    server: &Server,
+    mut wire: Wire,
+    mut introduction: Introduction,
+    arrival: Arrival,
+) -> Result<Greeting> {
     server.database.confirm_token(None).await?;
     let user = server.database.users().accept_voucher(&introduction.user, &introduction.voucher)?;
-    let user = user.at(Some(introduction.client.ip()));
-    let mut session = server.database.session_numbered(user, Some(introduction.key.process));
+    let user = user.at(Some(arrival.client.ip()));
+    let mut session =
+        server.database.session_numbered(user, Some(introduction.key.process)).after_waiting(arrival.waited);
     // It is another only if that one was taken.
     introduction.key.process = session.backend().pid();
     apply_settings(&mut session, &introduction.parameters)?;
@@ -126,7 +129,12 @@ async fn negotiate_encryption(server: &Server, socket: Socket) -> Result<(Wire, 
     Ok((wire, encrypted))
 }
 
-async fn start_session(server: &Server, wire: &mut Wire, login: Login) -> Result<(Session, Introduction)> {
+async fn start_session(
+    server: &Server,
+    wire: &mut Wire,
+    login: Login,
+    client: IpAddr,
+) -> Result<(Session, Introduction)> {
     const VERSION_3_0: i32 = 3 << 16;
     wire.input.context.awaiting_frontend_startup = false;
     let parameters = &login.parameters;
@@ -137,7 +145,7 @@ async fn start_session(server: &Server, wire: &mut Wire, login: Login) -> Result
     }
 
     let name = parameters.get("user").ok_or_else(|| ErrorKind::Protocol.with("no user name was given"))?;
-    let user = authenticate(server, wire, name, &login).await?;
+    let user = authenticate(server, wire, name, &login, client).await?;
     if let Some(database) = parameters.get("database").filter(|database| *database != DATABASE_NAME) {
         let error = ErrorKind::UndefinedDatabase.with(format!("database \"{database}\" does not exist"));
         return Err(error.with_hint(format!("The database is called {DATABASE_NAME}.")));
@@ -148,8 +156,7 @@ async fn start_session(server: &Server, wire: &mut Wire, login: Login) -> Result
     let mut session = server.database.session(user);
     apply_settings(&mut session, parameters)?;
     let key = CancelKey { process: session.backend().pid(), secret: rand::random() };
-    let Login { client, parameters, .. } = login;
-    Ok((session, Introduction { user: name, voucher, client, parameters, key }))
+    Ok((session, Introduction { user: name, voucher, parameters: login.parameters, key }))
 }
 
 /// Applies the startup parameters that are settings, with `options` spread into its own.
@@ -169,7 +176,13 @@ fn apply_settings(session: &mut Session, parameters: &BTreeMap<String, String>) 
     Ok(())
 }
 
-async fn authenticate(server: &Server, wire: &mut Wire, name: &str, login: &Login) -> Result<User> {
+async fn authenticate(
+    server: &Server,
+    wire: &mut Wire,
+    name: &str,
+    login: &Login,
+    client: IpAddr,
+) -> Result<User> {
     let mut scram = ScramServerAuth::new();
     let mut mechanisms = vec!["SCRAM-SHA-256".to_owned()];
     if login.certificate.as_ref().is_some_and(|certificate| scram.configure_certificate(certificate).is_ok())
@@ -197,7 +210,7 @@ async fn authenticate(server: &Server, wire: &mut Wire, name: &str, login: &Logi
     )
     .await
     .ok_or_else(|| server.database.coordinator().why_unconfirmed())??;
-    let user = server.database.users().conclude_login(name, proved, login.client.ip()).await?;
+    let user = server.database.users().conclude_login(name, proved, client).await?;
     wire.output.send(Authentication::SASLFinal(signature.unwrap_or_default().into()))?;
     wire.output.send(Authentication::Ok)?;
     Ok(user)

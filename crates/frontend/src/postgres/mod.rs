@@ -34,7 +34,7 @@ use self::cancel::CancelKeys;
 use self::connection::Connection;
 use self::latecomer::Latecomer;
 use self::login::Greeting;
-use crate::handover::{Admission, Gate};
+use crate::handover::{Admission, GRACE, Gate};
 use crate::presence::while_present;
 use crate::sockets::{Tls, too_late_to_log_in};
 
@@ -59,7 +59,7 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, 
     let logins = Arc::new(Semaphore::new(MAX_LOGINS));
     let mut connections = JoinSet::new();
     while let Ok(login) = logins.clone().acquire_owned().await {
-        let Some((socket, peer, admission)) = gate.admit(&listener).await else { return };
+        let Some((socket, peer, admission)) = gate.admit(&listener).await else { break };
         while connections.try_join_next().is_some() {}
         let server = server.clone();
         connections.spawn(async move {
@@ -72,6 +72,9 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, 
             }
         });
     }
+    drop(listener);
+    // A client tries its next host if it is refused, but not if its connection just ends.
+    tokio::time::timeout(GRACE, connections.join_all()).await.ok();
 }
 
 impl Server {
@@ -81,19 +84,28 @@ impl Server {
         login: OwnedSemaphorePermit,
         admission: Admission,
     ) -> Result<()> {
-        let greeting = tokio::select! {
-            greeting = login::greet(self, socket) => greeting?,
+        let greeting = async {
+            let accepted = self.gate.tunnels.accept(socket).await?;
+            let client = accepted.arrival.client;
+            login::greet(self, accepted).await.map(|greeting| (greeting, client))
+        };
+        let (greeting, client) = tokio::select! {
+            greeting = greeting => greeting?,
             error = too_late_to_log_in() => return Err(error),
         };
         let (mut wire, session, introduction) = match greeting {
             Greeting::Session(wire, session, introduction) => (wire, session, introduction),
+            Greeting::ForTheSuccessor(_, wire) if self.gate.is_refusing() => {
+                return latecomer::refuse_login(&self.gate, wire).await;
+            }
             Greeting::ForTheSuccessor(login, wire) => {
-                latecomer::pass_on_if_it_waits(&self.gate, login, wire);
+                self.gate.spawn(latecomer::pass_on_login(self.gate.clone(), client, login, wire));
                 return Ok(());
             }
             Greeting::Cancel(key, mut wire) => {
-                match self.gate.is_lingering() {
-                    true => latecomer::pass_on_cancel(&self.gate, key).await?,
+                drop(admission);
+                match self.gate.has_drained() {
+                    true => latecomer::pass_on_cancel(&self.gate, client, key).await?,
                     false => self.cancel_keys.cancel(key).await,
                 }
                 return wire.output.close().await;
@@ -104,10 +116,10 @@ impl Server {
         };
         drop(login);
         let backend = session.backend().clone();
-        backend.set_client(introduction.client);
+        backend.set_client(client);
         let cancels = self.cancel_keys.register(introduction.key);
         let latecomer = match admission.is_late {
-            true => Some(Latecomer::new(self.gate.clone(), *introduction, admission)),
+            true => Some(Latecomer::new(self.gate.clone(), client, *introduction, admission)),
             false => None,
         };
         tokio::select! {
