@@ -12,6 +12,7 @@ from contextlib import closing, suppress
 from http.client import HTTPConnection
 
 import psycopg
+import pyarrow.flight
 import pyarrow.parquet
 import pytest
 from adbc_driver_flightsql import dbapi
@@ -272,6 +273,50 @@ def test_a_flight_statement_goes_on_at_the_successor(start_cluster):
         assert cursor.fetchall() == [values]
         with pytest.raises(dbapi.Error, match="26000"):
             cursor.adbc_read_partition(partition.replace(b"AS a", b"AS z"))
+
+
+def test_parameters_that_were_bound_before_a_handover_serve_once(start_cluster):
+    """No driver pauses between a binding and its run, so the calls are made one by one."""
+    cluster = start_cluster(workers=1, coordinator_options=["--standby"])
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
+    client = pyarrow.flight.connect(f"grpc://{cluster.host}:{cluster.flight_port}")
+    login = pyarrow.flight.FlightCallOptions(headers=[client.authenticate_basic_token("admin", cluster.password)])
+
+    def field(number, content):
+        """In Protocol Buffers, with two bytes for its length."""
+        return bytes([number << 3 | 2, len(content) & 127 | 128, len(content) >> 7]) + content
+
+    def first_field(message):
+        length, start = (message[1], 2) if message[1] < 128 else (message[1] - 128 + (message[2] << 7), 3)
+        return message[start:start + length], message[start + length:]
+
+    def command(name, content):
+        return field(1, f"type.googleapis.com/arrow.flight.protocol.sql.{name}".encode()) + field(2, field(1, content))
+
+    def statement(handle):
+        return pyarrow.flight.FlightDescriptor.for_command(command("CommandPreparedStatementQuery", handle))
+
+    def bind():
+        [prepared] = client.do_action(("CreatePreparedStatement", command("ActionCreatePreparedStatementRequest", b"SELECT $1")), login)
+        handle, _ = first_field(first_field(first_field(prepared.body.to_pybytes())[1])[0])
+        row = pyarrow.record_batch({"n": [6]})
+        writer, answers = client.do_put(statement(handle), row.schema, login)
+        with writer:
+            writer.write(row)
+            writer.done_writing()
+            return statement(first_field(answers.read().to_pybytes())[0])
+
+    with client:
+        used, unused = bind(), bind()
+        client.get_flight_info(used, login)
+        wait_until(lambda: "standing by" in standby.log(), "the standby")
+        cluster.coordinator.terminate()
+        wait_until(lambda: "handed over" in cluster.coordinator.log(), "the handover")
+        [endpoint] = client.get_flight_info(unused, login).endpoints
+        assert client.do_get(endpoint.ticket, login).read_all()[0].to_pylist() == [6]
+        for again in used, unused:
+            with pytest.raises(pyarrow.ArrowInvalid, match="no parameters were bound"):
+                client.get_flight_info(again, login)
 
 
 def test_a_statement_that_waits_for_the_successor_can_be_cancelled(start_cluster):

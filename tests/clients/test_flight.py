@@ -166,9 +166,19 @@ def test_an_empty_batch_of_parameters_does_not_repeat_the_last_ones(cluster, cur
     cursor.execute(insert, (6,)) if first == "execute" else cursor.executemany(insert, [(6,)])
     for empty in nothing, pyarrow.RecordBatch.from_pylist([], nothing.schema), (row for row in []):
         cursor.executemany(insert, empty)
-    with suppress(adbc.Error):
-        cursor.execute(insert, nothing)
+    for empty in pyarrow.RecordBatch.from_pylist([], nothing.schema), nothing:
+        with pytest.raises(adbc.Error, match="parameter"):
+            cursor.execute(insert, empty)
     assert cluster.query(f"TABLE after_{first}") == [(6,)]
+    for _ in range(2):
+        cursor.execute(insert, (6,))
+    assert cluster.query(f"TABLE after_{first}") == [(6,)] * 3
+
+
+def test_an_empty_batch_of_parameters_does_not_repeat_the_last_answer(cursor):
+    assert cursor.execute("SELECT $1 AS n", (6,)).fetchall() == [(6,)]
+    with pytest.raises(adbc.Error, match="no parameters were bound"):
+        cursor.execute("SELECT $1 AS n", pyarrow.record_batch({"n": [6]}).slice(0, 0))
 
 
 @pytest.mark.parametrize("sql", [

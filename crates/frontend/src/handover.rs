@@ -265,17 +265,18 @@ impl Gate {
     }
 
     /// Waits for the successor, and opens a tunnel to it. `waiting_since` is when the client sent its statement, if it has.
+    /// `state` is taken after the wait, when the drain can no longer change it.
     pub async fn tunnel(
         &self,
         client: SocketAddr,
         waiting_since: Option<Instant>,
-        state: Value,
+        state: impl FnOnce() -> Value,
     ) -> Result<Socket> {
         let address = self.successor.wait().await;
         let open = async {
             let successor = connect(address).await?;
             let waited = waiting_since.map_or(Duration::ZERO, |since| since.elapsed());
-            self.tunnels.open(successor, Arrival { client, waited }, state).await
+            self.tunnels.open(successor, Arrival { client, waited }, state()).await
         };
         timeout(SUCCESSOR_TIMEOUT, open).await.ok().and_then(Result::ok).ok_or_else(handed_over)
     }

@@ -26,7 +26,7 @@ pub(crate) async fn pass_on(
     request: Request,
     arrival: Arrival,
     session: Option<Session>,
-    state: Value,
+    state: impl FnOnce() -> Value,
 ) -> Result<Response> {
     let time_limit = session.map(|session| session.after_waiting(arrival.waited).interruption());
     let waiting_since = Instant::now().checked_sub(arrival.waited);

@@ -4,9 +4,12 @@
 //!
 //! A handover may come between any two calls, so a handle must mean the same to a successor of another build. Hence none
 //! of the engine's own encodings is used. A handle is the length of the SQL, the SQL, the parameters as an Arrow IPC
-//! stream if there are any, and the signature.
+//! stream if there are any, and the signature. The metadata of that stream's schema names the parameters' binding.
+
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
 use arrow::ipc::{reader::StreamReader, writer::StreamWriter};
 use aws_lc_rs::{digest::SHA256_OUTPUT_LEN, hmac};
 use bytes::Bytes;
@@ -15,18 +18,24 @@ use crossdock_plan::schema_of;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::{Statement, Users};
 use datafusion_common::ScalarValue;
+use serde_json::json;
+
+use super::bindings::{BindingId, Bindings};
 
 /// The signing key is derived from this. Change it with the layout, so that other builds refuse what they would misread.
 const FORMAT: &str = "Flight handles, layout 1";
+const BINDING_KEY: &str = "binding";
 
 pub struct Handle {
     pub sql: String,
     parameters: Vec<ScalarValue>,
+    /// A ticket has none, since it may be redeemed again.
+    pub binding: Option<BindingId>,
 }
 
 impl Handle {
     pub fn new(sql: String) -> Self {
-        Self { sql, parameters: Vec::new() }
+        Self { sql, parameters: Vec::new(), binding: None }
     }
 
     pub fn decode(bytes: &[u8], users: &Users) -> Result<Self> {
@@ -39,6 +48,9 @@ impl Handle {
             if !parameters.is_empty() {
                 let row = StreamReader::try_new(parameters, None).ok()?.next()?.ok()?;
                 handle.parameters = values_of(&row).ok()?;
+                if let Some(binding) = row.schema().metadata().get(BINDING_KEY) {
+                    handle.binding = serde_json::from_str(binding).ok()?;
+                }
             }
             Some(handle)
         };
@@ -52,6 +64,8 @@ impl Handle {
             let columns: Vec<_> =
                 self.parameters.iter().map(ScalarValue::to_array).collect::<Result<_, _>>()?;
             let schema = schema_of(columns.iter().map(|column| column.data_type().clone()));
+            let metadata = [(BINDING_KEY.to_owned(), json!(self.binding).to_string())];
+            let schema = Arc::new(Schema::new_with_metadata(schema.fields.clone(), metadata));
             let mut writer = StreamWriter::try_new(&mut bytes, &schema)?;
             writer.write(&RecordBatch::try_new(schema, columns)?)?;
             writer.finish()?;
@@ -65,6 +79,11 @@ impl Handle {
         crossdock_session::check_row_size(batch)?;
         self.parameters = values_of(batch)?;
         Ok(())
+    }
+
+    /// Call it before each run. It fails if the parameters have served one already.
+    pub fn use_parameters(&mut self, bindings: &Bindings) -> Result<()> {
+        self.binding.take().map_or(Ok(()), |id| bindings.use_up(id))
     }
 
     /// In the engine's own types.

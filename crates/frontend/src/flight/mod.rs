@@ -4,8 +4,10 @@
 //! statement itself, and every call is authenticated and gets a fresh session. A result is complete
 //! only if its stream ends with gRPC's OK status, which is sent after the last row.
 //!
-//! The exception is a result that a client asks to have over several connections: see [`endpoints`].
+//! The exceptions are which parameters have been used, and results that are sent over several connections: see
+//! [`bindings`] and [`endpoints`].
 
+mod bindings;
 mod decoded;
 mod endpoints;
 mod handle;
@@ -28,11 +30,13 @@ use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 use crossdock_session::{Database, User};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::service::TowerToHyperService;
+use serde::Deserialize;
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tonic::{Code, Status};
 
+use self::bindings::Bindings;
 use self::endpoints::PartedResults;
 use self::options::Options;
 use self::service::Service;
@@ -45,6 +49,8 @@ use crate::tunnel::{Accepted, Arrival};
 
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 const MAX_CALLS_A_CONNECTION: u32 = 64;
+/// A key in a tunnel's header.
+const UNUSED_BINDINGS: &str = "unused_bindings";
 const HANDSHAKE_PATH: &str = "/arrow.flight.protocol.FlightService/Handshake";
 const DO_GET_PATH: &str = "/arrow.flight.protocol.FlightService/DoGet";
 /// Flight SQL has no other way to a read-only session.
@@ -59,6 +65,7 @@ struct ReaderOfParts(UserId);
 struct Door {
     database: Database,
     parted: Arc<PartedResults>,
+    bindings: Arc<Bindings>,
     gate: Gate,
     arrival: Arrival,
     /// The connection was opened during a handover, so its calls are for the successor.
@@ -72,11 +79,16 @@ struct Door {
 /// Serves until dropped, which closes every connection.
 pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, gate: &Gate) {
     let parted = Arc::new(PartedResults::new(gate.under_way.clone()));
+    let bindings = Arc::<Bindings>::default();
     let own_gate = gate.clone();
-    let attend = move |Accepted { socket, arrival, .. }, is_late| {
+    let attend = move |Accepted { socket, arrival, state }, is_late| {
+        if let Some(state) = state {
+            bindings.adopt(Vec::deserialize(&state[UNUSED_BINDINGS]).unwrap_or_default());
+        }
         let door = Door {
             database: database.clone(),
             parted: parted.clone(),
+            bindings: bindings.clone(),
             gate: own_gate.clone(),
             arrival,
             is_late,
@@ -89,8 +101,12 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, 
 }
 
 async fn attend(socket: Socket, door: Arc<Door>) -> Result<()> {
-    let service = FlightServiceServer::new(Service::new(door.database.clone(), door.parted.clone()))
-        .max_decoding_message_size(MAX_REQUEST_BYTES);
+    let service = FlightServiceServer::new(Service::new(
+        door.database.clone(),
+        door.parted.clone(),
+        door.bindings.clone(),
+    ))
+    .max_decoding_message_size(MAX_REQUEST_BYTES);
     let socket = Rationed::until(door.login.clone(), socket);
     let router = Router::new().fallback_service(service).layer(from_fn_with_state(door.clone(), admit));
     let connection = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
@@ -137,7 +153,8 @@ impl Door {
         // The parts of a result would need further connections to a port that is about to close.
         request.headers_mut().remove(options::CONNECTIONS_HEADER);
         let session = user.map(|user| self.database.session(user));
-        let response = relay::pass_on(&self.gate, request, self.arrival, session, json!({})).await?;
+        let state = || json!({ UNUSED_BINDINGS: self.bindings.unused() });
+        let response = relay::pass_on(&self.gate, request, self.arrival, session, state).await?;
         if Status::from_header_map(response.headers()).is_none_or(|end| end.code() != Code::Unauthenticated) {
             self.login.cancel();
         }

@@ -29,6 +29,7 @@ use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
+use super::bindings::Bindings;
 use super::endpoints::PartedResults;
 use super::handle::Handle;
 use super::ingest::{decoder_of, ingest, next_payload};
@@ -44,11 +45,12 @@ type Upload = Request<PeekableFlightDataStream>;
 pub struct Service {
     database: Database,
     parted: Arc<PartedResults>,
+    bindings: Arc<Bindings>,
 }
 
 impl Service {
-    pub fn new(database: Database, parted: Arc<PartedResults>) -> Self {
-        Self { database, parted }
+    pub fn new(database: Database, parted: Arc<PartedResults>, bindings: Arc<Bindings>) -> Self {
+        Self { database, parted, bindings }
     }
 
     fn session<T>(&self, request: &Request<T>) -> Result<Session, Status> {
@@ -121,7 +123,9 @@ impl FlightSqlService for Service {
         command: CommandPreparedStatementQuery,
         request: Submission,
     ) -> Reply<FlightInfo> {
-        self.submit(self.decode(&command.prepared_statement_handle)?, request).await
+        let mut handle = self.decode(&command.prepared_statement_handle)?;
+        handle.use_parameters(&self.bindings).map_err(status)?;
+        self.submit(handle, request).await
     }
 
     async fn do_get_statement(
@@ -169,7 +173,9 @@ impl FlightSqlService for Service {
         command: CommandPreparedStatementQuery,
         request: Upload,
     ) -> Result<DoPutPreparedStatementResult, Status> {
-        let handle = bind(self.decode(&command.prepared_statement_handle)?, request).await.map_err(status)?;
+        let mut handle =
+            bind(self.decode(&command.prepared_statement_handle)?, request).await.map_err(status)?;
+        handle.binding = Some(self.bindings.issue(self.database.coordinator().epoch()));
         let handle = handle.encode(self.database.users()).map_err(status)?;
         Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle) })
     }
@@ -180,7 +186,7 @@ impl FlightSqlService for Service {
         request: Upload,
     ) -> Result<i64, Status> {
         let handle = self.decode(&command.prepared_statement_handle)?;
-        update_each(self.session(&request)?, handle, request).await.map_err(status)
+        update_each(self.session(&request)?, handle, &self.bindings, request).await.map_err(status)
     }
 
     async fn do_action_close_prepared_statement(
@@ -411,7 +417,12 @@ async fn update(mut session: Session, handle: Handle) -> Result<i64> {
 ///
 /// A stream with a schema, even one without columns, replaces the parameters that the handle had. Those are used only for
 /// a client that binds them in an earlier call and then sends no schema, as Arrow's Rust client does.
-async fn update_each(mut session: Session, mut handle: Handle, request: Upload) -> Result<i64> {
+async fn update_each(
+    mut session: Session,
+    mut handle: Handle,
+    bindings: &Bindings,
+    request: Upload,
+) -> Result<i64> {
     let statement = parse(&session, &handle).await?;
     let mut decoder = decoder_of(request);
     let mut changed = 0;
@@ -445,6 +456,7 @@ async fn update_each(mut session: Session, mut handle: Handle, request: Upload) 
     if has_bound_a_row
         || !expects_rows && handle.parameters_for(&statement)?.len() >= statement.parameter_count()
     {
+        handle.use_parameters(bindings)?;
         changed +=
             rows_changed(session.execute(&statement, handle.parameters_for(&statement)?).await?).await?;
     }

@@ -154,7 +154,7 @@ impl Server {
         }
         // A load lasts as long as the answer to this request, and sends its files on further connections.
         let lingering = (request.uri().path() == "/api/loads").then(|| self.gate.linger());
-        let response = relay::pass_on(&self.gate, request, arrival, session, json!({})).await?;
+        let response = relay::pass_on(&self.gate, request, arrival, session, || json!({})).await?;
         Ok(response.map(|body| {
             Body::new(body.map_err(move |error| {
                 let _until_the_end = &lingering;

@@ -52,7 +52,7 @@ pub struct Introduction {
 
 /// Returns once the successor has acted on it.
 pub async fn pass_on_cancel(gate: &Gate, client: SocketAddr, key: CancelKey) -> Result<()> {
-    let mut successor = gate.tunnel(client, None, json!(PassedOn::Cancel(key))).await?;
+    let mut successor = gate.tunnel(client, None, || json!(PassedOn::Cancel(key))).await?;
     Ok(successor.read(&mut [0]).await.map(drop)?)
 }
 
@@ -61,7 +61,7 @@ pub async fn pass_on_login(gate: Gate, client: SocketAddr, login: Login, mut wir
         delay_login(&mut wire).await?;
     }
     let _until_the_end = gate.linger();
-    let mut successor = gate.tunnel(client, None, json!(PassedOn::Login(login))).await?;
+    let mut successor = gate.tunnel(client, None, || json!(PassedOn::Login(login))).await?;
     Ok(copy_bidirectional(&mut wire.into_socket_with_unread(), &mut successor).await.map(drop)?)
 }
 
@@ -211,7 +211,7 @@ impl Latecomer {
     /// Returns once the successor has said all that the client has already heard from us.
     async fn resume_at_successor(&self) -> Result<BufReader<Socket>> {
         let answered = self.answered.as_ref().ok_or_else(handed_over)?;
-        let state = json!(PassedOn::Session(self.introduction.clone()));
+        let state = || json!(PassedOn::Session(self.introduction.clone()));
         let mut successor = BufReader::new(self.gate.tunnel(self.client, self.waiting_since, state).await?);
         let login = Answered { requests: Bytes::new(), has_failed: false };
         for batch in [&login].into_iter().chain(answered) {
