@@ -23,6 +23,7 @@ use crate::value::Value;
 
 const COUNT: Returns = Returns::Always(DataType::Int32);
 const SAME: Returns = Returns::SameAs(0);
+const ELEMENT: Returns = Returns::Computed(element_type);
 const TEST: Returns = Returns::Always(DataType::Boolean);
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
 const LIST_OF_FIRST: Returns =
@@ -36,12 +37,27 @@ pub(super) fn all() -> Vec<Function> {
     vec![
         builtin("make_array", [overload(&[Rest], LIST_OF_FIRST, make)]),
         builtin("array_fill", [overload(&[Any, List], LIST_OF_FIRST, fill)]),
-        builtin("array_element", [overload(&[List, Integer], Returns::Computed(element_type), element)]),
-        builtin("array_slice", [overload(&[List, Integer, Integer], SAME, slice)]),
+        builtin(
+            "array_element",
+            [overload(&[List, Integer], ELEMENT, |arguments| element(arguments, from_start))],
+        ),
+        builtin(
+            "array_extract",
+            [overload(&[List, Integer], ELEMENT, |arguments| element(arguments, from_either_end))],
+        ),
+        builtin("element_at", [overload(&[List, Integer], ELEMENT, element_at)]),
+        builtin(
+            "array_slice",
+            [overload(&[List, Integer, Integer], SAME, |arguments| slice(arguments, from_start))],
+        ),
+        builtin(
+            "array_signed_slice",
+            [overload(&[List, Integer, Integer], SAME, |arguments| slice(arguments, from_either_end))],
+        ),
         builtin("trim_array", [overload(&[List, Integer], SAME, trim)]),
         builtin("array_sort", [overload(&[List], SAME, sort)]),
         builtin("array_reverse", [overload(&[List], SAME, reverse)]),
-        builtin("array_flatten", [overload(&[List], Returns::Computed(element_type), flatten)]),
+        builtin("array_flatten", [overload(&[List], ELEMENT, flatten)]),
         builtin("array_cat", [overload(&[Any, Any], SAME, concatenate)]),
         builtin("array_remove", [overload(&[List, Any], SAME, substitute)]),
         builtin("array_replace", [overload(&[List, Any, Any], SAME, substitute)]),
@@ -137,22 +153,45 @@ fn fill(arguments: &Arguments) -> Result<ArrayRef> {
     })
 }
 
-fn element(arguments: &Arguments) -> Result<ArrayRef> {
+/// Turns a position as it was written into one that counts from 1, in an array of the given length.
+type Counting = fn(i64, usize) -> i64;
+
+/// In PostgreSQL's subscripts, a negative position lies before the array.
+fn from_start(position: i64, _length: usize) -> i64 {
+    position
+}
+
+/// In other dialects' functions, -1 is the last element.
+fn from_either_end(position: i64, length: usize) -> i64 {
+    if position < 0 { position + length as i64 + 1 } else { position }
+}
+
+/// As in Trino and Spark, which refuse the position 0.
+fn element_at(arguments: &Arguments) -> Result<ArrayRef> {
+    let position = arguments.read::<Int64Type>(1);
+    if (0..arguments.rows).any(|row| !arguments.is_null(row) && position(row) == 0) {
+        return Err(ErrorKind::InvalidArgument.with("element_at counts from 1, or back from -1"));
+    }
+    element(arguments, from_either_end)
+}
+
+fn element(arguments: &Arguments, counting: Counting) -> Result<ArrayRef> {
     let (lists, position) = (&arguments.values[0], arguments.read::<Int64Type>(1));
     let index = |row| {
-        let skipped =
-            usize::try_from(position(row)).ok().filter(|_| !arguments.is_null(row))?.checked_sub(1)?;
-        span(lists, row).nth(skipped).map(|index| index as i32)
+        let mut all = span(lists, row);
+        let position = usize::try_from(counting(position(row), all.len())).ok();
+        let skipped = position.filter(|_| !arguments.is_null(row))?.checked_sub(1)?;
+        all.nth(skipped).map(|index| index as i32)
     };
     Ok(crate::take(elements(lists), &(0..arguments.rows).map(index).collect::<Int32Array>())?)
 }
 
-fn slice(arguments: &Arguments) -> Result<ArrayRef> {
+fn slice(arguments: &Arguments, counting: Counting) -> Result<ArrayRef> {
     let [first, last] = [1, 2].map(|index| arguments.read::<Int64Type>(index));
     assemble_own(arguments, |row| {
         let all = span(&arguments.values[0], row);
         let after = |count: i64| all.start + count.clamp(0, all.len() as i64) as usize;
-        Ok(after(first(row).saturating_sub(1))..after(last(row)))
+        Ok(after(counting(first(row), all.len()).saturating_sub(1))..after(counting(last(row), all.len())))
     })
 }
 

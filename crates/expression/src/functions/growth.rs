@@ -156,7 +156,7 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
             total(&|row| length(text, row) * (1 + ELEMENT_BYTES))
         }
         // Every row may pick the constant's largest element.
-        ("array_element", [list, _])
+        ("array_element" | "array_extract" | "element_at", [list, _])
             if list.constant && rows > 1 && matches!(list.data_type(), DataType::List(_)) =>
         {
             let elements = Value::column(list.array.as_list::<i32>().value(0));
@@ -164,8 +164,8 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
             rows as i128 * (0..count).map(|element| length(&elements, element)).max().unwrap_or(0)
         }
         (
-            "array_element" | "array_length" | "array_position" | "array_has_all" | "array_has_any"
-            | "array_bucket",
+            "array_element" | "array_extract" | "element_at" | "array_length" | "array_position"
+            | "array_has_all" | "array_has_any" | "array_bucket",
             _,
         ) => 0,
         _ if function.starts_with("array_") => total_of_arguments(arguments, rows),

@@ -59,7 +59,9 @@ impl<'a> Call<'a> {
                 "count" | "struct" | "to_json" | "to_jsonb" | "row_to_json" | "json_agg" | "jsonb_agg",
                 arguments,
             ) if let Some(table) = starred_table(arguments) => call.starred = Some(table),
-            ("count", []) => return Err(calls::undefined("count", &[])),
+            (name @ ("count" | "approx_distinct" | "approx_count_distinct"), []) => {
+                return Err(calls::undefined(name, &[]));
+            }
             ("make_interval", arguments) => call.arguments = interval_parts(arguments)?,
             (_, arguments) => call.arguments = plain_arguments(arguments)?,
         }
@@ -275,7 +277,7 @@ impl Binder<'_> {
             ("mod", [left, right]) => {
                 operators::binary(left.clone(), BinaryOperator::Remainder, right.clone())
             }
-            _ => scalar_call(name, arguments),
+            _ => typing::dialects::written_call(name, arguments),
         }
     }
 

@@ -62,7 +62,9 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
         ("sha224" | "sha256" | "sha384" | "sha512", [value]) if is_untyped(value) => {
             vec![convert(value.clone(), &DataType::BinaryView)?]
         }
-        ("element_at", [value, key]) => return super::subscript(value.clone(), key.clone()),
+        ("element_at", [value, key]) if arrays::dimensions(&value.data_type) == 0 => {
+            return super::subscript(value.clone(), key.clone());
+        }
         ("extension", _) => return Err(undefined(name, &arguments)),
         ("date_trunc", [field, moment, zone]) => {
             vec![field.clone(), convert(moment.clone(), &timestamp_with_zone())?, zone.clone()]

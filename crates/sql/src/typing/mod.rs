@@ -4,6 +4,7 @@
 
 pub mod arrays;
 pub mod calls;
+pub mod dialects;
 pub mod extensions;
 pub mod literals;
 mod missing;
