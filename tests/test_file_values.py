@@ -134,6 +134,15 @@ def test_a_local_time_in_parquet_is_in_the_sessions_time_zone(lake, tmp_path, ki
             assert connection.execute(f"SELECT ats[1] = at FROM {files} WHERE at = '{expected}'").fetchall() == [(True,)]
 
 
+@pytest.mark.parametrize("options, stored", [("", "1970-01-01 09:00:00"), (", columns => 'at timestamp'", "1970-01-01 00:00:00")])
+def test_sparks_96_bit_timestamp_is_an_instant_unless_it_is_declared_otherwise(lake, table, tmp_path, options, stored):
+    rows = pa.table({"at": pa.array([0], pa.timestamp("us"))}, metadata={"org.apache.spark.version": "4.1.0"})
+    file = write(tmp_path / "a.parquet", rows, use_deprecated_int96_timestamps=True)
+    with lake.connect(options="-c TimeZone=Asia/Tokyo") as connection:
+        connection.execute(f"CREATE TABLE {table} (at timestamp); INSERT INTO {table} SELECT * FROM read_parquet('{file}'{options})")
+    assert lake.value(f"SELECT at::text FROM {table}") == stored
+
+
 def test_a_struct_may_hold_a_local_time_beside_an_instant(lake, tmp_path):
     path = write(tmp_path / "a.parquet", {"s": [{"here": datetime(2024, 1, 1, 9), "utc": datetime(2024, 1, 1, tzinfo=timezone.utc)}]})
     query = f"SELECT s.here = s.utc FROM read_parquet('{path}', columns => 's STRUCT(here timestamptz, utc timestamptz)')"

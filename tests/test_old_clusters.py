@@ -1,6 +1,7 @@
 """Clusters that earlier builds wrote open whole. `old_clusters/make.py` had those builds write them."""
 import json
 import tarfile
+import time
 
 import psycopg
 import pytest
@@ -35,11 +36,10 @@ def unpack(start_cluster):
 @pytest.mark.parametrize("name", ARCHIVES)
 def test_an_old_cluster_is_read_written_and_restarted(unpack, name):
     cluster, expected = unpack(name)
-    found = answers(cluster.restore())
-    if name.startswith("5eb2023"):
-        # A known issue: these views have another type now.
-        expected |= {question: found[question] for question in found if question.endswith("_spark")}
-    assert found == expected
+    assert answers(cluster.restore()) == expected
+    root = json.loads((cluster.stores[0].dir / "objects/catalog/root.json").read_text())
+    # Earlier builds refuse any format that they do not know.
+    assert root["format"] == 3 and "upgrade_from" not in root
     with pytest.raises(psycopg.OperationalError, match="password"):
         cluster.connect("dropped")
     for view in MATERIALIZED_VIEWS:
@@ -64,3 +64,34 @@ def test_an_old_cluster_is_read_written_and_restarted(unpack, name):
     for node in cluster.nodes:
         node.kill()
     assert answers(cluster.restore()) == written
+
+
+@pytest.mark.parametrize("name", ["5eb2023-3", "a7173281-1"])
+def test_an_upgrade_outlasts_the_death_of_its_coordinator(unpack, name):
+    cluster, expected = unpack(name)
+    root = cluster.stores[0].dir / "objects/catalog/root.json"
+    for node in cluster.nodes:
+        node.start()
+    # The coordinator runs in short steps, so that it is caught between two commits however slowly this test runs.
+    cluster.coordinator.pause()
+    while '"sources"' not in root.read_text():
+        cluster.check_no_node_crashed()
+        cluster.coordinator.resume()
+        time.sleep(0.002)
+        cluster.coordinator.pause()
+    cluster.coordinator.kill()
+    assert '"pending"' in root.read_text()
+    assert answers(cluster.restore()) == expected
+
+
+def test_the_upgrade_keeps_what_a7173281_knew_of_its_views(unpack):
+    cluster, _ = unpack("a7173281-1")
+    assert cluster.restore().query("TABLE before_a_new_column") == [(1, 2)]
+    for view in "over_a_lost_column", "over_swapped_columns", "over_moved_columns":
+        with pytest.raises(psycopg.errors.UndefinedObject, match="have changed since it was written"):
+            cluster.query(f"TABLE {view}")
+    with cluster.connect("ana") as ana, pytest.raises(psycopg.errors.InsufficientPrivilege, match="replaced by ana"):
+        ana.execute("TABLE over_a_replaced_list")
+    # Its author was in UTC.
+    with cluster.connect(options="-c TimeZone=Asia/Tokyo") as connection:
+        assert connection.execute("TABLE summer").fetchall() == [(1,)]

@@ -6,7 +6,6 @@ from contextlib import suppress
 import psycopg
 import pytest
 from lake.files import catalog_of
-from harness.clients import new_user
 from pyiceberg.types import IntegerType
 
 
@@ -89,15 +88,14 @@ def test_a_literal_keeps_its_authors_zone_and_a_function_follows_the_readers(run
     assert run("SELECT * FROM v") == run("SELECT * FROM m") == [(True, 6)]
 
 
-@pytest.mark.parametrize("change", [
-    "ALTER TABLE t DROP COLUMN net, ADD COLUMN stock int",
-    "ALTER TABLE t DROP COLUMN net, ADD COLUMN net int",
-    "ALTER TABLE t RENAME net TO x; ALTER TABLE t RENAME gross TO net; ALTER TABLE t RENAME x TO gross",
-    "CREATE OR REPLACE TABLE t AS SELECT 1.6 AS net, 2 AS gross",
+@pytest.mark.parametrize("change, error", [
+    ("ALTER TABLE t DROP COLUMN net, ADD COLUMN stock int", psycopg.errors.UndefinedColumn),
+    ("ALTER TABLE t DROP COLUMN net, ADD COLUMN net int", psycopg.errors.UndefinedColumn),
+    ("CREATE OR REPLACE TABLE t AS SELECT 1.6 AS net, 2 AS gross", psycopg.errors.DatatypeMismatch),
 ])
-def test_a_refresh_neither_shifts_nor_rounds_a_value(run, change):
+def test_a_refresh_neither_shifts_nor_rounds_a_value(run, change, error):
     run("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross", "CREATE MATERIALIZED VIEW m AS SELECT * FROM t", change)
-    with pytest.raises(psycopg.errors.DatatypeMismatch):
+    with pytest.raises(error):
         run("REFRESH MATERIALIZED VIEW m")
 
 
@@ -147,18 +145,41 @@ def test_an_external_table_is_listed_and_shown_as_a_table(run, tmp_path):
     run("DROP TABLE e", f"DROP LOCATION {location}")
 
 
-def test_a_view_fails_rather_than_read_another_column_and_follows_a_table_that_is_replaced(run):
+def test_a_view_follows_a_column_that_is_renamed_and_a_table_that_is_replaced(run):
     run("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross", "CREATE VIEW v AS SELECT net FROM t", "CREATE MATERIALIZED VIEW m AS SELECT net FROM t")
-    run("ALTER TABLE t RENAME net TO old_net", "ALTER TABLE t RENAME gross TO net")
-    for sql in "SELECT * FROM v", "REFRESH MATERIALIZED VIEW m":
-        with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
-            run(sql)
+    run("ALTER TABLE t RENAME net TO old_net", "ALTER TABLE t RENAME gross TO net", "REFRESH MATERIALIZED VIEW m")
+    assert run("SELECT net FROM v") == run("SELECT net FROM m") == [(1,)]
+    with pytest.raises(psycopg.errors.DependentObjectsStillExist):
+        run("ALTER TABLE t DROP COLUMN old_net RESTRICT")
+    run("ALTER TABLE t DROP COLUMN net RESTRICT")
     run("CREATE OR REPLACE TABLE t AS SELECT 0 AS other, 3 AS net", "ALTER TABLE m RENAME net TO total", "REFRESH MATERIALIZED VIEW m")
     assert run("SELECT * FROM v") == run("SELECT total FROM m") == [(3,)]
 
 
-@pytest.mark.parametrize("query", ["SELECT * FROM t UNION ALL SELECT 1, 2", "SELECT b FROM t AS x(a, b)", "SELECT * FROM t ORDER BY 2 LIMIT 1"])
-def test_a_view_that_takes_columns_by_position_fails_once_they_have_moved(run, query):
+def test_a_view_follows_a_column_to_a_like_type_and_not_to_one_that_compares_otherwise(run):
+    run("CREATE TABLE t AS SELECT 9 AS n, 'a'::varchar(3) AS word", "CREATE VIEW v AS SELECT word FROM t WHERE n < '10'")
+    for number in "9::bigint", "9.5", "19 / 2.0", "9.5::numeric", "9.5::float8":
+        assert run(f"CREATE OR REPLACE TABLE t AS SELECT {number} AS n, 'a' AS word", "TABLE v") == [("a",)]
+    with pytest.raises(psycopg.errors.UndefinedColumn, match='integer column "n"'):
+        run("CREATE OR REPLACE TABLE t AS SELECT '9' AS n, 'a' AS word", "TABLE v")
+
+
+def test_a_view_keeps_apart_the_columns_of_a_tables_versions_and_of_two_readings_of_a_file(run, tmp_path):
+    file, location = tmp_path / "a.csv", f"l{secrets.token_hex(4)}"
+    file.write_text("x;y\n1;2\n")
+    run(f"CREATE LOCATION {location} '{tmp_path}'", "CREATE TABLE t AS SELECT 1 AS a", "ALTER TABLE t ADD COLUMN b int", "UPDATE t SET b = 2")
+    run("CREATE VIEW v AS SELECT to_jsonb(old) AS old, to_jsonb(t) AS new FROM t FOR VERSION AS OF 1 AS old, t",
+        f"CREATE VIEW w AS SELECT * FROM '{file}' AS split, read_csv('{file}', delimiter => ',') AS whole")
+    assert run("ALTER TABLE t ADD COLUMN c int", "SELECT * FROM v, w") == [({"a": 1}, {"a": 1, "b": 2}, 1, 2, "1;2")]
+    file.write_text("z;y;x\n0;2;1\n")
+    assert run("SELECT x, y FROM w") == [(1, 2)]
+    with pytest.raises(psycopg.errors.UndefinedColumn, match="x;y"):
+        run("TABLE w")
+    run(f"DROP LOCATION {location}")
+
+
+@pytest.mark.parametrize("query", ["SELECT * FROM t UNION ALL SELECT 1, 2", "SELECT a FROM t AS x(a, b)", "SELECT * FROM t ORDER BY 2 LIMIT 1"])
+def test_a_view_that_takes_columns_by_position_fails_once_one_is_gone(run, query):
     run("CREATE TABLE t AS SELECT 1 AS cost, 2 AS price", f"CREATE VIEW v AS {query}", "CREATE VIEW by_name AS SELECT * FROM t")
     run("ALTER TABLE t DROP COLUMN cost, ADD COLUMN stock int")
     assert run("SELECT price FROM by_name") == [(2,)]
@@ -196,28 +217,37 @@ def test_the_whole_row_of_a_table_keeps_its_names_and_that_of_a_subquery_takes_t
     assert run("SELECT to_jsonb(x), to_jsonb(y) FROM t AS x(p), (TABLE t) AS y(q)") == [({"id": 1}, {"q": 1})]
 
 
-def test_a_whole_row_in_a_view_has_the_columns_that_are_added_later(run):
+@pytest.mark.parametrize("change", ["ALTER TABLE t ADD COLUMN stock int", "CREATE OR REPLACE TABLE t AS SELECT NULL AS stock, id FROM t"])
+def test_a_star_and_a_whole_row_in_a_view_keep_their_columns(run, change):
     query = "SELECT *, to_jsonb(x) AS whole, ROW(x.*)::text AS listed, x IS NOT NULL AS is_full FROM t AS x"
     run("CREATE TABLE t AS SELECT 1 AS id", f"CREATE VIEW v AS {query}", f"CREATE MATERIALIZED VIEW m AS {query}")
-    run("ALTER TABLE t ADD COLUMN stock int", "REFRESH MATERIALIZED VIEW m")
-    assert run("TABLE v") == run("TABLE m") == [(1, {"id": 1, "stock": None}, "(1)", False)]
+    run(change, "REFRESH MATERIALIZED VIEW m")
+    assert run("TABLE v") == run("TABLE m") == [(1, {"id": 1}, "(1)", True)]
 
 
 @pytest.mark.parametrize("query, change", [
-    ("SELECT id FROM t WHERE id IN (SELECT id FROM u)", "ALTER TABLE u DROP COLUMN id"),
-    ("SELECT id FROM t WHERE id IN (SELECT id FROM u)", "CREATE OR REPLACE TABLE u AS SELECT 1 AS other"),
     *((query, f"ALTER TABLE {table} ADD COLUMN {column} int; CREATE OR REPLACE TABLE {table} AS TABLE {table}") for query, table, column in ADDITIONS),
     ("SELECT cost::text FROM t AS cost", "ALTER TABLE t RENAME price TO cost"),
     ("SELECT price::text FROM t AS price", "ALTER TABLE t RENAME price TO cost"),
     ("SELECT id FROM t WHERE (id, price) IN (SELECT * FROM u)", "CREATE OR REPLACE TABLE u AS SELECT size, id FROM u"),
     ("SELECT * FROM t EXCEPT SELECT * FROM u", "CREATE OR REPLACE TABLE u AS SELECT size, id FROM u"),
+    ("SELECT * FROM t", "ALTER TABLE t RENAME id TO x; ALTER TABLE t RENAME price TO id; ALTER TABLE t RENAME x TO price"),
 ])
-def test_a_view_fails_rather_than_take_a_name_or_a_position_for_another_column(run, query, change):
+def test_a_view_takes_no_name_or_position_for_another_column(run, query, change):
     run("CREATE TABLE t AS SELECT * FROM (VALUES (1, 10), (2, 20)) AS x(id, price)", "CREATE TABLE u AS SELECT 1 AS id, 10 AS size")
     run("CREATE VIEW all_of_u AS SELECT * FROM u", f"CREATE VIEW v AS {query}", f"CREATE MATERIALIZED VIEW m AS {query}")
-    assert sorted(run("SELECT * FROM v")) == sorted(run(query))
-    run(change)
-    for sql in "SELECT * FROM v", "REFRESH MATERIALIZED VIEW m":
+    expected = sorted(run(query))
+    run(change, "REFRESH MATERIALIZED VIEW m")
+    assert sorted(run("SELECT * FROM v")) == sorted(run("SELECT * FROM m")) == expected
+
+
+@pytest.mark.parametrize("source", ["u", "all_of_u", "(WITH w AS MATERIALIZED (TABLE u) TABLE w) AS x"])
+@pytest.mark.parametrize("change", ["ALTER TABLE u DROP COLUMN id", "CREATE OR REPLACE TABLE u AS SELECT 1 AS other"])
+def test_a_view_does_not_take_an_outer_column_for_one_that_is_gone(run, source, change):
+    query = f"SELECT id FROM t WHERE id IN (SELECT id FROM {source})"
+    run("CREATE TABLE t AS SELECT * FROM (VALUES (1), (2)) AS x(id)", "CREATE TABLE u AS SELECT 1 AS id, 10 AS size")
+    run("CREATE VIEW all_of_u AS SELECT * FROM u", f"CREATE VIEW v AS {query}", f"CREATE MATERIALIZED VIEW m AS {query}", change)
+    for sql in "SELECT * FROM v", "SELECT count(*) FROM v", "REFRESH MATERIALIZED VIEW m":
         with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
             run(sql)
 
@@ -238,16 +268,16 @@ def test_a_view_fails_once_a_column_that_it_compares_through_a_star_is_dropped(r
     run("CREATE TABLE t AS SELECT * FROM (VALUES (1, 1), (1, 2)) AS x(a, b)", "CREATE VIEW all_of_t AS TABLE t UNION ALL TABLE t",
         f"CREATE VIEW v AS {counted}", f"CREATE MATERIALIZED VIEW m AS {counted}")
     assert run("TABLE v") == [(2,)]
-    assert run(change, "SELECT DISTINCT * FROM all_of_t") == [(1,)]
+    assert run(change, "SELECT DISTINCT a FROM all_of_t") == [(1,)]
     for sql in "TABLE v", "REFRESH MATERIALIZED VIEW m":
         with pytest.raises(psycopg.errors.UndefinedColumn, match="has been dropped"):
             run(sql)
 
 
-def test_a_view_compares_the_columns_of_a_star_after_a_rename_and_those_of_a_wider_table(run):
+def test_a_view_compares_the_same_columns_after_a_rename_and_in_a_wider_table(run):
     run("CREATE TABLE t AS SELECT 1 AS a, 2 AS b", "CREATE VIEW v AS SELECT DISTINCT * FROM t")
     assert run("ALTER TABLE t RENAME b TO c", "TABLE v") == [(1, 2)]
-    assert run("CREATE OR REPLACE TABLE t AS SELECT *, 3 AS d FROM t", "TABLE v") == [(1, 2, 3)]
+    assert run("CREATE OR REPLACE TABLE t AS SELECT a, c AS b, 3 AS d FROM t", "TABLE v") == [(1, 2)]
 
 
 def test_a_view_does_not_see_a_column_that_is_appended_to_a_view_that_it_reads(run):
@@ -256,49 +286,18 @@ def test_a_view_does_not_see_a_column_that_is_appended_to_a_view_that_it_reads(r
         f"CREATE VIEW v AS {query}", f"CREATE MATERIALIZED VIEW m AS {query}", "CREATE VIEW whole AS SELECT to_jsonb(below) FROM below")
     run("CREATE OR REPLACE VIEW below AS SELECT a, b FROM t", f"CREATE VIEW later AS {query}", "REFRESH MATERIALIZED VIEW m")
     assert run("TABLE v") == run("TABLE m") == [(1,)]
-    assert run("TABLE whole ORDER BY 1 LIMIT 1") == [({"a": 1, "b": 1},)]
+    assert run("TABLE whole ORDER BY 1 LIMIT 1") == [({"a": 1},)]
     run("CREATE OR REPLACE VIEW below AS SELECT a FROM t", "CREATE OR REPLACE VIEW below AS SELECT a, b, 3 AS c FROM t")
     assert run("TABLE later ORDER BY b") == [(1, 1), (1, 2)]
 
 
-def store_as_an_earlier_version_did(cluster, view, query):
-    """It kept only a view's text, and its lists of rights did not mark materialized views."""
-    cluster.query(f"CREATE VIEW {view} AS SELECT 'placeholder' AS text")
-    cluster.coordinator.kill()
-    path = cluster.stores[0].dir / "objects/catalog/root.json"
-    root = json.loads(path.read_text())
-    del root["crossdock-crc32"]
-    root["schemas"]["public"][view] = {"view": {"query": query}}
-    for _, acl in root["acls"]:
-        acl.pop("is_materialized_view", None)
-    path.write_text(json.dumps(root))
-    cluster.restore()
-
-
-def test_for_update_is_obeyed_in_a_view_that_an_earlier_version_stored(start_cluster):
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE other AS SELECT 1 AS n")
-    store_as_an_earlier_version_did(cluster, "locked", "SELECT * FROM t FOR UPDATE")
-    cluster.query("CREATE VIEW above AS SELECT * FROM locked")
-    for read in "SELECT * FROM locked", "SELECT * FROM above", "UPDATE other SET n = locked.n FROM locked":
-        with cluster.connect() as connection:
-            connection.execute(f"BEGIN; {read}")
-            cluster.query("UPDATE t SET n = n + 1")
-            with pytest.raises(psycopg.errors.SerializationFailure):
-                connection.execute("UPDATE t SET n = 0; COMMIT")
-    assert cluster.query("SELECT * FROM locked") == [(4,)]
-
-
-def test_changing_a_replaced_table_does_not_make_an_old_view_accept_it(start_cluster):
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE staff AS SELECT 2 AS n; CREATE TABLE allowed AS SELECT 1 AS n")
-    store_as_an_earlier_version_did(cluster, "old", "SELECT n FROM staff JOIN allowed USING (n)")
-    login = new_user(cluster, "none")
-    cluster.query(f"GRANT CREATE, ALTER ON SCHEMA public TO {login[0]}; GRANT SELECT ON old TO {login[0]}")
-    with cluster.connect(*login) as connection:
-        connection.execute("CREATE OR REPLACE TABLE allowed AS SELECT 2 AS n; ALTER TABLE allowed ADD COLUMN other int")
-        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="has been replaced"):
-            connection.execute("TABLE old")
+def test_a_view_outlives_its_table_and_so_is_no_dependency_of_it(run):
+    """dbt believes that CASCADE drops whatever pg_depend lists, so the two must agree."""
+    run("CREATE TABLE t (n int)", "CREATE VIEW v AS TABLE t")
+    assert run("SELECT ev_class FROM pg_depend JOIN pg_rewrite r ON r.oid = objid WHERE refobjid = 't'::regclass") == []
+    with pytest.raises(psycopg.errors.DependentObjectsStillExist, match=r"view \w+\.v"):
+        run("DROP TABLE t RESTRICT")
+    assert run("DROP TABLE t CASCADE", "CREATE TABLE t AS SELECT 1 AS n", "TABLE v") == [(1,)]
 
 
 def test_a_view_has_no_earlier_versions(run):
@@ -311,135 +310,6 @@ def test_a_view_has_no_earlier_versions(run):
 def test_a_system_table_has_no_earlier_versions(run, table):
     with pytest.raises(psycopg.errors.WrongObjectType):
         run(f"SELECT * FROM {table} FOR TIMESTAMP AS OF timestamptz '2020-01-01'")
-
-
-def test_a_view_that_an_earlier_version_stored_reads_no_column_that_takes_the_name_of_another(start_cluster):
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross")
-    store_as_an_earlier_version_did(cluster, "old", "SELECT net FROM t")
-    cluster.query("ALTER TABLE t ADD COLUMN note text")
-    assert cluster.query("SELECT * FROM old") == [(1,)]
-    cluster.query("ALTER TABLE t RENAME net TO old_net; ALTER TABLE t RENAME gross TO net")
-    with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
-        cluster.query("SELECT * FROM old")
-
-
-def test_a_view_that_an_earlier_version_stored_compares_neither_more_nor_fewer_columns(start_cluster):
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE t AS SELECT * FROM (VALUES (1, 1), (1, 2)) AS x(a, b); CREATE VIEW below AS SELECT a FROM t")
-    store_as_an_earlier_version_did(cluster, "old", "SELECT (SELECT count(*) FROM (SELECT DISTINCT * FROM below) x), count(*) AS n FROM (SELECT DISTINCT * FROM t) y")
-    cluster.query("CREATE OR REPLACE VIEW below AS SELECT a, random() FROM t")
-    assert cluster.query("TABLE old") == [(1, 2)]
-    cluster.query("ALTER TABLE t DROP COLUMN b")
-    with pytest.raises(psycopg.errors.UndefinedColumn, match="has been dropped"):
-        cluster.query("TABLE old")
-
-
-def test_a_view_of_an_earlier_version_reads_no_column_that_another_tool_has_renamed_into_place(start_cluster, monkeypatch):
-    monkeypatch.setenv("no_proxy", "*")
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross")
-    store_as_an_earlier_version_did(cluster, "old", "SELECT net FROM t")
-    for old, new in ("net", "old_net"), ("gross", "net"):
-        catalog_of(cluster).load_table("public.t").update_schema().rename_column(old, new).commit()
-    with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
-        cluster.query("SELECT * FROM old")
-
-
-def test_a_materialized_view_of_an_earlier_version_reads_no_column_that_takes_the_name_of_another(start_cluster):
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross; CREATE MATERIALIZED VIEW old AS SELECT net FROM t")
-    cluster.coordinator.kill()
-    for path in (cluster.stores[0].dir / "objects/tables").rglob("*.json"):
-        metadata = json.loads(path.read_text())
-        if metadata.get("properties", {}).pop("crossdock.query-environment", None):
-            del metadata["crossdock-crc32"]
-            path.write_text(json.dumps(metadata))
-    cluster.restore().query("BEGIN; ALTER TABLE t ADD COLUMN undone text; ROLLBACK")
-    cluster.query("ALTER TABLE t ADD COLUMN note text; UPDATE t SET net = 3; REFRESH MATERIALIZED VIEW old")
-    cluster.query("ALTER TABLE t RENAME net TO old_net; ALTER TABLE t RENAME gross TO net")
-    with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
-        cluster.query("REFRESH MATERIALIZED VIEW old")
-    assert cluster.query("SELECT * FROM old") == [(3,)]
-
-
-def test_altering_a_table_does_not_make_a_view_of_an_earlier_version_trust_whoever_replaced_it(start_cluster):
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE pay AS SELECT * FROM (VALUES (1, 'open'), (2, 'hidden')) v(n, note); CREATE TABLE allowed AS SELECT 1 AS n")
-    store_as_an_earlier_version_did(cluster, "old", "SELECT note FROM pay WHERE n IN (SELECT n FROM allowed)")
-    cluster.query("CREATE USER mallory PASSWORD 'mallory' ROLE none")
-    cluster.query("GRANT CREATE, ALTER ON SCHEMA public TO mallory; GRANT SELECT ON old TO mallory")
-    with cluster.connect(user="mallory", password="mallory") as mallory:
-        assert mallory.execute("SELECT * FROM old").fetchall() == [("open",)]
-        mallory.execute("CREATE OR REPLACE TABLE allowed AS SELECT 2 AS n")
-        mallory.execute("ALTER TABLE allowed ADD COLUMN anything int")
-        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="has been replaced"):
-            mallory.execute("SELECT * FROM old")
-
-
-def test_a_view_of_an_earlier_version_notices_however_what_it_reads_is_replaced(start_cluster, monkeypatch):
-    monkeypatch.setenv("no_proxy", "*")
-    cluster = start_cluster(workers=1)
-    removals = {"replaced": "CREATE OR REPLACE TABLE replaced.u (other int)", "dropped": "DROP TABLE dropped.u",
-                "renamed": "ALTER TABLE renamed.u RENAME TO away", "emptied": "DROP SCHEMA emptied CASCADE; CREATE SCHEMA emptied",
-                "dropped_by_a_tool": lambda: catalog_of(cluster).drop_table("dropped_by_a_tool.u"),
-                "renamed_by_a_tool": lambda: catalog_of(cluster).rename_table("renamed_by_a_tool.u", "renamed_by_a_tool.away")}
-    cluster.query("CREATE TABLE t AS SELECT * FROM (VALUES (1), (2)) AS x(id)")
-    for schema, removal in removals.items():
-        cluster.query(f"CREATE SCHEMA {schema}; CREATE TABLE {schema}.u AS SELECT 1 AS id")
-        store_as_an_earlier_version_did(cluster, schema, f"SELECT id FROM t WHERE id IN (SELECT id FROM {schema}.u)")
-        removal() if callable(removal) else cluster.query(removal)
-        cluster.query(f"CREATE OR REPLACE TABLE {schema}.u AS SELECT 1 AS other")
-        with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
-            cluster.query(f"TABLE {schema}")
-
-
-@pytest.mark.parametrize("is_external", [False, True])
-def test_a_view_of_an_earlier_version_notices_a_change_below_another_view(start_cluster, tmp_path, is_external):
-    cluster = start_cluster(workers=1)
-    for column in "id", "other":
-        (tmp_path / f"{column}.csv").write_text(f"{column}\n1\n")
-    create = "CREATE OR REPLACE " + (f"EXTERNAL TABLE u LOCATION '{tmp_path}/#.csv'" if is_external else "TABLE u AS SELECT 1 AS #")
-    cluster.query(f"CREATE LOCATION files '{tmp_path}'")
-    cluster.query("CREATE TABLE t AS SELECT * FROM (VALUES (1), (2)) AS x(id); " + create.replace("#", "id"))
-    store_as_an_earlier_version_did(cluster, "w", "SELECT * FROM u")
-    store_as_an_earlier_version_did(cluster, "old", "SELECT id FROM t WHERE id IN (SELECT id FROM w)")
-    cluster.query(create.replace("#", "other"))
-    with pytest.raises(psycopg.errors.UndefinedColumn):
-        cluster.query("TABLE old")
-
-
-def test_a_view_of_an_earlier_version_whose_catalog_is_away_holds_up_no_drop_of_what_it_does_not_read(start_cluster):
-    cluster, far = start_cluster(workers=0), start_cluster(workers=0)
-    cluster.query(f"CREATE CATALOG lake '{far.http_url}/iceberg' WITH (user = 'admin', password = '{far.password}')")
-    cluster.query("CREATE SCHEMA staging; CREATE TABLE staging.orders (n int); CREATE TABLE t (n int)")
-    store_as_an_earlier_version_did(cluster, "orders", "SELECT * FROM lake.public.orders")
-    far.coordinator.kill()
-    cluster.query("ALTER TABLE staging.orders RENAME TO old; DROP TABLE t; DROP SCHEMA staging CASCADE; DROP VIEW orders")
-
-
-def test_two_tables_below_a_view_of_an_earlier_version_are_replaced_at_once(start_cluster):
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE a AS SELECT 1 AS n; CREATE TABLE b AS SELECT 1 AS n")
-    store_as_an_earlier_version_did(cluster, "old", "SELECT a.n + b.n AS total FROM a, b")
-    with cluster.connect() as connection:
-        connection.execute("BEGIN; DROP TABLE a")
-        cluster.query("CREATE OR REPLACE TABLE b AS SELECT 20 AS n")
-        connection.execute("CREATE TABLE a AS SELECT 10 AS n; COMMIT")
-    assert cluster.value("TABLE old") == 30
-
-
-def test_a_table_in_the_place_of_an_earlier_versions_materialized_list_opens_no_hidden_row(start_cluster):
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE SCHEMA hr; CREATE TABLE hr.pay AS SELECT * FROM (VALUES (1, 'open'), (2, 'hidden')) v(n, note)")
-    cluster.query("CREATE MATERIALIZED VIEW allowed AS SELECT 1 AS n; CREATE USER mallory PASSWORD 'mallory' ROLE none")
-    cluster.query("GRANT SELECT, INSERT, DELETE, CREATE, ALTER ON SCHEMA public TO mallory")
-    store_as_an_earlier_version_did(cluster, "old", "SELECT note FROM hr.pay WHERE n IN (SELECT n FROM allowed)")
-    with cluster.connect(user="mallory", password="mallory") as mallory:
-        assert mallory.execute("TABLE old").fetchall() == [("open",)]
-        mallory.execute("DROP MATERIALIZED VIEW allowed; CREATE TABLE allowed AS SELECT 2 AS n")
-        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="has been replaced"):
-            mallory.execute("TABLE old")
 
 
 def test_views_cannot_grow_the_catalog_without_bound(start_cluster):

@@ -93,9 +93,7 @@ def test_changing_the_columns_of_a_list_that_was_made_again_shows_no_hidden_row(
     ("""meta <> '{{"secret":true}}'""", "staff", "ALTER meta TYPE text"),
     ("grade <> 'top  '", "staff", "ALTER grade TYPE text"),
     ("rate <> '0.1'", "staff", "ALTER rate TYPE double precision"),
-    ("NOT staff IS NOT NULL", "staff", "ADD COLUMN extra int"),
     ("NOT EXISTS (SELECT FROM {s}.closed WHERE closed.code = staff.code)", "closed", "ALTER code TYPE text"),
-    ("NOT EXISTS (SELECT FROM {s}.closed c WHERE c.n = staff.n AND c.* IS NOT NULL)", "closed", "ADD COLUMN extra int"),
 ])
 def test_no_change_to_the_columns_of_a_table_shows_a_hidden_row(scene, condition, table, change):
     scene.admin("CREATE TABLE {s}.staff (n int, note text, meta jsonb, grade char(5), code varchar, rate real)",
@@ -114,14 +112,14 @@ def test_no_change_to_the_columns_of_a_table_shows_a_hidden_row(scene, condition
             scene.sql("TABLE {s}.v")
 
 
-def test_to_add_a_column_needs_select_only_if_a_view_takes_the_whole_row(scene):
-    scene.admin("CREATE TABLE {s}.allowed AS SELECT 1 AS n", "CREATE VIEW {s}.v AS SELECT t.* FROM {t} JOIN {s}.allowed USING (n)",
-                "GRANT SELECT ON {s}.v TO {user}", "GRANT ALTER ON {t}, {s}.allowed TO {user}")
-    scene.sql("ALTER TABLE {t} ADD COLUMN extra int; ALTER TABLE {s}.allowed ADD COLUMN extra int")
-    assert scene.sql("TABLE {s}.v") == [(1, "1")]
-    scene.admin("CREATE MATERIALIZED VIEW {s}.m AS SELECT n FROM {t} AS whole WHERE whole IS NULL")
-    with pytest.raises(errors.InsufficientPrivilege):
-        scene.sql("ALTER TABLE {t} ADD COLUMN another int")
+@pytest.mark.parametrize("condition", [
+    "n NOT IN (TABLE {s}.closed)", "n = 1 OR NOT t IS NOT NULL", "NOT EXISTS (SELECT FROM {s}.closed c WHERE c.n = t.n AND c.* IS NOT NULL)"])
+def test_an_added_column_shows_no_hidden_row(scene, condition):
+    query = "SELECT t.* FROM {t} WHERE " + condition
+    scene.admin("CREATE TABLE {s}.closed AS SELECT 2 AS n", "CREATE VIEW {s}.v AS " + query, "CREATE MATERIALIZED VIEW {s}.m AS " + query,
+                "GRANT SELECT ON {s}.v, {s}.m TO {user}", "GRANT ALTER ON {t}, {s}.closed, {s}.m TO {user}")
+    scene.sql("ALTER TABLE {t} ADD COLUMN extra int; ALTER TABLE {s}.closed ADD COLUMN extra int; REFRESH MATERIALIZED VIEW {s}.m")
+    assert scene.sql("TABLE {s}.v") == scene.sql("TABLE {s}.m") == [(1, "1")]
 
 
 @pytest.mark.parametrize("source, is_made_again", [
@@ -133,8 +131,7 @@ def test_an_added_column_shows_no_hidden_row_however_a_view_comes_by_the_whole_r
     if is_made_again:
         scene.admin(create)
     scene.admin("GRANT SELECT ON {s}.v TO {user}", "GRANT ALTER ON {s}.closed TO {user}")
-    with pytest.raises(errors.InsufficientPrivilege):
-        scene.sql("ALTER TABLE {s}.closed ADD COLUMN extra int")
+    scene.sql("ALTER TABLE {s}.closed ADD COLUMN extra int")
     assert scene.sql("TABLE {s}.v") == [("1",)]
 
 
@@ -153,7 +150,7 @@ def test_a_change_of_type_cuts_spaces_only_for_those_who_may_update(scene):
 
 
 def test_a_refresh_that_cannot_be_bound_tells_why_only_to_those_who_may_read_its_sources(scene):
-    scene.admin("CREATE MATERIALIZED VIEW {s}.m AS SELECT count(note) FROM {t}", "GRANT ALTER ON {s}.m TO {user}", "ALTER TABLE {t} RENAME note TO note2")
+    scene.admin("CREATE MATERIALIZED VIEW {s}.m AS SELECT count(note) FROM {t}", "GRANT ALTER ON {s}.m TO {user}", "ALTER TABLE {t} DROP note")
     for is_told in False, True:
         with pytest.raises(errors.UndefinedColumn) as failure:
             scene.sql("REFRESH MATERIALIZED VIEW {s}.m")
@@ -248,59 +245,29 @@ def test_the_audit_trail_has_each_refusal_of_the_iceberg_catalog(scene, shared_t
     assert refused == [("delete file",), ("download",), ("open table",), ("upload",), ("upload",)]
 
 
-@pytest.mark.parametrize("kind", ["VIEW", "MATERIALIZED VIEW"])
-def test_a_column_that_is_being_added_while_a_view_is_created_shows_no_hidden_row(start_cluster, kind):
-    cluster = start_cluster(workers=1)
-    login = new_user(cluster, "none")
-    cluster.query(f"CREATE TABLE t AS SELECT 1 AS n; GRANT ALTER ON t TO {login[0]}")
-    with cluster.connect(*login) as connection:
-        connection.execute("BEGIN; ALTER TABLE t ADD COLUMN harmless int")
-        cluster.query("INSERT INTO t VALUES (2)")
-        connection.execute("COMMIT")
-        connection.execute("BEGIN; ALTER TABLE t ADD COLUMN extra int")
-        cluster.query(f"CREATE {kind} v AS SELECT n FROM t WHERE NOT t IS NOT NULL")
-        with pytest.raises(errors.SerializationFailure):
-            connection.execute("COMMIT")
-
-
 WHOLE_ROW = "SELECT n FROM {t} WHERE NOT t IS NOT NULL"
 ADD_COLUMN = "ALTER TABLE {t} ADD COLUMN extra int"
 
 
-@pytest.mark.parametrize("kind", ["VIEW", "MATERIALIZED VIEW"])
-def test_a_column_that_is_added_while_a_view_is_being_created_shows_no_hidden_row(scene, kind):
-    scene.admin("GRANT ALTER ON {t} TO {user}")
-    create = scene.fill(f"BEGIN; CREATE {kind} {{s}}.v AS {WHOLE_ROW}")
-    with scene.cluster.connect() as administrator:
-        administrator.execute(create)
-        scene.sql(ADD_COLUMN)
-        with pytest.raises(errors.SerializationFailure, match="has gained a column"):
-            administrator.execute("COMMIT")
-        administrator.execute(create)
-        scene.admin("INSERT INTO {t} VALUES (3); ALTER TABLE {t} ADD COLUMN trusted int")
-        administrator.execute("COMMIT")
-
-
-def test_a_column_that_is_added_to_a_table_made_again_conflicts_with_a_view_that_is_being_created(scene):
-    with scene.cluster.connect() as administrator:
-        administrator.execute(scene.fill("BEGIN; CREATE VIEW {s}.v AS SELECT n FROM (TABLE {t}) AS r WHERE NOT r IS NOT NULL"))
-        scene.admin("CREATE OR REPLACE TABLE {t} AS TABLE {t}", "GRANT ALTER ON {t} TO {user}")
-        scene.sql(ADD_COLUMN)
-        with pytest.raises(errors.SerializationFailure, match="has gained a column"):
-            administrator.execute("COMMIT")
-
-
 @pytest.mark.parametrize("is_column_first", [False, True])
-def test_a_column_conflicts_with_a_rename_that_brings_its_table_before_a_view(scene, is_column_first):
-    scene.admin("CREATE TABLE {s}.shown (n int)", "CREATE VIEW {s}.v AS SELECT n FROM {s}.shown WHERE NOT shown IS NOT NULL",
-                "DROP TABLE {s}.shown", "GRANT ALTER ON {t} TO {user}")
+@pytest.mark.parametrize("before, racing, meanwhile", [
+    ("SELECT", "CREATE VIEW {s}.v AS " + WHOLE_ROW, "SELECT"),
+    ("SELECT", "CREATE MATERIALIZED VIEW {s}.v AS " + WHOLE_ROW, "SELECT"),
+    ("SELECT", "CREATE VIEW {s}.v AS SELECT n FROM (TABLE {t}) AS r WHERE NOT r IS NOT NULL", "CREATE OR REPLACE TABLE {t} AS TABLE {t}"),
+    ("CREATE TABLE {s}.shown (n int); CREATE VIEW {s}.v AS SELECT n FROM {s}.shown WHERE NOT shown IS NOT NULL; DROP TABLE {s}.shown",
+     "ALTER TABLE {t} RENAME TO shown", "SELECT"),
+], ids=["a view", "a materialized view", "a view of a table that is made again", "a rename"])
+def test_a_column_that_races_with_a_view_shows_no_hidden_row(scene, before, racing, meanwhile, is_column_first):
+    scene.admin(before)
     with scene.cluster.connect() as administrator, scene.cluster.connect(*scene.login) as user:
-        administrator.execute(scene.fill("BEGIN; ALTER TABLE {t} RENAME TO shown"))
+        administrator.execute(scene.fill("BEGIN; " + racing))
+        scene.admin(meanwhile, "GRANT ALTER ON SCHEMA {s} TO {user}")
         user.execute(scene.fill("BEGIN; " + ADD_COLUMN))
-        first, second = (user, administrator) if is_column_first else (administrator, user)
-        first.execute("COMMIT")
-        with pytest.raises(errors.SerializationFailure):
-            second.execute("COMMIT")
+        for connection in (user, administrator) if is_column_first else (administrator, user):
+            connection.execute("COMMIT")
+    if "MATERIALIZED" in racing:
+        scene.admin("REFRESH MATERIALIZED VIEW {s}.v")
+    assert scene.admin("TABLE {s}.v") == []
 
 
 @pytest.mark.parametrize("is_column_first", [False, True])
@@ -358,7 +325,10 @@ def test_a_view_that_names_its_columns_stays_open_when_a_table_that_was_made_aga
     "SELECT n FROM (SELECT * FROM ({s}.f CROSS JOIN (SELECT 1 AS m) AS one)) AS r WHERE r IS NOT NULL",
     "SELECT 1 AS one FROM {s}.f PIVOT (count(*) FOR n IN (1)) AS r WHERE r IS NOT NULL",
 ])
-def test_to_add_a_column_to_a_table_that_was_made_again_needs_select_if_a_view_would_read_it(scene, query):
+def test_only_those_who_choose_a_tables_rows_can_give_a_view_the_column_that_it_lacks(scene, query):
     make_again_below_a_view(scene, query)
-    with pytest.raises(errors.InsufficientPrivilege):
-        scene.sql("ALTER TABLE {s}.f ADD COLUMN z int")
+    scene.sql("ALTER TABLE {s}.f ADD COLUMN z int")
+    with pytest.raises(errors.UndefinedColumn, match="replaced by another"):
+        scene.sql("TABLE {s}.v")
+    scene.admin("ALTER TABLE {s}.f DROP COLUMN z, ADD COLUMN z int")
+    assert scene.sql("TABLE {s}.v") == scene.admin(query)

@@ -33,16 +33,6 @@ def test_uuids_can_be_appended_to_an_earlier_versions_export_of_them(lake, tmp_p
     assert answer(lake, f"SELECT count(key) FROM '{tmp_path}/out'") != REFUSED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier version made a timestamp in UTC of Spark's instants, and an INSERT now gives it the session's time")
-def test_an_insert_from_sparks_file_agrees_with_an_earlier_versions_load(lake, table, tmp_path):
-    rows = pa.table({"at": pa.array([0], pa.timestamp("us"))}, metadata={"org.apache.spark.version": "4.1.0"})
-    file = write(tmp_path / "a.parquet", rows, use_deprecated_int96_timestamps=True)
-    lake.query(f"CREATE TABLE {table} AS SELECT timestamp '1970-01-01' AS at")
-    with lake.connect(options="-c TimeZone=Asia/Tokyo") as connection:
-        connection.execute(f"INSERT INTO {table} SELECT * FROM '{file}'")
-    assert lake.value(f"SELECT count(DISTINCT at) FROM {table}") == 1
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a marked UUID is not read as the text that the sampled files have")
 def test_a_file_of_uuids_can_be_read_outside_a_sample_of_their_exports(lake, tmp_path):
     os.utime(write(tmp_path / "101.parquet", {"key": pa.array([bytes(16)], pa.uuid())}), (0, 0))

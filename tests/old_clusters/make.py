@@ -83,6 +83,14 @@ GRANT analysts TO ana
 GRANT SELECT ON totals, kept_totals TO analysts
 GRANT SELECT, INSERT ON defaults TO ana
 ALTER VIEW best OWNER TO bo
+CREATE TABLE grown AS SELECT 1 AS a, 2 AS b; CREATE TABLE swapped AS SELECT * FROM grown; CREATE TABLE moved AS SELECT * FROM grown
+CREATE TABLE chosen AS SELECT 1 AS id; CREATE SCHEMA lists; CREATE TABLE lists.allowed AS SELECT 1 AS id
+CREATE VIEW before_a_new_column AS SELECT * FROM grown; ALTER TABLE grown ADD COLUMN c int
+CREATE VIEW over_a_lost_column AS SELECT id FROM scalars WHERE id IN (SELECT id FROM chosen); CREATE OR REPLACE TABLE chosen (other int)
+CREATE VIEW over_swapped_columns AS SELECT a FROM swapped; ALTER TABLE swapped RENAME a TO c; ALTER TABLE swapped RENAME b TO a
+CREATE VIEW over_moved_columns AS SELECT x FROM moved AS m (x, y); CREATE OR REPLACE TABLE moved AS SELECT 2 AS b, 1 AS a
+CREATE VIEW over_a_replaced_list AS SELECT t FROM scalars JOIN lists.allowed USING (id)
+GRANT SELECT ON over_a_replaced_list TO ana; GRANT CREATE, ALTER ON SCHEMA lists TO ana
 """.strip().splitlines()
 
 TABLES = ["scalars", "strings", "times", "nested", "numbers", "computed", "sales.orders", "bucketed", "altered", "defaults",
@@ -165,6 +173,8 @@ def write_everything(cluster):
     with cluster.connect() as connection:
         for statement in STATEMENTS:
             connection.execute(statement)
+    with cluster.connect("ana") as connection:
+        connection.execute("CREATE OR REPLACE TABLE lists.allowed AS SELECT 2 AS id")
     return answers(cluster)
 
 

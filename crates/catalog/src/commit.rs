@@ -19,7 +19,7 @@ use crate::interruption::{commit_unless, note_sent};
 use crate::names::{already_exists, changed_meanwhile};
 use crate::root::{Entry, Pointer, Root, TableTurn};
 use crate::sweep::{Chore, Writer};
-use crate::transaction::{Change, Changes};
+use crate::transaction::Changes;
 use crate::{Catalog, Object, TEMPORARY_SCHEMA, Transaction};
 
 const CONCURRENT_TABLES: usize = 16;
@@ -148,8 +148,7 @@ impl Catalog {
             changes.apply_to(root, &tables)?;
             root.apply_acls(&changes.acls)?;
             root.apply_vacancies(&changes.vacancies);
-            permission?;
-            self.shared.column_races.settle(root, &changes.column_races)
+            permission
         });
         let outcome = commit.await;
         for table in tables {
@@ -272,7 +271,6 @@ impl Changes {
             match &change.before {
                 None => _ = created.insert(Object::relation(&name)),
                 Some(before) if root.entry(&name).is_some_and(|entry| entry.is_same_object(before)) => {}
-                Some(_) if change.has_been_made_in(root.entry(&name)) => {}
                 Some(_) => return Err(changed_meanwhile(&name)),
             }
         }
@@ -355,7 +353,7 @@ impl Changes {
             // Loads that race to create a table share its folder, so the second finds its own table there.
             let is_shared =
                 change.before.is_none() && matches!(current, Some(Entry::Table(_))) && is(&change.after);
-            if !is(&change.before) && !is_shared && !change.has_been_made_in(current.as_ref()) {
+            if !is(&change.before) && !is_shared {
                 let name = TableRef::current(schema, name);
                 return Err(match change.before {
                     None => Error { kind: ErrorKind::Conflict, ..already_exists(&name) },
@@ -381,19 +379,6 @@ impl Changes {
         renamed.iter().for_each(|folder| root.abandon_creations_in(folder));
         unnamed.values().for_each(|pointer| root.leave_to_sweeper(pointer, self.drop_grace));
         Ok(())
-    }
-}
-
-impl Change<Option<Entry>> {
-    /// Whether it gives a view of an earlier version the environment that another transaction has given it meanwhile.
-    /// Those that replace different tables below one view must not conflict for that.
-    fn has_been_made_in(&self, current: Option<&Entry>) -> bool {
-        let (Some(Entry::View(before)), Some(Entry::View(after))) = (&self.before, &self.after) else {
-            return false;
-        };
-        before.environment.resolutions.is_none()
-            && before.query == after.query
-            && current == self.after.as_ref()
     }
 }
 

@@ -1,23 +1,19 @@
 //! Creates, changes and drops schemas, tables and views, within a transaction.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
-use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::append::new_table_folder;
 use crate::draft::Draft;
-use crate::expiry::unless_gone;
 use crate::names::{already_exists, check_name, missing, missing_schema, not_a_table, quoted};
 use crate::root::{Entry, Pointer};
 use crate::transaction::Change;
-use crate::version::CONCURRENT_READS;
-use crate::view::{QUERY, QUERY_ENVIRONMENT};
+use crate::view::QUERY;
 use crate::{
-    Acl, Catalog, ColumnChange, DEFAULT_SCHEMA, Object, Privilege, QueryEnvironment, TEMPORARY_SCHEMA,
-    TableChange, TableDefinition, Transaction, View,
+    Acl, Catalog, ColumnChange, DEFAULT_SCHEMA, Object, Privilege, TEMPORARY_SCHEMA, TableChange,
+    TableDefinition, Transaction, View,
 };
 
 /// Views are kept in the root, which is rewritten by every commit.
@@ -34,11 +30,6 @@ pub(crate) fn check_size_of_views<'a>(entries: impl Iterator<Item = &'a Entry>) 
     Ok(())
 }
 
-/// The query of a materialized view that has no environment.
-fn bare_query(properties: &HashMap<String, String>) -> Option<&String> {
-    properties.get(QUERY).filter(|_| !properties.contains_key(QUERY_ENVIRONMENT))
-}
-
 /// Whether a view may compute something else from the same files afterwards, and so show what it hid.
 fn changes_what_views_read(change: &TableChange) -> bool {
     use ColumnChange::*;
@@ -46,7 +37,7 @@ fn changes_what_views_read(change: &TableChange) -> bool {
         TableChange::Column { change: Rename(_) | Drop | Retype(_), .. } => true,
         TableChange::Column { change: AllowNulls | DropWriteDefault | Comment(_), .. } => false,
         TableChange::Property { .. } | TableChange::MapNames | TableChange::AllowUnpartitioned => false,
-        // Few views see it. The caller, who can parse views, looks for one.
+        // A view sees only the columns that it was written for.
         TableChange::AddColumn(_) => false,
     }
 }
@@ -121,7 +112,7 @@ impl Transaction {
 
     pub fn create_view(&mut self, name: &TableRef, view: View, replace: bool) -> Result<()> {
         check_name(&name.name)?;
-        if view.bytes() > LONGEST_VIEW_BYTES {
+        if view.written_bytes() > LONGEST_VIEW_BYTES {
             let message = format!("a view may have at most {LONGEST_VIEW_BYTES} bytes");
             return Err(ErrorKind::TooComplex.with(message));
         }
@@ -138,61 +129,6 @@ impl Transaction {
             None => self.own_new(&object)?,
         }
         self.bind(name, Some(Entry::View(Arc::new(view))))
-    }
-
-    /// All views, materialized or not, whoever may see them.
-    pub async fn all_views(&self) -> Result<Vec<Arc<View>>> {
-        let lookups = self.names(|_| true).into_iter().map(|name| async move {
-            if let Some(view) = self.view(&name) {
-                return Ok(Some(view));
-            }
-            let (_, Some(pointer)) = self.locate(&name)? else { return Ok(None) };
-            let metadata = unless_gone(self.catalog.shared.files.metadata(&pointer.metadata).await)?;
-            Result::<_>::Ok(
-                metadata.and_then(|metadata| View::materialized(metadata.properties())).map(Arc::new),
-            )
-        });
-        let lookups = stream::iter(lookups.collect::<Vec<_>>()).buffered(CONCURRENT_READS);
-        Ok(lookups.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
-    }
-
-    /// The views, materialized or not, that an earlier version stored as bare text, whoever may see them.
-    /// Each comes with its query.
-    pub async fn views_without_environment(&self) -> Result<Vec<(TableRef, String)>> {
-        let lookups = self.names(|_| true).into_iter().map(|name| async move {
-            Result::<_>::Ok(self.query_without_environment(&name).await?.map(|query| (name, query)))
-        });
-        let lookups = stream::iter(lookups.collect::<Vec<_>>()).buffered(CONCURRENT_READS);
-        Ok(lookups.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
-    }
-
-    async fn query_without_environment(&self, name: &TableRef) -> Result<Option<String>> {
-        if let Some(view) = self.view(name) {
-            let is_bare = view.environment.resolutions.is_none() && !view.is_external_table;
-            return Ok(is_bare.then(|| view.query.clone()));
-        }
-        let (folder, Some(pointer)) = self.locate(name)? else { return Ok(None) };
-        let shared = &self.catalog.shared;
-        let load = async {
-            // A damaged table cannot be refreshed, and must not keep the others from being altered.
-            let metadata = unless_gone(shared.files.metadata(&pointer.metadata).await)?;
-            Ok(metadata.is_some_and(|metadata| bare_query(metadata.properties()).is_some()))
-        };
-        if !shared.was_bare_view.get_or_load(folder, load).await? {
-            return Ok(None);
-        }
-        Ok(self.pin(name).await?.and_then(|table| bare_query(table.properties()).cloned()))
-    }
-
-    /// For one of those. It needs no right, since the view goes on meaning what it does now.
-    pub async fn set_environment(&mut self, name: &TableRef, environment: QueryEnvironment) -> Result<()> {
-        if let Some(view) = self.view(name) {
-            return self.bind(name, Some(Entry::View(Arc::new(View { environment, ..View::clone(&view) }))));
-        }
-        let (mut draft, _) = self.draft_of(name).await?;
-        let value = Some(serde_json::json!(environment).to_string());
-        draft.changes.push(TableChange::Property { key: QUERY_ENVIRONMENT.into(), value });
-        self.keep(draft)
     }
 
     /// A table's files stay until the queries that pinned it have ended.
@@ -236,7 +172,6 @@ impl Transaction {
             return Err(already_exists(to));
         }
         self.move_acl(&Object::relation(from), &Object::relation(to))?;
-        self.note_exposure(to, false)?;
         self.bind(to, Some(entry))?;
         self.bind(from, None)
     }

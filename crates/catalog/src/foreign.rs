@@ -60,12 +60,6 @@ pub struct ForeignCommit {
     updates: Vec<TableUpdate>,
 }
 
-impl ForeignCommit {
-    pub fn changes_columns(&self) -> bool {
-        self.updates.iter().any(|update| matches!(update, TableUpdate::SetCurrentSchema { .. }))
-    }
-}
-
 #[derive(Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub struct ForeignTable {

@@ -12,7 +12,6 @@
 //! is what was last written. `takeover` opens the catalog, `root_store` and `stores` watch over the stores' disks, and
 //! `catch_up` refills one that has lost files. `sources` reads the tables that are defined elsewhere, in the same way.
 
-mod added_columns;
 mod alter;
 mod append;
 mod avro;
@@ -66,6 +65,7 @@ mod takeover;
 mod top;
 mod transaction;
 mod types;
+mod upgrade;
 mod version;
 mod view;
 
@@ -112,13 +112,12 @@ pub use top::Top;
 pub use transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
 pub use types::table_type;
 use version::Version;
-pub use view::{QUERY, QUERY_ENVIRONMENT, QueryEnvironment, View};
+pub use view::{QUERY, QUERY_ENVIRONMENT, QueryEnvironment, SourceColumn, Unresolved, View, ViewSource};
 
 pub const DEFAULT_SCHEMA: &str = "public";
 
 const VERSION_CACHE_BYTES: usize = 128 << 20;
 const LIVE_FILES_CACHE_BYTES: usize = 64 << 20;
-const REMEMBERED_TABLES: usize = 100_000;
 /// Only the part of a reader's cache that is for footers is used here.
 const READER_CACHE_BYTES: usize = 512 << 20;
 
@@ -140,14 +139,11 @@ struct Shared {
     live_files: Cache<String, Arc<FileSet>>,
     /// By the metadata file from before an expiry: the files that it will delete.
     expired_files: Cache<String, Arc<FileSet>>,
-    /// By a table's folder: whether it was a materialized view without an environment. No table becomes one later.
-    was_bare_view: Cache<String, bool>,
     writers: sweep::Writers,
     crowded_out: late_files::CrowdedOut,
     stagings: sources::staging::Stagings,
     rewrites: locks::TableLocks,
     commit_dates: commit_dates::CommitDates,
-    column_races: added_columns::ColumnRaces,
 }
 
 impl Catalog {
@@ -176,13 +172,11 @@ impl Catalog {
             versions: Cache::new(VERSION_CACHE_BYTES, |version| version.memory_bytes()),
             live_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
             expired_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
-            was_bare_view: Cache::new(REMEMBERED_TABLES, |_| 1),
             writers: sweep::Writers::default(),
             crowded_out: late_files::CrowdedOut::default(),
             stagings: Default::default(),
             rewrites: locks::TableLocks::default(),
             commit_dates: Default::default(),
-            column_races: Default::default(),
         });
         // No write that an earlier coordinator began can commit any more.
         sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;

@@ -16,7 +16,7 @@ use uuid::Uuid;
 
 use crate::requester::Right;
 use crate::root::Root;
-use crate::succession::{Placement, Placer, Predecessor, stored_placements};
+use crate::succession::{Placement, Placer, Predecessor};
 use crate::transaction::Change;
 use crate::{Requester, TEMPORARY_SCHEMA, Transaction};
 
@@ -130,9 +130,9 @@ pub struct Acl {
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub grants: BTreeSet<(UserId, Privilege)>,
     /// See [`crate::succession`]. Latest last.
-    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "stored_placements")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub placed_by: Vec<Placement>,
-    /// Unlike a table's, its rows are not for those who may insert and delete to choose. Earlier versions left it unset.
+    /// Unlike a table's, its rows are not for those who may insert and delete to choose.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_materialized_view: bool,
     /// For an attached table or schema that was created here. The list does not hold for another that takes its name.

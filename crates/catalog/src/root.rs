@@ -58,6 +58,9 @@ pub(crate) struct Root {
     #[serde(rename = "crossdock-crc32", default, skip_serializing)]
     _checksum: IgnoredAny,
     format: u32,
+    /// The format that the catalog had, until [`crate::upgrade`] is complete.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgrade_from: Option<u32>,
     pub cluster: ClusterId,
     pub epoch: Epoch,
     /// Rises with every commit, and is never used for two. So it may skip numbers.
@@ -138,6 +141,7 @@ impl Root {
         Self {
             _checksum: IgnoredAny,
             format: FORMAT,
+            upgrade_from: None,
             cluster,
             epoch: Epoch(0),
             revision: 0,
@@ -282,7 +286,12 @@ impl Root {
             );
             return Err(ErrorKind::Configuration.with(message));
         }
-        serde_json::from_slice(&bytes).map_err(damaged)
+        if format == FORMAT {
+            return serde_json::from_slice(&bytes).map_err(damaged);
+        }
+        let mut root = serde_json::from_slice(&bytes).map_err(damaged)?;
+        crate::upgrade::convert_root(&mut root, format);
+        serde_json::from_value(root).map_err(damaged)
     }
 
     pub fn encode(&self) -> Result<bytes::Bytes> {

@@ -74,16 +74,20 @@ impl Subset {
 }
 
 impl Table {
-    /// The files that may hold rows for `scan`, or all.
-    pub async fn data_files(&self, scan: Option<&Scan>) -> Result<Vec<DataFile>> {
-        let everything = Scan {
+    pub(crate) fn scan_of_no_columns(&self) -> Scan {
+        Scan {
             source: SourceId(0),
             table: TableRef::current("", ""),
             files: self.files(),
             columns: Vec::new(),
             filter: None,
             output: Vec::new(),
-        };
+        }
+    }
+
+    /// The files that may hold rows for `scan`, or all.
+    pub async fn data_files(&self, scan: Option<&Scan>) -> Result<Vec<DataFile>> {
+        let everything = self.scan_of_no_columns();
         let scan = scan.unwrap_or(&everything);
         let (manifests, delete_manifests) = tokio::try_join!(
             self.manifests(&self.version.data, scan),

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use crossdock_protocol::{Result, UserId};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::requester::Right;
@@ -67,24 +67,6 @@ impl Placement {
         placements.retain(|earlier| Self { id: self.id, ..*earlier } != self);
         placements.push(self);
     }
-}
-
-/// Earlier versions kept one placer or several, and their views knew each by the user's id.
-pub(crate) fn stored_placements<'de, D: Deserializer<'de>>(stored: D) -> Result<Vec<Placement>, D::Error> {
-    #[derive(Deserialize)]
-    #[serde(untagged)]
-    enum Stored {
-        Placements(Vec<Placement>),
-        Placers(Vec<Placer>),
-        Placer(Placer),
-    }
-    let placement =
-        |placer: Placer| Placement { id: placer.id().0.into(), placer, owning_role: None, table_in: Some(0) };
-    Ok(match Stored::deserialize(stored)? {
-        Stored::Placements(placements) => placements,
-        Stored::Placers(placers) => placers.into_iter().map(placement).collect(),
-        Stored::Placer(placer) => vec![placement(placer)],
-    })
 }
 
 /// The relation that has a name, or last had it.
@@ -276,7 +258,7 @@ impl Transaction {
 
     /// For a change to the columns of `table` after which its rows look different to a view. That may show the table's
     /// own hidden rows, so it needs `SELECT`. It may show another table's, so it counts as a replacement.
-    pub fn note_changed_rows(&mut self, table: &Object) -> Result<()> {
+    pub(crate) fn note_changed_rows(&mut self, table: &Object) -> Result<()> {
         self.require(Privilege::Select, table)?;
         if self.controls_rows_of(table) {
             return Ok(());

@@ -16,7 +16,6 @@ use crossdock_protocol::{ErrorKind, Result};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use crate::added_columns::ColumnRace;
 use crate::draft::Draft;
 use crate::foreign::FOREIGN_GRACE;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
@@ -69,7 +68,6 @@ pub(crate) struct Changes {
     pub watched: BTreeMap<String, Watch>,
     /// Each committed name under which a table was written to or altered, with the folder of the table that had it.
     pub written_as: BTreeSet<((String, String), String)>,
-    pub column_races: Vec<ColumnRace>,
     /// The folders of temporary tables that were created `ON COMMIT DROP`.
     pub dropped_at_commit: BTreeSet<String>,
     /// How long the files of the tables that are dropped stay.

@@ -2,103 +2,120 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use crossdock_protocol::UserId;
+use crossdock_protocol::{ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 /// The property of a table that makes it a materialized view, and holds its query.
 pub const QUERY: &str = "crossdock.query";
 /// The property that holds that query's [`QueryEnvironment`], as JSON.
-pub const QUERY_ENVIRONMENT: &str = "crossdock.query-environment";
+pub const QUERY_ENVIRONMENT: &str = "crossdock.resolved-query";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredView")]
+#[serde(deny_unknown_fields)]
 pub struct View {
     pub query: String,
     pub environment: QueryEnvironment,
     /// By the column's name. The empty name is for the view itself.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub comments: BTreeMap<String, String>,
     /// Whether it was made by `CREATE EXTERNAL TABLE`, and so is a table to its users.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_external_table: bool,
 }
 
-/// What the meaning of a stored query depends on, besides its text. Older views have none of it.
+/// What the meaning of a stored query depends on, besides its text.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct QueryEnvironment {
-    /// The zone in which its literals are read.
+    /// The zone in which the query's literals are read. `None` stands for the reader's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub time_zone: Option<String>,
-    /// By table and name, the field ids of the columns that it read when it was written, and of their members.
+    /// The relations that the query names, as its author found them.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub columns_read: BTreeMap<Uuid, BTreeMap<String, i32>>,
-    /// By table, the greatest field id among its columns when the query was written. It never sees later columns.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub last_field_ids: BTreeMap<Uuid, i32>,
-    /// The binder's choices that depended on which columns its tables had.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub resolutions: Option<BTreeSet<String>>,
-    /// By schema and name, the columns of the views that it read when it was written.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub columns_of_views: BTreeMap<String, BTreeMap<String, Vec<String>>>,
-    /// The names of its result's columns when it was written.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub column_names: Vec<String>,
+    pub sources: BTreeMap<String, ViewSource>,
     /// By the name of each relation that it reads, the ids of the [`crate::Placement`]s that its author found.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty", alias = "trusted")]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub placements: BTreeMap<String, BTreeSet<u64>>,
-    /// Those of the relations that were views. The list of an earlier version's materialized view does not say so itself.
+    /// Those of the relations that were views, materialized or not.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub views_read: BTreeSet<String>,
-    /// Only an earlier version wrote it.
-    #[serde(skip_serializing)]
-    pub schemas_placed_by: BTreeMap<String, UserId>,
+    /// A query that has this cannot be run.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unresolved: Option<Unresolved>,
 }
 
-/// Older roots hold only a view's query.
-#[derive(Deserialize)]
-#[serde(untagged, deny_unknown_fields)]
-enum StoredView {
-    Query(String),
-    Whole {
-        query: String,
-        #[serde(default)]
-        environment: Box<QueryEnvironment>,
-        #[serde(default)]
-        comments: BTreeMap<String, String>,
-        #[serde(default)]
-        is_external_table: bool,
-    },
+/// A table, a view or a set of files, as it was when a view of it was written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ViewSource {
+    /// Only an Iceberg table has a UUID, and only its columns have field ids.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uuid: Option<Uuid>,
+    pub columns: Vec<SourceColumn>,
 }
 
-impl From<StoredView> for View {
-    fn from(stored: StoredView) -> Self {
-        match stored {
-            StoredView::Query(query) => Self { query, ..Self::default() },
-            StoredView::Whole { query, environment, comments, is_external_table } => {
-                Self { query, environment: *environment, comments, is_external_table }
-            }
-        }
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SourceColumn {
+    pub name: String,
+    /// The type's name in SQL, which outlasts any change in how values are held.
+    #[serde(rename = "type")]
+    pub type_name: String,
+    #[serde(rename = "id", skip_serializing_if = "Option::is_none")]
+    pub field_id: Option<i32>,
+    /// The field ids of the members at any depth. Zero bytes separate the parts of a member's path.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub member_ids: BTreeMap<String, i32>,
+    /// Whether the view's plan scans the column. `DROP COLUMN ... RESTRICT` goes by this.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_read: bool,
+}
+
+/// Why a view of an earlier format has no sources.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Unresolved {
+    /// The upgrade has yet to bind the view. `notes` is the JSON that the earlier format kept beside its text.
+    Pending { notes: String },
+    /// The view stays unusable until it is created again.
+    Failed { reason: String },
+}
+
+impl QueryEnvironment {
+    pub(crate) fn pending(notes: Option<String>) -> Self {
+        let notes = notes.unwrap_or_else(|| "{}".to_owned());
+        Self { unresolved: Some(Unresolved::Pending { notes }), ..Self::default() }
     }
 }
 
 impl View {
     /// `None` unless `properties` are those of a materialized view.
-    pub fn materialized(properties: &HashMap<String, String>) -> Option<Self> {
-        let query = properties.get(QUERY)?.clone();
-        let environment = properties.get(QUERY_ENVIRONMENT).and_then(|json| serde_json::from_str(json).ok());
-        Some(Self { query, environment: environment.unwrap_or_default(), ..Self::default() })
+    pub fn materialized(properties: &HashMap<String, String>) -> Result<Option<Self>> {
+        let Some(query) = properties.get(QUERY).cloned() else { return Ok(None) };
+        let damaged = |error| ErrorKind::Corrupt.with(format!("{QUERY_ENVIRONMENT} is damaged: {error}"));
+        let environment = match properties.get(QUERY_ENVIRONMENT) {
+            Some(json) => serde_json::from_str(json).map_err(damaged)?,
+            None => QueryEnvironment::pending(properties.get("crossdock.query-environment").cloned()),
+        };
+        Ok(Some(Self { query, environment, ..Self::default() }))
     }
 
+    /// The bytes that the view's author wrote.
+    pub(crate) fn written_bytes(&self) -> usize {
+        self.query.len() + self.comments.iter().map(|(column, text)| column.len() + text.len()).sum::<usize>()
+    }
+
+    /// About how many bytes the view adds to the root.
     pub(crate) fn bytes(&self) -> usize {
-        let columns = self.environment.columns_read.values().flat_map(BTreeMap::keys);
-        let texts = self.comments.iter().flat_map(|(column, text)| [column, text]).chain(columns);
-        let texts = texts.chain(self.environment.resolutions.iter().flatten());
-        let texts = texts.chain(&self.environment.views_read).chain(self.environment.placements.keys());
-        let of_views = self.environment.columns_of_views.values().flat_map(BTreeMap::values).flatten();
-        let texts = texts.chain(of_views).chain(&self.environment.column_names);
-        self.query.len() + texts.map(String::len).sum::<usize>()
+        const JSON_BYTES_PER_NAME: usize = 16;
+        let QueryEnvironment { sources, placements, views_read, .. } = &self.environment;
+        let columns = sources.values().flat_map(|source| &source.columns);
+        let names = columns
+            .flat_map(|column| column.member_ids.keys().chain([&column.name, &column.type_name]))
+            .chain(sources.keys())
+            .chain(placements.keys())
+            .chain(views_read);
+        self.written_bytes() + names.map(|name| name.len() + JSON_BYTES_PER_NAME).sum::<usize>()
     }
 }

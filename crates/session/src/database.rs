@@ -22,6 +22,7 @@ pub struct Database {
     backends: Arc<Backends>,
     revoker: Arc<Revoker>,
     _revoking: Arc<AbortOnDropHandle<()>>,
+    _upgrading: Option<Arc<AbortOnDropHandle<()>>>,
     started: SystemTime,
 }
 
@@ -40,7 +41,18 @@ impl Database {
         let backends = Arc::<Backends>::default();
         let revoker = Arc::new(Revoker::new(coordinator.clone(), users.clone(), backends.clone()));
         let _revoking = Arc::new(spawn(essential(revoker.clone().keep_revoking())));
-        Ok(Self { coordinator, users, audit, backends, revoker, _revoking, started: SystemTime::now() })
+        let database = Self {
+            coordinator,
+            users,
+            audit,
+            backends,
+            revoker,
+            _revoking,
+            _upgrading: None,
+            started: SystemTime::now(),
+        };
+        let _upgrading = crate::upgrade::start(database.clone()).await.map(Arc::new);
+        Ok(Self { _upgrading, ..database })
     }
 
     pub fn coordinator(&self) -> &Coordinator {

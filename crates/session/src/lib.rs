@@ -30,9 +30,11 @@ mod tables;
 mod throttle;
 mod transaction;
 mod types;
+mod upgrade;
 mod users;
 mod verifier;
 mod view_rights;
+mod view_sources;
 
 pub use activity::Backend;
 pub use audit::{Audit, Entry};

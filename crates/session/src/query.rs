@@ -21,8 +21,9 @@ use crate::canceller::{timed_out, unless};
 use crate::pg_catalog::{self, Facts};
 use crate::statement::PrivateTable;
 use crate::table_builder::TableBuilder;
-use crate::tables::{Insertion, check_columns_read, columns_added_since};
+use crate::tables::Insertion;
 use crate::view_rights::reads_of;
+use crate::view_sources::{check_resolved, find_columns};
 use crate::{Column, Rows, Session, Statement, audit, system};
 
 /// Counting those that views read.
@@ -349,7 +350,7 @@ impl Session {
             user: self.user.name.to_string(),
             time_zone: self.time_zone(),
             zone_abbreviation: self.settings.zone_abbreviation(),
-            zone_of_literals: statement.zone_of_literals.clone(),
+            zone_of_literals: statement.environment.as_ref().and_then(|stored| stored.time_zone.clone()),
             defaults: statement.defaults.clone(),
             parameter_types: statement.parameter_types.to_vec(),
             may_omit_last_columns: statement.may_omit_last_columns,
@@ -366,8 +367,9 @@ impl Session {
             pinned.insert(name, private.table.clone());
         }
         let named = crossdock_sql::table_references(&statement.parsed, &context);
-        let mut pending: Vec<_> = named.into_iter().map(|name| (None, name)).collect();
         let mut folders = Vec::new();
+        let mut pending: Vec<_> = named.iter().map(|name| (None, name.clone())).collect();
+        let mut named_by_views = Vec::new();
         while let Some((reading_view, name)) = pending.pop() {
             let is_allowed = self.judge_read(&mut rights, reading_view.clone(), &name);
             if !is_allowed || context.tables.contains_key(&name) || folders.contains(&name) {
@@ -398,8 +400,9 @@ impl Session {
             if let Table::View(view) = &table {
                 let mut charge = self.allowance().nothing();
                 let query = view.parse(|bytes| charge.resize(bytes))?;
-                let named = view.table_references(&query, &context).into_iter();
-                pending.extend(named.map(|read| (Some(name.clone()), read)));
+                let named = view.table_references(&query, &context);
+                pending.extend(named.iter().map(|read| (Some(name.clone()), read.clone())));
+                named_by_views.push((name.clone(), named));
             }
             if let Table::Rows(rows) = &table {
                 rows_charge.resize(rows_charge.bytes() + rows.get_array_memory_size())?;
@@ -407,18 +410,13 @@ impl Session {
             context.tables.insert(name, table);
         }
         self.look_up_folders(folders, &mut context, &mut pinned, &mut facts).await?;
-        for name in context.tables.keys() {
-            if let Some(view) = self.catalog.view(name) {
-                check_columns_read(name, &view.environment, &pinned)?;
-                let added = columns_added_since(&view.environment, &pinned, &self.catalog).into_iter();
-                context
-                    .hidden_columns
-                    .extend(added.map(|(table, names)| ((Some(name.clone()), table), names)));
+        for (name, named) in named_by_views {
+            if let Some(view) = self.catalog.view(&name) {
+                find_columns(&mut context, Some(&name), &view.environment, &named, &pinned);
             }
         }
         if let Some(environment) = &statement.environment {
-            let added = columns_added_since(environment, &pinned, &self.catalog).into_iter();
-            context.hidden_columns.extend(added.map(|(table, names)| ((None, table), names)));
+            find_columns(&mut context, None, environment, &named, &pinned);
         }
         context.rights = Some(rights);
         self.guard_views_from_owners(&mut context);
@@ -497,10 +495,10 @@ impl Session {
                 let message = format!("\"{}.{}\" is a view, and has no versions", name.schema, name.name);
                 return Err(ErrorKind::WrongObjectType.with(message));
             }
+            check_resolved(name, &view.environment)?;
             return Ok(Some(Table::View(View {
                 text: view.query.clone(),
                 zone_of_literals: view.environment.time_zone.clone(),
-                resolutions: view.environment.resolutions.clone(),
                 restate: |query| pg_catalog::restate(query)?.map_or(Ok(()), |found| found.signals.refuse()),
             })));
         }

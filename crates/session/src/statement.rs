@@ -34,8 +34,6 @@ pub struct Statement {
     pub(crate) defaults: HashMap<usize, Expression>,
     /// True of an `INSERT` that lists no columns.
     pub(crate) may_omit_last_columns: bool,
-    /// For a stored query, the time zone of the session that wrote it.
-    pub(crate) zone_of_literals: Option<String>,
     /// Present for the query of a materialized view.
     pub(crate) environment: Option<Arc<QueryEnvironment>>,
     pub(crate) catalog_query: Option<Arc<CatalogQuery>>,
@@ -108,7 +106,6 @@ impl Statement {
                 defaults: HashMap::new(),
                 parameter_types: Arc::default(),
                 may_omit_last_columns: false,
-                zone_of_literals: None,
                 environment: None,
             };
         Ok(parsed.into_iter().zip(findings).map(statement).collect())

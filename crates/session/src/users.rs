@@ -383,6 +383,14 @@ impl Users {
         self.directory().find(name)
     }
 
+    pub(crate) fn any_administrator(&self) -> Result<User> {
+        let directory = self.directory();
+        let found = directory.accounts.iter().find(|(_, account)| account.role == Role::Administer);
+        let (name, account) =
+            found.ok_or_else(|| ErrorKind::Internal.with("the cluster has no administrator"))?;
+        Ok(account.user(name))
+    }
+
     /// Everyone, for those who administer. Others see only themselves.
     pub(crate) fn visible_to(&self, user: &User) -> Vec<User> {
         if user.role < Role::Administer {

@@ -12,7 +12,7 @@ use datafusion_common::ScalarValue;
 
 use crate::references::references_in;
 use crate::typing::zone;
-use crate::{Resolutions, Statement, parse_stored_query};
+use crate::{Statement, parse_stored_query};
 
 #[derive(Clone, Debug, Default)]
 pub struct Context {
@@ -20,8 +20,9 @@ pub struct Context {
     pub tables: HashMap<TableRef, Table>,
     /// The schema and name that qualify the columns of a table which stands in for another.
     pub known_as: HashMap<TableRef, TableRef>,
-    /// The names of a relation's columns that a view, or with `None` the statement itself, does not see.
-    pub hidden_columns: HashMap<(Option<TableRef>, TableRef), HashSet<String>>,
+    /// The columns of a relation that a view, or with `None` the statement itself, was written for. For a pair that is
+    /// missing, it sees those that the relation has now.
+    pub resolved_columns: HashMap<(Option<TableRef>, TableRef), Vec<ResolvedColumn>>,
     /// Without them, every table may be read.
     pub rights: Option<ReadRights>,
     /// The values of `$1`, `$2` and so on.
@@ -48,6 +49,15 @@ pub struct Context {
     pub may_omit_last_columns: bool,
     /// Whether the result's numbers may each have their own scale. If not, they become decimals.
     pub shows_exact_numbers: bool,
+}
+
+/// A column that a relation had when a view of it was written.
+#[derive(Clone, Debug)]
+pub struct ResolvedColumn {
+    pub name: String,
+    pub type_name: String,
+    /// The name to look for among the relation's columns now. `None` if the column is known to be gone.
+    pub present_name: Option<String>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -84,15 +94,13 @@ pub struct View {
     pub text: String,
     /// See [`Context::zone_of_literals`].
     pub zone_of_literals: Option<String>,
-    /// Those of its query when it was written. Without them, it means whatever it binds to now.
-    pub resolutions: Option<Resolutions>,
     /// Rewrites, in the parsed query, the syntax that the binder does not know.
     pub restate: fn(&mut Statement) -> Result<()>,
 }
 
 impl View {
     pub fn new(text: String) -> Self {
-        Self { text, zone_of_literals: None, resolutions: None, restate: |_| Ok(()) }
+        Self { text, zone_of_literals: None, restate: |_| Ok(()) }
     }
 
     /// See [`crate::parse_within`] for `make_room`.

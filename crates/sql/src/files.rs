@@ -3,11 +3,16 @@
 //! The files must be listed before the query is bound, so the arguments must be literals.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use crossdock_plan::{Extension, FileSet, Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use sqlparser::ast::{self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, Value};
+use sqlparser::ast::{
+    self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, Spanned, Value, Visit, Visitor,
+};
+use sqlparser::tokenizer::Token;
 
 use crate::references::name_parts;
 use crate::{StatementKind, identifier, parse};
@@ -66,6 +71,35 @@ pub fn arguments_of_stored_call(query: &str) -> Result<(String, BTreeMap<String,
         literal(url).zip(options.iter().map(option).collect())
     };
     arguments().ok_or_else(|| ErrorKind::Internal.with("an external table's query is not a call"))
+}
+
+/// Each call or quoted path in a stored query that names files, with the characters that it spans, counted from 1.
+pub fn calls_of_files(query: &str) -> Result<Vec<(TableRef, Range<u64>)>> {
+    struct Calls(Vec<(TableRef, u64)>);
+    impl Visitor for Calls {
+        type Break = Infallible;
+
+        fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Infallible> {
+            if let ast::TableFactor::Table { name, args: Some(call), .. } = factor
+                && let Ok(Some(files)) = table_of_call(name, &call.args)
+            {
+                self.0.push((files, name.span().start.column));
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    let mut calls = Calls(Vec::new());
+    if let Some(query) = crate::parse_stored_query(query, |_| Ok(()))?.query() {
+        let ControlFlow::Continue(()) = query.visit(&mut calls);
+    }
+    let tokens = crate::syntax::tokenize(query)?;
+    let end_of = |start: u64| {
+        let mut rest = tokens.iter().skip_while(|token| token.span.start.column < start);
+        let path = rest.next().filter(|first| matches!(first.token, Token::SingleQuotedString(_)));
+        // The arguments of such a call have no parentheses.
+        Some(path.or_else(|| rest.find(|next| next.token == Token::RParen))?.span.end.column)
+    };
+    Ok(calls.0.into_iter().filter_map(|(files, start)| Some((files, start..end_of(start)?))).collect())
 }
 
 /// DuckDB's `name = value` is taken as well as `name => value`.

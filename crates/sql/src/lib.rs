@@ -24,9 +24,8 @@ use crossdock_plan::{Query, SqlType};
 use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
-pub use bind::{Resolutions, check_resolutions, may_use_column, may_use_whole_row, meaning_has_changed};
-pub use context::{ColumnStatistics, Context, ReadRights, Table, TableStatistics, View};
-pub use files::{READ_FILES, arguments_of_stored_call};
+pub use context::{ColumnStatistics, Context, ReadRights, ResolvedColumn, Table, TableStatistics, View};
+pub use files::{READ_FILES, arguments_of_stored_call, calls_of_files};
 pub use references::{DATABASE_NAME, any_table_name, copied_table, identifier, table_name, table_references};
 pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, RenameView, RightsChange};
 pub use syntax::{
@@ -49,8 +48,6 @@ pub struct Bound {
     pub column_types: Vec<DataType>,
     /// The columns' types as SQL declares them.
     pub sql_types: Vec<SqlType>,
-    /// What a stored query must keep beside its text.
-    pub resolutions: Resolutions,
     /// Whether an error of the query may quote what one of the [`ReadRights::guarded_views`] does not show.
     pub may_quote_hidden_rows: bool,
 }
@@ -70,16 +67,16 @@ pub struct Description {
 /// Plans [`Statement::query`].
 pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
     limits::with_deep_stack(|| {
-        let (mut tree, column_names, sql_types, resolutions) =
-            in_zones_of(context, || bind::bind(statement, context))?;
+        let (mut tree, column_names, sql_types) = in_zones_of(context, || bind::bind(statement, context))?;
         let column_types = tree.columns.types_of(&tree.root.columns);
         limits::check_height(&tree)?;
         optimize::drop_unused_work(&mut tree)?;
+        bind::refuse_lost_columns(&mut tree)?;
         // Later a part of a view may have been moved out from behind its barrier.
         let may_quote_hidden_rows = tree.may_fail_behind_a_barrier();
         optimize::optimize(&mut tree)?;
         let query = lower::lower(tree)?;
-        Ok(Bound { query, column_names, column_types, sql_types, resolutions, may_quote_hidden_rows })
+        Ok(Bound { query, column_names, column_types, sql_types, may_quote_hidden_rows })
     })
 }
 

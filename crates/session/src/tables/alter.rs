@@ -18,6 +18,7 @@ use super::drop::reads_a_column;
 use super::kinds::wrong_kind;
 use super::{missing, simple_name, unsupported};
 use crate::statement::PrivateTable;
+use crate::view_sources::untrusted_column_property;
 use crate::{Session, Statement};
 
 /// The key of the catalog's value that holds a schema's comment. An empty one is none.
@@ -39,31 +40,34 @@ impl Session {
             // As in PostgreSQL, it renames views too.
             return self.rename(&name, new_name).await;
         }
-        use ast::AlterTableOperation::{AddColumn, DropColumn, RenameColumn, SetOptionsParens};
+        use ast::AlterTableOperation::{RenameColumn, SetOptionsParens};
         // The query of a materialized view decides all else about its columns.
         if !alter.operations.iter().all(|step| matches!(step, RenameColumn { .. } | SetOptionsParens { .. }))
         {
             self.check_kind(&name, ObjectType::Table).await?;
         }
-        if alter
-            .operations
-            .iter()
-            .any(|step| matches!(step, AddColumn { .. } | DropColumn { .. } | RenameColumn { .. }))
-        {
-            self.settle_old_views_of(&name).await?;
-        }
         for operation in &alter.operations {
             let table = self.table(&name).await?;
             let changes = self.changes_for(statement, operation, &name, &table).await?;
-            for change in &changes {
-                if let TableChange::AddColumn(column) = change {
-                    self.note_wider_rows(&name, &table, &column.name).await?;
-                }
-            }
             self.cut_trailing_spaces(statement, operation, &name, &table).await?;
             self.catalog.alter_table(&name, changes).await?;
+            self.mark_untrusted_columns(&name, &table).await?;
         }
         Ok(())
+    }
+
+    /// Marks the columns that the table has gained since it was `before`, unless the user may choose its rows.
+    async fn mark_untrusted_columns(&mut self, name: &TableRef, before: &Table) -> Result<()> {
+        let after = self.table(name).await?;
+        let marks = after.columns().iter().skip(before.columns().len()).map(|added| TableChange::Property {
+            key: untrusted_column_property(added.field_id),
+            value: Some(true.to_string()),
+        });
+        let marks: Vec<_> = marks.collect();
+        if marks.is_empty() || self.catalog.controls_rows_of(&Object::relation(name)) {
+            return Ok(());
+        }
+        self.catalog.alter_table(name, marks).await
     }
 
     /// If `operation` shortens a column, updates the values that are too long. They have been found to be so only
@@ -108,7 +112,6 @@ impl Session {
 
     async fn rename(&mut self, name: &TableRef, new_name: &ast::ObjectName) -> Result<()> {
         self.check_view_may_be_renamed(name).await?;
-        self.settle_old_views_of(name).await?;
         self.catalog.rename(name, &TableRef { name: simple_name(new_name)?, ..name.clone() })
     }
 

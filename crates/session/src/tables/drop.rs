@@ -2,14 +2,12 @@
 //!
 //! A view finds its tables by name, so it may outlive them. Only `CASCADE` and `RESTRICT` look for such views.
 
-use crossdock_catalog::{Kind, Table, View};
-use crossdock_coordinator::Allowance;
+use crossdock_catalog::{Kind, Object, Table, View};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{Ident, ObjectName, ObjectType};
 use crossdock_sql::identifier;
 
-use super::views::may_name;
 use super::{simple_name, unsupported};
 use crate::Session;
 
@@ -38,7 +36,8 @@ impl Session {
         let mut names: Vec<_> = names.iter().map(|name| self.resolve(name)).collect::<Result<_>>()?;
         let mut seen = std::collections::HashSet::new();
         names.retain(|name| seen.insert(name.clone()));
-        let existing: Vec<_> = names.iter().filter(|name| self.catalog.contains(name)).cloned().collect();
+        let existing = names.iter().filter(|name| self.catalog.contains(name));
+        let existing: Vec<_> = existing.map(|name| Object::relation(name).to_string()).collect();
         for name in &names {
             match what {
                 ObjectType::Table | ObjectType::View | ObjectType::MaterializedView => {
@@ -50,8 +49,11 @@ impl Session {
         if !(cascade || restrict) {
             return Ok(());
         }
-        let allowance = self.allowance();
-        self.keep_views(|view| reads_one_of(&existing, &view.query, &allowance), restrict).await
+        self.keep_views(
+            |view| existing.iter().any(|name| view.environment.placements.contains_key(name)),
+            restrict,
+        )
+        .await
     }
 
     pub(super) async fn drop_relation(
@@ -61,7 +63,6 @@ impl Session {
         if_exists: bool,
     ) -> Result<()> {
         self.check_kind(name, what).await?;
-        self.settle_old_views_of(name).await?;
         let kept_as = if what == ObjectType::View { Kind::View } else { Kind::Table };
         self.catalog.drop(kept_as, std::slice::from_ref(name), if_exists)
     }
@@ -79,7 +80,7 @@ impl Session {
         for name in if restrict { self.catalog.tables() } else { Vec::new() } {
             let table = self.catalog.pin(&name).await.ok().flatten();
             if table
-                .and_then(|table| View::materialized(table.properties()))
+                .and_then(|table| View::materialized(table.properties()).ok()?)
                 .is_some_and(|view| reads_it(&view))
             {
                 views.push(name);
@@ -98,30 +99,14 @@ impl Session {
             return Ok(());
         }
         self.comment_on_schema(schema, None)?;
-        if cascade {
-            let relations = self.catalog.tables().into_iter().chain(self.catalog.views());
-            self.settle_old_views(relations.filter(|name| name.schema == schema).collect()).await?;
-        }
         self.catalog.drop_schema(schema, cascade)
     }
 }
 
 pub(super) fn reads_a_column(view: &View, table: &Table, columns: &[Ident]) -> bool {
-    let read = view.environment.columns_read.get(&table.uuid());
-    read.is_some_and(|read| columns.iter().any(|column| read.contains_key(&identifier(column))))
-}
-
-/// A query for which there is no room is taken to read them.
-pub(super) fn reads_one_of(names: &[TableRef], query: &str, allowance: &Allowance) -> bool {
-    if !names.iter().any(|name| may_name(query, name)) {
-        return false;
-    }
-    let mut charge = allowance.nothing();
-    match crossdock_sql::parse_stored_query(query, |bytes| charge.resize(bytes)) {
-        Ok(query) => {
-            let mut read = crossdock_sql::table_references(&query, &Default::default()).into_iter();
-            read.any(|table| names.contains(&TableRef { version: None, ..table }))
-        }
-        Err(error) => error.kind.retry_may_help(),
-    }
+    let sources = view.environment.sources.values().filter(|source| source.uuid == Some(table.uuid()));
+    let read: Vec<_> = sources.flat_map(|source| &source.columns).filter(|column| column.is_read).collect();
+    let mut dropped =
+        table.columns().iter().filter(|column| columns.iter().any(|name| identifier(name) == column.name));
+    dropped.any(|column| read.iter().any(|read| read.field_id == Some(column.field_id)))
 }

@@ -97,7 +97,6 @@ impl Session {
         }
         if create.or_replace {
             self.check_kind(&name, ast::ObjectType::Table).await?;
-            self.settle_old_views_of(&name).await?;
         }
         let mut arguments = vec![literal(create.location.as_deref().unwrap_or_default())];
         if let ast::CreateTableOptions::With(options) = &create.table_options {

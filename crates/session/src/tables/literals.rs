@@ -40,16 +40,7 @@ impl Session {
             }
             Continue::<Infallible>(())
         });
-        let (mut result, mut resume_at) = (String::new(), 0);
-        for (letter, column) in query.chars().zip(1..) {
-            if let Some((end, text)) = settled.remove(&column) {
-                result += &text;
-                resume_at = end;
-            } else if column >= resume_at {
-                result.push(letter);
-            }
-        }
-        Ok(result)
+        Ok(spliced(query, settled))
     }
 
     /// A literal for the moment that `value` names, if it is a bare `'now'` or its like for a column of times.
@@ -82,6 +73,21 @@ impl Session {
         )?;
         Ok(crossdock_expression::shown(&local)?.value(0).to_owned())
     }
+}
+
+/// `replacements` has the end and the new text of each range of characters, by its start. They count from 1.
+pub(crate) fn spliced(query: &str, mut replacements: BTreeMap<u64, (u64, String)>) -> String {
+    let mut result = String::new();
+    let mut resume_at = 0;
+    for (letter, column) in query.chars().zip(1..) {
+        if let Some((end, text)) = replacements.remove(&column) {
+            result += &text;
+            resume_at = end;
+        } else if column >= resume_at {
+            result.push(letter);
+        }
+    }
+    result
 }
 
 /// Those that a cast of `value` gives their type.

@@ -28,8 +28,8 @@ use crossdock_sql::{StatementKind, ast, identifier, table_name};
 use datafusion_common::ScalarValue;
 pub(crate) use ingest::Ingestion;
 pub use ingest::{IfExists, Load, LoadColumn};
+pub(crate) use literals::spliced;
 pub use slices::check_row_size;
-pub(crate) use views::{check_columns_read, columns_added_since};
 pub(crate) use write::Insertion;
 
 use crate::{Outcome, Session, Statement};

@@ -77,7 +77,7 @@ impl Binder<'_> {
                     let mut join = binder.joined(table_with_joins, lateral)?;
                     // Its whole row is no table's.
                     for field in &mut join.fields {
-                        (field.defined_name, field.later_columns) = (None, Vec::new());
+                        field.defined_name = None;
                     }
                     (join, alias)
                 }
@@ -140,12 +140,11 @@ impl Binder<'_> {
             return Err(self.forbidden(&name_parts(name).join(".")));
         }
         let keeps_names = !matches!(origin, Origin::Files(_));
-        let hidden = self.context.hidden_columns.get(&(self.view.clone(), reference.clone()));
         let mut json_scan = None;
         let result = match self.context.tables.get(&reference).ok_or_else(missing)? {
             Table::Stored { columns, statistics, files } => {
                 let table = StoredTable {
-                    name: reference,
+                    name: reference.clone(),
                     columns: columns.clone(),
                     statistics: statistics.clone(),
                     files: files.clone(),
@@ -175,13 +174,10 @@ impl Binder<'_> {
             }
             Table::View(view) => self.view(&reference, view)?,
         };
-        let mut item = self.as_from_item(result, label);
-        let is_hidden = |field: &mut Field| hidden.is_some_and(|names| names.contains(&field.name));
-        let later_columns = item.fields.extract_if(.., is_hidden).collect();
-        if let Some(last) = item.fields.last_mut() {
-            last.later_columns = later_columns;
-        }
+        let item = self.as_from_item(result, None);
+        let mut item = self.with_resolved_columns(item, &reference)?;
         for field in &mut item.fields {
+            field.table.clone_from(&label);
             field.schema = schema.clone();
             field.json_scan = json_scan;
             field.defined_name = keeps_names.then(|| field.name.clone());
@@ -228,14 +224,11 @@ impl Binder<'_> {
             take(&mut self.common_tables),
             take(&mut self.parameters),
         );
-        let outer_resolutions = take(&mut self.resolutions);
         let earlier_columns = self.tree.columns.count();
         let result =
             typing::zone::reading_literals_in(view.zone_of_literals.as_deref(), || self.query(query));
         (self.view, self.levels, self.common_tables, self.parameters) = outer;
-        let resolutions = std::mem::replace(&mut self.resolutions, outer_resolutions);
         let mut result = result?;
-        super::check_resolutions(name, view.resolutions.as_ref(), &resolutions)?;
         if let Some(rights) =
             self.context.rights.as_ref().filter(|rights| rights.guarded_views.contains(name))
         {
@@ -265,8 +258,23 @@ impl Binder<'_> {
                 field.hidden_table = field.schema.iter().cloned().chain(table).collect();
                 field.schema = Arc::default();
             }
-            self.rename_columns(item.fields.iter_mut().map(|field| &mut field.name), alias)?;
+            rename_columns(item.fields.iter_mut().map(|field| &mut field.name), alias)?;
         }
         Ok(item)
     }
+}
+
+/// Gives the first of `names` those that `alias` lists.
+pub(super) fn rename_columns<'a>(
+    names: impl ExactSizeIterator<Item = &'a mut String>,
+    alias: &ast::TableAlias,
+) -> Result<()> {
+    if alias.columns.len() > names.len() {
+        let (table, available, given) = (identifier(&alias.name), names.len(), alias.columns.len());
+        return Err(ErrorKind::UndefinedColumn.with(format!(
+            "table \"{table}\" has {available} columns available but {given} columns specified"
+        )));
+    }
+    names.zip(&alias.columns).for_each(|(name, column)| *name = identifier(&column.name));
+    Ok(())
 }

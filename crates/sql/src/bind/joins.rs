@@ -27,9 +27,6 @@ impl Binder<'_> {
             return Err(ErrorKind::UndefinedTable.with(message));
         }
         let (shared_names, alias) = shared_names(constraint, &left.fields, &right.fields);
-        if *constraint == JoinConstraint::Natural {
-            self.note_natural_join(&shared_names);
-        }
         // The times of an `ASOF JOIN` differ, and the left one is shown.
         let shown = if nearest.is_some() { JoinKind::Left } else { kind };
         let merged =
@@ -78,7 +75,7 @@ impl Binder<'_> {
 }
 
 /// The kind of a join, its constraint, and for an `ASOF JOIN` its `MATCH_CONDITION`.
-pub(super) fn parts_of(operator: &JoinOperator) -> Result<(JoinKind, &JoinConstraint, Option<&ast::Expr>)> {
+fn parts_of(operator: &JoinOperator) -> Result<(JoinKind, &JoinConstraint, Option<&ast::Expr>)> {
     Ok(match operator {
         JoinOperator::Join(on) | JoinOperator::Inner(on) | JoinOperator::CrossJoin(on) => {
             (JoinKind::Inner, on, None)

@@ -3,7 +3,6 @@
 //! Each `SELECT` being read has a [`Level`] on a stack. A name is looked up from the innermost
 //! level outwards, so a subquery simply reads the columns of the queries around it.
 
-mod added_columns;
 mod aggregates;
 mod calls;
 mod casts;
@@ -19,7 +18,7 @@ mod patterns;
 mod pivot;
 mod predicates;
 mod query;
-mod resolutions;
+mod resolved_columns;
 mod scope;
 mod select;
 mod spellings;
@@ -45,25 +44,21 @@ use crate::tree::{Column, ColumnSet, Output, Tree, scalar};
 use crate::typing::numeric::with_fixed_scales;
 use crate::typing::{self, TEXT};
 use crate::{Context, Description, Statement, StatementKind, limits, syntax};
-pub use added_columns::{may_use_column, may_use_whole_row};
 use parameters::FirstCasts;
-pub use resolutions::{Resolutions, check_resolutions, meaning_has_changed};
+pub use resolved_columns::refuse_lost_columns;
 use scope::Level;
 
 /// As in PostgreSQL's protocol.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
 
-/// The tree, the names and types of its result's columns, and the choices made.
-pub fn bind(
-    statement: &Statement,
-    context: &Context,
-) -> Result<(Tree, Vec<String>, Vec<SqlType>, Resolutions)> {
+/// The tree, and the names and types of its result's columns.
+pub fn bind(statement: &Statement, context: &Context) -> Result<(Tree, Vec<String>, Vec<SqlType>)> {
     let (mut binder, (names, sql_types)) =
         parameters::with_declared_types(&context.parameter_types, |declared| {
             Binder::new(context, &context.parameters, declared).run(statement)
         })?;
     strings::hold_as_text(&mut binder.tree)?;
-    Ok((binder.tree, names, sql_types, binder.resolutions))
+    Ok((binder.tree, names, sql_types))
 }
 
 /// Binds twice: to see what each untyped parameter is converted to, and then with those types.
@@ -99,8 +94,6 @@ struct Binder<'a> {
     context: &'a Context,
     /// The one being bound. Its text is not the client's, so an error in it has no position, and it has no parameters.
     view: Option<TableRef>,
-    /// Those of the view that is being bound, or else of the statement.
-    resolutions: Resolutions,
     tree: Tree,
     levels: Vec<Level>,
     /// The common table expressions in scope, innermost last.
@@ -165,7 +158,6 @@ impl<'a> Binder<'a> {
         Self {
             context,
             view: None,
-            resolutions: Resolutions::new(),
             tree: Tree::new(),
             levels: Vec::new(),
             common_tables: Vec::new(),

@@ -3,7 +3,7 @@
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
-use sqlparser::ast::{self, ExprWithAlias, Spanned};
+use sqlparser::ast::{self, ExprWithAlias};
 
 use super::column_names::column_name;
 use super::scope::{Clause, FromItem, Level};
@@ -24,7 +24,6 @@ impl Binder<'_> {
         if aggregates.len() * values.len() > limits::MAX_SELECTED_COLUMNS {
             return Err(limits::too_large());
         }
-        self.note_width(format_args!("pivot at {}", key.span().start.column), table.fields.len());
         let ((results, key, choices), level) =
             self.in_level(Level::new(table.fields, Clause::Grouped("PIVOT")), |binder| {
                 let results = binder.values(aggregates.iter().map(|aggregate| &aggregate.expr))?;

@@ -111,9 +111,7 @@ impl Binder<'_> {
     /// What `IS NULL` looks at.
     fn tested_fields(&mut self, syntax: &Expr) -> Result<Vec<Expression>> {
         match syntax {
-            _ if let Some(table) = self.table_named_by(syntax) => {
-                Ok(self.members_of(&table)?.map(|field| field.value.clone()).collect())
-            }
+            _ if let Some(table) = self.table_named_by(syntax) => self.values_of(&table),
             _ => match self.row(syntax)? {
                 fields if matches!(&fields[..], [value] if typing::is_row(&value.data_type)) => {
                     Err(unsupported("IS NULL of a row that is not written out"))

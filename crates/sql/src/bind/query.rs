@@ -68,9 +68,7 @@ impl Binder<'_> {
             }
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
                 let first = binder.body(left)?;
-                binder.note_compared_rows(right, first.names.len());
                 let right = binder.body(right)?;
-                binder.note_pairs(&first.names, &right.names);
                 let types = [binder.types_of(&first), binder.types_of(&right)];
                 let mut sides = binder.align(vec![first.output, right.output], &op.to_string())?;
                 let kind = if *op == SetOperator::Intersect { JoinKind::Semi } else { JoinKind::Anti };
@@ -99,14 +97,8 @@ impl Binder<'_> {
             body = left;
         }
         let mut inputs = vec![self.body(body)?];
-        let names = inputs[0].names.clone();
         for body in later.into_iter().rev() {
-            if !all {
-                self.note_compared_rows(body, names.len());
-            }
-            let input = self.body(body)?;
-            self.note_pairs(&names, &input.names);
-            inputs.push(input);
+            inputs.push(self.body(body)?);
         }
         self.unite(inputs, all)
     }

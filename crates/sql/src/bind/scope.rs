@@ -35,8 +35,6 @@ pub struct Field {
     pub presence: Option<Column>,
     /// For a field that comes straight from JSON whose keys were inferred, the first column of that scan.
     pub json_scan: Option<Column>,
-    /// In a view, the last field of a table has the columns that were added since. Only the whole row shows them.
-    pub later_columns: Vec<Field>,
 }
 
 /// Part or all of a `FROM` clause.
@@ -103,7 +101,6 @@ impl Field {
             is_whole: false,
             presence: None,
             json_scan: None,
-            later_columns: Vec::new(),
         }
     }
 
@@ -216,9 +213,6 @@ impl Binder<'_> {
             _ if table.is_empty() && rest.len() > 1 => return Err(missing_table(&names[..names.len() - 1])),
             _ => return Err(self.missing_column(table, &rest[0])),
         };
-        if table.is_empty() {
-            self.note_scope_of(&parts[0]);
-        }
         value.add_reads(&mut self.named_columns);
         self.note_operand(SqlType { data_type: value.data_type.clone(), modifier });
         rest[1..].iter().try_fold(value, |value, field| typing::member(value, field))

@@ -170,12 +170,6 @@ impl Binder<'_> {
                 keys.iter().map(|key| self.find_item(&mut clauses, key, "DISTINCT ON")).try_collect()?,
             ),
         };
-        if matches!(clauses.distinct, Distinct::Rows) || matches!(select.group_by, ast::GroupByExpr::All(_)) {
-            self.note_width(
-                format_args!("select at {}", select.select_token.0.span.start.column),
-                clauses.selected,
-            );
-        }
         self.check_distinct(&clauses)?;
         Ok(clauses)
     }
@@ -303,14 +297,7 @@ impl Binder<'_> {
     ) -> Result<usize> {
         let value =
             match self.within(key, |_| selected_item(&clauses.items[..clauses.selected], key, clause))? {
-                Some(index) => {
-                    if let (ast::Expr::Value(number), Item { name, syntax: None, .. }) =
-                        (unbracketed(key), &clauses.items[index])
-                    {
-                        self.note_numbered_key(number, name);
-                    }
-                    return Ok(index);
-                }
+                Some(index) => return Ok(index),
                 // Bound again, a subquery would be another value.
                 None if let Some(index) = clauses.items.iter().position(|item| item.syntax == Some(key)) => {
                     return Ok(index);

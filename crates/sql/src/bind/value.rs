@@ -341,7 +341,6 @@ impl Binder<'_> {
         join: impl FnOnce(&mut Tree, &mut Pending, Output) -> Result<T>,
     ) -> Result<T> {
         let rows = self.inner_query(query)?;
-        self.note_order_of(&rows.names);
         self.join_subquery(rows.output, join)
     }
 

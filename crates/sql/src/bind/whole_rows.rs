@@ -12,7 +12,7 @@ use crossdock_protocol::Result;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
 
 use super::calls::Call;
-use super::scope::{Field, FromItem};
+use super::scope::FromItem;
 use super::{Binder, unsupported};
 use crate::identifier;
 use crate::references::name_parts;
@@ -49,7 +49,7 @@ impl Binder<'_> {
     }
 
     /// The table whose row `syntax` stands for, if any. A column of the same name comes first.
-    pub(super) fn table_named_by(&mut self, syntax: &Expr) -> Option<Vec<String>> {
+    pub(super) fn table_named_by(&self, syntax: &Expr) -> Option<Vec<String>> {
         match syntax {
             Expr::Nested(inner) => self.table_named_by(inner),
             Expr::QualifiedWildcard(table, _) => Some(name_parts(table)),
@@ -57,7 +57,6 @@ impl Binder<'_> {
                 let table = Some(vec![identifier(name)]).filter(|table| self.fields_of(table).is_ok())?;
                 let mut fields = self.levels.iter().flat_map(|level| &level.fields);
                 let is_column = fields.any(|field| field.name == table[0]);
-                self.note_kind_of(name, is_column);
                 (!is_column).then_some(table)
             }
             _ => None,
@@ -66,14 +65,7 @@ impl Binder<'_> {
 
     pub(super) fn values_of(&mut self, table: &[String]) -> Result<Vec<Expression>> {
         self.note_star(table)?;
-        let values: Vec<_> = self.row_of(table)?.map(|field| field.value.clone()).collect();
-        self.note_width(format_args!("row {}", table.join(".")), values.len());
-        Ok(values)
-    }
-
-    /// Unlike `t.*` in a list, a view's whole row has the columns that the table has now.
-    pub(super) fn members_of<'a>(&'a self, table: &'a [String]) -> Result<impl Iterator<Item = &'a Field>> {
-        Ok(self.row_of(table)?.flat_map(|field| std::iter::once(field).chain(&field.later_columns)))
+        Ok(self.row_of(table)?.map(|field| field.value.clone()).collect())
     }
 
     /// Notes that the statement wants all the columns of `table`.
@@ -100,8 +92,8 @@ impl Binder<'_> {
         if let Some(field) = self.fields_of(table)?.find(|field| field.is_whole) {
             return Ok(field.value.clone());
         }
-        let row = scalar_call("struct", self.members_of(table)?.map(|field| field.value.clone()).collect())?;
-        let members = self.members_of(table)?.zip(&row.operands).enumerate();
+        let row = scalar_call("struct", self.values_of(table)?)?;
+        let members = self.row_of(table)?.zip(&row.operands).enumerate();
         let members = members.map(|(place, (field, value))| {
             (
                 row_member_name(place, field.defined_name.as_ref().unwrap_or(&field.name)),

@@ -9,6 +9,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator};
 
+use super::from::rename_columns;
 use super::modifiers::{self, Modifiers};
 use super::query::is_unordered;
 use super::{Binder, Named, unsupported};
@@ -73,7 +74,7 @@ impl Binder<'_> {
                 }
                 _ => self.inner_query(query)?,
             };
-            self.rename_columns(names.iter_mut(), &table.alias)?;
+            rename_columns(names.iter_mut(), &table.alias)?;
             // With a single reader, materialising changes nothing that can be seen.
             let rows = if output.node.can_be_shared() {
                 let mut order = output.node.order().to_vec();
@@ -172,10 +173,7 @@ impl Binder<'_> {
         all: bool,
     ) -> Result<Named> {
         let mut seed = self.body(seed)?;
-        self.rename_columns(seed.names.iter_mut(), alias)?;
-        if !all {
-            self.note_compared_rows(step, seed.names.len());
-        }
+        rename_columns(seed.names.iter_mut(), alias)?;
         let mut types = self.tree.columns.types_of(&seed.output.columns);
         let (mut rows, is_recursive) = self.step(alias, &seed, &types, step)?;
         if !is_recursive || rows.names.len() != types.len() {

@@ -31,6 +31,7 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 use crate::limits::too_deep;
 use grammar::{Grammar, MAX_NESTING, is};
 pub use lake::{ConnectionChange, ConnectionStatement, Export};
+pub(crate) use lexer::tokenize;
 pub use lexer::{Script, parse_name, split, with_numbered_parameters, without_comments};
 pub use modifiers::Modifier;
 pub use rights::{ObjectKind, RightsChange};

@@ -166,8 +166,11 @@ impl Grammar {
             return Ok(TableFactor::NestedJoin { table_with_joins, alias: self.table_alias()? });
         }
         let is_path = matches!(self.peek(0), Token::SingleQuotedString(_));
-        let mut table =
-            if is_path { table_named(vec![ast::Ident::new(READ_FILES)].into()) } else { self.plain_table()? };
+        let mut table = if is_path {
+            table_named(vec![ast::Ident::with_span(self.span(), READ_FILES)].into())
+        } else {
+            self.plain_table()?
+        };
         if let TableFactor::Table { args, with_ordinality, version, alias, sample, .. } = &mut table {
             let arguments = if is_path {
                 let path = Expr::value(ast::Value::SingleQuotedString(self.text()?));

@@ -228,10 +228,7 @@ async fn commit_table(
     Json(commit): Json<ForeignCommit>,
 ) -> Answer<Json<ForeignTable>> {
     let name = TableRef::current(schema, name);
-    let commit = async |catalog: &Catalog| {
-        database.session(user.clone()).prepare_for_commit(&name, &commit).await?;
-        catalog.commit_foreign(&name, commit).await
-    };
+    let commit = async |catalog: &Catalog| catalog.commit_foreign(&name, commit).await;
     Ok(Json(write(&database, &user, "commit", &name, commit).await?))
 }
 
@@ -251,9 +248,6 @@ async fn commit_transaction(
     let rights = database.transaction(&user);
     let commit = async {
         rights.require_trust_with_files()?;
-        for (name, commit) in &commits {
-            database.session(user.clone()).prepare_for_commit(name, commit).await?;
-        }
         rights.outside().commit_foreign_together(commits).await.map(drop)
     };
     let outcome = commit.await;
@@ -282,7 +276,6 @@ async fn drop_table(
     Query(removal): Query<Removal>,
 ) -> Answer<StatusCode> {
     let name = TableRef::current(schema, name);
-    database.session(user.clone()).prepare_for_change(&name).await?;
     change(&database, &user, "drop table", |transaction| {
         if !removal.purge_requested.eq_ignore_ascii_case("true") {
             transaction.keep_dropped_files()?;
@@ -304,7 +297,6 @@ async fn rename_table(
         Some(_) => Err(ErrorKind::WrongObjectType.with(format!("{from} is a view, not a table"))),
         None => transaction.rename(&from, &to),
     };
-    database.session(user.clone()).prepare_for_change(&from).await?;
     change(&database, &user, "rename table", rename).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -1,0 +1,123 @@
+//! The catalog's half of the upgrade from formats 1 and 2. The other half binds SQL, and so is in `session`.
+//!
+//! An earlier root is converted as it is decoded, and the takeover saves it. That marks every view as pending, and the
+//! root as being upgraded. Each view is then resolved by a commit of its own, and a last commit clears the root's mark.
+//! So a coordinator may die at any moment, and its successor goes on with the views that are left.
+
+use std::collections::HashSet;
+
+use crossdock_plan::{FileFormat, TableRef, has_instants};
+use crossdock_protocol::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::{Value, json};
+
+use crate::expiry::unless_gone;
+use crate::root::Entry;
+use crate::version::CONCURRENT_READS;
+use crate::{
+    Acl, Catalog, Object, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Table, TableChange, Transaction,
+    Unresolved, View,
+};
+
+/// Converts the JSON of a root that has an earlier `format`.
+pub(crate) fn convert_root(root: &mut Value, format: u32) {
+    let Some(root) = root.as_object_mut() else { return };
+    // A converted root may be written back, as when it is restored, before a takeover raises its format.
+    if root.insert("upgrade_from".into(), format.into()).is_some() {
+        return;
+    }
+    let entries = root.get_mut("schemas").into_iter().flat_map(members).flat_map(members);
+    for view in entries.filter_map(|entry| entry.get_mut("view")) {
+        if !view.is_object() {
+            *view = json!({ "query": view });
+        }
+        // An external table has no stored sources, but one of format 1 may need its columns declared.
+        if format == 1 || view.get("is_external_table") != Some(&Value::Bool(true)) {
+            view["environment"] =
+                json!(QueryEnvironment::pending(view.get("environment").map(Value::to_string)));
+        }
+    }
+}
+
+fn members(object: &mut Value) -> impl Iterator<Item = &mut Value> {
+    object.as_object_mut().into_iter().flat_map(|members| members.values_mut())
+}
+
+impl Catalog {
+    /// The format that the catalog had, until its upgrade is complete.
+    pub fn upgrade_from(&self) -> Option<u32> {
+        self.shared.ledger.root().upgrade_from
+    }
+
+    /// Call it once no view is pending.
+    pub async fn complete_upgrade(&self) -> Result<()> {
+        self.shared.ledger.commit(|root| Ok(root.upgrade_from.take())).await.map(drop)
+    }
+}
+
+impl Transaction {
+    /// Lists the pending views. Only a table's metadata tells whether it is a materialized one, so `checked` keeps
+    /// the folders of the tables that need not be read again.
+    pub async fn pending_views(&self, checked: &mut HashSet<String>) -> Result<Vec<(TableRef, View)>> {
+        let mut names = self.names(|_| true);
+        names.retain(|name| self.folder_of(name).is_none_or(|folder| !checked.contains(&folder)));
+        let lookups: Vec<_> = names.iter().map(|name| self.pending_view(name)).collect();
+        let views: Vec<_> = stream::iter(lookups).buffered(CONCURRENT_READS).try_collect().await?;
+        let mut pending = Vec::new();
+        for (name, view) in names.into_iter().zip(views) {
+            match view {
+                Some(view) => pending.push((name, view)),
+                None => checked.extend(self.folder_of(&name)),
+            }
+        }
+        Ok(pending)
+    }
+
+    pub async fn pending_view(&self, name: &TableRef) -> Result<Option<View>> {
+        let view = match self.entry(name) {
+            Some(Entry::View(view)) => Some(View::clone(&view)),
+            Some(Entry::Table(pointer)) => {
+                // A damaged table cannot be refreshed, and must not hold up the upgrade.
+                let metadata = self.catalog.shared.files.metadata(&pointer.metadata).await;
+                unless_gone(metadata.and_then(|metadata| View::materialized(metadata.properties())))?
+                    .flatten()
+            }
+            None => None,
+        };
+        Ok(view.filter(|view| matches!(view.environment.unresolved, Some(Unresolved::Pending { .. }))))
+    }
+
+    /// Replaces a pending view. Its owner and its grants stay.
+    pub async fn upgrade_view(&mut self, name: &TableRef, view: View) -> Result<()> {
+        if self.view(name).is_some() {
+            return self.bind(name, Some(Entry::View(view.into())));
+        }
+        let object = Object::relation(name);
+        self.set_acl(&object, Acl { is_materialized_view: true, ..self.acl(&object) })?;
+        let (mut draft, _) = self.draft_of(name).await?;
+        self.note_write(name, &draft.folder)?;
+        for (key, value) in [(QUERY, view.query), (QUERY_ENVIRONMENT, json!(view.environment).to_string())] {
+            draft.changes.push(TableChange::Property { key: key.into(), value: Some(value) });
+        }
+        self.keep(draft)
+    }
+}
+
+impl Table {
+    /// For files in place, names the columns that the first file holds as Spark's 96-bit timestamps. Those are the
+    /// only instants to which a file's own schema gives no zone.
+    pub async fn int96_columns(&self) -> Result<Vec<&str>> {
+        let mut columns: Vec<_> =
+            self.columns().iter().filter(|column| has_instants(&column.data_type)).collect();
+        if columns.is_empty() || self.version.format != FileFormat::Parquet {
+            return Ok(Vec::new());
+        }
+        let splits = self.splits(&self.scan_of_no_columns(), Vec::new()).await?;
+        let Some(first) = splits.first() else { return Ok(Vec::new()) };
+        let footer = self.files.reader.footer(&first.file).await?;
+        columns.retain(|column| {
+            footer.locate(column).is_some_and(|field| !has_instants(footer.fields()[field].data_type()))
+        });
+        Ok(columns.into_iter().map(|column| column.name.as_str()).collect())
+    }
+}

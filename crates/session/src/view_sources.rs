@@ -1,0 +1,203 @@
+//! Resolves the query of a view when it is written, and finds its columns again when it is read.
+//!
+//! A view is stored as its text, together with the columns that each relation in it had. The binder is shown those
+//! columns and no others, so the text keeps its meaning. A relation is found by its name. Its columns are found by
+//! field id if it is still the same table, and otherwise by name.
+
+use std::collections::BTreeMap;
+
+use arrow::datatypes::DataType;
+use crossdock_catalog::{QueryEnvironment, SourceColumn, Table, Unresolved, ViewSource};
+use crossdock_coordinator::{Pinned, planning};
+use crossdock_plan::{AsOf, Origin, Relation, TableColumn, TableRef, type_name};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_sql::{Context, ResolvedColumn};
+use serde_json::json;
+
+use crate::tables::declarations::quoted;
+use crate::{Session, Statement, pg_catalog};
+
+/// The relations that a view names, each as it is now.
+pub(crate) type Sources = Vec<(TableRef, ViewSource)>;
+
+impl Session {
+    pub(crate) async fn parse_view(&self, query: &str) -> Result<Statement> {
+        let statements: Result<[Statement; 1], _> = self.parse(query.to_owned()).await?.try_into();
+        let [statement] =
+            statements.map_err(|_| ErrorKind::Syntax.with("a view must be exactly one query"))?;
+        statement.catalog_query.iter().try_for_each(|query| query.signals.refuse())?;
+        Ok(statement)
+    }
+
+    /// Binds a view's query, and returns its environment and the names of its columns. `narrow` may take away
+    /// columns that the view is not to see.
+    pub(crate) async fn resolve_view(
+        &self,
+        query: Statement,
+        mut context: Context,
+        pinned: Pinned,
+        narrow: impl FnOnce(&mut Sources) -> Result<()> + Send + 'static,
+    ) -> Result<(QueryEnvironment, Vec<String>)> {
+        let named = crossdock_sql::table_references(&query.parsed, &context);
+        let mut environment = self.trust_in(&named, &pinned);
+        environment.time_zone = Some(self.time_zone_to_store());
+        let resolve = move || {
+            let found =
+                named.iter().filter_map(|name| Some((name.clone(), source_of(name, &context, &pinned)?)));
+            let mut sources = found.collect();
+            narrow(&mut sources)?;
+            environment
+                .sources
+                .extend(sources.into_iter().map(|(name, source)| (key_of(&name, &named), source)));
+            find_columns(&mut context, None, &environment, &named, &pinned);
+            let bound = crossdock_sql::bind(&query.parsed, &context)?;
+            for node in bound.query.nodes() {
+                if let Relation::Scan(scan) = node
+                    && let Some(source) = environment.sources.get_mut(&key_of(&scan.table, &named))
+                {
+                    for column in &mut source.columns {
+                        column.is_read |= scan.columns.iter().any(|read| read.name == column.name);
+                    }
+                }
+            }
+            Ok((environment, bound.column_names))
+        };
+        let resolved = planning(&self.allowance(), resolve).await;
+        // A position would count from the start of the view's query, not of the statement.
+        resolved.map(|(resolved, _)| resolved).map_err(|error| Error { position: None, ..error })
+    }
+}
+
+/// The key under which a source is stored. `named` are all the relations that the view names.
+fn key_of(name: &TableRef, named: &[TableRef]) -> String {
+    let relation = format!("{}.{}", quoted(&name.schema), quoted(&name.name));
+    let relation = match &name.origin {
+        Origin::Cluster => relation,
+        Origin::Catalog(catalog) => format!("{}.{relation}", quoted(catalog)),
+        Origin::Files(files) => {
+            let declared: Vec<_> = files.columns.iter().map(|(name, _)| name).collect();
+            json!([files.patterns, files.options, declared]).to_string()
+        }
+    };
+    match &name.version {
+        None => relation,
+        Some(AsOf::Number(number)) => format!("{relation} version {number}"),
+        Some(AsOf::Reference(reference)) => format!("{relation} reference {reference}"),
+        // The time may follow the clock, so only its place among the others is constant.
+        Some(AsOf::Time(_)) => {
+            let earlier = named.iter().take_while(|other| *other != name);
+            let place = earlier.filter(|other| matches!(other.version, Some(AsOf::Time(_)))).count();
+            format!("{relation} time {place}")
+        }
+    }
+}
+
+/// `None` for `pg_catalog`, whose columns are PostgreSQL's and never change, and for a name that cannot be read.
+/// Binding reports that, unless a common table expression hides the name.
+fn source_of(name: &TableRef, context: &Context, pinned: &Pinned) -> Option<ViewSource> {
+    if let Some(table) = pinned.get(name) {
+        let has_ids = !table.uuid().is_nil() && table.columns().iter().all(|column| column.field_id >= 0);
+        let columns = table.columns().iter().map(|column| {
+            let named = column_named(&column.name, &column.input_type());
+            match has_ids {
+                true => {
+                    SourceColumn { field_id: Some(column.field_id), member_ids: member_ids(column), ..named }
+                }
+                false => named,
+            }
+        });
+        return Some(ViewSource { uuid: has_ids.then(|| table.uuid()), columns: columns.collect() });
+    }
+    if name.origin != Origin::Cluster || pg_catalog::SCHEMAS.contains(&name.schema.as_str()) {
+        return None;
+    }
+    let query = format!("TABLE {}.{}", quoted(&name.schema), quoted(&name.name));
+    let found = crossdock_sql::describe(crossdock_sql::parse(&query).ok()?.first()?, context).ok()?;
+    let columns = found.column_names.iter().zip(&found.column_types);
+    Some(ViewSource {
+        uuid: None,
+        columns: columns.map(|(name, data_type)| column_named(name, data_type)).collect(),
+    })
+}
+
+fn column_named(name: &str, data_type: &DataType) -> SourceColumn {
+    SourceColumn { name: name.to_owned(), type_name: type_name(data_type), ..SourceColumn::default() }
+}
+
+fn member_ids(column: &TableColumn) -> BTreeMap<String, i32> {
+    let mut ids = BTreeMap::new();
+    for member in &column.children {
+        ids.insert(member.name.clone(), member.field_id);
+        ids.extend(member_ids(member).into_iter().map(|(path, id)| (format!("{}\0{path}", member.name), id)));
+    }
+    ids
+}
+
+/// Fails for a view of an earlier format that the upgrade has not resolved.
+pub(crate) fn check_resolved(view: &TableRef, environment: &QueryEnvironment) -> Result<()> {
+    match &environment.unresolved {
+        None => Ok(()),
+        Some(Unresolved::Pending { .. }) => Err(ErrorKind::Io
+            .with(format!(
+                "view {view} is of an earlier version, and is upgraded once all that it reads is in reach"
+            ))
+            .with_hint("The coordinator keeps trying, and logs what is missing. Or create the view again.")),
+        Some(Unresolved::Failed { reason }) => Err(ErrorKind::UndefinedObject
+            .with(format!("view {view} is of an earlier version, and could not be upgraded: {reason}"))
+            .with_hint("Create the view again. SHOW CREATE VIEW gives its query.")),
+    }
+}
+
+/// Tells the binder where the columns of `view`'s sources are now. `None` stands for the statement itself.
+pub(crate) fn find_columns(
+    context: &mut Context,
+    view: Option<&TableRef>,
+    environment: &QueryEnvironment,
+    named: &[TableRef],
+    pinned: &Pinned,
+) {
+    for name in named {
+        let Some(source) = environment.sources.get(&key_of(name, named)) else { continue };
+        let table = pinned.get(name).filter(|_| !matches!(name.origin, Origin::Files(_)));
+        let resolved = source.columns.iter().map(|column| ResolvedColumn {
+            name: column.name.clone(),
+            type_name: column.type_name.clone(),
+            present_name: match table {
+                Some(table) => find_in(table, source, column).map(|found| found.name.clone()),
+                None => Some(column.name.clone()),
+            },
+        });
+        context.resolved_columns.insert((view.cloned(), name.clone()), resolved.collect());
+    }
+}
+
+fn find_in<'a>(table: &'a Table, source: &ViewSource, column: &SourceColumn) -> Option<&'a TableColumn> {
+    let mut present = table.columns().iter();
+    let found = if source.uuid == Some(table.uuid()) {
+        let has_moved =
+            |(path, id): (String, i32)| column.member_ids.get(&path).is_some_and(|&then| then != id);
+        let found = present.find(|present| Some(present.field_id) == column.field_id);
+        found.filter(|found| !member_ids(found).into_iter().any(has_moved))
+    } else {
+        let found = present.find(|present| present.name == column.name);
+        found.filter(|found| !table.properties().contains_key(&untrusted_column_property(found.field_id)))
+    };
+    found.filter(|found| category(&type_name(&found.input_type())) == category(&column.type_name))
+}
+
+/// Types of one category compare and compute alike, so a view follows a column from one to another. The flag is
+/// true of arrays.
+fn category(type_name: &str) -> (&str, bool) {
+    let category = match type_name.split(['(', '[']).next().unwrap_or_default() {
+        "smallint" | "integer" | "bigint" | "real" | "double precision" => "numeric",
+        "character" | "character varying" | "varchar" | "bpchar" => "text",
+        other => other,
+    };
+    (category, type_name.ends_with("[]"))
+}
+
+/// Marks a column that was added by a user who may not choose the table's rows. A view that was written for an
+/// earlier table of that name never takes it for a column that it lacks, since its nulls could show hidden rows.
+pub(crate) fn untrusted_column_property(field_id: i32) -> String {
+    format!("crossdock.untrusted-column.{field_id}")
+}
