@@ -1,4 +1,5 @@
 """What other programs wrote is checked before an answer relies on it: statistics, manifests and the folders of table formats."""
+# ruff: noqa: F811
 import json
 from unittest.mock import patch
 

@@ -1,7 +1,7 @@
 //! The bytes of each value in an array, which is what Bloom filters hash.
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use parquet::basic::Type as PhysicalType;
 
 /// Whether such values have the bytes that a file's own filter hashed. Floats are left out, since equal ones may differ in bits.
@@ -9,7 +9,7 @@ pub(crate) fn is_hashed_as_stored(physical_type: PhysicalType, data_type: &DataT
     matches!(
         (physical_type, data_type),
         (PhysicalType::INT32, DataType::Int32 | DataType::Date32)
-            | (PhysicalType::INT64, DataType::Int64 | DataType::Timestamp(..))
+            | (PhysicalType::INT64, DataType::Int64 | DataType::Timestamp(TimeUnit::Microsecond, _))
             | (PhysicalType::BYTE_ARRAY, DataType::Utf8View | DataType::BinaryView)
     )
 }

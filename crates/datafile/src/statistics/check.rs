@@ -117,7 +117,8 @@ impl<'a> StatisticsCheck<'a> {
             let pages = Stated::of_pages(&index, group.schema_descr(), leaf, field)?;
             claims.pages = Some((meaningful(pages), index.rows));
         }
-        if let Some(range) = bloom_filter_range(chunk) {
+        let is_looked_up = is_hashed_as_stored(chunk.column_type(), field.data_type());
+        if let Some(range) = bloom_filter_range(chunk).filter(|_| is_looked_up) {
             let filter = Sbbf::from_bytes(&self.read(range)?).ok();
             claims.bloom_filter = Some(filter.filter(|filter| filter.num_blocks() > 0)?);
         }

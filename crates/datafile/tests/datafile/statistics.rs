@@ -61,11 +61,11 @@ fn true_statistics_of_every_type_pass() {
 
 #[test]
 fn the_statistics_of_other_values_fail_in_a_column_of_any_type() {
-    let rows = random_rows(1, 3001);
+    let rows = random_rows(1, 4000);
     for (column, field) in rows.schema_ref().fields().iter().enumerate() {
         let values = rows.project(&[column]).unwrap();
         let has_the_same_statistics = matches!(field.name().as_str(), "nothing" | "list");
-        let shifted = encode(&values.slice(1, 3000), indexed());
+        let shifted = encode(&values.slice(1000, 3000), indexed());
         assert_eq!(passes(&values.slice(0, 3000), &shifted), has_the_same_statistics, "{}", field.name());
     }
 }
