@@ -7,8 +7,7 @@ to its readers, even one that named all its columns.
 
 **Cause.** [An earlier fix](added-column-opens-hidden-rows-of-a-table-made-again.md) took it that a view sees every column of a table that it was not written for.
 
-**Fix.** Such a view counts only if its text may read the new column: by its name, in a whole row, or through `*`, `NATURAL`, a list of aliases, an alias of a join, `PIVOT` or `UNPIVOT`.
-A view whose `*` stands for that table's columns does gain the column, and so is still closed.
+**Fix.** A view [keeps the columns that it was written for](../resolved-views.md), so an added column closes none. An earlier fix searched each view's text for a use of the column.
 
 **Test.** `tests/clients/test_rights_by_detours.py::test_a_view_that_names_its_columns_stays_open_when_a_table_that_was_made_again_gains_one`, and the one after it
 

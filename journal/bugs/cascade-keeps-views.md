@@ -1,12 +1,12 @@
 # `DROP ... CASCADE` keeps the views that read what it drops
 
-Broken promise. Open.
+Broken promise. It is now the rule, which [the manual](../../docs/tables.md#views) states.
 
 **How it showed.** PostgreSQL drops such a view. Here it stays, fails, and works again once a table has that name. No row is wrong or lost.
 
 **Cause.** A view finds its tables by name, and the catalog keeps no dependencies.
 
-**Fix.** For now the statement warns of each plain view that it keeps, and `RESTRICT` refuses the drop. dbt puts `CASCADE` on every drop,
+**Fix.** The statement warns of each plain view that it keeps, and `RESTRICT` refuses the drop. dbt puts `CASCADE` on every drop,
 so it cannot be refused. Nor can it simply be obeyed: dbt learns from `pg_depend`, which is empty here, which views go, and fails when it
 renames one that it believes to exist. We tried it with a hook that drops a seed's view: `dbt build --full-refresh` then fails.
 We then also gave dbt the links that a filled `pg_depend` would. The second `dbt build` fails, with "already exists" for the view of a table model:
@@ -16,6 +16,6 @@ and dropping it with `CASCADE`, so each run would then delete the analysts' own 
 Dropping the views at the commit, unless the transaction has given the name to a new table, might spare dbt. But a script that drops with `CASCADE` and creates
 in two transactions has always kept its views, and would lose their text for good on the first night after an upgrade. So that was not built.
 
-**Test.** `tests/known_issues/test_views.py::test_cascade_drops_the_views_that_read_a_table`
+**Test.** `tests/test_stored_sql.py::test_a_view_outlives_its_table_and_so_is_no_dependency_of_it`
 
 **Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

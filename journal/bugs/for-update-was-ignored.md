@@ -13,7 +13,7 @@ earlier version stored. It is refused in a new view, and on tables that are kept
 **Cost.** Two transactions that lock different rows of one table now conflict even if neither writes to it.
 
 **Test.** `tests/test_transactions.py::test_for_update_protects_a_read_at_the_head_of_a_pipeline_and_is_refused_in_a_view`,
-`tests/test_stored_sql.py::test_for_update_is_obeyed_in_a_view_that_an_earlier_version_stored`,
+`tests/test_old_views.py::test_for_update_is_obeyed_in_a_view_that_an_earlier_version_stored`,
 `tests/test_transactions.py::test_the_second_of_two_transactions_that_conflict_changes_nothing`
 
 **Found by** the outside review of 5eb2023.

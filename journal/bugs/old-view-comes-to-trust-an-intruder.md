@@ -10,6 +10,6 @@ they trust, which by then included the intruder.
 
 **Fix.** They take only the columns and the binder's choices. Whom the author trusted cannot be learned later.
 
-**Test.** `tests/test_stored_sql.py::test_altering_a_table_does_not_make_a_view_of_an_earlier_version_trust_whoever_replaced_it`
+**Test.** `tests/test_old_views.py::test_altering_a_table_does_not_make_a_view_of_an_earlier_version_trust_whoever_replaced_it`
 
 **Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

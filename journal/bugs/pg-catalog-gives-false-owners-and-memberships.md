@@ -9,12 +9,11 @@ Wrong answer. Partly fixed.
 
 **Fix.** They come from the catalog and the list of users. A type is found by its aliases, as an array, and with a modifier.
 
-**What is left.** `pg_depend` and `pg_rewrite` are still empty. Filling them was not tried: tools join `pg_depend` in queries that we can plan only because the parts over an
-empty table are removed first. A name that is no type is null as a `regtype`, where PostgreSQL fails.
+**What is left.** `pg_depend` and `pg_rewrite` are empty [by design](../upgrading-the-catalog.md#what-no-upgrade-can-recover), since a view outlives its tables. A name that is no type is null as a `regtype`, where PostgreSQL fails.
 
 **Cost.** A user now learns the name of the owner of each schema, and of each relation that they can see. `pg_roles` shows them the roles that they are in, as `system.roles` does.
 
 **Test.** `tests/clients/test_catalog_views.py::test_owners_memberships_logins_and_privileges_are_those_of_the_cluster` and the one after it, and for what is left,
-`tests/known_issues/test_views.py::test_the_catalog_tells_which_views_read_a_table`
+`tests/test_stored_sql.py::test_a_view_outlives_its_table_and_so_is_no_dependency_of_it`
 
 **Found by** a tester of the clients.

@@ -26,7 +26,7 @@ dropped, the view is refused until the table is replaced or the view is created 
 
 **Test.** `tests/clients/test_rights.py::test_a_trusted_users_work_does_not_cover_up_who_replaced_a_list`,
 `tests/clients/test_rights.py::test_replacing_a_list_by_a_detour_shows_no_hidden_row_even_once_its_maker_is_dropped`,
-`tests/test_stored_sql.py::test_changing_a_replaced_table_does_not_make_an_old_view_accept_it`,
+`tests/test_old_views.py::test_changing_a_replaced_table_does_not_make_an_old_view_accept_it`,
 `tests/test_attached_faults.py::test_replacing_an_attached_table_shows_no_row_that_a_view_hides`
 
 **Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -9,9 +9,8 @@ Wrong answer. Fixed.
 **Fix.** If the footer says that Spark wrote the file, the column is inferred as `timestamptz`. A load takes it into a column of either kind.
 Other writers' 96-bit timestamps are still inferred as `timestamp`, since Impala and pyarrow write local times so.
 
-**Cost.** Such a column of an external table or a view changes its type, so a materialized view that has one must be made again. A table that was loaded earlier keeps its `timestamp`, which is the time in UTC.
-Outside UTC, what was written for the old type now moves by the zone's offset, without an error: a view with `ts AT TIME ZONE 'UTC'`, an `INSERT` into such a table, and an earlier export in the same folder.
-`tests/known_issues/test_values.py` shows the second. A view does not record the types that it read from files, and keeping the old reading for old views was not tried.
+**Cost.** A table that was loaded earlier keeps its `timestamp`, which is the time in UTC, and [the upgrade](../upgrading-the-catalog.md#what-no-upgrade-can-recover) declares that type in old views and external tables.
+Outside UTC, a script that was written for the old type moves by the zone's offset: an `INSERT` into such a table, or a query of an earlier export in the same folder.
 The fix stays, since the old bug moved every plain use outside UTC. `columns => 'ts timestamp'` gives the old reading.
 
 **Test.** `tests/test_loading_values.py::test_sparks_96_bit_timestamps_are_instants_unless_their_column_says_otherwise`

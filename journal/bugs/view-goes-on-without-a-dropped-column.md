@@ -7,11 +7,7 @@ dropping what a view reads makes it fail.
 
 **Cause.** A view's text is bound anew, and a `*` names no column that could be missed.
 
-**Fix.** The binder notes the width of each row whose every column counts: in `DISTINCT`, in a set operation other than `UNION ALL`, in `GROUP BY ALL`,
-`PIVOT` and `ROW(t.*)`. A view, or a refresh, fails once one of those rows is narrower than it was. It still outlasts the drop of a column that its `*` only passes on.
-Noting the columns' names instead would make it fail after a mere rename.
-
-**Cost.** The notes are stored among a view's `resolutions`. A view that was stored as bare text gets them when its table is next altered.
+**Fix.** A view [keeps the columns that it was written for](../resolved-views.md), and a query fails if it needs one that is gone.
 
 **Test.** `tests/test_stored_sql.py::test_a_view_fails_once_a_column_that_it_compares_through_a_star_is_dropped`
 
