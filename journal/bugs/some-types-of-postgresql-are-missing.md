@@ -11,10 +11,10 @@ A null keeps having no type when it leaves a subquery, so that `x + 1` is answer
 **Fix.** The binder hands `to_char` the abbreviation of a fixed zone. The two casts cut and wrap. A query of the catalog cuts no `name`, since
 names here may have 255 bytes. Beside a `char`, a null from a subquery is `text`.
 
-`current_time` is open. It has the right time of day, but needs the type `time with time zone` to show its offset. Refusing it wherever the offset would be seen
-was tried, and undone: `SELECT current_time` failed, and so did every view and `CREATE TABLE AS` with it, which is worse. Giving text there would change the type of those columns.
+`current_time` is now a [`timetz`](../one-sql-type.md#timetz). Before that type existed, refusing it wherever the offset would be seen
+was tried, and undone: `SELECT current_time` failed, and so did every view and `CREATE TABLE AS` with it, which is worse.
 
-Three types are open too. Each was tried against PostgreSQL 15, and left as it was:
+Three types differ. Each was tried against PostgreSQL 15, and left as it was:
 
 - The `sum` of a `real` is an exact sum as a double. Rounding it to a `real` was built. Of 200 groups, it then matched PostgreSQL in all that had 2 rows, in 114 of 10 rows,
   and in 10 of 1,000 rows, where PostgreSQL's own sum depends on the order of the rows. But 100,001 amounts of 1234.56 became 123457000 as a `numeric`, where the sum is 123457240.42.
@@ -33,7 +33,6 @@ This was examined, and is no difference:
 
 **Cost.** `SHOW TimeZone` spells a zone as PostgreSQL does: `GMT`, `Etc/UTC`, and `<+03>-03` for a number of hours. A new column of `oid` is a `bigint`.
 
-**Test.** `tests/test_types.py::test_a_fixed_zone_keeps_its_name` and the one after it, `crates/sql/tests/logic/text.slt`, `crates/sql/tests/logic/time_zones.slt`, and for what is left,
-`tests/known_issues/test_values.py::test_current_time_shows_its_offset` and the one before it
+**Test.** `tests/test_types.py::test_a_fixed_zone_keeps_its_name` and the one after it, `crates/sql/tests/logic/text.slt`, `crates/sql/tests/logic/time_zones.slt`, and `tests/test_declared_types.py`
 
 **Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -17,7 +17,7 @@ Other programs may store the padding, which [a scan drops](other-tools-write-jso
 Columns that earlier versions made are text, since nothing recorded how they were declared.
 
 **Cost.** A `char(n)` now comes to clients padded. A table property for each column of `char(n)` (`crossdock.char-length.ID`), and of `varchar`
-or `bpchar` (`crossdock.type.ID`). A statement that has both a `char` and a `varchar` is bound twice. A `bpchar` is slower to group than text.
+or `bpchar` (`crossdock.type.ID`). A `bpchar` is slower to group than text.
 
 **Test.** `tests/test_types.py::test_trailing_spaces_do_not_count_in_a_char_column` and the five after it, and `crates/sql/tests/logic/text.slt`
 

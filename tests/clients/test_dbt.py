@@ -50,9 +50,10 @@ def test_incremental_models_snapshots_and_docs(cluster, dbt_program, tmp_path):
     now = [(1, "lost"), (2, "arrived"), (3, "sent")]
     assert rows("as_view") == rows("as_table") == rows("as_materialized_view") == rows("history", "dbt_valid_to IS NULL") == now
     assert rows("by_merge") == rows("by_delete_insert") == [(1, "sent"), (2, "arrived"), (3, "sent")]
-    assert rows("by_append") == [(1, "sent"), (2, "arrived"), (2, "sent"), (3, "sent")]
+    assert rows("by_append") == rows("by_widening") == [(1, "sent"), (2, "arrived"), (2, "sent"), (3, "sent")]
     assert rows("history", "dbt_valid_to IS NOT NULL") == [(1, "sent"), (2, "sent")]
     nodes = json.loads((project / "target/catalog.json").read_text())["nodes"]
     assert nodes["model.depot.as_view"]["metadata"]["comment"] == "What's on its way"
     assert nodes["model.depot.as_table"]["columns"]["id"]["comment"] == "Its number"
+    assert nodes["model.depot.by_widening"]["columns"]["status"]["type"] == "character varying(9)"
     cluster.query("DROP SCHEMA dbt CASCADE")

@@ -27,11 +27,3 @@ def test_any_limit_ends_an_endless_recursion(cluster, search):
     "SELECT x FROM (SELECT 10 / (n - 4) AS x FROM generate_series(1, 5000) n) quotients WHERE x < m LIMIT 1"])
 def test_a_row_past_a_correlated_limit_does_not_fail(cluster, first):
     assert cluster.value(f"SELECT sum(({first})) FROM generate_series(1, 2) m") == -6
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="beside a char(n), a parameter that PostgreSQL takes for text loses its trailing spaces")
-@pytest.mark.parametrize("condition", ["code = ANY(ARRAY[%s])", "code = %b"], ids=["without a type, in an array", "sent as text"])
-def test_the_trailing_spaces_of_a_text_parameter_count_beside_a_char(cluster, condition):
-    with cluster.connect() as connection:
-        connection.execute("CREATE TEMP TABLE codes (code char(4)); INSERT INTO codes VALUES ('ab')")
-        assert connection.execute(f"SELECT {condition} FROM codes", ["ab  "]).fetchall() == [(False,)]
