@@ -41,7 +41,7 @@ Reading needs a fourth, or a stale coordinator would go on answering from the ta
 query unless it has seen its own epoch in the root within 1.5 s. At first the sweeper renewed that. But the sweeper waits for
 the slowest of all stores and for its own deletions, and once it was late, every new query asked every store for itself. Now
 a loop of its own reads only the root, twice a second. A successor acknowledges no write in its first 1.5 s, so what a stale
-coordinator answers meanwhile is still current.
+coordinator answers meanwhile is still current. That lease has since [given way to a check for each statement](quorums.md).
 
 ## The traps, and the test for each
 

@@ -6,7 +6,7 @@ groups:
       - alert: CrossdockHasNoCoordinator
         expr: max(up{job="crossdock"}) == 0
         for: 1m
-        annotations: {summary: No coordinator answers.}
+        annotations: {summary: 'No coordinator answers, or it cannot reach the first store.'}
       - alert: CrossdockHasNoWorkers
         expr: crossdock_workers{state="active"} == 0
         for: 2m

@@ -31,12 +31,14 @@ services:
     ports: ["127.0.0.1:5432:5432", "127.0.0.1:8080:8080", "127.0.0.1:8815:8815"]
     volumes: [coordinator:/var/lib/crossdock]
 
-  worker:
+  # After a restart the coordinator waits for each worker by its host's name, so the names must not change.
+  worker1: &worker
     <<: *node
     command: [worker, --coordinator, "coordinator:7400", --memory, 2GiB, --cores, "2"]
     mem_limit: 2g
-    deploy:
-      replicas: 3
+    hostname: worker1
+  worker2: {<<: *worker, hostname: worker2}
+  worker3: {<<: *worker, hostname: worker3}
 
 volumes:
   tables:

@@ -173,7 +173,7 @@ def test_every_statement_that_cancels_is_served_while_the_store_is_away(start_cl
     others = "FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND query = '{sql}'"
     ways = ["CANCEL QUERY '{query}'", "SELECT pg_cancel_backend({pid})", "SELECT pg_terminate_backend({pid})",
             f"SELECT pg_cancel_backend(pid) {others}", f"SELECT pg_terminate_backend(pid) {others}"]
-    cluster.stores[0].pause()
+    cluster.stay_logged_in(spares=len(ways)).stores[0].pause()
     for number, way in enumerate(ways):
         sql = f"SELECT id + {number} FROM t"
         job = Running(cluster, sql)
@@ -220,7 +220,6 @@ def test_a_change_that_commits_by_itself_or_a_description_can_be_stopped_while_i
             with pytest.raises(psycopg.errors.QueryCanceled):
                 connection.execute(sql)
         cluster.stores[0].pause()
-        time.sleep(2)  # The coordinator must ask a store again whether it has been replaced.
         with pytest.raises(psycopg.errors.QueryCanceled):
             connection.execute("SELECT * FROM t WHERE id = %s", ["1"])  # It is described first, for its parameter's type.
         for store in cluster.stores:
@@ -235,7 +234,7 @@ def test_a_change_that_has_waited_for_the_catalog_does_not_land_once_cancel_quer
     cluster.query("CREATE TABLE t AS SELECT 1 AS id")
     connection, said = cluster.connect(), []
     connection.add_notice_handler(lambda notice: said.append(notice.message_primary))
-    for store in cluster.stores:
+    for store in cluster.stay_logged_in(spares=1).stores:
         store.pause()
     job = Running(cluster, sql)
     [query] = wait_until(lambda: cluster.query("SELECT query_id FROM system.queries WHERE sql = %s", [sql]), "it to wait")[0]

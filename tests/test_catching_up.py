@@ -203,6 +203,17 @@ def test_a_store_that_a_restore_missed_loses_its_later_files_of_the_same_names(s
     assert restore_after_names_were_reused(start_cluster(workers=1, stores=3), tmp_path, missed=1) == [(1, 30)]
 
 
+def test_a_restore_that_missed_two_neighbours_shows_no_rows_that_were_given_up(start_cluster, tmp_path):
+    """Both copies of some files are later ones of the same names. They are kept for the operator, and read by nobody."""
+    cluster = start_cluster(workers=1, stores=4)
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        restore_after_names_were_reused(cluster, tmp_path, missed=2)
+    numbers_in = lambda folder: {pyarrow.parquet.read_table(path)["n"][0].as_py()
+                                 for store in cluster.stores for path in store.dir.glob(f"objects/{folder}/*/data/day-*")}
+    assert (numbers_in("tables"), numbers_in("set-aside/tables")) == ({1}, {2})
+    cluster.query("DROP TABLE t")
+
+
 def catalog_as_an_earlier_version_wrote_it(cluster):
     (cluster.stores[1].dir / "objects/catalog/root-copy.json").unlink()
     for path in [path for store in cluster.stores for path in (store.dir / "objects/catalog").iterdir()]:
@@ -575,7 +586,7 @@ def test_the_audit_trail_is_copied_back_to_a_store_that_lacks_no_table_file(star
 
 
 def test_a_store_that_is_emptied_while_the_coordinator_starts_catches_up(start_cluster):
-    cluster = start_cluster(workers=1, stores=2, coordinator_options=["--witness-seconds", 600])
+    cluster = start_cluster(workers=1, stores=2)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")
     cluster.coordinator.kill()
     cluster.workers[0].kill()

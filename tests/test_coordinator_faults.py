@@ -70,7 +70,7 @@ def test_a_pause_that_outlasts_every_lease_costs_only_time(start_cluster):
 def test_a_pause_is_not_held_against_the_store(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")
-    cluster.stores[0].pause()
+    cluster.stay_logged_in(spares=1).stores[0].pause()
     query = Running(cluster, "SELECT n FROM t")
     time.sleep(1)
     cluster.coordinator.pause()

@@ -608,11 +608,13 @@ def test_a_restore_keeps_a_complete_export_whose_hidden_files_all_landed_late(pl
 
 def start_drill(place, start_cluster):
     """Starts a snapshot of the cluster's store on new machines, beside the cluster."""
-    drill = start_cluster(start=False, workers=1, coordinator_options=["--witness-seconds", 1])
+    drill = start_cluster(start=False, workers=1)
     place.cluster.stores[0].copy_disk(drill.stores[0].dir)
     drill.password = place.cluster.password
     for node in drill.nodes:
         node.environment = place.cluster.environment
+    drill.environment = place.cluster.environment
+    drill.recover()
     return drill.restore()
 
 

@@ -10,8 +10,9 @@ import pytest
 
 from harness import Relay, wait_until
 from harness.clients import http
-from harness.cluster import preloading
+from harness.cluster import Node, preloading
 from harness.tap import cluster_behind_a_tap
+from test_replaced_coordinator import STOPPED_CLOCKS
 
 VERSION = "SELECT version FROM v"
 WAITING = "waiting for workers"
@@ -33,6 +34,20 @@ def wait_until_it_knows(witness, cluster):
 
 def this_life_of(node):
     return node.log().rpartition("starting role")[2]
+
+
+def listed_workers(cluster):
+    return set(json.loads((cluster.stores[0].dir / "objects/catalog/root.json").read_text())["workers"])
+
+
+def names_of(workers):
+    return {f"{worker.host}:{worker.dir}" for worker in workers}
+
+
+def wait_until_it_waits_for(coordinator, workers):
+    """No timer ends such a wait, as the simulation in crates/commit shows."""
+    words = f"(absent: {', '.join(sorted(names_of(workers)))}). Start them. If they are gone for good, run: crossdock recover --store http"
+    wait_until(lambda: words in this_life_of(coordinator), "the coordinator to say whom it waits for")
 
 
 def with_a_backup(start_cluster, tmp_path, stores):
@@ -79,7 +94,6 @@ def restore_on_new_machines(cluster, backup):
     for node in cluster.coordinator, *cluster.workers:
         node.kill(wipe_disk=True)
     cluster.stores[0].restore_snapshot(backup)
-    cluster.coordinator.options = [*cluster.coordinator.options, "--witness-seconds", 1]
     cluster.restore()
 
 
@@ -116,8 +130,8 @@ def test_a_running_coordinator_notices(start_cluster, tmp_path, stores):
     refusal(cluster.coordinator.start())
 
 
-def only_an_absent_worker_remembers(start_cluster, tmp_path, witness_seconds):
-    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", witness_seconds])
+def only_an_absent_worker_remembers(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
     nodes = cluster.coordinator, cluster.stores[0]
     set_version(cluster, 1)
     backups = [node.copy_disk(tmp_path / node.name) for node in nodes]
@@ -132,40 +146,33 @@ def only_an_absent_worker_remembers(start_cluster, tmp_path, witness_seconds):
 
 
 def test_a_store_that_has_restarted_is_not_served_before_its_witnesses_are_heard(start_cluster, tmp_path):
-    cluster = only_an_absent_worker_remembers(start_cluster, tmp_path, witness_seconds=600)
-    wait_until(lambda: WAITING in this_life_of(cluster.coordinator), "the coordinator to say what it waits for")
+    cluster = only_an_absent_worker_remembers(start_cluster, tmp_path)
+    wait_until_it_waits_for(cluster.coordinator, cluster.workers)
     cluster.workers[0].start()
     refusal(cluster.coordinator)
     assert "coordinating" not in this_life_of(cluster.coordinator)
 
 
-def test_a_copy_of_a_disk_is_not_served_however_late_the_only_witness_is(start_cluster, tmp_path):
-    cluster = only_an_absent_worker_remembers(start_cluster, tmp_path, witness_seconds=1)
-    wait_until(lambda: WAITING in this_life_of(cluster.coordinator), "the coordinator to say what it waits for")
-    with pytest.raises(AssertionError):
-        wait_until(lambda: "coordinating" in this_life_of(cluster.coordinator), "the old state", timeout_s=4)
-    cluster.workers[0].start()
-    refusal(cluster.coordinator)
-    assert "coordinating" not in this_life_of(cluster.coordinator)
-
-
-@pytest.mark.parametrize("workers", [1, 3])
-def test_a_snapshot_is_not_served_while_most_workers_are_away(start_cluster, tmp_path, workers):
-    """Any worker that comes at once has a snapshot too."""
-    cluster = start_cluster(workers=workers, coordinator_options=["--witness-seconds", 1])
-    put_back = [cluster.coordinator, cluster.stores[0], *cluster.workers[:workers // 2]]
+@pytest.mark.parametrize("workers", [1, 2, 3])
+def test_old_snapshots_are_not_served_however_late_the_last_worker_is(start_cluster, tmp_path, workers):
+    cluster = start_cluster(workers=workers)
+    *put_back, witness = cluster.nodes
     set_version(cluster, 1)
-    wait_until_it_knows(cluster.workers[0], cluster)
     backups = [node.copy_disk(tmp_path / node.name) for node in put_back]
     set_version(cluster, 2)
-    wait_until_it_knows(witness := cluster.workers[-1], cluster)
+    wait_until_it_knows(witness, cluster)
     for node in cluster.nodes:
         node.kill()
+    marker = tmp_path / "asleep"
+    marker.write_bytes(bytes(121_000))
+    cluster.coordinator.environment |= preloading(tmp_path, STOPPED_CLOCKS) | {"MILLISECONDS_ASLEEP": str(marker)}
     for node, backup in zip(put_back, backups):
         node.restore_snapshot(backup).start()
-    wait_until(lambda: WAITING in this_life_of(cluster.coordinator), "the coordinator to say what it waits for")
-    with pytest.raises(AssertionError):
-        wait_until(lambda: "coordinating" in this_life_of(cluster.coordinator), "the old state", timeout_s=4)
+    wait_until_it_waits_for(cluster.coordinator, [witness])
+    # Every clock of the coordinator jumps by two minutes.
+    reminders = cluster.coordinator.log().count(WAITING)
+    marker.unlink()
+    wait_until(lambda: cluster.coordinator.log().count(WAITING) > reminders, "the wait to go on")
     witness.start()
     refusal(cluster.coordinator)
     assert "coordinating" not in this_life_of(cluster.coordinator)
@@ -173,7 +180,7 @@ def test_a_snapshot_is_not_served_while_most_workers_are_away(start_cluster, tmp
 
 @pytest.mark.parametrize("witness", ["coordinator", "worker"])
 def test_a_copy_that_is_known_to_be_old_is_refused_without_the_other_witnesses(start_cluster, tmp_path, witness):
-    cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 2])
+    cluster = start_cluster(workers=2)
     backup = cluster.stores[0].copy_disk(tmp_path / "backup")
     set_version(cluster, 1)
     wait_until_it_knows(cluster.workers[0], cluster)
@@ -184,52 +191,67 @@ def test_a_copy_that_is_known_to_be_old_is_refused_without_the_other_witnesses(s
     refusal(cluster.coordinator.start())
 
 
-@pytest.mark.parametrize("event", ["half are back", "one takes the place of half", "the operator's word", "a move to another folder",
-                                   "no worker returns"])
-def test_a_worker_that_is_gone_for_good_is_given_up(start_cluster, tmp_path, event):
-    cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 1])
+@pytest.mark.parametrize("stores", [1, 2])
+def test_only_an_operator_gives_up_a_worker_and_only_once(start_cluster, stores):
+    cluster = start_cluster(workers=3, stores=stores)
     set_version(cluster, 1)
-    for node in cluster.nodes:
-        node.kill()
-    if event == "half are back":
-        cluster.workers[0].start()
-    elif event == "one takes the place of half":
-        cluster.add_worker().start()
-    elif event == "the operator's word":
-        cluster.coordinator.options[-1] = 0
-    elif event == "a move to another folder":
-        moved, cluster = cluster.stores[0].dir, start_cluster(start=False, workers=0, coordinator_options=["--witness-seconds", 1])
-        shutil.copytree(moved, cluster.stores[0].dir)
-    cluster.coordinator.log_path.write_text("")
-    cluster.stores[0].start(), cluster.coordinator.start()
-    limit_s = 45 if event == "no worker returns" else 0
-    wait_until(lambda: "coordinating" in cluster.coordinator.log(), "the wait to end", timeout_s=limit_s + 60)
-    assert not limit_s or "seconds_left" in cluster.coordinator.log()
-
-
-def test_a_running_coordinator_goes_on_with_half_of_its_workers_after_its_store_has_restarted(start_cluster):
-    cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 1])
-    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
-    cluster.workers[0].kill()
-    cluster.stores[0].restart()
-    assert cluster.query("SELECT n FROM t") == [(1,)]
+    for left in 2, 1:
+        for node in filter(Node.is_running, cluster.nodes):
+            node.kill()
+        cluster.coordinator.log_path.unlink()
+        for node in cluster.coordinator, *cluster.stores, *cluster.workers[:left]:
+            node.start()
+        wait_until_it_waits_for(cluster.coordinator, [cluster.workers[left]])
+        assert str(cluster.workers[left].dir) in cluster.recover()
+        cluster.wait_for_workers(left)
+        set_version(cluster, left)
 
 
 @pytest.mark.parametrize("stop, kept", [("terminate", 1), ("kill", 1), ("terminate", 0)])
-def test_workers_that_left_before_the_store_restarted_are_waited_for_only_briefly(start_cluster, stop, kept):
-    cluster = start_cluster(workers=3, coordinator_options=["--witness-seconds", 1])
+def test_a_start_from_the_stores_alone_needs_no_command_after_a_scale_down(start_cluster, stop, kept):
+    cluster = start_cluster(workers=3)
+    set_version(cluster, 1)
+    for worker in cluster.workers[kept:]:
+        getattr(worker, stop)()
+        worker.wait()
+    wait_until(lambda: listed_workers(cluster) == names_of(cluster.workers[:kept]), "the root to list those that are left")
+    nodes = cluster.coordinator, *cluster.stores, *cluster.workers[:kept]
+    for node in nodes:
+        node.kill(wipe_disk=node not in cluster.stores)
+    for node in nodes:
+        node.start()
+    cluster.wait_for_workers(kept)
+    assert cluster.query(VERSION) == [(1,)]
+
+
+@pytest.mark.parametrize("stores", [1, 2])
+def test_a_running_coordinator_goes_on_with_half_of_its_workers_after_its_stores_have_restarted(start_cluster, stores):
+    """The other half goes while no commit can take it off the list."""
+    cluster = start_cluster(workers=2, stores=stores)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    for node in *cluster.stores, cluster.workers[0]:
+        node.kill()
+    assert listed_workers(cluster) == names_of(cluster.workers)
+    for store in cluster.stores:
+        store.start()
+    cluster.query("INSERT INTO t SELECT n + 1 FROM t")
+    assert cluster.value("SELECT sum(n) FROM t") == 3
+
+
+@pytest.mark.parametrize("stop, kept", [("terminate", 1), ("kill", 1), ("terminate", 0)])
+def test_workers_that_left_before_the_store_restarted_are_not_waited_for(start_cluster, stop, kept):
+    cluster = start_cluster(workers=3)
     for worker in cluster.workers[kept:]:
         getattr(worker, stop)()
         worker.wait()
     wait_until(lambda: cluster.coordinator.log().count("a worker left") >= 3 - kept, "the workers to leave")
     set_version(cluster, 1)
     cluster.stores[0].restart()
-    # The wait for half of the workers would outlast the login.
     assert cluster.query(VERSION) == [(1,)]
 
 
 def test_a_replaced_coordinator_asks_the_workers_that_it_saw_leave_before_it_believes_an_old_disk(start_cluster, tmp_path):
-    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 600])
+    cluster = start_cluster(workers=1)
     [store], [worker], old = cluster.stores, cluster.workers, cluster.coordinator
     set_version(cluster, 1)
     connection = cluster.connect(options="-c statement_timeout=3s")
@@ -251,58 +273,56 @@ def test_a_replaced_coordinator_asks_the_workers_that_it_saw_leave_before_it_bel
         connection.execute(VERSION)
 
 
-def test_the_wait_for_workers_that_went_with_the_store_ends_and_is_explained(start_cluster):
-    cluster = start_cluster(workers=3, coordinator_options=["--witness-seconds", 1])
+@pytest.mark.parametrize("remedy", ["they return", "recover"])
+def test_the_wait_for_most_workers_that_went_with_the_store_is_explained_and_can_be_ended(start_cluster, remedy):
+    cluster = start_cluster(workers=3)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")
     with cluster.connect() as connection:
         for node in cluster.stores[0], *cluster.workers[1:]:
             node.kill()
         cluster.stores[0].start()
-        with pytest.raises(psycopg.OperationalError, match="too few workers have confirmed its disk"):
-            cluster.connect()
+        wait_until_it_waits_for(cluster.coordinator, cluster.workers[1:])
         assert http(f"{cluster.http_url}/ready")[0] == 503
+        if remedy == "recover":
+            with pytest.raises(psycopg.OperationalError, match="their disks may be old"):
+                cluster.connect()
+            cluster.recover()
+        else:
+            cluster.restore()
         assert connection.execute("SELECT n FROM t").fetchall() == [(1,)]
     assert http(f"{cluster.http_url}/ready")[0] == 200
 
 
-def moved_with_a_worker_gone(start_cluster, tmp_path, has_copy):
+def moved_with_a_worker_gone(start_cluster, tmp_path):
     """The folders of the store and the coordinator are copies at the same paths, as after a move to another disk."""
-    cluster = start_cluster(workers=2, coordinator_options=["--witness-seconds", 1])
+    cluster = start_cluster(workers=2)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")
     for node in cluster.nodes:
         node.kill()
     cluster.workers.pop()
-    for node in cluster.stores[0], cluster.coordinator, *cluster.workers * has_copy:
+    for node in cluster.stores[0], cluster.coordinator:
         node.swap_disk(shutil.copytree(node.dir, tmp_path / node.name))
     cluster.stores[0].start(), cluster.coordinator.start()
-    wait_until(lambda: "without a limit" in this_life_of(cluster.coordinator), "the copy to be noticed")
+    wait_until(lambda: WAITING in this_life_of(cluster.coordinator), "the restart to be noticed")
     return cluster
 
 
 @pytest.mark.parametrize("worker", ["as it was", "with an empty disk", "of another name"])
-def test_stores_that_were_moved_to_another_disk_are_served_though_a_worker_is_gone(start_cluster, tmp_path, worker):
-    cluster = moved_with_a_worker_gone(start_cluster, tmp_path, has_copy=False)
+def test_stores_that_were_moved_to_another_disk_can_be_recovered_though_a_worker_is_gone(start_cluster, tmp_path, worker):
+    cluster = moved_with_a_worker_gone(start_cluster, tmp_path)
     if worker == "with an empty disk":
         shutil.rmtree(cluster.workers[0].dir)
     elif worker == "of another name":
         cluster.workers[0].dir = tmp_path / "elsewhere"
     cluster.workers[0].start()
+    cluster.recover()
     cluster.wait_for_workers(1)
     assert cluster.query("SELECT n FROM t") == [(1,)]
 
 
-def test_a_worker_whose_folder_is_a_copy_too_does_not_end_the_wait_for_the_others(start_cluster, tmp_path):
-    cluster = moved_with_a_worker_gone(start_cluster, tmp_path, has_copy=True)
-    cluster.workers[0].start()
-    with pytest.raises(AssertionError):
-        wait_until(lambda: "coordinating" in this_life_of(cluster.coordinator), "the copies to be served", timeout_s=4)
-    cluster.add_worker().start()
-    cluster.wait_for_workers(2)
-
-
 @pytest.mark.parametrize("host", ["the same", "0.0.0.0"])
 def test_one_worker_does_not_stand_in_for_another_that_was_given_its_host(start_cluster, tmp_path, host):
-    cluster = start_cluster(start=False, workers=2, coordinator_options=["--witness-seconds", 600])
+    cluster = start_cluster(start=False, workers=2)
     *put_back, witness = cluster.nodes
     for worker in cluster.workers:
         worker.host = witness.host if host == "the same" else host
@@ -325,15 +345,15 @@ def test_one_worker_does_not_stand_in_for_another_that_was_given_its_host(start_
 
 def test_a_root_that_lists_no_worker_is_not_served_at_once_after_its_store_has_restarted(start_cluster):
     """It may be from before the workers joined."""
-    cluster = start_cluster(workers=0, coordinator_options=["--witness-seconds", 2])
+    cluster = start_cluster(workers=0)
     cluster.coordinator.kill()
     cluster.stores[0].restart()
     cluster.restore()
     assert WAITING in this_life_of(cluster.coordinator)
 
 
-def test_a_backup_of_every_node_is_not_served_at_once_though_all_its_workers_are_heard(start_cluster, tmp_path):
-    """Another has joined since. It comes when the first has been heard for some seconds."""
+def test_a_backup_of_every_node_is_not_served_though_all_its_workers_are_heard(start_cluster, tmp_path):
+    """Another has joined since."""
     cluster = start_cluster(workers=1)
     set_version(cluster, 1)
     wait_until(lambda: (cluster.workers[0].dir / ".crossdock").read_text(), "the worker to note that its folder is the original")
@@ -345,7 +365,7 @@ def test_a_backup_of_every_node_is_not_served_at_once_though_all_its_workers_are
         node.kill()
     for node, backup in backups.items():
         node.swap_disk(backup).start()
-    wait_until(lambda: re.search("registered|did not answer the registration", this_life_of(cluster.workers[0])), "the first to be heard")
+    wait_until(lambda: re.search("every folder is a copy.*crossdock recover", this_life_of(cluster.coordinator)), "the first to be heard")
     witness.start()
     refusal(cluster.coordinator)
     assert "coordinating" not in this_life_of(cluster.coordinator)
@@ -353,7 +373,7 @@ def test_a_backup_of_every_node_is_not_served_at_once_though_all_its_workers_are
 
 def test_a_disk_that_is_put_back_during_a_start_is_not_served_before_its_witnesses_are_heard(start_cluster, tmp_path):
     """The start begins on a disk that lists no worker, only so that it says when it has read it."""
-    cluster = start_cluster(workers=0, coordinator_options=["--witness-seconds", 3])
+    cluster = start_cluster(workers=0)
     coordinator, [store] = cluster.coordinator, cluster.stores
     first, worker = store.copy_disk(tmp_path / "first"), cluster.add_worker()
     set_version(cluster.restore(), 1)
@@ -366,14 +386,14 @@ def test_a_disk_that_is_put_back_during_a_start_is_not_served_before_its_witness
     coordinator.pause()
     store.swap_disk(backup).start()
     coordinator.resume()
-    wait_until(lambda: re.search("coordinating|without a limit", this_life_of(coordinator)), "the new disk to be read")
+    wait_until(lambda: re.search("coordinating|crossdock recover", this_life_of(coordinator)), "the new disk to be read")
     worker.start()
     refusal(coordinator)
     assert "coordinating" not in this_life_of(coordinator)
 
 
 def test_no_witness_is_waited_for_if_the_store_has_not_restarted(start_cluster):
-    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 600])
+    cluster = start_cluster(workers=1)
     set_version(cluster, 1)
     cluster.workers[0].kill()
     cluster.coordinator.restart(wipe_disk=True)
@@ -382,7 +402,8 @@ def test_no_witness_is_waited_for_if_the_store_has_not_restarted(start_cluster):
 
 @pytest.mark.parametrize("restarts", [0, 1])
 def test_a_witness_that_comes_late_is_still_believed(start_cluster, tmp_path, restarts):
-    cluster = only_an_absent_worker_remembers(start_cluster, tmp_path, witness_seconds=0)
+    cluster = only_an_absent_worker_remembers(start_cluster, tmp_path)
+    cluster.recover()
     cluster.wait_for_workers(0)
     # The revision passes the one that the worker remembers.
     for number in range(100):
@@ -397,7 +418,7 @@ def test_a_witness_that_comes_late_is_still_believed(start_cluster, tmp_path, re
 
 def test_a_worker_that_serves_another_coordinator_is_a_witness(start_cluster, tmp_path):
     """That one is cut off from the store, whose disk is put back meanwhile."""
-    cluster = start_cluster(start=False, workers=1, coordinator_options=["--witness-seconds", 1])
+    cluster = start_cluster(start=False, workers=1)
     [store], [worker] = cluster.stores, cluster.workers
     relay, direct = Relay(store.host, cluster.store_port), list(cluster.coordinator.options)
     cluster.coordinator.options[1] = f"http://{relay.address}"
@@ -415,11 +436,11 @@ def test_a_worker_that_serves_another_coordinator_is_a_witness(start_cluster, tm
     assert "coordinating" not in successor.log()
 
 
-@pytest.mark.parametrize("sql, stores, workers, witness_seconds", [
-    (VERSION, 1, 1, 1), ("CREATE SCHEMA forked", 1, 1, 1), (VERSION, 2, 1, 1), (VERSION, 1, 2, 600), (VERSION, 1, 3, 1)])
-def test_a_replaced_coordinator_does_not_believe_a_disk_from_before_that(start_cluster, tmp_path, sql, stores, workers, witness_seconds):
-    """It was paused throughout. Only one worker knows that there has been a successor. Of the others, one answers at once."""
-    cluster = start_cluster(workers=workers, stores=stores, coordinator_options=["--witness-seconds", witness_seconds])
+@pytest.mark.parametrize("sql, stores, workers", [(VERSION, 1, 1), ("CREATE SCHEMA forked", 1, 1), (VERSION, 2, 1), (VERSION, 1, 2),
+                                                  ("CREATE SCHEMA forked", 1, 2), (VERSION, 1, 3)])
+def test_a_replaced_coordinator_does_not_believe_a_disk_from_before_that(start_cluster, tmp_path, sql, stores, workers):
+    """It was paused throughout. Only one worker was given the successor's address. Of the others, one keeps running."""
+    cluster = start_cluster(workers=workers, stores=stores)
     worker, old = cluster.workers[0], cluster.coordinator
     set_version(cluster, 1)
     connection = cluster.connect()
@@ -710,6 +731,5 @@ def test_a_copy_of_the_bucket_under_another_prefix_is_refused_and_left_alone(sta
 
 def test_a_worker_is_listed_as_a_witness_as_soon_as_it_joins(start_cluster):
     cluster = start_cluster(workers=0)
-    worker, root = cluster.add_worker().start(), cluster.stores[0].dir / "objects/catalog/root.json"
-    # The list is also brought up to date once a minute.
-    wait_until(lambda: json.loads(root.read_text())["workers"] == [f"{worker.host}:{worker.dir}"], "the root to list the worker", timeout_s=30)
+    cluster.add_worker().start()
+    wait_until(lambda: listed_workers(cluster) == names_of(cluster.workers), "the root to list the worker", timeout_s=30)

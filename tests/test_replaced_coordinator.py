@@ -178,9 +178,10 @@ def test_a_commit_that_is_found_in_the_successors_root_is_not_followed_by_a_stal
     assert has_taken_over.is_set()
 
 
-def behind_a_relay(start_cluster, workers=1):
-    """The coordinator reaches the first of two stores through a relay. Returns it, and a way to cut that and replace it."""
-    cluster = start_cluster(workers=workers, stores=2, start=False)
+def behind_a_relay(start_cluster):
+    """The coordinator reaches the first of two stores through a relay. Returns it, and a way to cut that and replace it.
+    It has no workers, since the successor would tell those, and they would stop it."""
+    cluster = start_cluster(workers=0, stores=2, start=False)
     relay, direct = Relay(cluster.stores[0].host, cluster.store_port), list(cluster.coordinator.options)
     cluster.coordinator.options[1] = f"http://{relay.address},{cluster.store_urls[1]}"
 
@@ -195,7 +196,7 @@ def behind_a_relay(start_cluster, workers=1):
 def test_one_that_is_cut_off_answers_nothing_from_its_catalog(start_cluster):
     cluster, replace_and_run = behind_a_relay(start_cluster)
     cluster.query(f"CREATE USER ana PASSWORD '{PASSWORD}' ROLE none; CREATE USER eve PASSWORD '{PASSWORD}'")
-    cluster.query("CREATE VIEW opened AS SELECT 1 AS n; CREATE TABLE t AS SELECT 1 AS n")
+    cluster.query("CREATE VIEW opened AS SELECT 1 AS n; CREATE TABLE t (n int); INSERT INTO t VALUES (1)")
     statements = ["SELECT * FROM system.grants", "SELECT * FROM system.users", "SELECT * FROM system.roles", "ANALYZE later",
                   "CALL expire_versions(later, 1)", "SHOW CREATE TABLE later", "ALTER USER bob ROLE write", "SELECT current_schema",
                   "SELECT current_schemas(true)"]
@@ -223,23 +224,12 @@ def test_one_that_is_cut_off_answers_nothing_from_its_catalog(start_cluster):
 def test_one_that_is_cut_off_stops_showing_other_users_statements(start_cluster):
     cluster, replace_and_run = behind_a_relay(start_cluster)
     cluster.query(f"CREATE USER boss PASSWORD '{PASSWORD}' ROLE administer")
-    cluster.query("SELECT 'the salaries'")
+    cluster.stay_logged_in().query("SELECT 'the salaries'")
     boss = cluster.connect("boss", PASSWORD)
     shown = lambda: str(boss.execute("SELECT sql FROM system.queries").fetchall())
     assert "the salaries" in shown()
     replace_and_run("DROP USER boss")
-    wait_until(lambda: "the salaries" not in shown(), "the text to be hidden", interval_s=0.5)
-
-
-def test_whoever_logs_in_to_one_that_is_cut_off_sees_no_other_users_statement(start_cluster):
-    cluster, replace_and_run = behind_a_relay(start_cluster)
-    cluster.query(f"CREATE USER boss PASSWORD '{PASSWORD}' ROLE administer")
-    with cluster.connect() as other:
-        other.execute("SELECT 'the salaries'")
-        replace_and_run("DROP USER boss")
-        with cluster.connect("boss", PASSWORD) as boss:
-            for sql in "SELECT query FROM pg_stat_activity", "SELECT sql FROM system.queries":
-                assert "the salaries" not in str(boss.execute(sql).fetchall())
+    assert "the salaries" not in shown() + str(boss.execute("SELECT query FROM pg_stat_activity").fetchall())
 
 
 @pytest.mark.parametrize("way", ["CANCEL QUERY", "pg_cancel_backend", "the console"])
@@ -249,43 +239,47 @@ def test_a_query_can_be_cancelled_while_the_store_and_every_worker_are_away(star
     query, pid = wait_for_state(cluster, sql, "running"), job.connection.info.backend_pid
     cluster.workers[0].kill()
     cluster.wait_for_workers(0)
-    cluster.stores[0].pause()
+    token = http(f"{cluster.http_url}/api/login", ("admin", cluster.password), "")[1]["token"]
+    cluster.stay_logged_in().stores[0].pause()
     if way == "the console":
-        assert http(f"{cluster.http_url}/api/queries/{query}/cancel", ("admin", cluster.password), "")[1]["cancelled"]
+        assert http(f"{cluster.http_url}/api/queries/{query}/cancel", None, "", headers={"Authorization": f"Bearer {token}"})[1]["cancelled"]
     else:
-        cluster.connect(connect_timeout=5).execute(f"CANCEL QUERY '{query}'" if way == "CANCEL QUERY" else f"SELECT {way}({pid})")
+        cluster.query(f"CANCEL QUERY '{query}'" if way == "CANCEL QUERY" else f"SELECT {way}({pid})")
     with pytest.raises(psycopg.errors.QueryCanceled):
         job.rows()
 
 
-@pytest.mark.parametrize("workers, left", [(1, 0), (3, 1)])
-def test_one_that_is_cut_off_and_has_lost_most_of_its_workers_lets_nobody_in(start_cluster, workers, left):
-    cluster, replace_and_run = behind_a_relay(start_cluster, workers)
-    cluster.query(f"CREATE USER eve PASSWORD '{PASSWORD}'")
-    for worker in cluster.workers[left:]:
-        worker.kill()
-    cluster.wait_for_workers(left)
-    replace_and_run("DROP USER eve")
+@pytest.mark.parametrize("workers", [0, 1])
+def test_a_replaced_coordinator_that_its_successor_cannot_tell_lets_in_no_dropped_user(start_cluster, workers):
+    cluster = start_cluster(workers=workers, start=False)
+    relay, direct = Relay(cluster.stores[0].host, cluster.store_port), list(cluster.coordinator.options)
+    cluster.coordinator.options[1] = f"http://{relay.address}"
+    cluster.restore().query(f"CREATE USER eve PASSWORD '{PASSWORD}'")
+    relay.cut()
+    cluster.coordinator.options = direct
+    run_at(start_successor(cluster), cluster, "DROP USER eve")
     assert not answers_given({"a login": lambda: cluster.connect("eve", PASSWORD)})
 
 
-def test_logins_stop_once_queries_no_longer_wait_for_the_store(start_cluster, tmp_path):
-    """A successor may have dropped the user long ago. The clocks start late, so that they can jump by 2 minutes."""
-    cluster, marker = start_cluster(start=False, workers=0), tmp_path / "asleep"
-    marker.write_bytes(bytes(121_000))
-    cluster.coordinator.environment |= preloading(tmp_path, STOPPED_CLOCKS) | {"MILLISECONDS_ASLEEP": str(marker)}
-    cluster.restore().stores[0].pause()
-    cluster.query("SELECT * FROM system.workers")
-    marker.unlink()
-    assert not answers_given({"a login": cluster.connect})
-    cluster.stores[0].resume()
-    cluster.query("SELECT 1")
+@pytest.mark.parametrize("remedy", ["they wake", "they end", "recover"])
+def test_a_successor_takes_no_write_while_its_predecessor_could_find_half_of_its_workers(start_cluster, remedy):
+    cluster = start_cluster(workers=2)
+    cluster.query("CREATE VIEW v AS SELECT 1 AS n")
+    cluster.coordinator.pause(), cluster.workers[0].pause()
+    successor = start_successor(cluster)
+    run_at(successor, cluster, "SELECT n FROM v")
+    cluster.host = successor.host
+    wait_until(lambda: f"{cluster.workers[0].dir}). Start them" in successor.log(), "the successor to say whom it waits for")
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        cluster.connect(options="-c statement_timeout=1s").execute("DROP VIEW v")
+    {"they wake": cluster.workers[0].resume, "they end": cluster.workers[0].kill, "recover": cluster.recover}[remedy]()
+    cluster.query("DROP VIEW v")
 
 
 @pytest.mark.parametrize("takeovers", [1, 2])
 def test_one_that_is_cut_off_from_the_store_is_told_by_its_successor(start_cluster, takeovers):
-    """Its worker shares its way to the store, and knows no other coordinator."""
-    cluster = start_cluster(workers=1, start=False)
+    """Its worker shares its way to the store, and knows no other coordinator. The silent successor would tell a worker."""
+    cluster = start_cluster(workers=2 - takeovers, start=False)
     old, relay, direct = cluster.coordinator, Relay(cluster.stores[0].host, cluster.store_port), list(cluster.coordinator.options)
     old.options[1] = f"http://{relay.address}"
     cluster.restore().query(f"CREATE USER eve PASSWORD '{PASSWORD}' ROLE administer")
@@ -293,7 +287,7 @@ def test_one_that_is_cut_off_from_the_store_is_told_by_its_successor(start_clust
     token = http(f"{cluster.http_url}/api/login", ("eve", PASSWORD), "")[1]["token"]
     relay.cut()
     old.should_run = False
-    cluster.connect("eve", PASSWORD).execute("SELECT * FROM system.queries")
+    session.execute("SELECT * FROM system.queries")
     if takeovers == 2:
         between = cluster.add_silent_successor(direct).start()
         run_at(between, cluster, "CREATE SCHEMA between_them")
@@ -313,9 +307,11 @@ def test_a_coordinator_on_a_copy_of_the_store_does_not_depose_the_original(start
     for node in trial.nodes:
         node.environment["CROSSDOCK_SECRET"] = cluster.secret
         node.start()
+    trial.environment["CROSSDOCK_SECRET"] = cluster.secret
+    trial.recover()
     wait_until(lambda: "says that it has replaced" in cluster.coordinator.log(), "the original to be told")
     cluster.query("CREATE SCHEMA still_serving")
-    cluster.stores[0].pause()
+    cluster.stay_logged_in().stores[0].pause()
     cluster.query("SELECT * FROM system.queries")
 
 
@@ -375,31 +371,34 @@ def test_a_name_is_not_used_again_while_a_delete_of_it_may_be_on_its_way(start_c
     assert cluster.query("SELECT n FROM t") == []
 
 
-def replace_one_that_is_cut_off_with_the_first_store(start_cluster, workers_left):
-    """The others are given an empty first store, and drop the view `v`. Returns a session of the old coordinator, which had three workers."""
+@pytest.mark.parametrize("workers_left", [1, 2, 3])
+def test_one_that_is_cut_off_with_a_first_store_that_is_replaced_answers_nothing(start_cluster, workers_left):
+    """The others are given an empty first store. No worker knows the successor's address."""
     cluster = start_cluster(start=False, workers=3, stores=2)
     old, relay = cluster.coordinator, Relay(cluster.stores[1].host, cluster.store_port)
     old.options[1] = f"{cluster.store_urls[0]},http://{relay.address}"
     cluster.restore().query("CREATE VIEW v AS SELECT 1 AS n")
-    session, successor = cluster.connect(), cluster.add_silent_successor()
+    session = cluster.connect()
     relay.cut()
+    assert session.execute("SELECT n FROM v").fetchall() == [(1,)]
     for worker in cluster.workers[workers_left:]:
         worker.kill()
-    store = cluster.add_node("store", ["--port", cluster.store_port]).start()
-    successor.options[1] = f"http://{store.host}:{cluster.store_port},{cluster.store_urls[1]}"
-    successor.start()
-    wait_until(lambda: "serving clients" in successor.log(), "the takeover")
-    with psycopg.connect(host=successor.host, port=cluster.postgres_port, user="admin", password=cluster.password,
-                         dbname="crossdock", autocommit=True) as connection:
-        connection.execute("DROP VIEW v")
-    return session
+    cluster.store_urls[0] = f"http://{cluster.add_node('store', ['--port', cluster.store_port]).start().host}:{cluster.store_port}"
+    old.options[1] = ",".join(cluster.store_urls)
+    successor = start_successor(cluster)
+    if workers_left == 1:
+        wait_until(lambda: "may not know that it has been replaced" in successor.log(), "the successor to wait")
+        cluster.recover()
+    run_at(successor, cluster, "DROP VIEW v")
+    assert not answers_given({"a read": asking(session, "SELECT n FROM v"), "a login": cluster.connect})
 
 
-def test_one_that_is_cut_off_with_the_first_store_and_few_workers_answers_nothing(start_cluster):
-    with replace_one_that_is_cut_off_with_the_first_store(start_cluster, workers_left=1) as session:
-        session.execute("SET statement_timeout = '3s'")
-        with pytest.raises(psycopg.errors.QueryCanceled):
-            session.execute("SELECT n FROM v")
+def test_losing_the_second_store_and_half_of_the_workers_stops_no_read_or_login(start_cluster):
+    cluster = start_cluster(workers=2, stores=2)
+    cluster.query("CREATE VIEW v AS SELECT 1 AS n")
+    cluster.stores[1].pause()
+    cluster.workers[0].kill()
+    assert cluster.query("SELECT n FROM v") == [(1,)]
 
 
 def test_one_that_lacks_the_second_store_answers_again_as_soon_as_its_workers_are_back(start_cluster):

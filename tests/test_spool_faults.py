@@ -176,7 +176,7 @@ def test_a_cancelled_querys_data_leaves_a_healthy_store_while_the_first_is_away(
     query = cluster.value("SELECT query_id FROM system.queries WHERE sql = %s", [EXPORT])
     left = lambda: [file for file in cluster.spool_files() if file.is_relative_to(cluster.stores[1].dir)]
     assert left()
-    cluster.stores[0].pause()
+    cluster.stay_logged_in().stores[0].pause()
     cluster.query(f"CANCEL QUERY '{query}'")
     wait_until(lambda: not left(), "the healthy store's spool to be emptied", timeout_s=60)
     client.connection.close()

@@ -93,7 +93,7 @@ def test_the_first_query_of_a_table_waits_out_a_long_outage_too(start_cluster, h
     cluster.load("orders", harrowgate / "orders")
     # The next coordinator has not read the table's metadata.
     cluster.coordinator.restart()
-    cluster.restore().stores[0].kill()
+    cluster.restore().stay_logged_in(spares=1).stores[0].kill()
     job = Running(cluster, "SELECT count(DISTINCT order_id) FROM orders")
     job.wait_until(lambda: "still waiting for a store" in cluster.coordinator.log(), "it had waited long")
     cluster.stores[0].start()
@@ -245,7 +245,7 @@ def test_a_changed_list_of_stores_is_refused(start_cluster, change):
 def test_a_write_waits_for_a_store_as_long_as_a_query_does(start_cluster):
     cluster = start_cluster()
     cluster.query("CREATE TABLE notes (n bigint)")
-    cluster.stores[0].kill()
+    cluster.stay_logged_in(spares=1).stores[0].kill()
     insert = Running(cluster, "INSERT INTO notes SELECT 1")
     waited = "SELECT max(elapsed_seconds) FROM system.queries WHERE sql LIKE 'INSERT%'"
     # Longer than any one request of a worker's is tried, and its reading back too.
@@ -269,6 +269,7 @@ def test_a_copy_of_the_stores_folders_is_a_backup(start_cluster):
         shutil.copytree(old.dir, new.dir)
         old.kill(wipe_disk=True)
     restored.password = original.password
+    restored.recover()
     restored.restore().query("INSERT INTO kept VALUES (4)")
     with restored.connect("ana", "her%20own") as connection:
         assert connection.execute("SELECT * FROM total").fetchone() == (10,)

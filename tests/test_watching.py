@@ -243,7 +243,7 @@ def test_a_crash_loses_only_the_last_seconds_and_old_files_expire(start_cluster)
 
 def test_the_trail_has_both_histories_after_a_backup_was_copied_over_the_store(start_cluster, tmp_path):
     """No node remembers the epoch that was given up, so it is used again."""
-    cluster = start_cluster(workers=1, coordinator_options=["--witness-seconds", 0])
+    cluster = start_cluster(workers=1)
     [store] = cluster.stores
     backup = store.copy_disk(tmp_path / "backup")
     for life in 1, 2:

@@ -6,9 +6,9 @@ Lost data. Fixed.
 
 **Cause.** To spare a scale-down the wait, a worker that had left was taken off the roll call. That it did not leave for a successor says nothing of whom it joins later.
 
-**Fix.** Such workers no longer count towards the half that is waited for longest, but they get `--witness-seconds` like any other.
+**Fix.** A worker counts until a commit has taken it off the root's list, and the last one stays listed if it crashed ([quorums](../quorums.md)).
 
-**Cost.** If the root's stores restart within a minute of a worker's leaving, statements wait 12 s.
+**Cost.** If the stores restart while the last worker is down, statements wait for it, or for `crossdock recover`.
 
 **Test.** `tests/test_old_disks.py::test_a_replaced_coordinator_asks_the_workers_that_it_saw_leave_before_it_believes_an_old_disk`
 

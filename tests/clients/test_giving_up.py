@@ -128,7 +128,7 @@ def test_a_query_that_is_being_planned(start_cluster):
     cluster.query("CREATE TABLE cold AS SELECT 1 AS n")
     cluster.coordinator.restart()
     with Wire(cluster.restore()) as wire:
-        cluster.stores[0].pause()
+        cluster.stay_logged_in().stores[0].pause()
         wire.send(message(b"Q", sql := "SELECT * FROM cold"))
         wait_for_state(cluster, sql, "planning")
         wire.connection.cancel_safe()

@@ -8,7 +8,7 @@ import signal
 import socket
 import subprocess
 import tempfile
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import psycopg
@@ -201,9 +201,7 @@ class Cluster:
         self.secret, self.password = secrets.token_hex(24), secrets.token_hex(12)
         self.environment = (base_environment() | (environment or {})
                             | {"CROSSDOCK_SECRET": self.secret, "CROSSDOCK_PASSWORD": self.password})
-        if not workers:
-            self.environment.setdefault("CROSSDOCK_WITNESS_SECONDS", "0")
-        self._hosts = network
+        self._hosts, self._session, self._spare_connections = network, None, []
         self._network = network.subnet if network else f"127.{128 + secrets.randbelow(127)}.{secrets.randbelow(256)}"
         self.host = f"{self._network}.1"
         ports = free_ports("" if network else self.host, 5)
@@ -261,11 +259,20 @@ class Cluster:
         return f"postgresql://{user}:{password or self.password}@{self.host}:{self.postgres_port}/crossdock"
 
     def connect(self, user="admin", password=None, **options):
+        if self._spare_connections and user == "admin" and not options:
+            return self._spare_connections.pop()
         return psycopg.connect(self.url(user, password), **{"autocommit": True, "connect_timeout": 30} | options)
+
+    def stay_logged_in(self, spares=0):
+        """Nobody can log in while the first store is away. So `query` keeps one connection from now on, and the next
+        calls of `connect` get `spares` that are opened now."""
+        self._spare_connections = [self.connect() for _ in range(spares)]
+        self._session = self.connect(prepare_threshold=None)
+        return self
 
     def query(self, sql, parameters=None):
         """Run one statement on a fresh connection. Return its rows, or None if it has none."""
-        with self.connect() as connection:
+        with nullcontext(self._session) if self._session and not self._session.closed else self.connect() as connection:
             cursor = connection.execute(sql, parameters)
             return cursor.fetchall() if cursor.description else None
 
@@ -276,6 +283,15 @@ class Cluster:
     def command(self, *arguments, **options):
         """Run a `crossdock` command with this cluster's credentials."""
         return crossdock(*arguments, environment=self.environment, **options)
+
+    def recover(self):
+        """Starts the stores if need be, and has them believed without the workers that they list."""
+        for store in self.stores:
+            if not store.is_running():
+                store.start()
+        done = self.command("recover", "--store", ",".join(self.store_urls), timeout=60)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
 
     def load(self, table, *paths):
         done = self.command("load", "--server", self.http_url, table, *paths)

@@ -1,8 +1,6 @@
-//! Creates a cluster on empty stores.
-//!
-//! No coordinator does this. Stores whose volumes failed to mount look exactly like new ones, so only an operator can
-//! say that they are new.
+//! What only an operator may do: create a cluster, and have its stores believed without their witnesses.
 
+use crossdock_commit::{Head, Slot};
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, Result};
 use crossdock_storage::{Storage, TABLES_FOLDER};
 use uuid::Uuid;
@@ -11,16 +9,16 @@ use crate::root::Root;
 use crate::root_store::RootStore;
 use crate::stores::Marks;
 
-/// Writes the first root. It fails with `AlreadyExists`, and writes nothing, if any store holds a part of a cluster that
-/// has been served. Until then it may be repeated.
+/// Writes the first root. No coordinator does that, since stores whose volumes failed to mount look exactly like new ones.
+///
+/// It fails with `AlreadyExists`, and writes nothing, if any store holds a part of a cluster that has been served. Until
+/// then it may be repeated.
 pub async fn bootstrap(storage: &Storage) -> Result<ClusterId> {
     let roots = RootStore::new(storage);
-    if let Some(mark) = Marks::read(storage).await?.checkpoints().next() {
-        return Err(in_use(format!("the stores already hold cluster {}", mark.cluster)));
-    }
-    match roots.latest().await?.map(|latest| latest.root) {
-        Some(root) if root.epoch == Epoch(0) => return Ok(root.cluster),
-        Some(root) => return Err(in_use(format!("the stores already hold cluster {}", root.cluster))),
+    let survey = roots.survey(Marks::read(storage).await?.checkpoints().collect()).await?;
+    match survey.marks.first().copied().or(survey.latest().map(|root| root.checkpoint())) {
+        Some(found) if found.epoch == Epoch(0) && survey.marks.is_empty() => return Ok(found.cluster),
+        Some(found) => return Err(in_use(format!("the stores already hold cluster {}", found.cluster))),
         None => {}
     }
     if let Some(file) = storage.list(TABLES_FOLDER).await?.first() {
@@ -28,8 +26,23 @@ pub async fn bootstrap(storage: &Storage) -> Result<ClusterId> {
     }
     storage.store(0).check_conditional_writes().await?;
     let root = Root::first(ClusterId(Uuid::new_v4()));
-    roots.write_first(&root, None).await?;
+    roots.write(Slot::First, &root, None, None).await?;
     Ok(root.cluster)
+}
+
+/// Tells the coordinator, whether it is waiting already or starts later, to take the stores as they are now. Returns the
+/// head of their root.
+pub async fn recover(storage: &Storage) -> Result<Head> {
+    let roots = RootStore::new(storage);
+    let survey = roots.survey(Vec::new()).await?;
+    let Some((root, recovery)) = survey.latest().zip(survey.accepted()) else {
+        let hint =
+            "If they came back empty, give them their disks. A new cluster is created by crossdock init.";
+        return Err(ErrorKind::StoreLostData.with("the stores hold no cluster").with_hint(hint));
+    };
+    Marks::read(storage).await?.check_places(root.cluster)?;
+    roots.write_recovery(&recovery).await?;
+    Ok(root.head.clone())
 }
 
 fn in_use(message: String) -> Error {

@@ -101,7 +101,9 @@ pub(crate) fn stores_behind(marks: &Marks, root: &Root) -> Result<Vec<bool>> {
         None => marks[position].is_none_or(|mark| position > 0 && mark.revision < root.marked_revision),
     };
     match (0..count).find(has_lost_the_only_copy) {
-        Some(position) if marks[position].is_none() => Err(stores::lost(position, root.cluster)),
+        Some(position) if marks[position].is_none() => {
+            Err(crossdock_commit::errors::lost(position, root.cluster))
+        }
         Some(position) => Err(stores::gone_back(position)),
         None => Ok((0..count).map(is_behind).collect()),
     }
@@ -174,7 +176,7 @@ pub(crate) async fn make_second_copies(storage: &Storage) -> Result<()> {
     match copy_all(storage, &copies).await {
         Err(error) if error.kind == ErrorKind::DiskFull => {
             let is_still_earlier =
-                RootStore::new(storage).read_first().await?.is_some_and(|(root, _)| root.sequence.is_none());
+                RootStore::new(storage).read_first().await?.is_some_and(|root| root.sequence.is_none());
             let made = copies.iter().map(|copy| (copy.to, copy.path));
             for (position, path) in made.chain(second_copies(storage, &listings)).filter(|_| is_still_earlier)
             {
@@ -248,7 +250,7 @@ async fn delete_waste<'a>(
         needed.extend(copies.extract_if(.., |copy| is_needed(copy.path)));
         waste.extend(copies.iter().map(|copy| (storage.store(copy.from), copy.path.to_owned())));
     }
-    let confirm = async { RootStore::new(storage).read_ours(root).await.map(drop) };
+    let confirm = async { RootStore::new(storage).check_still_stored(root).await };
     reused_names::delete(waste, confirm).await.map(|_| needed)
 }
 

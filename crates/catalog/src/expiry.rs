@@ -7,9 +7,9 @@ use iceberg::spec::ManifestFile;
 
 use crate::files::{Files, METADATA_SUFFIX, beside};
 use crate::foreign_snapshots::is_in;
+use crate::ledger::Ledger;
 use crate::outline;
 use crate::reused_names;
-use crate::root::Ledger;
 
 /// The paths of the files that an expiry has made waste, and that are still there.
 #[derive(Default)]

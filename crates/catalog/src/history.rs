@@ -13,10 +13,11 @@ use serde_json::Value;
 use crate::files::loose_metadata_path;
 use crate::interruption::note_sent;
 use crate::layout::{built, changing, name_mapping, with_name_mapping};
+use crate::ledger::TableTurn;
 use crate::metadata::references;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::past_types::DatedColumns;
-use crate::root::{Pointer, Root, TableTurn};
+use crate::root::{Pointer, Root};
 use crate::{Catalog, TableChange, Transaction};
 
 /// A table with this property forgets its older versions as it is written to, down to about this many.

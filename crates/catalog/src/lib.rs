@@ -7,9 +7,9 @@
 //!
 //! A read goes from [`Catalog::pin`] through `version` to `table`, which prunes by `outline`, `manifest`,
 //! `partitions` and `top`, and finds in `deletes` what has been deleted. A write goes from `append` into a
-//! `transaction`, which keeps a `draft` of each table, and then through `commit` and `snapshot` to `root`.
-//! `sweep` deletes the files that no version needs. `checksum` and `rollback` make sure that what is read
-//! is what was last written. `takeover` opens the catalog, `root_store` and `stores` watch over the stores' disks, and
+//! `transaction`, which keeps a `draft` of each table, and then through `commit` and `snapshot` to the `ledger`.
+//! `sweep` deletes the files that no version needs. `takeover` and `leadership` run the commit protocol, which is
+//! in `crossdock_commit`. `checksum` makes sure that what is read is what was written, `stores` watches over the stores' disks, and
 //! `catch_up` refills one that has lost files. `sources` reads the tables that are defined elsewhere, in the same way.
 
 mod alter;
@@ -35,7 +35,8 @@ mod history;
 mod interruption;
 mod late_files;
 mod layout;
-mod lineage;
+mod leadership;
+mod ledger;
 mod locks;
 mod manifest;
 mod manifest_list;
@@ -50,8 +51,6 @@ mod provenance;
 mod requester;
 mod reused_names;
 mod rights;
-mod roll_call;
-mod rollback;
 mod root;
 mod root_store;
 mod snapshot;
@@ -73,7 +72,8 @@ use std::sync::Arc;
 
 pub use alter::{ColumnChange, TableChange};
 pub use append::{Append, Rewrite};
-pub use bootstrap::bootstrap;
+pub use bootstrap::{bootstrap, recover};
+pub use crossdock_commit::errors::may_have_landed;
 use crossdock_datafile::{Cache, Reader};
 use crossdock_plan::{AsOf, TableRef};
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Result};
@@ -90,15 +90,15 @@ use futures::future::{BoxFuture, join};
 pub use history::{KEEP_SECONDS, KEEP_VERSIONS, PastVersion};
 pub use interruption::commit_unless;
 pub use layout::{NewColumn, TableDefinition};
+pub use leadership::Leadership;
+use ledger::Ledger;
+pub use ledger::explained_by;
 pub use locks::TableLock;
 pub use outline::SUFFIX as OUTLINE_SUFFIX;
 use requester::Reliances;
 pub use requester::Requester;
 pub use rights::{Acl, Actor, Object, PUBLIC, Principal, Privilege, READERS, WRITERS};
-pub use roll_call::RollCall;
-pub use rollback::Awaited;
-pub use root::{EPOCH_TRUSTED_FOR, explained_by, may_have_landed};
-use root::{Ledger, Pointer};
+use root::Pointer;
 pub use sources::connections::{Connection, ConnectionKind};
 pub use sources::export::Export;
 pub use sources::folder::options::{format_to_read, usual_dialect};
@@ -107,7 +107,7 @@ pub use sources::rest::{AttachedAppend, AttachedCatalog};
 pub use subset::{DataFile, RowsToSkip};
 pub use succession::{Placement, Placer};
 pub use table::{ColumnStatistics, Table, TableStatistics};
-pub use takeover::Candidate;
+pub use takeover::{Takeover, is_contradicted_by};
 pub use top::Top;
 pub use transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
 pub use types::table_type;
@@ -150,24 +150,22 @@ impl Catalog {
     /// Takes the next epoch, after which no earlier coordinator can commit. Stores that are not
     /// those of the remembered cluster, or have lost more than they can copy from each other, are refused
     /// with `StoreLostData`.
-    pub fn open_as(storage: Storage, candidate: Candidate) -> BoxFuture<'static, Result<Self>> {
-        Box::pin(Self::take_over(storage, candidate))
+    pub fn open_as(storage: Storage, takeover: Takeover) -> BoxFuture<'static, Result<Self>> {
+        Box::pin(Self::take_over(storage, takeover))
     }
 
-    /// The same for a process that no successor needs to reach.
-    pub fn open(
-        storage: Storage,
-        remembered: impl IntoIterator<Item = Checkpoint>,
-    ) -> BoxFuture<'static, Result<Self>> {
-        Self::open_as(
-            storage,
-            Candidate { remembered: remembered.into_iter().collect(), ..Candidate::default() },
-        )
+    /// The same for a process that has no workers, and that no successor needs to reach.
+    pub fn open(storage: Storage, remembered: Option<Checkpoint>) -> BoxFuture<'static, Result<Self>> {
+        Self::open_as(storage, Takeover { remembered, ..Takeover::default() })
     }
 
-    async fn take_over(storage: Storage, candidate: Candidate) -> Result<Self> {
+    async fn take_over(storage: Storage, takeover: Takeover) -> Result<Self> {
+        let file = takeover.file.clone();
+        let takeover::Taken { root, leader, reached } = takeover::take_over(&storage, takeover).await?;
+        let leadership = Leadership::new(leader, &storage, file);
+        leadership.remember(root.checkpoint()).await;
         let shared = Arc::new(Shared {
-            ledger: Ledger::take_over(&storage, &candidate).await?,
+            ledger: Ledger::new(&storage, leadership, root, reached),
             files: Files::new(storage.clone(), Reader::new(storage, READER_CACHE_BYTES)),
             versions: Cache::new(VERSION_CACHE_BYTES, |version| version.memory_bytes()),
             live_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
@@ -180,14 +178,12 @@ impl Catalog {
         });
         // No write that an earlier coordinator began can commit any more.
         sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;
-        let background = join(sweep::run(shared.clone()), rollback::keep_root_current(shared.clone()));
-        let background = join(background, sources::staging::keep_cleaning(shared.clone()));
+        let background = join(sweep::run(shared.clone()), sources::staging::keep_cleaning(shared.clone()));
         let background = join(background, late_files::keep_deleting(shared.clone()));
         let background = join(background, catch_up::keep_history_copied(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
         let writer = shared.clone();
-        let commits =
-            crossdock_resources::spawn(essential(async move { writer.ledger.write_groups().await }));
+        let commits = crossdock_resources::spawn(essential(async move { writer.ledger.run().await }));
         let catalog = Self {
             shared,
             requester: None,
@@ -207,6 +203,21 @@ impl Catalog {
         self.shared.ledger.root().cluster
     }
 
+    /// The latest commit.
+    pub fn checkpoint(&self) -> Checkpoint {
+        self.shared.ledger.root().checkpoint()
+    }
+
+    /// The commit protocol, to which the coordinator reports what its workers and predecessors do.
+    pub fn leadership(&self) -> &Leadership {
+        &self.shared.ledger.leadership
+    }
+
+    /// Returns once the stored root lists the workers as they are now.
+    pub async fn commit_worker_list(&self) -> Result<()> {
+        self.shared.ledger.commit_at_once(|_| Ok(())).await
+    }
+
     /// Where the latest coordinators listened for workers, this one included.
     pub fn coordinator_addresses(&self) -> Vec<String> {
         self.shared.ledger.root().addresses.clone()
@@ -219,14 +230,9 @@ impl Catalog {
         self.check_moved_stores().await
     }
 
-    /// The part of [`Self::confirm_current`] that asks only the store which holds the root.
+    /// The part of [`Self::confirm_current`] that asks only the stores which hold the root, or else the workers.
     pub async fn confirm_epoch(&self) -> Result<()> {
         self.shared.ledger.confirm_current().await
-    }
-
-    /// Fails if the root's copy is a successor's. One that was given a new first store has left no trace on ours.
-    pub async fn confirm_epoch_by_the_copy(&self) -> Result<()> {
-        self.shared.ledger.check_copy().await.map(drop)
     }
 
     /// Waits until each commit that was abandoned, or that ended in doubt, has landed or never can.

@@ -10,15 +10,17 @@
 use std::collections::BTreeSet;
 
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_storage::{Sighting, Storage};
+use crossdock_storage::{Sighting, Storage, TABLES_FOLDER};
 use futures::{StreamExt, TryStreamExt, stream};
 use uuid::Uuid;
 
-use crate::root::{Ledger, Root};
+use crate::ledger::Ledger;
+use crate::root::Root;
 
 const CONCURRENT_REQUESTS: usize = 16;
 /// A crash leaves at most so many names listed.
 const NAMES_AT_ONCE: usize = 256;
+const SET_ASIDE_FOLDER: &str = "set-aside";
 
 /// Each of our own writes has a folder that is named by a UUID, and no commit may bring back a file that has left one.
 /// Other tools may use a deleted file's name again.
@@ -68,6 +70,26 @@ pub(crate) async fn delete_from_table(storage: &Storage, paths: &[String], ledge
             Ok(())
         });
         unlist.await?;
+    }
+    Ok(())
+}
+
+/// A `store` that a restore has missed may hold a later file under a name that the restored root uses, and nothing tells
+/// the two apart. So each such name is freed. It is then filled from a store that was restored, or else reading it fails.
+pub(crate) async fn set_aside(store: &Storage) -> Result<()> {
+    let mut files = store.list(TABLES_FOLDER).await?;
+    files.retain(|file| may_be_reused(&file.path));
+    if !files.is_empty() {
+        let url = store.urls().next();
+        tracing::warn!(
+            store = url,
+            files = files.len(),
+            "moving other tools' files to {SET_ASIDE_FOLDER}/, since this store was not restored"
+        );
+    }
+    for file in files {
+        store.copy_to(&file.path, file.bytes, store, &format!("{SET_ASIDE_FOLDER}/{}", file.path)).await?;
+        store.delete(&file.path).await?;
     }
     Ok(())
 }

@@ -1,202 +1,149 @@
-//! Where the root is kept: on the first store, and with several stores, in a copy on the second.
-//!
-//! The first store alone decides races, by compare-and-swap. The copy is written after it, and before the
-//! commit is acknowledged or shown to anyone. So the copy is never ahead of a first store that is well, and it
-//! never lacks a commit that a client knows of. If the root does not include the copy, the first store has
-//! lost writes, and the copy takes its place at the next takeover. Either counts as lost if it is
-//! damaged while the other is whole.
+//! Reads and writes the root, its copy, and an operator's recovery. `crossdock_commit` decides what they mean.
 
-use crossdock_protocol::{Error, ErrorKind, Result};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crossdock_commit::{Layout, Recovery, Slot};
+use crossdock_protocol::{Checkpoint, Error, Result};
 use crossdock_storage::wire::Restart;
 use crossdock_storage::{Storage, Version};
+use parking_lot::Mutex;
 
+use crate::checksum;
 use crate::root::Root;
-use crate::{checksum, rollback, stores};
 
-const PATH: &str = "catalog/root.json";
-const COPY_PATH: &str = "catalog/root-copy.json";
+/// The root's path in each slot.
+const PATHS: [&str; 2] = ["catalog/root.json", "catalog/root-copy.json"];
 /// Written only to learn whether the copy could be. It is not empty, since a disk that takes no data may still take that.
 const PROBE_PATH: &str = "catalog/root-probe.json";
+const RECOVERY_PATH: &str = "catalog/recovery.json";
+
+pub(crate) type Stored = crossdock_commit::Stored<Root, Version>;
+pub(crate) type Survey = crossdock_commit::Survey<Root, Version>;
+type Decoded = (Bytes, Arc<Root>);
 
 pub(crate) struct RootStore {
-    first: Storage,
-    second: Option<Storage>,
-}
-
-/// The latest root that any store holds.
-pub(crate) struct Latest {
-    pub root: Root,
-    /// Of what the first store holds, which may be an older root.
-    pub version: Option<Version>,
-    /// Whether no later root can have been lost: a store that holds this one has not restarted since it was written.
-    pub is_certain: bool,
-    /// If it is not certain: the least suspect of the ways in which those stores have restarted.
-    pub restart: Restart,
-}
-
-/// What one store holds in the root's place.
-#[derive(Default)]
-struct Stored {
-    root: Option<Root>,
-    version: Option<Version>,
-    /// Why there is a version, and no root.
-    damage: Option<Error>,
-}
-
-impl Stored {
-    fn whole(self) -> Option<(Root, Version)> {
-        self.root.zip(self.version)
-    }
+    pub layout: Layout,
+    /// The store of each slot.
+    stores: Vec<Storage>,
+    /// What each slot held when it was last read. Every statement reads the root, and most find it unchanged.
+    decoded: Mutex<[Option<Decoded>; 2]>,
 }
 
 impl RootStore {
     pub fn new(storage: &Storage) -> Self {
-        Self { first: storage.store(0), second: storage.each_store().nth(1) }
-    }
-
-    pub async fn latest(&self) -> Result<Option<Latest>> {
-        // The copy is read first, so that a commit between the two reads cannot put it ahead.
-        let copy = self.read_copy().await?;
-        let stored = read(&self.first, PATH).await?;
-        let (version, damage) = (stored.version.clone(), stored.damage.clone().or(copy.damage.clone()));
-        let (stored, copy) = (stored.whole(), copy.whole());
-        let is_certain =
-            stored.iter().chain(&copy).any(|(root, version)| root.incarnation == version.incarnation());
-        let restart_of =
-            |(root, version): &(Root, Version)| Restart::between(root.incarnation, version.incarnation());
-        let restart = stored.iter().chain(&copy).map(restart_of).max().unwrap_or(Restart::InPlace);
-        let root = match (stored.map(|(root, _)| root), copy) {
-            (Some(root), Some((copy, _)))
-                if copy.cluster != root.cluster || root.includes(copy.checkpoint()) =>
-            {
-                root
-            }
-            (_, Some((root, _))) | (Some(root), None) => root,
-            (None, None) => return damage.map_or(Ok(None), Err),
+        let layout = match storage.store_count() {
+            1 if storage.is_service() => Layout::Bucket,
+            1 => Layout::OneStore,
+            _ => Layout::Mirrored,
         };
-        Ok(Some(Latest { root, version, is_certain, restart }))
+        Self { layout, stores: storage.each_store().take(2).collect(), decoded: Mutex::default() }
     }
 
-    /// Reads the first store's root, and checks it as [`Self::check_ours`] does.
-    pub async fn read_ours(&self, known: &Root) -> Result<(Version, bool)> {
-        let (root, version) = self.read_first().await?.ok_or_else(|| stores::lost(0, known.cluster))?;
-        let is_certain = self.check_ours(known, &root, &version).await?;
-        Ok((version, is_certain))
+    /// `marks` are the commits that the stores' marks remembered just now.
+    pub async fn survey(&self, marks: Vec<Checkpoint>) -> Result<Survey> {
+        let (second, second_damage) = self.read_with_damage(Slot::Second).await?;
+        let (first, first_damage) = self.read_with_damage(Slot::First).await?;
+        let mut survey = Survey { marks, second, first, recovery: None };
+        if survey.latest().is_none() {
+            return first_damage.or(second_damage).map_or(Ok(survey), Err);
+        }
+        if !survey.is_certain() {
+            survey.recovery = self.read_recovery().await?;
+        }
+        Ok(survey)
     }
 
-    pub async fn read_first(&self) -> Result<Option<(Root, Version)>> {
-        let stored = read(&self.first, PATH).await?;
-        match stored.damage {
-            Some(damage) if self.read_copy().await?.root.is_none() => Err(damage),
-            _ => Ok(stored.whole()),
+    /// A damaged root counts as missing, since the other can replace it. It is an error if there is no other.
+    pub async fn read(&self, slot: Slot) -> Result<Stored> {
+        let (stored, damage) = self.read_with_damage(slot).await?;
+        match damage.filter(|_| slot == Slot::First) {
+            Some(damage) if self.read_with_damage(Slot::Second).await?.0.root.is_none() => Err(damage),
+            _ => Ok(stored),
         }
     }
 
-    /// `root` and `version` are what the first store held at some moment after `known` had been stored. Fails unless that
-    /// is `known` or a later commit of the same coordinator.
-    ///
-    /// A store that has restarted may have gone back to a time before we were replaced. So this also returns whether
-    /// one that has not restarted says the same.
-    pub async fn check_ours(&self, known: &Root, root: &Root, version: &Version) -> Result<bool> {
-        if root.coordinator != known.coordinator || root.revision < known.revision {
-            return Err(divergence(0, known, root));
-        }
-        if version.incarnation() == known.incarnation {
-            return Ok(true);
-        }
-        Ok(self
-            .read_our_copy(known)
-            .await?
-            .is_some_and(|(copy, version)| copy.incarnation == version.incarnation()))
+    pub async fn read_first(&self) -> Result<Option<Arc<Root>>> {
+        Ok(self.read(Slot::First).await?.root)
     }
 
-    /// Returns whether the copy, if there should be one, has reached `known`. Fails if it is a successor's.
-    pub async fn check_copy(&self, known: &Root) -> Result<bool> {
-        let copy = self.read_our_copy(known).await?;
-        Ok(self.second.is_none() || copy.is_some_and(|(copy, _)| copy.revision >= known.revision))
+    /// Fails unless the first store holds `known`, or a later commit of the same coordinator.
+    pub async fn check_still_stored(&self, known: &Root) -> Result<()> {
+        known.check_still_stored(self.read(Slot::First).await?.head())
     }
 
-    /// `None` also if it is a predecessor's.
-    async fn read_our_copy(&self, known: &Root) -> Result<Option<(Root, Version)>> {
-        match self.read_copy().await?.whole() {
-            Some((copy, version)) if copy.coordinator == known.coordinator => Ok(Some((copy, version))),
-            Some((copy, _)) if !known.includes(copy.checkpoint()) => Err(divergence(1, known, &copy)),
-            _ => Ok(None),
+    /// Compare-and-swap. The root is stored as having been written in `incarnation`.
+    pub async fn write(
+        &self,
+        slot: Slot,
+        root: &Root,
+        incarnation: Option<u64>,
+        expected: Option<&Version>,
+    ) -> Result<Version> {
+        let bytes = if root.incarnation == incarnation {
+            root.encode()
+        } else {
+            root.written_in(incarnation).encode()
+        };
+        let store = &self.stores[slot as usize];
+        match expected {
+            Some(version) => store.put_if_unchanged(PATHS[slot as usize], bytes?, version).await,
+            None => store.put_if_absent(PATHS[slot as usize], bytes?).await,
         }
     }
 
     /// Returns once the second store answers. A commit that found it away only after writing to the first
     /// would be left in doubt, and would hold up every read.
     pub async fn wait_for_second_store(&self) -> Result<()> {
-        let Some(second) = &self.second else { return Ok(()) };
-        second.find(COPY_PATH).await.map(drop)
+        let Some(second) = self.stores.get(1) else { return Ok(()) };
+        second.find(PATHS[1]).await.map(drop)
     }
 
     /// Returns once the second store takes a write. One whose disk has gone read-only still answers.
     pub async fn wait_until_second_store_writes(&self) -> Result<()> {
-        let Some(second) = &self.second else { return Ok(()) };
+        let Some(second) = self.stores.get(1) else { return Ok(()) };
         second.put(PROBE_PATH, "{}".into()).await
     }
 
-    /// The compare-and-swap on the first store. It must be followed by [`Self::write_copy`].
-    pub async fn write_first(&self, root: &Root, expected: Option<&Version>) -> Result<Version> {
-        write(&self.first, PATH, root, expected).await
+    /// A damaged recovery counts as none, and the operator's next one replaces it.
+    pub async fn read_recovery(&self) -> Result<Option<Recovery>> {
+        let found = self.stores[0].get_versioned(RECOVERY_PATH).await?;
+        Ok(found.and_then(|(bytes, _)| serde_json::from_slice(&bytes).ok()))
     }
 
-    /// Brings the copy up to `root`, which the first store has taken. It never puts the copy back.
-    pub async fn write_copy(&self, root: &Root) -> Result<()> {
-        let Some(second) = &self.second else { return Ok(()) };
-        let mut tries = 0;
-        loop {
-            tries += 1;
-            let Stored { root: copy, version, .. } = self.read_copy().await?;
-            if let Some(copy) = copy.filter(|copy| !root.includes(copy.checkpoint())) {
-                let is_ahead = copy.includes(root.checkpoint());
-                return if is_ahead { Ok(()) } else { Err(divergence(1, root, &copy)) };
+    pub async fn write_recovery(&self, recovery: &Recovery) -> Result<()> {
+        self.stores[0].put(RECOVERY_PATH, serde_json::json!(recovery).to_string().into()).await
+    }
+
+    async fn read_with_damage(&self, slot: Slot) -> Result<(Stored, Option<Error>)> {
+        let Some(store) = self.stores.get(slot as usize) else { return Ok(Default::default()) };
+        let Some((bytes, version)) = store.get_versioned(PATHS[slot as usize]).await? else {
+            return Ok(Default::default());
+        };
+        let stored =
+            Stored { incarnation: version.incarnation(), version: Some(version), ..Stored::default() };
+        match self.decode(slot, &bytes) {
+            Ok(root) => {
+                let is_moved = Restart::between(root.incarnation, stored.incarnation) != Restart::InPlace;
+                Ok((Stored { root: Some(root), is_moved, ..stored }, None))
             }
-            let incarnation = version.as_ref().and_then(Version::incarnation);
-            match write(second, COPY_PATH, &root.written_in(incarnation), version.as_ref()).await {
-                Err(error) if stores::is_worth_repeating(&error, tries) => {}
-                outcome => return outcome.map(drop),
+            // A later version wrote it, and it must not be replaced.
+            Err(error) if checksum::proves_whole(bytes) => Err(error),
+            Err(error) => {
+                tracing::warn!(%error, "a store holds a damaged root");
+                Ok((stored, Some(error)))
             }
         }
     }
 
-    async fn read_copy(&self) -> Result<Stored> {
-        let Some(second) = &self.second else { return Ok(Stored::default()) };
-        read(second, COPY_PATH).await
-    }
-}
-
-async fn read(store: &Storage, path: &str) -> Result<Stored> {
-    let Some((bytes, version)) = store.get_versioned(path).await? else { return Ok(Stored::default()) };
-    match Root::decode(path, bytes.clone()) {
-        Ok(root) => Ok(Stored { root: Some(root), version: Some(version), damage: None }),
-        // A later version wrote it, and it must not be replaced.
-        Err(error) if checksum::proves_whole(bytes) => Err(error),
-        Err(error) => {
-            tracing::warn!(%error, "a store holds a damaged root");
-            Ok(Stored { root: None, version: Some(version), damage: Some(error) })
+    fn decode(&self, slot: Slot, bytes: &Bytes) -> Result<Arc<Root>> {
+        if let Some((last_bytes, root)) = &self.decoded.lock()[slot as usize]
+            && last_bytes == bytes
+        {
+            return Ok(root.clone());
         }
-    }
-}
-
-async fn write(store: &Storage, path: &str, root: &Root, expected: Option<&Version>) -> Result<Version> {
-    match expected {
-        Some(version) => store.put_if_unchanged(path, root.encode()?, version).await,
-        None => store.put_if_absent(path, root.encode()?).await,
-    }
-}
-
-/// Why the store at `position` holds `found`, which does not follow from `known` by our own commits.
-fn divergence(position: usize, known: &Root, found: &Root) -> Error {
-    if found.cluster != known.cluster {
-        stores::foreign(position, found.cluster, known.cluster)
-    } else if found.epoch > known.epoch {
-        let message =
-            format!("this coordinator (epoch {}) has been replaced by epoch {}", known.epoch, found.epoch);
-        ErrorKind::Superseded.with(message)
-    } else {
-        rollback::refusal(found.revision, known.revision)
+        let root = Arc::new(Root::decode(PATHS[slot as usize], bytes.clone())?);
+        self.decoded.lock()[slot as usize] = Some((bytes.clone(), root.clone()));
+        Ok(root)
     }
 }

@@ -14,6 +14,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
+use crossdock_commit::errors::{foreign, is_worth_repeating, lost, wrong_stores};
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result};
 use crossdock_storage::wire::Restart;
 use crossdock_storage::{Storage, Version};
@@ -99,7 +100,7 @@ impl Mark {
             return Err(foreign(position, self.cluster, cluster));
         }
         if (self.position, self.stores) != (position, stores) {
-            return Err(refusal(format!(
+            return Err(wrong_stores(format!(
                 "the list of stores has changed: store {} of {stores} was store {} of {}",
                 position + 1,
                 self.position + 1,
@@ -123,6 +124,14 @@ impl Marks {
     /// The commits that the marks remember.
     pub fn checkpoints(&self) -> impl Iterator<Item = Checkpoint> {
         self.0.iter().flatten().map(|(mark, _)| mark.checkpoint())
+    }
+
+    /// The positions of the stores that remember a commit which `root` lacks.
+    pub fn ahead_of(&self, root: &Root) -> Vec<usize> {
+        let is_ahead = |&position: &usize| {
+            self.0[position].as_ref().is_some_and(|(mark, _)| !root.includes(mark.checkpoint()))
+        };
+        (0..self.0.len()).filter(is_ahead).collect()
     }
 
     /// Which life of each store answered.
@@ -324,19 +333,6 @@ impl Stores {
     }
 }
 
-/// For a conditional write that is safe to make again after a fresh read. One that meets a restart of its store fails
-/// its condition, and is reported as a lost race or as having an unknown outcome.
-pub(crate) fn is_worth_repeating(error: &Error, tries: u32) -> bool {
-    error.kind == ErrorKind::Conflict || error.kind == ErrorKind::StoreUnavailable && tries < 4
-}
-
-pub(crate) fn lost(position: usize, cluster: ClusterId) -> Error {
-    refusal(format!(
-        "store {} does not hold its part of cluster {cluster}: it came back empty, or the list of stores has changed",
-        position + 1
-    ))
-}
-
 /// No option excuses this, since the root would name files that are nowhere.
 pub(crate) fn gone_back(position: usize) -> Error {
     let message = format!(
@@ -345,16 +341,5 @@ pub(crate) fn gone_back(position: usize) -> Error {
     );
     ErrorKind::StoreLostData.with(message).with_hint(
         "Give that store its latest disk. To restore a backup instead, put every store back to it.",
-    )
-}
-
-pub(crate) fn foreign(position: usize, found: ClusterId, expected: ClusterId) -> Error {
-    refusal(format!("store {} belongs to cluster {found}, not to cluster {expected}", position + 1))
-}
-
-fn refusal(message: String) -> Error {
-    ErrorKind::StoreLostData.with(message).with_hint(
-        "Give the same stores in the same order, each with its own folder. \
-         To start a new cluster, give every node an empty folder.",
     )
 }

@@ -1,132 +1,226 @@
-//! How a coordinator comes to own the root: it checks the stores against all that is remembered of them, takes the
-//! next epoch, and has any store that is behind catch up. It goes on trying for as long as a try may succeed.
+//! Runs the commit protocol's [`Candidate`] with real stores and workers, and then has any store that is behind catch
+//! up. It goes on trying for as long as a try may succeed.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use crossdock_commit::errors::is_worth_repeating;
+use crossdock_commit::{Candidate, Claim, CopyStep, Decision, Leader, Obstacle, Restore, Slot, copy_step};
+use crossdock_protocol::messages::Registration;
 use crossdock_protocol::{Checkpoint, Epoch, Error, ErrorKind, Result};
+use crossdock_resources::CheckpointFile;
 use crossdock_storage::{Storage, Version};
-use tokio::sync::OnceCell;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tokio::time::{Instant, timeout};
+use uuid::Uuid;
 
 use crate::expiry::unless_gone;
+use crate::leadership::{POLL_INTERVAL, Reminder};
 use crate::root::Root;
-use crate::root_store::{Latest, RootStore};
+use crate::root_store::{RootStore, Survey};
 use crate::sources::staging::Leftovers;
 use crate::stores::{self, Marks, Sequence};
-use crate::{catch_up, rollback};
+use crate::{catch_up, reused_names};
 
 /// After losing this many races, a successor asks its predecessor to stop committing.
 const TRIES_BEFORE_ASKING: u32 = 3;
 /// Registered tables lie elsewhere, and say nothing of where the cluster is.
 const TABLES_TO_ASK: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-/// So many of the latest coordinators are told by each successor that they have been replaced.
-const MAX_ADDRESSES: usize = 8;
+/// Even stores that need no witness are held against a worker's memory, if one calls within this time.
+const FIRST_WORKER_WAIT: Duration = Duration::from_millis(500);
+/// See [`Obstacle::NoWitness`].
+const UNLISTED_WORKER_WAIT: Duration = Duration::from_secs(12);
 
 /// A coordinator that is about to take over.
 #[derive(Default)]
-pub struct Candidate {
-    /// What it and the workers in reach know to have been saved.
-    pub remembered: Vec<Checkpoint>,
+pub struct Takeover {
+    /// What this node knows to have been saved.
+    pub remembered: Option<Checkpoint>,
+    /// Each commit is written here before it is acknowledged, unless the disk hangs.
+    pub file: Option<CheckpointFile>,
     /// Where its successors can reach it, as `host:port`.
     pub address: Option<String>,
-    /// How long it waits for a worker, should the stores that hold the root restart.
-    pub witness_patience: Duration,
-    /// The incarnation of the first store for which it has waited for the workers, if it had to.
-    pub heard_in: Option<u64>,
+    /// The latest revision that is given up, because the stores were put back to a backup.
+    pub restore_revision: Option<u64>,
+    /// The workers that call, from when this is first polled. Without it, every wait is an error.
+    pub workers: Option<BoxStream<'static, Vec<Registration>>>,
 }
 
-/// Returns our first root, its version on the first store, and the sequence that every store's mark has reached.
-pub(crate) async fn take_over(storage: &Storage, candidate: &Candidate) -> Result<(Root, Version, Sequence)> {
+pub(crate) struct Taken {
+    pub root: Arc<Root>,
+    pub leader: Leader<Root, Version>,
+    /// Every store's mark has reached this sequence.
+    pub reached: Sequence,
+}
+
+struct Campaign<'a> {
+    storage: &'a Storage,
+    roots: RootStore,
+    candidate: Candidate,
+    lost_races: u32,
+    has_made_second_copies: bool,
+}
+
+pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<Taken> {
     storage.store(0).check_conditional_writes().await?;
-    let second_copies = OnceCell::new();
-    let taken = keep_trying(|tries| take_next_epoch(storage, candidate, &second_copies, tries)).await?;
-    let (root, version) = taken.ok_or_else(|| {
-        ErrorKind::StoreUnavailable.with("the first store has restarted during the takeover")
-    })?;
-    let reached = keep_trying(|_| catch_up::run(storage, &root)).await?;
-    Ok((root, version, reached))
-}
-
-/// `work` is told how many tries have failed.
-async fn keep_trying<T, F: Future<Output = Result<T>>>(work: impl Fn(u32) -> F) -> Result<T> {
-    let mut tries = 0;
-    loop {
-        match work(tries).await {
-            Err(error) if matches!(error.kind, ErrorKind::Conflict | ErrorKind::StoreUnavailable) => {
-                tracing::info!(%error, "trying again to take over");
-            }
-            outcome => return outcome,
-        }
-        tries += 1;
-        tokio::time::sleep(RETRY_PAUSE.mul_f64(rand::random())).await;
-    }
-}
-
-/// `None` if the stores may have gone back since the workers were heard, who must then be heard again.
-async fn take_next_epoch(
-    storage: &Storage,
-    candidate: &Candidate,
-    second_copies: &OnceCell<()>,
-    tries: u32,
-) -> Result<Option<(Root, Version)>> {
+    let Takeover { remembered, address, restore_revision, mut workers, .. } = takeover;
+    // No catalog commits once a microsecond, so no absent node remembers a revision as high as this.
+    let fresh_revision =
+        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_micros() as u64);
+    let restore = restore_revision.map(|given_up| Restore { given_up, fresh_revision });
     let roots = RootStore::new(storage);
-    // Marks are read first: they are written after the root, so it must include what they remember.
-    let marks = Marks::read(storage).await?;
-    let witnesses: Vec<_> = candidate.remembered.iter().copied().chain(marks.checkpoints()).collect();
-    if let Some(mark) = marks.checkpoints().next() {
-        marks.check_places(mark.cluster)?;
-    }
-    let location = storage.store(0).url_of("");
-    let (root, version) = match (roots.latest().await?, witnesses.first()) {
-        (Some(Latest { is_certain: false, version, root, .. }), _)
-            if root.revision > 0
-                && !candidate.witness_patience.is_zero()
-                && version.as_ref().and_then(Version::incarnation) != candidate.heard_in =>
-        {
-            return Ok(None);
+    let candidate = Candidate::new(roots.layout, address, remembered, restore);
+    let mut campaign = Campaign { storage, roots, candidate, lost_races: 0, has_made_second_copies: false };
+    let mut reminder = Reminder::new(storage);
+    let began = Instant::now();
+    loop {
+        if workers.is_none() || began.elapsed() > UNLISTED_WORKER_WAIT {
+            campaign.candidate.stop_awaiting_unlisted_workers();
         }
-        (Some(Latest { mut root, version, is_certain, .. }), _) => {
-            // A backup looks like the latest root if no node remembers more. A bucket never shows that it was put back,
-            // and what this node remembers may come from the same backup.
-            if !is_certain || storage.is_service() {
-                root.leftovers.values_mut().for_each(Leftovers::allow_for_completion);
+        let may_decide =
+            workers.is_none() || campaign.candidate.has_witness() || began.elapsed() > FIRST_WORKER_WAIT;
+        match campaign.step(may_decide).await {
+            Ok(Step::Won(root, leader)) => {
+                return Ok(Taken { reached: catch_up(storage, &root).await?, root, leader: *leader });
             }
-            (root, version)
+            Ok(Step::StartOver) => {
+                return Err(ErrorKind::StoreUnavailable.with("a store has restarted during the takeover"));
+            }
+            Ok(Step::Wait(obstacle)) => {
+                let workers = workers
+                    .as_mut()
+                    .ok_or_else(|| ErrorKind::Configuration.with("the stores cannot be opened yet"))?;
+                obstacle.inspect(|obstacle| reminder.log(obstacle));
+                for worker in timeout(POLL_INTERVAL, workers.next()).await.ok().flatten().unwrap_or_default()
+                {
+                    campaign.candidate.hear(worker.name, worker.checkpoint, worker.has_copied_folder);
+                }
+            }
+            Err(error) => {
+                pause_unless_final(error).await?;
+                campaign.lost_races += 1;
+            }
         }
-        (None, Some(witness)) => return Err(stores::lost(0, witness.cluster)),
-        (None, None) => return Err(ErrorKind::StoreLostData.with("the stores hold no cluster")),
-    };
-    check_location(storage, &root, &location).await?;
-    if let Some(witness) = witnesses.iter().find(|witness| witness.cluster != root.cluster) {
-        return Err(stores::foreign(0, root.cluster, witness.cluster));
     }
-    // A start that is bound to fail must not depose anyone. A predecessor may have raised the marks since they were read.
-    if catch_up::stores_behind(&marks, &root).is_err() {
-        catch_up::stores_behind(&Marks::read(storage).await?, &root)?;
+}
+
+async fn catch_up(storage: &Storage, root: &Root) -> Result<Sequence> {
+    loop {
+        match catch_up::run(storage, root).await {
+            Err(error) => pause_unless_final(error).await?,
+            reached => return reached,
+        }
     }
-    if let Some(lost) = rollback::latest_lost(&root, &witnesses) {
-        return Err(rollback::refusal(root.revision, lost));
+}
+
+async fn pause_unless_final(error: Error) -> Result<()> {
+    if !matches!(error.kind, ErrorKind::Conflict | ErrorKind::StoreUnavailable) {
+        return Err(error);
     }
-    if root.sequence.is_none() && root.epoch > Epoch(0) && storage.store_count() > 1 {
-        second_copies.get_or_try_init(|| catch_up::make_second_copies(storage)).await?;
+    tracing::info!(%error, "trying again to take over");
+    tokio::time::sleep(RETRY_PAUSE.mul_f64(rand::random())).await;
+    Ok(())
+}
+
+enum Step {
+    Won(Arc<Root>, Box<Leader<Root, Version>>),
+    /// Listen for workers, and log the obstacle if there is one.
+    Wait(Option<Obstacle>),
+    StartOver,
+}
+
+impl Campaign<'_> {
+    async fn step(&mut self, may_decide: bool) -> Result<Step> {
+        let marks = Marks::read(self.storage).await?;
+        if let Some(mark) = marks.checkpoints().next() {
+            marks.check_places(mark.cluster)?;
+        }
+        let survey = self.roots.survey(marks.checkpoints().collect()).await?;
+        let claim = match self.candidate.decide(&survey, Uuid::new_v4()) {
+            Decision::SurveyAgain => return Err(ErrorKind::Conflict.with("the first store has restarted")),
+            Decision::StartOver => return Ok(Step::StartOver),
+            Decision::Wait(obstacle) => return Ok(Step::Wait(Some(obstacle))),
+            _ if !may_decide => return Ok(Step::Wait(None)),
+            Decision::Refuse(error) => return Err(error),
+            Decision::Claim(claim) => *claim,
+        };
+        let root = Arc::new(self.prepare(&marks, &survey, claim).await?);
+        let version =
+            self.roots.write(Slot::First, &root, root.incarnation, survey.first.version.as_ref()).await?;
+        if self.storage.store_count() > 1 {
+            self.write_copy(&root, survey.second.incarnation).await?;
+        }
+        let leader = Leader::new(self.roots.layout, root.clone(), version, survey.second.incarnation);
+        Ok(Step::Won(root, Box::new(leader)))
     }
-    if tries >= TRIES_BEFORE_ASKING {
-        // If this loses a race too, the next try asks again.
-        stores::ask_to_yield(storage, &root).await.ok();
+
+    /// Does all that must come before the claim is written. Returns the root that carries it.
+    async fn prepare(&mut self, marks: &Marks, survey: &Survey, claim: Claim) -> Result<Root> {
+        let storage = self.storage;
+        let last = survey.latest().expect("a claim succeeds a root");
+        let location = storage.store(0).url_of("");
+        check_location(storage, last, &location).await?;
+        // A start that is bound to fail must not depose anyone. A predecessor may have raised the marks since they were read.
+        if catch_up::stores_behind(marks, last).is_err() {
+            catch_up::stores_behind(&Marks::read(storage).await?, last)?;
+        }
+        if last.sequence.is_none()
+            && last.epoch > Epoch(0)
+            && storage.store_count() > 1
+            && !self.has_made_second_copies
+        {
+            catch_up::make_second_copies(storage).await?;
+            self.has_made_second_copies = true;
+        }
+        if self.lost_races >= TRIES_BEFORE_ASKING {
+            // If this loses a race too, the next try asks again.
+            stores::ask_to_yield(storage, last).await.ok();
+        }
+        let mut root = last.taken_over(claim.head);
+        root.location = Some(location);
+        if last.epoch == Epoch(0) {
+            root.sequence = Some(Sequence::first_of(Epoch(0)));
+        }
+        // A backup looks like the latest root if no node remembers more. A bucket never shows that it was put back,
+        // and what this node remembers may come from the same backup.
+        if !survey.is_certain() || storage.is_service() {
+            root.leftovers.values_mut().for_each(Leftovers::allow_for_completion);
+        }
+        if claim.is_restore {
+            tracing::warn!(
+                revision = last.revision,
+                "restoring the catalog: writes after this revision are given up"
+            );
+            for position in marks.ahead_of(last) {
+                reused_names::set_aside(&storage.store(position)).await?;
+            }
+            // A store that was not put back has deleted files that this root names.
+            marks.cast_doubt(storage, last).await?;
+            root.leftovers.values_mut().for_each(Leftovers::restore);
+        }
+        Ok(root)
     }
-    let mut root = root.taken_over(version.as_ref().and_then(Version::incarnation));
-    root.location = Some(location);
-    if let Some(address) = &candidate.address {
-        root.addresses.retain(|earlier| earlier != address);
-        root.addresses.push(address.clone());
-        root.addresses.drain(..root.addresses.len().saturating_sub(MAX_ADDRESSES));
+
+    async fn write_copy(&self, root: &Root, trusted: Option<u64>) -> Result<()> {
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            let copy = self.roots.read(Slot::Second).await?;
+            let CopyStep::Write(incarnation) = copy_step(root, &copy, trusted)? else { return Ok(()) };
+            match self.roots.write(Slot::Second, root, incarnation, copy.version.as_ref()).await {
+                Err(error) if is_worth_repeating(&error, tries) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
     }
-    if root.epoch == Epoch(1) {
-        root.sequence = Some(Sequence::first_of(Epoch(0)));
-    }
-    let version = roots.write_first(&root, version.as_ref()).await?;
-    roots.write_copy(&root).await?;
-    Ok(Some((root, version)))
+}
+
+/// Whether a node that remembers `commit` proves that the first store has lost writes.
+pub async fn is_contradicted_by(storage: &Storage, commit: Checkpoint) -> Result<bool> {
+    let root = RootStore::new(storage).read_first().await?;
+    Ok(root.is_none_or(|root| root.cluster == commit.cluster && !root.includes(commit)))
 }
 
 /// Iceberg names files by their whole URLs, so a copy's tables would still read the original's files.

@@ -7,7 +7,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossdock_catalog::{Awaited, Catalog};
+use crossdock_catalog::Catalog;
+use crossdock_commit::{Member, Notice, PeerEvent};
 use crossdock_link::{Listener, MAX_MESSAGE_BYTES, MAX_PARTS_UNDER_WAY, Receiver, Sender};
 use crossdock_plan::Relation;
 use crossdock_planner::{Outputs, Stage};
@@ -17,13 +18,14 @@ use crossdock_protocol::messages::{
 use crossdock_protocol::{Checkpoint, ClusterId, Error, ErrorKind, Result, Secret, WorkerId};
 use crossdock_resources::essential;
 use crossdock_scheduler::TICK;
+use futures::channel::mpsc::UnboundedSender;
 use futures::future::BoxFuture;
-use futures::stream::{FuturesOrdered, FuturesUnordered};
+use futures::stream::{self, BoxStream, FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use tokio::runtime::Runtime;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::control::Control;
@@ -32,12 +34,8 @@ use crate::tenure::Tenure;
 
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Workers that have lost their coordinator try again well within this.
-const FIRST_WORKER_WAIT: Duration = Duration::from_millis(500);
-const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
-
-/// There may be no such worker, so this wait must end even if the operator would wait for ever for a listed one.
-const UNLISTED_WORKER_WAIT: Duration = Duration::from_secs(12);
+/// A draining worker's messages wait this long at most for the commit that takes it off the root's list.
+const RETIREMENT_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Encoding a task recurses through its plan. Only the pages that are used cost memory.
 const STACK_BYTES: usize = 64 << 20;
@@ -59,8 +57,6 @@ const OPERATOR_COLUMN_BYTES: usize = 512;
 const SMALL_PLAN_BYTES: u64 = 2 << 20;
 
 type Connection = crossdock_link::Connection<ToWorker, ToCoordinator>;
-/// Connections that have yet to say who they are.
-type Arriving = FuturesUnordered<BoxFuture<'static, Option<EarlyWorker>>>;
 
 /// Something to send. A task is spelled out only now, outside the scheduler's lock.
 pub(crate) enum Outgoing {
@@ -96,9 +92,29 @@ impl ControlThreads {
         self.runtime().spawn(work).await.map_err(|error| ErrorKind::Internal.with(error.to_string()))
     }
 
-    pub(crate) fn serve(&self, reception: Reception, host: Host) {
+    /// Runs a `takeover`, which is given the workers that call. None is let in before it first asks for them.
+    pub(crate) async fn hear_workers_during<T>(
+        &self,
+        reception: Reception,
+        takeover: impl FnOnce(BoxStream<'static, Vec<Registration>>) -> BoxFuture<'static, Result<T>>,
+    ) -> Result<(T, Reception)> {
+        let (open, opened) = oneshot::channel();
+        let workers = stream::once(async move {
+            let (heard, workers) = futures::channel::mpsc::unbounded();
+            open.send(heard).ok();
+            workers
+        });
+        let is_over = CancellationToken::new();
+        let hearing = self.runtime().spawn(reception.hear_workers(opened, is_over.clone()));
+        let end_of_hearing = is_over.drop_guard();
+        let outcome = takeover(workers.flatten().ready_chunks(MESSAGES_AT_ONCE).boxed()).await?;
+        drop(end_of_hearing);
+        Ok((outcome, hearing.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))?))
+    }
+
+    pub(crate) fn serve(&self, reception: Reception, host: Arc<Host>) {
         self.runtime().spawn(essential(keep_time(host.control.clone())));
-        self.runtime().spawn(essential(reception.serve(Arc::new(host))));
+        self.runtime().spawn(essential(reception.serve(host)));
     }
 }
 
@@ -152,92 +168,24 @@ impl Reception {
         self.listener.address()
     }
 
-    /// A coordinator whose own disk is empty or old cannot tell that the stores' are too, but a worker can.
-    /// Waits for the `awaited` workers for up to `patience`, once their roll call has a quorum. It gives any other that
-    /// remembers something a moment.
-    pub(crate) async fn hear_witnesses(mut self, mut awaited: Awaited, patience: Duration) -> Self {
+    /// Reports each worker that calls, and keeps its connection for when the catalog is open.
+    async fn hear_workers(
+        mut self,
+        opened: oneshot::Receiver<UnboundedSender<Registration>>,
+        is_over: CancellationToken,
+    ) -> Self {
+        let Ok(heard) = opened.await else { return self };
         let mut arriving = FuturesUnordered::new();
-        let mut reminders = interval_at(Instant::now() + FIRST_WORKER_WAIT, REMINDER_INTERVAL);
-        while let Awaited::Workers(call) = &mut awaited
-            && !call.has_quorum(patience)
-        {
-            let deadline = call.deadline(patience);
-            tokio::select! {
-                worker = self.next_worker(&mut arriving) => call.hear(&worker),
-                _ = reminders.tick() => call.log_wait(patience),
-                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
-                    call.log_giving_up();
-                    return self;
-                }
-            }
-        }
-        // The others may be starting only now too.
-        let began = Instant::now();
-        let mut last_arrival = began;
-        let mut has_said_why = false;
-        loop {
-            let (absent, patience) = self.absent_among(&awaited, patience);
-            let deadline = match (absent.is_empty(), has_said_why) {
-                (true, _) if self.has_heard_a_witness() => return self,
-                (true, _) => (last_arrival + FIRST_WORKER_WAIT).min(began + patience.max(FIRST_WORKER_WAIT)),
-                (false, false) => began + FIRST_WORKER_WAIT,
-                (false, true) => began + patience,
-            };
-            tokio::select! {
-                worker = self.next_worker(&mut arriving) => {
-                    last_arrival = Instant::now();
-                    if let Awaited::Workers(call) = &mut awaited {
-                        call.hear(&worker);
-                    }
-                }
-                () = sleep_until(deadline) => {
-                    if absent.is_empty() || deadline >= began + patience {
-                        if has_said_why && !absent.is_empty() {
-                            tracing::warn!(?absent, "taking the stores as they are, without hearing from these workers");
-                        }
-                        return self;
-                    }
-                    tracing::info!(?absent, ?patience, "waiting for workers, which may remember more than the stores");
-                    has_said_why = true;
-                }
-            }
-        }
-    }
-
-    /// Keeps each worker that comes. Returns for one that has not come before, or that remembers more than it did.
-    async fn next_worker(&mut self, arriving: &mut Arriving) -> Registration {
         loop {
             tokio::select! {
-                connection = self.listener.accept() => arriving.push(EarlyWorker::hear(connection).boxed()),
+                connection = self.listener.accept() => arriving.push(EarlyWorker::hear(connection)),
                 Some(arrived) = arriving.next() => if let Some(worker) = arrived {
-                    let registration = worker.registration.clone();
-                    let earlier = self.early.insert(registration.incarnation, worker);
-                    if earlier.is_none_or(|earlier| earlier.registration.checkpoint != registration.checkpoint) {
-                        return registration;
-                    }
+                    heard.unbounded_send(worker.registration.clone()).ok();
+                    self.early.insert(worker.registration.incarnation, worker);
                 },
+                () = is_over.cancelled() => return self,
             }
         }
-    }
-
-    /// Whom to wait for, and for how long.
-    fn absent_among<'a>(&self, awaited: &'a Awaited, patience: Duration) -> (Vec<&'a str>, Duration) {
-        match awaited {
-            Awaited::Workers(call) if !call.absent().is_empty() => (call.absent(), patience),
-            // An old root does not list the workers that joined after it.
-            Awaited::Workers(call) if !self.has_heard_a_witness() || call.may_miss_unlisted_workers() => {
-                (vec!["any that remembers more of this cluster"], patience.min(UNLISTED_WORKER_WAIT))
-            }
-            _ => (Vec::new(), patience),
-        }
-    }
-
-    fn has_heard_a_witness(&self) -> bool {
-        self.early.values().any(|worker| worker.registration.checkpoint.is_some())
-    }
-
-    pub(crate) fn early_workers(&self) -> Vec<Registration> {
-        self.early.values().map(|worker| worker.registration.clone()).collect()
     }
 
     async fn serve(mut self, host: Arc<Host>) {
@@ -273,39 +221,49 @@ pub(crate) struct Host {
 
 impl Host {
     async fn answer(self: Arc<Self>, mut connection: Connection) {
-        let ours = *self.catalog.checkpoints().borrow();
         match first_message(&mut connection).await {
             Some(ToCoordinator::Register(registration)) => {
                 essential(self.attend(connection, registration)).await
             }
-            Some(ToCoordinator::Inquire(worker)) => {
-                // The worker may take our checkpoint in place of its own.
-                let Some(theirs) = worker.checkpoint.filter(|theirs| theirs.cluster == ours.cluster) else {
-                    return;
-                };
-                match self.check_remembered(theirs).await {
-                    Ok(()) => _ = connection.sender.send(&ToWorker::Remember(ours)).await,
-                    Err(refusal) => self.doubt_the_stores(theirs, refusal),
-                }
-            }
+            Some(ToCoordinator::Inquire(worker)) => _ = timeout(LEASE, self.inform(connection, worker)).await,
             Some(ToCoordinator::Announce(theirs)) => {
-                connection.sender.send(&ToWorker::Remember(ours)).await.ok();
-                if theirs.cluster == ours.cluster && theirs.epoch > ours.epoch {
+                let ours = self.catalog.checkpoint();
+                let is_challenge = theirs.cluster == ours.cluster && theirs.epoch > ours.epoch;
+                if is_challenge {
                     tracing::warn!(peer = %connection.peer, "another coordinator says that it has replaced this one");
-                    self.tenure.challenge().await;
+                    self.catalog.leadership().note(PeerEvent::Challenged);
+                }
+                connection.sender.send(&ToWorker::Remember { checkpoint: ours, round: 0 }).await.ok();
+                if is_challenge {
+                    self.tenure.stop_unless_confirmed().await;
                 }
             }
             _ => {}
         }
     }
 
+    /// Has a `worker` that has not registered here remember this coordinator in place of its own.
+    pub(crate) async fn inform(&self, mut connection: Connection, worker: Registration) -> Result<()> {
+        // One that remembers nothing may be meant for another cluster.
+        let remembered =
+            worker.checkpoint.ok_or_else(|| ErrorKind::Protocol.with("it remembers no cluster"))?;
+        let check = self.check_remembered(remembered).await;
+        check.inspect_err(|refusal| self.doubt_the_stores(remembered, refusal.clone()))?;
+        connection
+            .sender
+            .send(&ToWorker::Remember { checkpoint: self.catalog.checkpoint(), round: 0 })
+            .await?;
+        connection.receiver.receive().await?;
+        self.catalog.leadership().note(PeerEvent::WorkerInformed { name: worker.name });
+        Ok(())
+    }
+
     /// Lasts as long as the worker's registration.
     async fn attend(self: Arc<Self>, connection: Connection, mut registration: Registration) {
         let Connection { mut sender, receiver, peer } = connection;
         // A worker that listens on all of its addresses is reached at the one from which it called.
-        if let Some(address) =
-            registration.exchange_address.as_mut().filter(|address| address.ip().is_unspecified())
-        {
+        let addresses = registration.exchange_address.iter_mut().chain(&mut registration.witness_address);
+        for address in addresses.filter(|address| address.ip().is_unspecified()) {
             address.set_ip(peer.ip());
         }
         if let Some(remembered) = registration.checkpoint
@@ -317,78 +275,79 @@ impl Host {
             return self.doubt_the_stores(remembered, refusal);
         }
         let name = registration.name.clone();
-        self.catalog.add_witness(name.clone());
+        // Another machine's loopback address would lead to our own, whose refusal says nothing of that worker.
+        let address = registration
+            .witness_address
+            .filter(|address| !address.ip().is_loopback() || peer.ip().is_loopback());
+        let member =
+            Member { process: registration.incarnation, address: address.map(|address| address.to_string()) };
         // Room for a start and a stop in every slot, for receipts, and for the leases of a worker that is not reading.
         let (outbox, outgoing) =
             mpsc::channel(256 + MAX_PARTS_UNDER_WAY + 16 * registration.cores.min(4096) as usize);
         let (receipts, incoming_receipts) = mpsc::channel(MAX_PARTS_UNDER_WAY);
         let expelled = CancellationToken::new();
-        let mut checkpoints = self.catalog.checkpoints();
-        let checkpoint = *checkpoints.borrow_and_update();
-        self.catalog.note_witnessed(&name, checkpoint.revision);
+        let leadership = self.catalog.leadership();
+        let checkpoint = leadership.notices().borrow().checkpoint;
         let encrypts_exchange = self.control.storage.is_encrypted();
         let welcome = |worker| Welcome { worker, checkpoint, stores: self.stores.clone(), encrypts_exchange };
         let worker = self.control.join(registration, outbox.clone(), expelled.clone(), welcome);
+        leadership.note(PeerEvent::WorkerJoined { worker, name, member });
         tracing::info!(%worker, %peer, "a worker joined");
         let reason = tokio::select! {
-            error = self.listen(worker, &name, receiver, outbox.clone(), receipts) => error,
+            error = self.listen(worker, receiver, outbox.clone(), receipts) => error,
             error = self.speak(worker, sender, outgoing, incoming_receipts) => error,
-            () = self.tell_of_commits(checkpoints, outbox) => expulsion(),
+            () = tell_of_commits(leadership.notices(), outbox) => expulsion(),
             () = expelled.cancelled() => expulsion(),
         };
         self.control.leave(worker);
+        leadership.note(PeerEvent::WorkerLeft { worker, is_retiring: false });
         tracing::warn!(%worker, %peer, %reason, "a worker left");
-        if self.tenure.confirm_now().await.is_ok() && !self.control.worker_names().contains(&name) {
-            self.catalog.excuse_witness(name);
-        }
     }
 
     async fn check_remembered(&self, remembered: Checkpoint) -> Result<()> {
         if remembered.cluster != self.catalog.cluster() {
             return Err(another_cluster(self.catalog.cluster(), remembered.cluster));
         }
-        self.catalog.check_remembered(remembered).await
+        self.catalog.leadership().check_memory(remembered).await
     }
 
-    /// Stops this coordinator if the refused worker's memory is better evidence than the stores.
+    /// Stops this coordinator, unless the refused worker has only strayed from another cluster.
     fn doubt_the_stores(&self, remembered: Checkpoint, refusal: Error) {
-        let is_ours = remembered.cluster == self.catalog.cluster();
-        if is_ours && matches!(refusal.kind, ErrorKind::StoreLostData | ErrorKind::Superseded) {
+        if remembered.cluster == self.catalog.cluster() {
             self.control.close(refusal);
         }
     }
 
-    async fn tell_of_commits(
-        &self,
-        mut checkpoints: watch::Receiver<Checkpoint>,
-        outbox: mpsc::Sender<Outgoing>,
-    ) {
-        while checkpoints.changed().await.is_ok() {
-            let latest = *checkpoints.borrow_and_update();
-            outbox.send(Outgoing::Message(ToWorker::Remember(latest))).await.ok();
-            if !self.catalog.commits_wait_for_a_witness() {
-                tokio::time::sleep(CHECKPOINT_INTERVAL).await;
-            }
-        }
+    /// A worker should be off the root's list before it exits, or a restart of the stores would wait for it.
+    async fn retire(&self, worker: WorkerId) {
+        self.catalog.leadership().note(PeerEvent::WorkerLeft { worker, is_retiring: true });
+        timeout(RETIREMENT_TIMEOUT, self.catalog.commit_worker_list()).await.ok();
     }
 
     /// `receipts` gets one for each part of a task that the worker has received.
     async fn listen(
         &self,
         worker: WorkerId,
-        name: &str,
         mut receiver: Receiver<ToCoordinator>,
         outbox: mpsc::Sender<Outgoing>,
         receipts: mpsc::Sender<()>,
     ) -> Error {
         let mut parts = Vec::new();
+        let mut is_retiring = false;
         loop {
             match receive_whole(&mut receiver, &mut parts, &outbox).await {
-                Ok(ToCoordinator::Heartbeat(heartbeat)) => self.control.hear(worker, heartbeat),
+                Ok(ToCoordinator::Heartbeat(heartbeat)) => {
+                    if heartbeat.draining && !std::mem::replace(&mut is_retiring, true) {
+                        self.retire(worker).await;
+                    }
+                    self.control.hear(worker, heartbeat);
+                }
                 Ok(ToCoordinator::Finished { attempt, outcome, usage, profile, unreadable_input }) => {
                     self.control.finish(worker, attempt, outcome, usage, profile, unreadable_input);
                 }
-                Ok(ToCoordinator::Remembered { revision }) => self.catalog.note_witnessed(name, revision),
+                Ok(ToCoordinator::Remembered { round }) => {
+                    self.catalog.leadership().note(PeerEvent::WorkerAnswered { worker, round })
+                }
                 Ok(ToCoordinator::Uploaded { attempt, scope, outcome }) => {
                     self.control.finish_upload(worker, attempt, scope, outcome);
                 }
@@ -475,6 +434,17 @@ impl Host {
                 filled.map(ToWorker::Start).map_err(fail).ok()
             }
         }
+    }
+}
+
+async fn tell_of_commits(mut notices: watch::Receiver<Notice>, outbox: mpsc::Sender<Outgoing>) {
+    notices.mark_changed();
+    while notices.changed().await.is_ok() {
+        let Notice { checkpoint, round, .. } = *notices.borrow_and_update();
+        outbox.send(Outgoing::Message(ToWorker::Remember { checkpoint, round })).await.ok();
+        let mut later = notices.clone();
+        let is_awaited = |notice: &Notice| notice.round > round && notice.is_urgent;
+        timeout(CHECKPOINT_INTERVAL, later.wait_for(is_awaited).map(drop)).await.ok();
     }
 }
 

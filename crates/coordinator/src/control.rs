@@ -4,7 +4,7 @@
 //! queueing messages and waking queries. So a task starts without any thread being woken to decide
 //! it, and a stop is always queued before any later lease.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -210,10 +210,6 @@ impl Control {
         outcome: Result<()>,
     ) {
         self.apply(&mut self.state.lock(), Event::Uploaded { worker, attempt, scope, outcome }, None);
-    }
-
-    pub(crate) fn worker_names(&self) -> BTreeSet<String> {
-        self.state.lock().peers.values().map(|peer| peer.registration.name.clone()).collect()
     }
 
     pub(crate) fn workers(&self) -> Vec<WorkerStatus> {

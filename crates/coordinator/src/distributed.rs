@@ -39,7 +39,7 @@ pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned)
 
 /// Returns once the last stage has been planned.
 pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> Result<Delivering> {
-    handle.coordinator.confirm_epoch_recently().await?;
+    handle.coordinator.0.tenure.note_use();
     let permits = pass_gates(handle).await;
     let turn = wait_for_turn(handle, &query, &tables).await?;
     let (files, shape) = (scouting::files(&query, &tables).await?, shape(handle));

@@ -12,8 +12,8 @@
 //! `limits` are those of a user's groups, and `load` remembers how busy the cluster has been.
 //! `run` holds a query's manifests, and `directory` tells workers about each other.
 //! `record` and `registry` remember what happened, and `janitor` deletes what is no longer needed.
-//! `identity` and `tenure` make sure that these are our stores, and that we are their coordinator.
-//! `standby` decides when one coordinator takes over from another, and `succession` tells the other.
+//! `identity` waits for the stores, and `tenure` makes sure that we are still their coordinator.
+//! `standby` decides when one coordinator takes over from another, and `fencing` tells the other.
 //! Nothing that must last is kept on this node's disk. This crate never knows a client protocol.
 
 mod admission;
@@ -25,6 +25,7 @@ mod directory;
 mod distributed;
 mod driver;
 mod explain;
+mod fencing;
 mod handle;
 mod identity;
 mod janitor;
@@ -42,7 +43,6 @@ mod send_queue;
 mod sent_rows;
 mod standby;
 mod status;
-mod succession;
 mod tenure;
 mod totals;
 
@@ -55,7 +55,7 @@ use std::time::Duration;
 pub use allowance::{Allowance, Charge};
 use connections::{ControlThreads, Host, Reception};
 use control::Control;
-use crossdock_catalog::{Candidate, Catalog, Table};
+use crossdock_catalog::{Catalog, Table, Takeover};
 use crossdock_exchange::{Exchange, Peers};
 use crossdock_link::bulk::BulkLinks;
 use crossdock_plan::TableRef;
@@ -67,7 +67,7 @@ use crossdock_storage::Storage;
 pub use explain::ExplainFormat;
 use futures::future::BoxFuture;
 pub use handle::{QueryControl, QueryHandle, Results};
-pub use identity::init;
+pub use identity::{init, recover};
 use janitor::Janitor;
 pub use limits::{Floor, Limits, Permits, Seat};
 pub use load::Load;
@@ -102,8 +102,6 @@ pub struct CoordinatorConfig {
     pub client_memory_bytes: usize,
     /// The latest revision that is given up, because the stores were put back to a backup.
     pub restore_revision: Option<u64>,
-    /// How long to wait for workers that may remember more than the stores.
-    pub witness_patience: Duration,
     /// By which other coordinators reach this one. It is the host of `address`, unless that stands for all.
     pub host_name: String,
 }
@@ -138,10 +136,9 @@ struct Parts {
     tenure: Arc<Tenure>,
     janitor: Janitor,
     _cleaning: AbortOnDropHandle<()>,
-    _renewing: AbortOnDropHandle<()>,
-    _listing: AbortOnDropHandle<()>,
+    _checking: AbortOnDropHandle<()>,
     _watching: AbortOnDropHandle<()>,
-    _announcing: AbortOnDropHandle<()>,
+    _fencing: AbortOnDropHandle<()>,
     load: Arc<Mutex<Load>>,
     _sampling: AbortOnDropHandle<()>,
     _threads: ControlThreads,
@@ -160,7 +157,6 @@ impl Coordinator {
             spool_limit_bytes,
             client_memory_bytes,
             restore_revision,
-            witness_patience,
             host_name,
         } = config;
         // Nobody else can take over what is done here, so it waits for a store as long as a task may.
@@ -173,17 +169,17 @@ impl Coordinator {
 
         let open = async {
             identity::wait_for_stores(&storage).await?;
-            let awaited = identity::awaited_workers(&storage, &file).await?;
-            let candidate = Candidate {
-                address: Some(known_as.clone()),
-                witness_patience,
-                heard_in: awaited.incarnation(),
-                ..Candidate::default()
+            let open_catalog = |workers| {
+                let takeover = Takeover {
+                    remembered: file.latest(),
+                    file: Some(file),
+                    address: Some(known_as.clone()),
+                    restore_revision,
+                    workers: Some(workers),
+                };
+                Catalog::open_as(storage.clone(), takeover)
             };
-            let reception = threads.run(reception.hear_witnesses(awaited, witness_patience)).await?;
-            let workers = reception.early_workers();
-            let catalog = identity::open_catalog(&storage, file, &workers, restore_revision, candidate);
-            Ok((catalog.await?, reception))
+            threads.hear_workers_during(reception, open_catalog).await
         };
         let (catalog, reception) = match open.await {
             Ok(opened) => opened,
@@ -198,10 +194,13 @@ impl Coordinator {
         let control = Arc::new(Control::new(catalog.epoch(), peers, storage.clone()));
         let stores = Stores { urls: stores, identities: storage.identities() };
         let tenure = Arc::new(Tenure::new(catalog.clone(), control.clone()));
-        threads.serve(
-            reception,
-            Host { control: control.clone(), catalog: catalog.clone(), tenure: tenure.clone(), stores },
-        );
+        let host = Arc::new(Host {
+            control: control.clone(),
+            catalog: catalog.clone(),
+            tenure: tenure.clone(),
+            stores,
+        });
+        threads.serve(reception, host.clone());
         let janitor = Janitor {
             control: control.clone(),
             tenure: tenure.clone(),
@@ -215,14 +214,8 @@ impl Coordinator {
                 load.clone(),
             ))),
             load,
-            _listing: crossdock_resources::spawn(essential(identity::keep_listing_witnesses(
-                catalog.clone(),
-                control.clone(),
-            ))),
-            _announcing: crossdock_resources::spawn(essential(succession::tell_predecessors(
-                catalog.clone(),
-                known_as,
-                secret,
+            _fencing: crossdock_resources::spawn(essential(fencing::fence_predecessors(
+                host, known_as, secret,
             ))),
             catalog,
             _watching: crossdock_resources::spawn(essential(storage.clone().watch())),
@@ -236,7 +229,7 @@ impl Coordinator {
             scratch: Scratch::new(folder, local::SPILL_BYTES),
             local_slots: Arc::new(Semaphore::new(local::SLOTS)),
             _cleaning: crossdock_resources::spawn(essential(janitor.clone().work())),
-            _renewing: crossdock_resources::spawn(essential(tenure.clone().keep_renewing())),
+            _checking: crossdock_resources::spawn(essential(tenure.clone().keep_checking())),
             tenure,
             janitor,
             _threads: threads,
@@ -251,30 +244,33 @@ impl Coordinator {
     /// had acknowledged before the call, and no write is left in doubt. It costs a read of the root, which callers share.
     pub fn confirm_epoch(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
-            self.0.tenure.note_use();
-            self.0.tenure.confirm_now().await.map_err(|error| self.for_clients(error))?;
-            self.0.catalog.settle().await.map_err(|error| self.for_clients(error))
+            self.confirm_epoch_for_login().await?;
+            self.settle().await
         })
     }
 
-    /// The same, but it trusts a recent check. It is for steps that read no rows and commit nothing by themselves.
-    pub fn confirm_epoch_recently(&self) -> BoxFuture<'_, Result<()>> {
-        Box::pin(async move {
-            self.0.tenure.note_use();
-            self.0.tenure.confirm_unless_recent().await.map_err(|error| self.for_clients(error))?;
-            self.0.catalog.settle().await.map_err(|error| self.for_clients(error))
-        })
+    /// The part of [`Self::confirm_epoch`] that leaves no write in doubt. It usually costs nothing.
+    pub fn settle(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { self.0.catalog.settle().await.map_err(|error| self.for_clients(error)) })
     }
 
-    /// Call it before saying whether a password is right. While the first store is away it returns all the same. If that
-    /// lasts, or most workers have left too, it does so only for a user who has a query to cancel.
-    pub fn confirm_epoch_for_login<'a>(
-        &'a self,
-        has_a_query_to_cancel: impl Fn() -> bool + Send + Sync + 'a,
-    ) -> BoxFuture<'a, Result<()>> {
+    /// Call it before saying whether a password is right. It leaves writes in doubt, which only statements must settle.
+    pub fn confirm_epoch_for_login(&self) -> BoxFuture<'_, Result<()>> {
         self.0.tenure.note_use();
-        let confirm = self.0.tenure.confirm_for_login(has_a_query_to_cancel);
-        Box::pin(async move { confirm.await.map_err(|error| self.for_clients(error)) })
+        Box::pin(async move { self.0.tenure.confirm_now().await.map_err(|error| self.for_clients(error)) })
+    }
+
+    /// Call it before showing the cluster's state, which can be watched while a store is away. Then heed
+    /// [`Self::may_have_been_replaced`].
+    pub fn confirm_epoch_or_doubt(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(
+            async move { self.0.tenure.confirm_or_doubt().await.map_err(|error| self.for_clients(error)) },
+        )
+    }
+
+    /// Whether statements or commits are waiting for workers that the commit protocol must hear.
+    pub fn is_waiting_for_workers(&self) -> bool {
+        self.0.catalog.leadership().obstacle().is_some()
     }
 
     /// What to tell a client that can wait no longer for the epoch to be confirmed.
@@ -293,18 +289,12 @@ impl Coordinator {
         !matches!(check.await, Ok(Ok(())))
     }
 
-    /// Whether a check is so recent that a token needs none of its own.
-    pub fn is_epoch_confirmed(&self) -> bool {
-        self.0.tenure.note_use();
-        self.0.tenure.is_confirmed_recently() && !self.is_challenged()
-    }
-
     /// Whether another coordinator claims to have replaced this one, and the store has yet to say who is right.
     pub fn is_challenged(&self) -> bool {
-        self.0.tenure.is_challenged()
+        self.0.catalog.leadership().is_challenged()
     }
 
-    /// Whether the first store has been silent for so long that a successor may have changed anyone's rights.
+    /// Whether the epoch could not be confirmed, so that a successor may have changed anyone's rights.
     pub fn may_have_been_replaced(&self) -> bool {
         self.0.tenure.note_use();
         self.0.tenure.is_in_doubt()

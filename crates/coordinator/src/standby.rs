@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use crossdock_catalog::Catalog;
+use crossdock_catalog::is_contradicted_by;
 use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result, Secret};
 use crossdock_resources::{CheckpointFile, spawn};
 use crossdock_storage::{Storage, Version};
@@ -226,7 +226,7 @@ impl Lease {
 
     /// A damaged root proves nothing. The takeover reads its copy too, and checks that against what we remember.
     async fn is_lost(&self, commit: Checkpoint) -> Result<bool> {
-        match within_time(Catalog::is_contradicted_by(&self.store, commit)).await {
+        match within_time(is_contradicted_by(&self.store, commit)).await {
             Err(error) if error.kind == ErrorKind::Corrupt => Ok(false),
             outcome => outcome,
         }

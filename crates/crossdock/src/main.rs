@@ -44,6 +44,8 @@ enum Command {
     Store(node::StoreOptions),
     /// Create a cluster on empty stores. Run it once, with the nodes' CROSSDOCK_SECRET
     Init(operate::Stores),
+    /// Stop waiting for workers and coordinators that are gone for good, and take the stores as they are
+    Recover(operate::Stores),
     /// Run the coordinator, which serves clients and schedules their queries
     Coordinator(node::CoordinatorOptions),
     /// Run a worker
@@ -64,6 +66,7 @@ fn main() {
         Command::Sql(options) => shell::run(options),
         Command::Store(options) => node::store(options),
         Command::Init(stores) => operate::init(stores),
+        Command::Recover(stores) => operate::recover(stores),
         Command::Coordinator(options) => node::coordinator(options),
         Command::Worker(options) => node::worker(options),
         Command::Load(options) => load::run(options),

@@ -112,10 +112,6 @@ pub struct CoordinatorOptions {
     /// Accept stores that were put back to a backup, and give up later writes. The refusal without it names the revision
     #[arg(long, env = "CROSSDOCK_RESTORE_REVISION", value_name = "NUMBER")]
     restore_revision: Option<u64>,
-    /// How long to wait for workers that may remember more than stores which are empty or have restarted.
-    /// Unless it is 0, the wait after a restart is at least 45 s while under half of the workers are back
-    #[arg(long, env = "CROSSDOCK_WITNESS_SECONDS", value_name = "SECONDS", default_value_t = 12)]
-    witness_seconds: u32,
 }
 
 #[derive(Args)]
@@ -179,7 +175,6 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         secret: node.secret.clone(),
         spool_limit_bytes: options.spool_limit,
         restore_revision: options.restore_revision,
-        witness_patience: Duration::from_secs(options.witness_seconds.into()),
         host_name: coordinate::host_name(host),
         client_memory_bytes: options.client_memory.unwrap_or_else(|| process::memory_bytes() / 2) as usize,
     };

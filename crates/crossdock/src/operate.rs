@@ -21,3 +21,20 @@ pub fn init(stores: Stores) -> Result<()> {
     println!("Created cluster {cluster}.");
     Ok(())
 }
+
+pub fn recover(stores: Stores) -> Result<()> {
+    let secret = settings::secret()?;
+    process::start_logging("info", LogFormat::Text)?;
+    let head = Runtime::new()?.block_on(crossdock_coordinator::recover(&stores.store, &secret))?;
+    println!(
+        "Cluster {} goes on from revision {}, unless a node in reach remembers a later one.",
+        head.cluster, head.revision
+    );
+    for worker in head.workers.keys() {
+        println!("It does not wait for the worker {worker}.");
+    }
+    for predecessor in &head.predecessors {
+        println!("It does not wait for the coordinator at {}.", predecessor.address);
+    }
+    Ok(())
+}

@@ -22,15 +22,15 @@ pub const LEASE: Duration = Duration::from_secs(3);
 pub enum ToCoordinator {
     /// Always first, but for an `Inquire` or an `Announce`.
     Register(Registration),
-    /// From a worker that serves another coordinator, and is a witness all the same. The answer is a `Remember` that
-    /// includes the worker's checkpoint, or nothing. The connection then closes.
+    /// From a worker that serves another coordinator, or that has been called. The answer is a `Remember` that
+    /// includes the worker's checkpoint, or nothing. The connection closes after the `Remembered`.
     Inquire(Registration),
-    /// From a coordinator that has taken over, to its predecessors. It is answered like an `Inquire`.
+    /// From a coordinator that has taken over, to its predecessors. It is answered by a `Remember`.
     Announce(Checkpoint),
     Heartbeat(Heartbeat),
     /// Answers a `Remember`.
     Remembered {
-        revision: u64,
+        round: u64,
     },
     /// Sent once for every `Start`, stopped or not, after the attempt has given back its memory.
     /// Success means that the output would outlast the worker's machine.
@@ -63,7 +63,10 @@ pub enum ToWorker {
     Welcome(Welcome),
     Refused(Error),
     /// The catalog has moved on. The worker shows the latest of these to the next coordinator.
-    Remember(Checkpoint),
+    Remember {
+        checkpoint: Checkpoint,
+        round: u64,
+    },
     Lease {
         heartbeat: u64,
     },
@@ -102,6 +105,8 @@ pub struct Registration {
     pub machine: String,
     /// Where it serves other workers, unless it cannot listen.
     pub exchange_address: Option<SocketAddr>,
+    /// Where a new coordinator can call it, unless it cannot listen.
+    pub witness_address: Option<SocketAddr>,
     /// Random for each process, so that a reconnection replaces the registration before it.
     pub incarnation: u64,
     pub cores: u32,

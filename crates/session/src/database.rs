@@ -98,20 +98,17 @@ impl Database {
     /// For protocols that send the password itself.
     pub async fn log_in(&self, name: &str, password: Secret, address: IpAddr) -> Result<User> {
         let proved = self.users().check_password(name, password).await?;
-        self.confirm_login(proved.as_ref()).await?;
+        self.coordinator.confirm_epoch_for_login().await?;
         self.users().conclude_login(name, proved, address).await
     }
 
-    /// Call it before saying whether a password is right. `proved` is the user whose it is, if it is.
-    pub async fn confirm_login(&self, proved: Option<&User>) -> Result<()> {
-        let is_in_flight = |query: &QueryStatus| query.state.is_in_flight();
-        let has_a_query_to_cancel = || proved.is_some_and(|user| self.queries(user).iter().any(is_in_flight));
-        self.coordinator.confirm_epoch_for_login(has_a_query_to_cancel).await
-    }
-
-    /// The same for a token. It trusts a recent check, since tokens come with every request.
+    /// Call it before accepting or refusing a token. A good one is like an open connection: whatever it is used for
+    /// confirms the epoch by itself.
     pub async fn confirm_token(&self, holder: Option<&User>) -> Result<()> {
-        if self.coordinator.is_epoch_confirmed() { Ok(()) } else { self.confirm_login(holder).await }
+        if holder.is_some() && !self.coordinator.is_challenged() {
+            return Ok(());
+        }
+        self.coordinator.confirm_epoch_for_login().await
     }
 
     /// Oldest first.

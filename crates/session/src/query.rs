@@ -72,8 +72,9 @@ impl Session {
     ) -> Result<Description> {
         self.database.users().refresh(&self.user)?;
         self.check_transaction(statement)?;
-        if statement.needs_the_catalog() {
-            self.database.coordinator().confirm_epoch_recently().await?;
+        if statement.needs_the_catalog() && !self.is_batched(statement) {
+            self.confirm_epoch().await?;
+            *self.confirmed_arrivals.lock() = self.arrivals;
         }
         if statement.takes_a_snapshot() {
             self.catalog.check_changes_still_apply()?;
@@ -191,18 +192,39 @@ impl Session {
         Ok((handle, deadline))
     }
 
+    /// `count` rises whenever more of the client's requests arrive. A check of the epoch serves all that had arrived when
+    /// it began, so a statement that is described and run in one round trip needs only one.
+    pub fn note_arrivals(&mut self, count: u64) {
+        self.arrivals = Some(count);
+    }
+
+    fn confirm_epoch(&self) -> BoxFuture<'_, Result<()>> {
+        let coordinator = self.database.coordinator();
+        let is_confirmed = self.arrivals.is_some() && *self.confirmed_arrivals.lock() == self.arrivals;
+        if is_confirmed { coordinator.settle() } else { coordinator.confirm_epoch() }
+    }
+
+    /// After its first, a batch of inserts only gathers rows for a commit, which is fenced by itself.
+    fn is_batched(&self, statement: &Statement) -> bool {
+        statement.inserts_only_values() && !self.ingestions.is_empty()
+    }
+
     /// Makes sure that the catalog is current. Every statement passes here before it takes its snapshot.
     pub(crate) async fn confirm_catalog(&self, statement: &Statement) -> Result<()> {
         // The first statement of such a block takes the snapshot of them all.
         let fixes_a_snapshot = self.is_in_repeatable_block() && !self.catalog.has_snapshot();
         let coordinator = self.database.coordinator();
         if !statement.needs_the_catalog() && !fixes_a_snapshot && !coordinator.is_challenged() {
+            return if statement.reads_a_table() {
+                coordinator.confirm_epoch_or_doubt().await
+            } else {
+                Ok(())
+            };
+        }
+        if self.is_batched(statement) {
             return Ok(());
         }
-        // A batch of inserts only gathers rows for a commit, which is fenced by itself.
-        let is_batched = statement.inserts_only_values() && !self.ingestions.is_empty();
-        let epoch =
-            if is_batched { coordinator.confirm_epoch_recently() } else { coordinator.confirm_epoch() };
+        let epoch = self.confirm_epoch();
         let mut confirm =
             Box::pin(async { tokio::try_join!(self.wait_for_dated_commits(statement), epoch).map(drop) });
         if let Ok(confirmed) = tokio::time::timeout(UNLISTED_WAIT, &mut confirm).await {

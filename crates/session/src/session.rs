@@ -56,6 +56,10 @@ pub struct Session {
     allowance: Allowance,
     /// Was begun while the statement waited for the catalog, and becomes its first query.
     pub(crate) early_query: Mutex<Option<(QueryHandle, Deadline)>>,
+    /// See [`Self::note_arrivals`].
+    pub(crate) arrivals: Option<u64>,
+    /// What `arrivals` was when a description last confirmed the epoch.
+    pub(crate) confirmed_arrivals: Mutex<Option<u64>>,
     /// Of the latest statement, for its entry in the audit trail.
     pub(crate) details: Details,
     /// Whether the statement keeps what it reads, where others may read it.
@@ -93,6 +97,8 @@ impl Session {
             seat: Seat::default(),
             allowance: database.allowance(&user),
             early_query: Mutex::default(),
+            arrivals: None,
+            confirmed_arrivals: Mutex::default(),
             details: Details::default(),
             stores_rows: false,
             shows_exact_numbers: true,

@@ -325,6 +325,10 @@ impl Statement {
         }
     }
 
+    pub(crate) fn reads_a_table(&self) -> bool {
+        !crossdock_sql::table_references(&self.parsed, &Default::default()).is_empty()
+    }
+
     /// `current_schema` and `current_schemas` leave out those of the search path that do not.
     fn asks_which_schemas_exist(&self) -> bool {
         let look = |expression: &ast::Expr| match expression {

@@ -45,10 +45,14 @@ impl Storage {
 
     /// Copies a file of `bytes` bytes from the store at one position to that at another, through this node.
     pub async fn copy_between(&self, from: usize, to: usize, path: &str, bytes: u64) -> Result<()> {
-        let source = self.store(from);
-        let mut upload = self.store(to).upload(path)?;
+        self.store(from).copy_to(path, bytes, &self.store(to), path).await
+    }
+
+    /// Copies a file of `bytes` bytes to `new_path` in the `target`, through this node.
+    pub async fn copy_to(&self, path: &str, bytes: u64, target: &Storage, new_path: &str) -> Result<()> {
+        let mut upload = target.upload(new_path)?;
         for start in (0..bytes).step_by(COPY_BYTES as usize) {
-            upload.write(source.get_range(path, start..bytes.min(start + COPY_BYTES)).await?).await?;
+            upload.write(self.get_range(path, start..bytes.min(start + COPY_BYTES)).await?).await?;
         }
         upload.finish().await.map(drop)
     }

@@ -4,22 +4,22 @@
 //! connection, so every address is tried side by side.
 
 use std::collections::HashSet;
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use crossdock_protocol::messages::{LEASE, Registration, ToCoordinator, ToWorker};
-use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result};
+use crossdock_protocol::messages::{LEASE, Registration};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::WorkerConfig;
+use crate::witness::{self, Connection};
+use crate::{Worker, WorkerConfig};
 
 /// The mean pause between tries. It is jittered, so that workers do not return all at once.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const INQUIRY_INTERVAL: Duration = Duration::from_millis(500);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
-
-pub(crate) type Connection = crossdock_link::Connection<ToCoordinator, ToWorker>;
 
 /// Connects to each address again and again, with at most one try under way for each.
 pub(crate) struct Dialer<'a> {
@@ -69,33 +69,25 @@ impl<'a> Dialer<'a> {
     }
 }
 
-/// Resolves when a later coordinator than `current` answers at any address but `connected`. One that has
-/// lost only its way to the store cannot learn that it was replaced, and would keep its workers for ever.
-pub(crate) async fn successor(
-    config: &WorkerConfig,
+/// Keeps asking at every address but `connected` for a later coordinator. One that has lost only its way to the store
+/// cannot learn that it was replaced, and would keep its workers for ever.
+pub(crate) async fn look_for_successor(
+    worker: &Worker,
     connected: SocketAddr,
-    current: Checkpoint,
     registration: impl Fn() -> Registration,
-) -> Checkpoint {
+) -> Infallible {
     loop {
         sleep(INQUIRY_INTERVAL).await;
-        for address in resolve(config).await.unwrap_or_default() {
-            if address != connected
-                && let Ok(Ok(ToWorker::Remember(other))) =
-                    timeout(LEASE, inquire(config, address, registration())).await
-                && other.cluster == current.cluster
-                && other.epoch > current.epoch
-            {
-                return other;
-            }
+        let mut addresses = resolve(&worker.config).await.unwrap_or_default();
+        addresses.remove(&connected);
+        for address in addresses {
+            let inquiry = async {
+                let connection = crossdock_link::connect(&address.to_string(), &worker.config.secret).await?;
+                witness::inquire(worker, connection, registration()).await
+            };
+            timeout(LEASE, inquiry).await.ok();
         }
     }
-}
-
-async fn inquire(config: &WorkerConfig, address: SocketAddr, registration: Registration) -> Result<ToWorker> {
-    let mut connection: Connection = crossdock_link::connect(&address.to_string(), &config.secret).await?;
-    connection.sender.send(&ToCoordinator::Inquire(registration)).await?;
-    connection.receiver.receive().await
 }
 
 /// Fails only if no name leads anywhere.

@@ -199,9 +199,9 @@ impl Lease<'_> {
                 };
                 self.uploads.spawn_on(upload, &self.worker.io);
             }
-            ToWorker::Remember(checkpoint) => {
-                self.worker.checkpoint.send_replace(Some(checkpoint));
-                self.send(ToCoordinator::Remembered { revision: checkpoint.revision })?;
+            ToWorker::Remember { checkpoint, round } => {
+                crate::witness::advance(self.worker, checkpoint)?;
+                self.send(ToCoordinator::Remembered { round })?;
             }
             ToWorker::Peers(changes) => self.stores.membership.peers.update(&changes),
             ToWorker::Discard { stages } => self.stores.membership.discard(&stages),

@@ -28,6 +28,7 @@ mod stores;
 mod task;
 mod threads;
 mod watchdog;
+mod witness;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 use crate::Worker;
 
 /// A worker takes the first that is free, so that several can share an address.
-const PORTS: RangeInclusive<u16> = 7401..=7528;
+pub(crate) const PORTS: RangeInclusive<u16> = 7401..=7528;
 
 /// It stays open for the worker's whole life.
 pub(crate) struct Port {

@@ -1,11 +1,15 @@
 //! Finds the coordinator, and finds it again whenever it is lost.
 
+use std::cell::Cell;
+use std::net::SocketAddr;
+
 use crossdock_protocol::messages::{LEASE, Registration, ToCoordinator, ToWorker, Welcome};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_resources::{AbortOnDropHandle, CheckpointFile, is_copied_folder, note_folder_is_current};
+use crossdock_resources::is_copied_folder;
 use tokio::time::{Instant, timeout};
 
-use crate::coordinators::{self, Connection, Dialer};
+use crate::coordinators::{self, Dialer};
+use crate::witness::{self, Connection};
 use crate::{Ending, Worker, lease, stores::Stores};
 
 /// Each failure is logged once, unless there are more kinds than this.
@@ -21,8 +25,16 @@ pub(crate) struct Registered {
 
 /// Returns once drained or outdated, or with an error that only an operator can put right.
 pub(crate) async fn serve(worker: &Worker) -> Result<Ending> {
-    let mut registrar = Registrar::new(worker);
-    let _recording = keep_checkpoint_on_disk(worker)?;
+    let _recording = witness::keep_checkpoint_on_disk(worker)?;
+    let port = witness::Port::open(worker).await;
+    let registrar = Registrar::new(worker, port.address());
+    tokio::select! {
+        ending = serve_coordinators(worker, &registrar) => ending,
+        never = port.serve(worker, || registrar.registration()) => match never {},
+    }
+}
+
+async fn serve_coordinators(worker: &Worker, registrar: &Registrar<'_>) -> Result<Ending> {
     loop {
         let Some(registered) = worker.drain.run_until_cancelled(registrar.register()).await else {
             return Ok(Ending::Drained);
@@ -30,15 +42,12 @@ pub(crate) async fn serve(worker: &Worker) -> Result<Ending> {
         let Some(registered) = registered? else { return Ok(Ending::MustUpgrade) };
         let stores = Stores::connect(worker, &registered.welcome)?;
         let Welcome { worker: id, checkpoint, .. } = registered.welcome;
-        worker.checkpoint.send_replace(Some(checkpoint));
         tracing::info!(worker = %id, epoch = %checkpoint.epoch, "registered");
         let connected = registered.connection.peer;
         let outcome = tokio::select! {
             outcome = lease::hold(worker, registered, &stores) => outcome,
-            later = coordinators::successor(&worker.config, connected, checkpoint, || registrar.registration()) => {
-                worker.checkpoint.send_replace(Some(later));
-                Err(ErrorKind::Superseded.with(format!("the coordinator has been replaced by epoch {}", later.epoch)))
-            }
+            error = witness::until_replaced(worker, checkpoint) => Err(error),
+            never = coordinators::look_for_successor(worker, connected, || registrar.registration()) => match never {},
         };
         match outcome {
             Ok(()) => tracing::info!(worker = %id, "drained"),
@@ -54,17 +63,24 @@ struct Registrar<'a> {
     worker: &'a Worker,
     incarnation: u64,
     began_in_a_copy: bool,
-    has_served: bool,
+    has_served: Cell<bool>,
+    witness_address: Option<SocketAddr>,
 }
 
 impl<'a> Registrar<'a> {
-    fn new(worker: &'a Worker) -> Self {
+    fn new(worker: &'a Worker, witness_address: Option<SocketAddr>) -> Self {
         let began_in_a_copy = is_copied_folder(&worker.config.folder);
-        Self { worker, incarnation: rand::random(), began_in_a_copy, has_served: false }
+        Self {
+            worker,
+            incarnation: rand::random(),
+            began_in_a_copy,
+            has_served: false.into(),
+            witness_address,
+        }
     }
 
     /// `None` if the coordinator runs another build, and a new one has been installed here too.
-    async fn register(&mut self) -> Result<Option<Registered>> {
+    async fn register(&self) -> Result<Option<Registered>> {
         // The next coordinator will grant all of our memory again, so it must be free.
         self.worker.attempts.all_ended().await;
         let mut dialer = Dialer::new(&self.worker.config);
@@ -78,7 +94,7 @@ impl<'a> Registrar<'a> {
                 Err(error) => error,
                 Ok(connection) => match self.introduce(connection).await {
                     Ok(registered) => {
-                        self.has_served = true;
+                        self.has_served.set(true);
                         return Ok(Some(registered));
                     }
                     Err(error) => error,
@@ -96,7 +112,7 @@ impl<'a> Registrar<'a> {
     /// must still be there when that is put right. With several coordinators, a worker of a new build waits for its own.
     fn is_own_mistake(&self, error: &Error, coordinator_count: usize) -> bool {
         let is_other_build = error.kind == ErrorKind::Configuration && coordinator_count == 1;
-        !self.has_served && (error.kind == ErrorKind::Authentication || is_other_build)
+        !self.has_served.get() && (error.kind == ErrorKind::Authentication || is_other_build)
     }
 
     fn registration(&self) -> Registration {
@@ -106,41 +122,29 @@ impl<'a> Registrar<'a> {
             name: config.name.clone(),
             machine: config.machine.clone(),
             exchange_address: port.as_ref().map(|port| port.address),
+            witness_address: self.witness_address,
             incarnation: self.incarnation,
             cores: config.cores,
             budget_bytes: config.memory_bytes,
             grantable_bytes: budget.grantable_bytes,
             checkpoint: *self.worker.checkpoint.borrow(),
-            has_copied_folder: self.began_in_a_copy && !self.has_served,
+            has_copied_folder: self.began_in_a_copy && !self.has_served.get(),
         }
     }
 
     async fn introduce(&self, mut connection: Connection) -> Result<Registered> {
         let asked_at = Instant::now();
-        connection.sender.send(&ToCoordinator::Register(self.registration())).await?;
+        let registration = self.registration();
+        let shown = registration.checkpoint;
+        connection.sender.send(&ToCoordinator::Register(registration)).await?;
         match timeout(LEASE, connection.receiver.receive()).await {
-            Ok(Ok(ToWorker::Welcome(welcome))) => Ok(Registered { connection, welcome, asked_at }),
+            Ok(Ok(ToWorker::Welcome(welcome))) => {
+                witness::adopt(self.worker, shown, welcome.checkpoint)?;
+                Ok(Registered { connection, welcome, asked_at })
+            }
             Ok(Ok(ToWorker::Refused(error)) | Err(error)) => Err(error),
             Ok(Ok(_)) => Err(ErrorKind::Protocol.with("the coordinator sent work before a welcome")),
             Err(_) => Err(ErrorKind::Io.with("the coordinator did not answer the registration")),
         }
     }
-}
-
-/// So stores that come back empty or older are noticed even after a restart. The file is written
-/// on another thread, because a slow disk must not delay a heartbeat.
-fn keep_checkpoint_on_disk(worker: &Worker) -> Result<AbortOnDropHandle<()>> {
-    let file = CheckpointFile::open(&worker.config.folder)?;
-    worker.checkpoint.send_replace(file.latest());
-    let mut checkpoints = worker.checkpoint.subscribe();
-    let mut folder_to_note = Some(worker.config.folder.clone());
-    Ok(crossdock_resources::spawn(async move {
-        while checkpoints.changed().await.is_ok() {
-            let Some(latest) = *checkpoints.borrow_and_update() else { continue };
-            file.set(latest).save().await;
-            if let Some(folder) = folder_to_note.take() {
-                tokio::task::spawn_blocking(move || note_folder_is_current(&folder)).await.ok();
-            }
-        }
-    }))
 }

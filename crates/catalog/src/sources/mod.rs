@@ -24,5 +24,5 @@ fn in_doubt(failure: Error) -> Error {
         ErrorKind::Cancelled | ErrorKind::Superseded => failure.kind,
         _ => ErrorKind::StoreUnavailable,
     };
-    kind.with(failure.message).with_hint(crate::root::IN_DOUBT)
+    kind.with(failure.message).with_hint(crossdock_commit::errors::IN_DOUBT)
 }

@@ -59,5 +59,5 @@ pub async fn files(storage: &Storage, suffix: &str) -> Vec<String> {
 }
 
 pub fn checkpoint(catalog: &Catalog) -> crossdock_protocol::Checkpoint {
-    *catalog.checkpoints().borrow()
+    catalog.checkpoint()
 }

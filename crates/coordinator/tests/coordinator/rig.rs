@@ -41,7 +41,6 @@ pub async fn new_store() -> TestStore {
 pub fn config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
     CoordinatorConfig {
         restore_revision: None,
-        witness_patience: Duration::ZERO,
         host_name: "127.0.0.1".into(),
         address: (store.address().ip(), 0).into(),
         folder: folder.path().into(),
@@ -159,6 +158,7 @@ pub fn registration(checkpoint: Option<Checkpoint>) -> Registration {
         name: "puppet".into(),
         machine: "puppet".into(),
         exchange_address: None,
+        witness_address: None,
         incarnation: 0,
         cores: 2,
         budget_bytes: bytes,
@@ -195,7 +195,8 @@ impl Puppet {
                     _ = beats.tick() => is_muted.load(Relaxed) || link.sender.send(&heartbeat(Vec::new())).await.is_ok(),
                     Some(message) = outgoing.recv() => link.sender.send(&message).await.is_ok(),
                     order = link.receiver.receive() => match order {
-                        Ok(ToWorker::Lease { .. } | ToWorker::Remember(_)) => true,
+                        Ok(ToWorker::Lease { .. }) => true,
+                        Ok(ToWorker::Remember { round, .. }) => link.sender.send(&ToCoordinator::Remembered { round }).await.is_ok(),
                         Ok(order) => inbox.send(order).await.is_ok(),
                         Err(_) => false,
                     },

@@ -71,7 +71,7 @@ async fn a_coordinator_that_remembers_refuses_an_empty_store() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_worker_of_another_cluster_is_refused_and_stops_nothing() {
-    let other = *Rig::start().await.coordinator.catalog().checkpoints().borrow();
+    let other = Rig::start().await.coordinator.catalog().checkpoint();
     let rig = Rig::start().await;
     let refusal = Puppet::join(&rig.coordinator, registration(Some(other))).await.err().unwrap();
     assert!(refusal.message.contains(&other.cluster.to_string()), "{refusal}");

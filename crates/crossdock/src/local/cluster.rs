@@ -55,10 +55,9 @@ impl LocalCluster {
         let Access { postgres_port, http_port, flight_port, worker_port, store_port, .. } = access;
         let mut cluster = Self { nodes: Vec::new(), claim, access, has_generated_password: true };
         cluster.add("store", &format!("store --host {HOST} --port {store_port}"))?;
-        // All the nodes share one disk, so no worker can remember more than the store.
         let coordinator = format!(
             "coordinator --host {HOST} --store http://{HOST}:{store_port} --postgres-port {postgres_port} \
-             --http-port {http_port} --flight-port {flight_port} --worker-port {worker_port} --witness-seconds 0"
+             --http-port {http_port} --flight-port {flight_port} --worker-port {worker_port}"
         );
         cluster.add("coordinator", &coordinator)?;
         for number in 1..=shape.workers {
@@ -72,12 +71,9 @@ impl LocalCluster {
             cluster.add(&format!("worker{number}"), &worker)?;
         }
         let has_served = CheckpointFile::open(&cluster.nodes[COORDINATOR].folder)?.latest().is_some();
-        if unfinished.exists() && !has_served {
-            let secret = Secret::new(&cluster.access.secret);
-            tokio::try_join!(cluster.restore(), init(format!("http://{HOST}:{store_port}"), &secret))?;
-        } else {
-            cluster.restore().await?;
-        }
+        let stores = [format!("http://{HOST}:{store_port}")];
+        let secret = Secret::new(&cluster.access.secret);
+        tokio::try_join!(cluster.restore(), vouch_for(&stores, &secret, unfinished.exists() && !has_served))?;
         if unfinished.exists() && cluster.has_generated_password {
             cluster.allow_local_files().await?;
             fs::remove_file(unfinished)?;
@@ -215,9 +211,16 @@ impl Drop for LocalCluster {
     }
 }
 
-/// An earlier start may have created the cluster, and then been interrupted.
-async fn init(store: String, secret: &Secret) -> Result<()> {
-    match crossdock_coordinator::init(&[store], secret).await {
+/// Does what an operator would.
+async fn vouch_for(stores: &[String], secret: &Secret, is_new: bool) -> Result<()> {
+    if !is_new {
+        // The last start may have had more workers. All share one disk, so none can remember more than the store.
+        // If this fails, the coordinator's log has the better explanation.
+        crossdock_coordinator::recover(stores, secret).await.ok();
+        return Ok(());
+    }
+    // An earlier start may have created the cluster, and then been interrupted.
+    match crossdock_coordinator::init(stores, secret).await {
         Err(error) if error.kind != ErrorKind::AlreadyExists => Err(error.into()),
         _ => Ok(()),
     }

@@ -192,10 +192,10 @@ async fn ready(State(database): State<Database>) -> (StatusCode, &'static str) {
     if !coordinator.workers().iter().any(|worker| worker.state == WorkerState::Active) {
         return (StatusCode::SERVICE_UNAVAILABLE, "no worker can take tasks\n");
     }
-    if coordinator.catalog().is_waiting_for_witnesses() {
+    if coordinator.is_waiting_for_workers() {
         return (
             StatusCode::SERVICE_UNAVAILABLE,
-            "a store has restarted, and workers must confirm its disk\n",
+            "the coordinator is waiting for workers that its log names\n",
         );
     }
     if coordinator.may_lack_copies().await {

@@ -18,6 +18,7 @@ type Answer = Result<Json<Value>, HttpError>;
 
 /// Newest first.
 pub(super) async fn queries(State(database): State<Database>, LoggedIn(user): LoggedIn) -> Answer {
+    database.coordinator().confirm_epoch_or_doubt().await?;
     let (in_flight, ended): (Vec<_>, Vec<_>) =
         database.queries(&user).into_iter().rev().partition(|query| query.state.is_in_flight());
     let summary = |query| query_json(query, LISTED_SQL_BYTES);
@@ -32,6 +33,7 @@ pub(super) async fn query(
     Path(id): Path<String>,
 ) -> Answer {
     let id = id.parse()?;
+    database.coordinator().confirm_epoch_or_doubt().await?;
     let detail = blocking(move || {
         let detail = database.query(&user, id)?;
         let mut query = query_json(&detail.status, usize::MAX);

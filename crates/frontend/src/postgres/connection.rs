@@ -123,6 +123,7 @@ impl Connection {
         input: &mut Input,
         cancels: &mut Cancels<'_>,
     ) -> Result<()> {
+        self.session.note_arrivals(input.reads);
         let ends_requests = matches!(request, Request::Query(_) | Request::Sync(_));
         let must_flush = match request {
             Request::Flush(_) => true,

@@ -206,7 +206,7 @@ async fn authenticate(
     let proved = user.filter(|_| signature.is_some());
     crossdock_resources::timeout_unpaused(
         CONFIRMATION_TIMEOUT,
-        server.database.confirm_login(proved.as_ref()),
+        server.database.coordinator().confirm_epoch_for_login(),
     )
     .await
     .ok_or_else(|| server.database.coordinator().why_unconfirmed())??;

@@ -33,7 +33,7 @@ impl Wire {
         let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
         context.authentication_in_progress = true;
         Self {
-            input: Input { reader, buffer: BytesMut::new(), charge: None, context, flaw: None },
+            input: Input { reader, buffer: BytesMut::new(), charge: None, context, flaw: None, reads: 0 },
             output: Output { writer, queue: VecDeque::new(), tail: BytesMut::new() },
         }
     }
@@ -61,6 +61,8 @@ pub struct Input {
     pub context: DecodeContext,
     /// What is wrong with the latest message, which must then be answered with this error and not obeyed.
     pub flaw: Option<Error>,
+    /// How many times bytes have come from the socket.
+    pub reads: u64,
 }
 
 impl Input {
@@ -138,7 +140,10 @@ impl Input {
         }
         match self.reader.read_buf(&mut self.buffer).await? {
             0 => Err(ErrorKind::Io.with("the client closed the connection")),
-            _ => Ok(()),
+            _ => {
+                self.reads += 1;
+                Ok(())
+            }
         }
     }
 }

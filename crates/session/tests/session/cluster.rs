@@ -64,7 +64,6 @@ impl Drop for Cluster {
 fn coordinator_config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
     CoordinatorConfig {
         restore_revision: None,
-        witness_patience: Duration::ZERO,
         host_name: store.address().ip().to_string(),
         address: (store.address().ip(), 0).into(),
         folder: folder.path().into(),

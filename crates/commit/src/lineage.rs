@@ -12,8 +12,8 @@ use uuid::Uuid;
 /// Bounds the root's size. A node that has been away for more takeovers than this is no witness.
 const MAX_TERMS: usize = 128;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Lineage {
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lineage {
     /// Nothing is known of the commits up to this revision, and no memory of one counts against the root.
     since: u64,
     /// The earlier coordinators, oldest first, each with its last revision.

@@ -1,0 +1,231 @@
+//! Runs the commit protocol's [`Leader`] with real stores and a real clock. It decides nothing itself.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use crossdock_commit::{Command, Event, Landing, Leader, Notice, Obstacle, PeerEvent, Predecessor};
+use crossdock_protocol::{Checkpoint, Result};
+use crossdock_resources::{CheckpointFile, timeout_unpaused};
+use crossdock_storage::{Storage, Version};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep};
+
+use crate::root::Root;
+use crate::root_store::RootStore;
+
+/// A check turns to the workers once the stores have left it unproved for this long.
+const TIMER: Duration = Duration::from_millis(100);
+/// A commit fails after waiting this long for a predecessor to be fenced, as it would for a store.
+const FENCING_TIMEOUT: Duration = Duration::from_secs(120);
+/// A coordinator that waits looks this often for an operator's command.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const FIRST_REMINDER: Duration = Duration::from_millis(500);
+const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
+/// The machine makes at most three requests, and sets a timer or two, before it needs one of their answers.
+const MAX_QUEUED_REQUESTS: usize = 64;
+
+type Machine = Leader<Root, Version>;
+/// The root that has become durable, if any, and the proposal's outcome.
+type Finished = (Option<Arc<Root>>, Result<Landing>);
+
+pub struct Leadership {
+    machine: Mutex<Machine>,
+    pub(crate) roots: RootStore,
+    storage: Storage,
+    requests: mpsc::Sender<Command<Root, Version>>,
+    queued_requests: tokio::sync::Mutex<mpsc::Receiver<Command<Root, Version>>>,
+    last_ticket: AtomicU64,
+    confirmed: watch::Sender<(u64, Result<()>)>,
+    proposer: Mutex<Option<oneshot::Sender<Finished>>>,
+    notices: watch::Sender<Notice>,
+    is_fenced: watch::Sender<bool>,
+    pub(crate) needs_refresh: Notify,
+    /// Where this node remembers the latest commit.
+    file: tokio::sync::Mutex<Option<CheckpointFile>>,
+}
+
+impl Leadership {
+    pub(crate) fn new(machine: Machine, storage: &Storage, file: Option<CheckpointFile>) -> Self {
+        let (requests, queued_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        Self {
+            roots: RootStore::new(storage),
+            storage: storage.clone(),
+            requests,
+            queued_requests: queued_requests.into(),
+            last_ticket: 0.into(),
+            confirmed: watch::Sender::new((0, Ok(()))),
+            proposer: Mutex::default(),
+            notices: watch::Sender::new(machine.notice()),
+            is_fenced: watch::Sender::new(machine.unfenced_predecessors().is_empty()),
+            needs_refresh: Notify::new(),
+            file: file.into(),
+            machine: Mutex::new(machine),
+        }
+    }
+
+    /// Passes on what a worker or another coordinator has done.
+    pub fn note(&self, event: PeerEvent) {
+        self.handle(self.machine.lock(), Event::Peer(event));
+    }
+
+    /// What every worker is to be told, now and later.
+    pub fn notices(&self) -> watch::Receiver<Notice> {
+        self.notices.subscribe()
+    }
+
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        self.machine.lock().obstacle()
+    }
+
+    pub fn is_challenged(&self) -> bool {
+        self.machine.lock().is_challenged()
+    }
+
+    pub fn unfenced_predecessors(&self) -> Vec<Predecessor> {
+        self.machine.lock().unfenced_predecessors().to_vec()
+    }
+
+    /// Fails if a worker of this cluster remembers a commit that our root lacks. The next start then remembers it too.
+    pub async fn check_memory(&self, remembered: Checkpoint) -> Result<()> {
+        let outcome = self.machine.lock().check_memory(remembered);
+        if outcome.is_err()
+            && let Some(file) = self.file.lock().await.take()
+        {
+            file.set(remembered).save_unless_hung().await;
+        }
+        outcome
+    }
+
+    pub(crate) async fn remember(&self, commit: Checkpoint) {
+        if let Some(file) = &*self.file.lock().await {
+            file.set(commit).save_unless_hung().await;
+        }
+    }
+
+    /// Returns once a check that began after this call has ended. Callers share checks.
+    pub(crate) async fn confirm(&self) -> Result<()> {
+        let ticket = self.ask_for_check();
+        let mut confirmed = self.confirmed.subscribe();
+        let answer = confirmed.wait_for(|(answered, _)| *answered >= ticket).await;
+        answer.expect("we hold the sender").1.clone()
+    }
+
+    pub(crate) async fn until_fenced(&self) -> Result<()> {
+        let mut is_fenced = self.is_fenced.subscribe();
+        let fencing = async { _ = is_fenced.wait_for(|is_fenced| *is_fenced).await };
+        match timeout_unpaused(FENCING_TIMEOUT, fencing).await {
+            Some(()) => Ok(()),
+            None => self.obstacle().map_or(Ok(()), |obstacle| Err(obstacle.to_error())),
+        }
+    }
+
+    /// Only one task calls this, and it sees each call through.
+    pub(crate) async fn propose(&self, root: Root, is_visible: bool) -> Finished {
+        let (proposer, finished) = oneshot::channel();
+        *self.proposer.lock() = Some(proposer);
+        self.handle(self.machine.lock(), Event::Propose { root: Arc::new(root), is_visible });
+        finished.await.expect("every proposal finishes")
+    }
+
+    pub(crate) fn machine(&self) -> MutexGuard<'_, Machine> {
+        self.machine.lock()
+    }
+
+    /// Runs for as long as the catalog is open.
+    pub(crate) async fn run(&self) {
+        tokio::join!(self.serve_requests(), self.watch_for_recovery());
+    }
+
+    async fn serve_requests(&self) {
+        let mut queued = self.queued_requests.lock().await;
+        let mut running = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(request) = queued.recv() => running.push(self.carry_out(request)),
+                Some(answer) = running.next() => self.handle(self.machine.lock(), answer),
+            }
+        }
+    }
+
+    fn ask_for_check(&self) -> u64 {
+        // Tickets are drawn under the lock, so that the machine sees them rise.
+        let machine = self.machine.lock();
+        let ticket = self.last_ticket.fetch_add(1, Relaxed) + 1;
+        self.handle(machine, Event::Confirm { ticket });
+        ticket
+    }
+
+    fn handle(&self, mut machine: MutexGuard<'_, Machine>, event: Event<Root, Version>) {
+        for command in machine.handle(event) {
+            match command {
+                Command::Notify(notice) => _ = self.notices.send_replace(notice),
+                Command::Confirmed { ticket, outcome } => _ = self.confirmed.send_replace((ticket, outcome)),
+                Command::Finished { durable, outcome } => {
+                    let proposer = self.proposer.lock().take().expect("only a proposal finishes");
+                    proposer.send((durable, outcome)).ok();
+                }
+                Command::Refresh => self.needs_refresh.notify_one(),
+                request => self.requests.try_send(request).expect("the queue has room"),
+            }
+        }
+        let is_fenced = machine.unfenced_predecessors().is_empty();
+        self.is_fenced.send_if_modified(|was_fenced| std::mem::replace(was_fenced, is_fenced) != is_fenced);
+    }
+
+    async fn carry_out(&self, request: Command<Root, Version>) -> Event<Root, Version> {
+        match request {
+            Command::Read(read) => Event::Read(read, self.roots.read(read.slot).await),
+            Command::Write { slot, root, incarnation, expected } => {
+                Event::Written(slot, self.roots.write(slot, &root, incarnation, expected.as_ref()).await)
+            }
+            Command::SetTimer { check } => {
+                sleep(TIMER).await;
+                Event::Timer { check }
+            }
+            _ => unreachable!("the other commands need no waiting"),
+        }
+    }
+
+    async fn watch_for_recovery(&self) {
+        let mut reminder = Reminder::new(&self.storage);
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let Some(obstacle) = self.obstacle() else {
+                reminder.reset();
+                continue;
+            };
+            reminder.log(&obstacle);
+            if let Ok(Some(recovery)) = self.roots.read_recovery().await {
+                self.handle(self.machine.lock(), Event::Recovered(recovery));
+            }
+        }
+    }
+}
+
+/// Logs what a coordinator is waiting for, and what ends the wait.
+pub(crate) struct Reminder {
+    stores: String,
+    next: Instant,
+}
+
+impl Reminder {
+    pub fn new(storage: &Storage) -> Self {
+        Self { stores: storage.urls().collect::<Vec<_>>().join(","), next: Instant::now() + FIRST_REMINDER }
+    }
+
+    pub fn log(&mut self, obstacle: &Obstacle) {
+        if self.next <= Instant::now() {
+            tracing::warn!("{obstacle}. {}", obstacle.remedy(&self.stores));
+            self.next = Instant::now() + REMINDER_INTERVAL;
+        }
+    }
+
+    fn reset(&mut self) {
+        self.next = Instant::now() + FIRST_REMINDER;
+    }
+}

@@ -1,0 +1,349 @@
+//! The root that reads see, and the way to change it.
+//!
+//! Commits are grouped. While one write is on its way, the changes that arrive queue up, and the next
+//! write carries them all. A task of its own proposes each group to the commit protocol, so a commit's fate does not
+//! depend on its caller staying alive. If the caller has gone, or was told that the outcome is unknown, the commit is
+//! settled before the next read: a client that looks before it repeats a write must see the final answer.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use crossdock_commit::Landing;
+use crossdock_commit::errors::{landed_unsafely, may_have_landed};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_storage::Storage;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, SetOnce};
+
+use crate::leadership::Leadership;
+use crate::locks::{TableLock, TableLocks};
+use crate::root::{Pointer, Root};
+use crate::stores::{Sequence, Stores};
+
+/// A swap loses only to a late write of our own, or because the store has restarted.
+const TRIES: usize = 8;
+const REFRESH_PAUSE: Duration = Duration::from_secs(1);
+
+/// This coordinator's hold on the root: the copy that reads see, and the way to commit a change.
+pub(crate) struct Ledger {
+    pub leadership: Leadership,
+    pub stores: Stores,
+    /// Whether a store's disk can go back without the root's version showing it.
+    may_lose_files: bool,
+    seen: Mutex<Seen>,
+    /// Held to add a change to the group, and for the whole of a write. It is granted in order.
+    queue: tokio::sync::Mutex<Option<Group>>,
+    turns: TableLocks,
+    /// Wakes [`Self::write_groups`].
+    has_group: Notify,
+    /// For one listener.
+    pub has_new_values: Notify,
+    /// The outcome of the latest group with a visible change whose author has stopped waiting.
+    abandoned: Mutex<Option<Outcome>>,
+    /// Whether a visible change whose write failed may have landed, or may yet, without [`Self::root`] showing it.
+    is_in_doubt: AtomicBool,
+}
+
+/// Changes that go to the store in one write.
+struct Group {
+    root: Root,
+    outcome: Outcome,
+}
+
+/// Set once a group's write has ended.
+type Outcome = Arc<SetOnce<Result<Landing>>>;
+
+/// Held by the author of a visible change while they wait for its group.
+struct Waiter<'a> {
+    ledger: &'a Ledger,
+    outcome: Outcome,
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        let mut abandoned = self.ledger.abandoned.lock();
+        if !self.outcome.initialized() {
+            *abandoned = Some(self.outcome.clone());
+        }
+    }
+}
+
+/// Held from reading some tables' metadata to replacing it, so that their commits queue rather than race.
+pub(crate) struct TableTurn<'a> {
+    ledger: &'a Ledger,
+    _locks: Vec<TableLock>,
+}
+
+impl TableTurn<'_> {
+    /// As [`Ledger::commit_files`].
+    pub async fn commit<T>(
+        &self,
+        new_files: &[String],
+        change: impl Fn(&mut Root) -> Result<T>,
+    ) -> Result<T> {
+        self.ledger.commit_files(new_files, change).await
+    }
+}
+
+struct Seen {
+    root: Arc<Root>,
+    /// Pointers that have left the root, and that queries may still hold.
+    retired: Vec<Weak<Pointer>>,
+}
+
+impl Ledger {
+    /// `root` is that of the takeover, and every store's mark has `reached` that sequence.
+    pub fn new(storage: &Storage, leadership: Leadership, root: Arc<Root>, reached: Sequence) -> Self {
+        if root.sequence.is_none() {
+            // The stores have just been given their second copies.
+            leadership.needs_refresh.notify_one();
+        }
+        Self {
+            leadership,
+            stores: Stores::new(storage.clone(), reached),
+            may_lose_files: storage.store_count() > 1 || !storage.is_service(),
+            queue: None.into(),
+            seen: Mutex::new(Seen { root, retired: Vec::new() }),
+            turns: TableLocks::default(),
+            has_group: Notify::new(),
+            has_new_values: Notify::new(),
+            abandoned: Mutex::default(),
+            is_in_doubt: false.into(),
+        }
+    }
+
+    pub fn root(&self) -> Arc<Root> {
+        self.seen.lock().root.clone()
+    }
+
+    /// Whether anyone holds a version of the table in `folder` from before `revision`.
+    pub fn is_pinned_before(&self, folder: &str, revision: u64) -> bool {
+        let seen = self.seen.lock();
+        seen.retired
+            .iter()
+            .filter_map(Weak::upgrade)
+            .any(|held| held.folder == folder && held.revision < revision)
+    }
+
+    /// Whether anyone holds the earlier version of a table that has this metadata.
+    pub fn is_pinned(&self, metadata: &str) -> bool {
+        self.seen.lock().retired.iter().filter_map(Weak::upgrade).any(|held| held.metadata == metadata)
+    }
+
+    /// Commits a `change` that names the files at `paths`, provided that the stores still have them. A store may have
+    /// gone back since they were written, to a moment that no revision tells from the present.
+    pub async fn commit_files<T>(
+        &self,
+        paths: &[String],
+        change: impl Fn(&mut Root) -> Result<T>,
+    ) -> Result<T> {
+        if paths.is_empty() || !self.may_lose_files {
+            return self.commit(change).await;
+        }
+        for _ in 0..TRIES {
+            let before = self.root();
+            if let Some(loss) = self.stores.find_loss(paths, before.checkpoint()).await? {
+                // A file is also missing if it was swept, because its table was dropped or we were replaced.
+                // Those have errors of their own, which a refused change gives.
+                return self.commit(|root| change(root).and(Err(loss.clone()))).await;
+            }
+            let commit = self.commit_after_a_write(|root| {
+                // The swap succeeds only in the incarnation that `root` names. If that is a new one, we look again.
+                if root.incarnation != before.incarnation {
+                    return Ok(None);
+                }
+                root.sequence = Some(self.stores.reached());
+                change(root).map(Some)
+            });
+            if let Some(result) = commit.await? {
+                return Ok(result);
+            }
+        }
+        Err(ErrorKind::StoreUnavailable.with("the first store keeps restarting"))
+    }
+
+    /// A write reads some of its new files, at `paths`, before it commits. If that fails because a store has lost
+    /// one, nothing that was saved is damaged, and this gives the error that the commit would have given.
+    pub async fn explain_by_loss(&self, error: Error, paths: &[String]) -> Error {
+        if error.kind != ErrorKind::Corrupt || may_have_landed(&error) || !self.may_lose_files {
+            return error;
+        }
+        match self.stores.find_loss(paths, self.root().checkpoint()).await {
+            // A successor deletes its predecessor's unfinished writes.
+            Ok(Some(loss)) => explained_by(loss, self.confirm_current().await),
+            _ => error,
+        }
+    }
+
+    /// Commits a `change` after which nobody looks again for some files that have just been deleted. A disk that
+    /// comes back with them then counts as behind, and loses them as it catches up.
+    pub async fn commit_deletions<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
+        self.stores.raise(self.root().checkpoint()).await?;
+        self.commit_after_a_write(|root| {
+            root.sequence = Some(self.stores.reached());
+            change(root)
+        })
+        .await
+    }
+
+    /// Applies `change` durably and at most once. If the store fails or this future is dropped, the
+    /// change may still land, until [`Self::settle`] returns.
+    pub async fn commit<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
+        self.leadership.roots.wait_until_second_store_writes().await?;
+        self.commit_after_a_write(change).await
+    }
+
+    /// The same, for a caller whose write the second store has just taken, as when the marks are raised.
+    async fn commit_after_a_write<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
+        self.leadership.until_fenced().await?;
+        self.commit_at_once(change).await
+    }
+
+    /// For a change that no client can see, and that a predecessor's answers therefore cannot contradict.
+    pub async fn commit_at_once<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
+        self.leadership.roots.wait_for_second_store().await?;
+        for _ in 0..TRIES {
+            let mut queue = self.queue.lock().await;
+            let mut root = queue.as_ref().map_or_else(|| self.next_root(), |group| group.root.clone());
+            let result = match (change(&mut root), &*queue) {
+                (Ok(result), _) => result,
+                (Err(refusal), group) => {
+                    let outcome = group.as_ref().map(|group| group.outcome.clone());
+                    drop(queue);
+                    // A refusal must rest on a root that is stored. It is an answer too, and a successor may know better.
+                    match outcome {
+                        Some(outcome) if !matches!(outcome.wait().await, Ok(Landing::Landed)) => continue,
+                        _ => return self.confirm_current().await.and(Err(refusal)),
+                    }
+                }
+            };
+            let is_visible = !root.looks_like(&self.root());
+            let outcome = queue.take().map_or_else(Outcome::default, |group| group.outcome);
+            *queue = Some(Group { root, outcome: outcome.clone() });
+            let _waiter = is_visible.then(|| Waiter { ledger: self, outcome: outcome.clone() });
+            self.has_group.notify_one();
+            drop(queue);
+            if outcome.wait().await.clone()? == Landing::Landed {
+                return Ok(result);
+            }
+        }
+        Err(ErrorKind::Conflict.with("the catalog keeps changing"))
+    }
+
+    /// What a new group starts from.
+    fn next_root(&self) -> Root {
+        let head = self.leadership.machine().next_head();
+        let mut root = self.root().with_head(head);
+        root.sequence = Some(self.stores.reached());
+        root
+    }
+
+    /// Runs for as long as the catalog is open.
+    pub async fn run(&self) {
+        tokio::join!(self.leadership.run(), self.write_groups(), self.keep_head_current());
+    }
+
+    async fn write_groups(&self) {
+        loop {
+            self.has_group.notified().await;
+            // Everyone who is waiting for the queue joins the group first.
+            let mut queue = self.queue.lock().await;
+            let Some(group) = queue.take() else { continue };
+            let is_visible = !group.root.looks_like(&self.root());
+            let (durable, outcome) = self.leadership.propose(group.root, is_visible).await;
+            if let Some(root) = durable {
+                self.leadership.remember(root.checkpoint()).await;
+                self.install(root);
+            }
+            self.is_in_doubt.store(self.leadership.machine().is_in_doubt(), Ordering::SeqCst);
+            group.outcome.set(outcome).ok();
+        }
+    }
+
+    async fn keep_head_current(&self) {
+        loop {
+            self.leadership.needs_refresh.notified().await;
+            // The next check reports what is wrong, and asks again.
+            if self.commit_at_once(|_| Ok(())).await.is_err() {
+                tokio::time::sleep(REFRESH_PAUSE).await;
+            }
+        }
+    }
+
+    /// Once this returns, every commit whose author had left, or had been told that it may have been saved,
+    /// is either in [`Self::root`] or will never land. Usually there is none, and it does not wait.
+    pub async fn settle(&self) -> Result<()> {
+        let abandoned = self.abandoned.lock().clone();
+        if let Some(outcome) = abandoned {
+            outcome.wait().await;
+        }
+        if !self.is_in_doubt.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        // An empty commit either finds that the doubtful one has landed, or shuts it out.
+        self.commit(|_| Ok(())).await.map_err(|error| {
+            let hint = error.hint.clone().filter(|_| !may_have_landed(&error));
+            Error { hint, ..error }.context("cannot find out whether an earlier write was saved")
+        })
+    }
+
+    /// Once this returns, [`Self::root`] has the outcome of every earlier turn at the tables in `folders`.
+    pub async fn table_turn(&self, folders: BTreeSet<String>) -> Result<TableTurn<'_>> {
+        // Everyone takes them in the same order, so there is no deadlock.
+        let mut locks = Vec::new();
+        for folder in &folders {
+            locks.push(self.turns.lock(folder).await);
+        }
+        self.settle().await?;
+        Ok(TableTurn { ledger: self, _locks: locks })
+    }
+
+    pub async fn confirm_current(&self) -> Result<()> {
+        self.leadership.confirm().await
+    }
+
+    pub async fn confirm_every_store(&self) -> Result<()> {
+        self.confirm_current().await?;
+        self.stores.check(self.root().checkpoint()).await
+    }
+
+    pub async fn until_a_store_restarts(&self) {
+        self.stores.has_restarted.notified().await;
+    }
+
+    fn install(&self, root: Arc<Root>) {
+        let seen = &mut *self.seen.lock();
+        let kept: HashSet<_> = root.pointers().map(Arc::as_ptr).collect();
+        seen.retired.retain(|pointer| pointer.strong_count() > 0);
+        let gone = seen.root.pointers().filter(|pointer| !kept.contains(&Arc::as_ptr(pointer)));
+        seen.retired.extend(gone.map(Arc::downgrade));
+        let before = std::mem::replace(&mut seen.root, root);
+        if before.values != seen.root.values {
+            self.has_new_values.notify_one();
+        }
+    }
+}
+
+/// The error to give in place of `error`, once a `check` has looked for its cause. The change stays in doubt if it was.
+pub fn explained_by(error: Error, check: Result<()>) -> Error {
+    match check {
+        Err(cause) if may_have_landed(&error) => landed_unsafely(cause),
+        Err(cause) => cause,
+        Ok(()) => error,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_stays_in_doubt_when_its_error_is_explained() {
+        let damage = || ErrorKind::Corrupt.with("damaged");
+        let replaced = || Err(ErrorKind::Superseded.with("replaced"));
+        assert!(may_have_landed(&explained_by(landed_unsafely(damage()), replaced())));
+        assert!(!may_have_landed(&explained_by(damage(), replaced())));
+    }
+}

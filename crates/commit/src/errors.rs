@@ -1,0 +1,128 @@
+//! What the protocol says when it waits or refuses.
+
+use std::fmt;
+
+use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind};
+
+/// The hint of every error after which a change may exist all the same.
+pub const IN_DOUBT: &str = "The change may have been saved. Look before you repeat it.";
+
+/// What a coordinator is waiting for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// The stores hold no root.
+    NoCluster,
+    /// The stores that hold the root have restarted, and these listed workers have not answered.
+    Restart(Vec<String>),
+    /// The stores and every listed worker run on copies of their folders, so all may be from one backup.
+    OnlyCopies,
+    /// No worker has shown any memory of the cluster. One that is not listed may yet do so.
+    NoWitness,
+    /// The second store is silent, and so are these listed workers.
+    SecondStore(Vec<String>),
+    /// The coordinator at this address is not fenced, and these of its workers have not been told.
+    Predecessor(String, Vec<String>),
+}
+
+impl fmt::Display for Obstacle {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (reason, absent) = match self {
+            Self::NoCluster => return formatter.write_str("waiting, since the stores hold no cluster"),
+            Self::Restart(absent) => {
+                ("the stores have restarted and their disks may be old".into(), &absent[..])
+            }
+            Self::OnlyCopies => {
+                ("every folder is a copy, and a worker that joined later may remember more".into(), &[][..])
+            }
+            Self::NoWitness => {
+                ("the stores have restarted and no worker remembers the cluster".into(), &[][..])
+            }
+            Self::SecondStore(absent) => ("the second store does not answer".into(), &absent[..]),
+            Self::Predecessor(address, absent) => {
+                (format!("the coordinator at {address} may not know that it has been replaced"), &absent[..])
+            }
+        };
+        write!(formatter, "waiting for workers, since {reason}")?;
+        if !absent.is_empty() {
+            write!(formatter, " (absent: {})", absent.join(", "))?;
+        }
+        Ok(())
+    }
+}
+
+impl Obstacle {
+    /// What an operator can do. `stores` is the value of `--store`.
+    pub fn remedy(&self, stores: &str) -> String {
+        match self {
+            Self::NoCluster => format!(
+                "If they came back empty, give them their disks. If they are new, run: crossdock init --store {stores}"
+            ),
+            Self::NoWitness => "This wait ends by itself.".into(),
+            Self::SecondStore(_) => "Start that store or those workers.".into(),
+            Self::Restart(_) | Self::OnlyCopies | Self::Predecessor(..) => {
+                format!("Start them. If they are gone for good, run: crossdock recover --store {stores}")
+            }
+        }
+    }
+
+    /// The error for a client that can wait no longer.
+    pub fn to_error(&self) -> Error {
+        ErrorKind::StoreUnavailable.with(format!("the coordinator is {self}")).with_hint(self.remedy("..."))
+    }
+}
+
+/// Whether `error` tells its client that the change may have been saved.
+pub fn may_have_landed(error: &Error) -> bool {
+    error.hint.as_deref() == Some(IN_DOUBT)
+}
+
+/// The error for a commit that the first store has, but that might not outlast that store's power or its disk.
+pub fn landed_unsafely(error: Error) -> Error {
+    // Whoever gets a conflict repeats the change.
+    let kind = if error.kind == ErrorKind::Conflict { ErrorKind::StoreUnavailable } else { error.kind };
+    Error { kind, ..error }.with_hint(IN_DOUBT)
+}
+
+/// Whether a coordinator that meets `error` must stop serving.
+pub fn is_fatal(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::Superseded | ErrorKind::StoreLostData)
+}
+
+/// Whether to make a conditional write again after a fresh read. One that meets a restart of its store fails its
+/// condition, and is reported as a lost race or as having an unknown outcome.
+pub fn is_worth_repeating(error: &Error, tries: u32) -> bool {
+    error.kind == ErrorKind::Conflict || error.kind == ErrorKind::StoreUnavailable && tries < 4
+}
+
+pub fn lost(position: usize, cluster: ClusterId) -> Error {
+    wrong_stores(format!(
+        "store {} does not hold its part of cluster {cluster}: it came back empty, or the list of stores has changed",
+        position + 1
+    ))
+}
+
+pub fn foreign(position: usize, found: ClusterId, expected: ClusterId) -> Error {
+    wrong_stores(format!("store {} belongs to cluster {found}, not to cluster {expected}", position + 1))
+}
+
+pub fn wrong_stores(message: String) -> Error {
+    ErrorKind::StoreLostData.with(message).with_hint(
+        "Give the same stores in the same order, each with its own folder. \
+         To start a new cluster, give every node an empty folder, and run crossdock init.",
+    )
+}
+
+pub(crate) fn rolled_back(found: u64, remembered: u64) -> Error {
+    let message = format!(
+        "the catalog's store has gone back to an older copy: it is at revision {found}, \
+         and lacks a revision {remembered} that other nodes remember"
+    );
+    ErrorKind::StoreLostData.with(message).with_hint(format!(
+        "Give that store its latest disk. To restore a backup instead, and lose the writes made since, \
+         start the coordinator with --restore-revision {remembered}."
+    ))
+}
+
+pub(crate) fn replaced(ours: Epoch, theirs: Epoch) -> Error {
+    ErrorKind::Superseded.with(format!("this coordinator (epoch {ours}) has been replaced by epoch {theirs}"))
+}

@@ -1,0 +1,132 @@
+//! The part of the root that says who wrote it, what it descends from, and who else remembers it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, Result};
+use serde::{Deserialize, Deserializer, Serialize};
+use uuid::Uuid;
+
+use crate::errors;
+use crate::lineage::Lineage;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Head {
+    pub cluster: ClusterId,
+    pub epoch: Epoch,
+    /// It rises with every commit, and is never used for two. So it may skip numbers.
+    pub revision: u64,
+    /// It makes rivals' roots differ even when they take the same epoch from the same root.
+    pub coordinator: Uuid,
+    /// Format 1 had no lineage.
+    #[serde(default)]
+    pub(crate) lineage: Option<Arc<Lineage>>,
+    /// The life of the store in which this root was written to it. Another party's service has none.
+    #[serde(default)]
+    pub incarnation: Option<u64>,
+    #[serde(default, deserialize_with = "roster_of_any_format")]
+    pub workers: Arc<Roster>,
+    /// Where the latest coordinators listened for workers, each `host:port` once. This root's writer is the last.
+    #[serde(default)]
+    pub addresses: Vec<String>,
+    /// The earlier coordinators that have yet to be fenced.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub predecessors: Vec<Predecessor>,
+}
+
+/// The listed workers, by name. A name stands for a machine and a folder, and so outlasts a process.
+pub type Roster = BTreeMap<String, Member>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// A worker draws this number each time that it starts.
+    pub process: u64,
+    /// Where that process listens for a successor, as `host:port`.
+    pub address: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Predecessor {
+    pub coordinator: Uuid,
+    pub address: String,
+    /// The workers that its last root listed.
+    pub workers: Arc<Roster>,
+    /// Whether its first store was replaced, and may still be running with that root.
+    pub has_own_store: bool,
+}
+
+/// An operator's word that the stores are as they should be, and that no earlier coordinator still runs.
+///
+/// It speaks only of what was there when it was given, so it cannot excuse a later accident.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The life of the first store whose disk is to be believed.
+    pub incarnation: Option<u64>,
+    /// The coordinators that need no fencing.
+    pub stopped: Vec<Uuid>,
+}
+
+impl Head {
+    /// The head of a new cluster, which no coordinator has taken over yet.
+    pub fn first(cluster: ClusterId) -> Self {
+        Self {
+            cluster,
+            epoch: Epoch(0),
+            revision: 0,
+            coordinator: Uuid::nil(),
+            lineage: Some(Arc::default()),
+            incarnation: None,
+            workers: Arc::default(),
+            addresses: Vec::new(),
+            predecessors: Vec::new(),
+        }
+    }
+
+    pub fn checkpoint(&self) -> Checkpoint {
+        let Self { cluster, epoch, revision, coordinator, .. } = *self;
+        Checkpoint { cluster, epoch, revision, coordinator }
+    }
+
+    /// Whether this root is `commit`, or descends from it.
+    pub fn includes(&self, commit: Checkpoint) -> bool {
+        commit.cluster == self.cluster
+            && match &self.lineage {
+                Some(lineage) if commit.coordinator != self.coordinator => lineage.includes(commit),
+                _ => commit.revision <= self.revision,
+            }
+    }
+
+    /// Fails unless what was `found` on the first store is this root, or a later commit of the same coordinator.
+    pub fn check_still_stored(&self, found: Option<&Head>) -> Result<()> {
+        match found {
+            None => Err(errors::lost(0, self.cluster)),
+            Some(found) if found.coordinator == self.coordinator && found.revision >= self.revision => Ok(()),
+            Some(found) => Err(self.divergence(0, found)),
+        }
+    }
+
+    /// Says why the store at `position` holds `found`, which does not follow from this root by its writer's own commits.
+    pub(crate) fn divergence(&self, position: usize, found: &Head) -> Error {
+        if found.cluster != self.cluster {
+            errors::foreign(position, found.cluster, self.cluster)
+        } else if found.epoch > self.epoch {
+            errors::replaced(self.epoch, found.epoch)
+        } else {
+            errors::rolled_back(found.revision, self.revision)
+        }
+    }
+}
+
+/// Format 2 listed only the workers' names.
+fn roster_of_any_format<'de, D: Deserializer<'de>>(input: D) -> std::result::Result<Arc<Roster>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Listed {
+        Members(Roster),
+        Names(Vec<String>),
+    }
+    Ok(Arc::new(match Listed::deserialize(input)? {
+        Listed::Members(roster) => roster,
+        Listed::Names(names) => names.into_iter().map(|name| (name, Member::default())).collect(),
+    }))
+}

@@ -1,0 +1,115 @@
+//! What a leader is told, and what it asks for.
+
+use std::sync::Arc;
+
+use crossdock_protocol::{Checkpoint, Result, WorkerId};
+
+use crate::head::{Member, Recovery};
+use crate::stored::{Slot, Stored};
+
+pub enum Event<R, V> {
+    /// Asks for a [`Command::Confirmed`] that rests only on what is read from now on. The tickets must rise.
+    Confirm {
+        ticket: u64,
+    },
+    /// Asks to commit a root whose head came from [`crate::Leader::next_head`]. The previous proposal must have finished.
+    Propose {
+        root: Arc<R>,
+        is_visible: bool,
+    },
+    Read(Read, Result<Stored<R, V>>),
+    Written(Slot, Result<V>),
+    /// The timer of the check with this number has run out.
+    Timer {
+        check: u64,
+    },
+    Peer(PeerEvent),
+    Recovered(Recovery),
+}
+
+/// What a worker or another coordinator has done.
+pub enum PeerEvent {
+    /// The worker's memory has passed [`crate::Leader::check_memory`].
+    WorkerJoined {
+        worker: WorkerId,
+        name: String,
+        member: Member,
+    },
+    WorkerLeft {
+        worker: WorkerId,
+        is_retiring: bool,
+    },
+    /// The worker remembers the [`Notice`] of that round, and knew of no other leader when it got it.
+    WorkerAnswered {
+        worker: WorkerId,
+        round: u64,
+    },
+    /// The predecessor's workers have had time to join. Changing the list is a commit like any other, and so always safe.
+    UnlistAbsentWorkers,
+    /// A worker that has not joined now remembers this leader.
+    WorkerInformed {
+        name: String,
+    },
+    /// The coordinator at this address has been given [`PeerEvent::Challenged`], or is a later process.
+    CoordinatorInformed {
+        address: String,
+    },
+    /// Nothing listens at this address.
+    Refused {
+        address: String,
+    },
+    /// Another coordinator says that it has replaced this one. It may be running on a copy of the stores, so they decide.
+    Challenged,
+}
+
+pub enum Command<R, V> {
+    Read(Read),
+    /// Compare-and-swap. The head that is stored must have this `incarnation`.
+    Write {
+        slot: Slot,
+        root: Arc<R>,
+        incarnation: Option<u64>,
+        expected: Option<V>,
+    },
+    /// Asks for [`Event::Timer`] after a short pause. A timer only ever causes more requests, or an error.
+    SetTimer {
+        check: u64,
+    },
+    /// Every worker is to get this notice or a later one, including those that join later.
+    Notify(Notice),
+    /// Answers every ticket up to this one.
+    Confirmed {
+        ticket: u64,
+        outcome: Result<()>,
+    },
+    /// Ends the proposal. Readers must be shown the `durable` root, if there is one, before anyone hears the outcome.
+    Finished {
+        durable: Option<Arc<R>>,
+        outcome: Result<Landing>,
+    },
+    /// Asks for a proposal that changes nothing else, because the stored head is out of date.
+    Refresh,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Read {
+    pub slot: Slot,
+    /// The number of the check that asked. A commit's read of the copy has none.
+    pub(crate) check: Option<u64>,
+}
+
+/// Tells workers of the latest commit, and asks them to answer.
+#[derive(Clone, Copy, Debug)]
+pub struct Notice {
+    pub checkpoint: Checkpoint,
+    pub round: u64,
+    /// Whether a commit or a check is waiting for answers.
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Landing {
+    Landed,
+    /// The write did not land and never can, so its changes are to be made again.
+    Overtaken,
+}

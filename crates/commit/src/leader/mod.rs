@@ -1,0 +1,176 @@
+//! A coordinator that has taken over: events in, commands out.
+//!
+//! It runs at most one `check` of its epoch and one `write` of the root at a time.
+
+mod check;
+mod messages;
+mod write;
+
+use std::sync::Arc;
+
+use check::Checks;
+use crossdock_protocol::{Checkpoint, Error, Result};
+pub use messages::{Command, Event, Landing, Notice, PeerEvent, Read};
+use write::{Doubt, Write};
+
+use crate::errors::{self, Obstacle};
+use crate::fence::Fence;
+use crate::head::{Head, Predecessor};
+use crate::members::Members;
+use crate::stored::Layout;
+
+/// `R` is a root, and `V` is a store's name for one write of it.
+pub struct Leader<R, V> {
+    layout: Layout,
+    /// The latest root that is durable.
+    known: Arc<R>,
+    /// What the first store calls that root, and the incarnation that it did so in.
+    version: V,
+    incarnation: Option<u64>,
+    /// The revision of the latest proposal, whether or not it landed.
+    last_revision: u64,
+    write: Option<Write<R, V>>,
+    doubt: Doubt,
+    checks: Checks<R, V>,
+    members: Members,
+    fence: Fence,
+    /// The latest notice to the workers.
+    notice: Notice,
+    /// Why this leader must not serve again.
+    deposed: Option<Error>,
+    commands: Vec<Command<R, V>>,
+}
+
+impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
+    /// The stores have taken `root`, which has a claim's head. `second_incarnation` is from the survey behind that claim.
+    pub fn new(layout: Layout, root: Arc<R>, version: V, second_incarnation: Option<u64>) -> Self {
+        let head = R::as_ref(&root);
+        Self {
+            layout,
+            version,
+            incarnation: head.incarnation,
+            last_revision: head.revision,
+            write: None,
+            doubt: Doubt::default(),
+            checks: Checks::new([head.incarnation, second_incarnation]),
+            members: Members::new(head.workers.clone()),
+            fence: Fence::new(head.predecessors.clone()),
+            notice: Notice { checkpoint: head.checkpoint(), round: 0, is_urgent: false },
+            deposed: None,
+            commands: Vec::new(),
+            known: root,
+        }
+    }
+
+    pub fn handle(&mut self, event: Event<R, V>) -> Vec<Command<R, V>> {
+        let open_fences = self.fence.open.len();
+        match event {
+            Event::Confirm { ticket } => self.ask_for_check(ticket),
+            Event::Propose { root, is_visible } => self.propose(root, is_visible),
+            Event::Read(Read { slot, check: Some(check) }, found) => self.note_read(slot, check, found),
+            Event::Read(Read { check: None, .. }, found) => self.write_copy(found),
+            Event::Written(slot, outcome) => self.note_written(slot, outcome),
+            Event::Timer { check } => self.retry_check(check),
+            Event::Peer(event) => self.note_peer(event),
+            Event::Recovered(recovery) => {
+                self.fence.note_stopped(&recovery.stopped);
+                self.checks.recovered = recovery.incarnation;
+            }
+        }
+        if self.fence.open.len() < open_fences {
+            self.commands.push(Command::Refresh);
+        }
+        self.advance_check();
+        self.advance_write();
+        std::mem::take(&mut self.commands)
+    }
+
+    /// The head for the next proposal.
+    pub fn next_head(&self) -> Head {
+        Head {
+            revision: self.last_revision + 1,
+            incarnation: self.incarnation,
+            workers: self.members.roster.clone(),
+            predecessors: self.fence.open.clone(),
+            ..self.head().clone()
+        }
+    }
+
+    /// A change that clients can see may be proposed only once this is empty. It then stays so.
+    pub fn unfenced_predecessors(&self) -> &[Predecessor] {
+        &self.fence.open
+    }
+
+    /// Whether a visible proposal that failed may have landed, or may yet. Any later one that finishes well settles that.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.is_visible
+    }
+
+    /// Whether the stores have yet to refute an [`PeerEvent::Challenged`].
+    pub fn is_challenged(&self) -> bool {
+        self.checks.is_challenged
+    }
+
+    pub fn notice(&self) -> Notice {
+        self.notice
+    }
+
+    /// What holds up the current check, or else commits. A first store that is silent is not reported.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        self.obstacle_to_check().or_else(|| self.fence.obstacle())
+    }
+
+    /// Fails, and deposes this leader, if a worker of this cluster remembers a commit that our root lacks.
+    pub fn check_memory(&mut self, remembered: Checkpoint) -> Result<()> {
+        let head = self.head();
+        if remembered.coordinator == head.coordinator || head.includes(remembered) {
+            return Ok(());
+        }
+        let error = match remembered.epoch > head.epoch {
+            true => errors::replaced(head.epoch, remembered.epoch),
+            false => errors::rolled_back(head.revision, remembered.revision),
+        };
+        Err(self.deposed.insert(error).clone())
+    }
+
+    fn head(&self) -> &Head {
+        R::as_ref(&self.known)
+    }
+
+    fn note_peer(&mut self, event: PeerEvent) {
+        match event {
+            PeerEvent::WorkerJoined { .. } if self.layout == Layout::Bucket => {}
+            PeerEvent::WorkerJoined { worker, name, member } => {
+                self.change_members(|members| members.join(worker, name, member))
+            }
+            PeerEvent::WorkerLeft { worker, is_retiring } => {
+                self.change_members(|members| members.leave(worker, is_retiring))
+            }
+            PeerEvent::UnlistAbsentWorkers => self.change_members(Members::unlist_absent),
+            PeerEvent::WorkerAnswered { worker, round } => {
+                if let Some(name) = self.members.note_answer(worker, round) {
+                    self.fence.note_informed_worker(name);
+                }
+            }
+            PeerEvent::WorkerInformed { name } => self.fence.note_informed_worker(&name),
+            PeerEvent::CoordinatorInformed { address } => self.fence.note_informed_coordinator(&address),
+            PeerEvent::Refused { address } => self.fence.note_refusal(address),
+            PeerEvent::Challenged => self.challenge(),
+        }
+    }
+
+    fn change_members(&mut self, change: impl FnOnce(&mut Members)) {
+        change(&mut self.members);
+        // A write that is under way may carry another list than either of these.
+        if self.write.is_some() || self.members.roster != self.head().workers {
+            self.commands.push(Command::Refresh);
+        }
+    }
+
+    /// Returns the notice's round.
+    fn notify(&mut self, checkpoint: Checkpoint, is_urgent: bool) -> u64 {
+        self.notice = Notice { checkpoint, round: self.notice.round + 1, is_urgent };
+        self.commands.push(Command::Notify(self.notice));
+        self.notice.round
+    }
+}

@@ -1,0 +1,34 @@
+//! The commit protocol, as state machines that do no I/O and read no clock.
+//!
+//! One document, the root, holds all that a cluster has committed. It changes only by compare-and-swap on the first
+//! store, and is then copied to the second, if there is one. A takeover is such a change too, so while the stores keep
+//! what they were given, nothing more is needed.
+//!
+//! But a store may restart with an older disk, or be replaced while it still runs. So the root lists the workers, which
+//! remember the latest commit, and three rules use them:
+//!
+//! 1. If every store that holds the root has restarted, a [`Candidate`] hears every listed worker before it takes over.
+//! 2. A [`Leader`] confirms its epoch before each answer. If the stores cannot do that alone, because all have restarted
+//!    or the second is silent, it needs half of the listed worker processes. Workers that have restarted may have
+//!    forgotten, so they count only if every listed worker answers.
+//! 3. A leader commits nothing that clients can see until it has fenced its predecessors. Each must have been told or
+//!    have ended, or else more than half of its listed workers must have. That predecessor then fails rule 2.
+//!
+//! No wait ends because time has passed. Only an operator's [`Recovery`] overrides a rule.
+//!
+//! This crate knows only the root's [`Head`]. Tables, sources and rights are in the rest, which it passes through.
+
+mod candidate;
+pub mod errors;
+mod fence;
+mod head;
+mod leader;
+mod lineage;
+mod members;
+mod stored;
+
+pub use candidate::{Candidate, Claim, Decision, Restore, Survey};
+pub use errors::Obstacle;
+pub use head::{Head, Member, Predecessor, Recovery, Roster};
+pub use leader::{Command, Event, Landing, Leader, Notice, PeerEvent, Read};
+pub use stored::{CopyStep, Layout, Slot, Stored, copy_step};

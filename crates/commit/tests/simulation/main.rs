@@ -1,0 +1,73 @@
+//! Seeded runs of the real state machines among simulated stores, workers and clients.
+//!
+//! A storm of `faults` is followed by calm phases that must make progress. The `checker` judges every answer without
+//! any of the protocol's code. `SEEDS=100000` runs more seeds, and `SEED=7` traces one.
+
+mod checker;
+mod coordinator;
+mod faults;
+mod stores;
+mod workers;
+mod world;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use checker::Violation;
+use world::{Defect, World};
+
+fn seeds(usual_count: u64) -> Range<u64> {
+    let number = |name| std::env::var(name).ok().map(|text| text.parse().unwrap());
+    number("SEED").map_or(0..number("SEEDS").unwrap_or(usual_count), |seed| seed..seed + 1)
+}
+
+#[test]
+fn no_answer_lacks_an_acknowledged_write_and_calm_brings_progress() {
+    let mut reached = BTreeMap::<_, u64>::new();
+    let mut violations = Vec::new();
+    for seed in seeds(2000) {
+        let mut world = World::new(seed, None);
+        world.storm();
+        world.calm_down();
+        world.lose_half_of_the_workers();
+        world.scale_down_and_start_from_the_stores();
+        violations.extend(world.checker.violation.map(|violation| (seed, violation)));
+        for mark in world.marks {
+            *reached.entry(mark).or_default() += 1;
+        }
+    }
+    println!("{reached:#?}");
+    assert_eq!(violations, []);
+    let expected = [
+        "a commit in doubt",
+        "a commit that was overtaken",
+        "a leader that was deposed",
+        "a loss of acknowledged writes",
+        "a recovery",
+        "a refused start",
+        "a replaced first store",
+        "a restore",
+        "a wait for a predecessor",
+        "a wait for listed workers",
+    ];
+    assert!(seeds(2000).count() < 2000 || reached.keys().eq(&expected), "some faults never happened");
+}
+
+#[test]
+fn the_checker_finds_each_planted_defect() {
+    for defect in [
+        Defect::CandidateTimesOut,
+        Defect::LeaderTimesOut,
+        Defect::NoFencing,
+        Defect::SecondStoreIsNotAsked,
+        Defect::RestartedWorkersCountAsTheSame,
+    ] {
+        let shows_it = |&seed: &u64| {
+            let mut world = World::new(seed, Some(defect));
+            world.storm();
+            matches!(world.checker.violation, Some(Violation::StaleRead | Violation::ForkedWrite))
+        };
+        let seed = seeds(20_000).find(shows_it).unwrap_or_else(|| panic!("{defect:?} went unnoticed"));
+        println!("{defect:?} shows with seed {seed}");
+    }
+}

@@ -1,0 +1,110 @@
+//! This worker's part in the commit protocol: it remembers the latest commit, and tells any coordinator what that is.
+//!
+//! It takes another coordinator's checkpoint only in place of one that this coordinator has seen and found in its root.
+//! So no evidence of a lost commit is ever overwritten, and a replaced coordinator gets no further answer.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+
+use crossdock_link::Listener;
+use crossdock_protocol::messages::{LEASE, Registration, ToCoordinator, ToWorker};
+use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result};
+use crossdock_resources::{AbortOnDropHandle, CheckpointFile, note_folder_is_current};
+use tokio::time::timeout;
+
+use crate::{Worker, peers};
+
+pub(crate) type Connection = crossdock_link::Connection<ToCoordinator, ToWorker>;
+
+/// Where a new coordinator calls the workers that its predecessor listed. They may not know its address.
+pub(crate) struct Port(Option<Listener<ToCoordinator, ToWorker>>);
+
+impl Port {
+    /// It takes the last port that is free, and leaves the first ones to the exchange.
+    pub async fn open(worker: &Worker) -> Self {
+        let Ok(host) = worker.config.host.parse() else { return Self(None) };
+        for port in peers::PORTS.rev() {
+            if let Ok(listener) =
+                Listener::bind(SocketAddr::new(host, port), worker.config.secret.clone()).await
+            {
+                return Self(Some(listener));
+            }
+        }
+        Self(None)
+    }
+
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.0.as_ref().map(Listener::address)
+    }
+
+    pub async fn serve(self, worker: &Worker, registration: impl Fn() -> Registration) -> Infallible {
+        let Some(mut listener) = self.0 else { return std::future::pending().await };
+        loop {
+            let connection = listener.accept().await;
+            // The caller tries again if this fails.
+            timeout(LEASE, inquire(worker, connection, registration())).await.ok();
+        }
+    }
+}
+
+/// Says what this worker remembers. A coordinator answers only if its root includes that.
+pub(crate) async fn inquire(
+    worker: &Worker,
+    mut connection: Connection,
+    registration: Registration,
+) -> Result<()> {
+    let shown = registration.checkpoint;
+    connection.sender.send(&ToCoordinator::Inquire(registration)).await?;
+    let ToWorker::Remember { checkpoint, round } = connection.receiver.receive().await? else {
+        return Err(ErrorKind::Protocol.with("a coordinator did not answer an inquiry"));
+    };
+    if shown.is_none_or(|shown| shown.coordinator != checkpoint.coordinator) {
+        adopt(worker, shown, checkpoint)?;
+    }
+    connection.sender.send(&ToCoordinator::Remembered { round }).await
+}
+
+/// Takes the `checkpoint` of a coordinator that was `shown` our own, unless that has changed since.
+pub(crate) fn adopt(worker: &Worker, shown: Option<Checkpoint>, checkpoint: Checkpoint) -> Result<()> {
+    if *worker.checkpoint.borrow() != shown {
+        return Err(replaced());
+    }
+    worker.checkpoint.send_replace(Some(checkpoint));
+    Ok(())
+}
+
+/// Takes a later `checkpoint` of the coordinator that we follow.
+pub(crate) fn advance(worker: &Worker, checkpoint: Checkpoint) -> Result<()> {
+    let held = worker.checkpoint.borrow().filter(|held| held.coordinator == checkpoint.coordinator);
+    adopt(worker, held, checkpoint)
+}
+
+/// Resolves once this worker knows of a successor to the coordinator that wrote `current`.
+pub(crate) async fn until_replaced(worker: &Worker, current: Checkpoint) -> Error {
+    let is_anothers =
+        |held: &Option<Checkpoint>| held.is_some_and(|held| held.coordinator != current.coordinator);
+    worker.checkpoint.subscribe().wait_for(is_anothers).await.ok();
+    replaced()
+}
+
+fn replaced() -> Error {
+    ErrorKind::Superseded.with("the coordinator has been replaced")
+}
+
+/// So stores that come back empty or older are noticed even after a restart. The file is written
+/// on another thread, because a slow disk must not delay a heartbeat.
+pub(crate) fn keep_checkpoint_on_disk(worker: &Worker) -> Result<AbortOnDropHandle<()>> {
+    let file = CheckpointFile::open(&worker.config.folder)?;
+    worker.checkpoint.send_replace(file.latest());
+    let mut checkpoints = worker.checkpoint.subscribe();
+    let mut folder_to_note = Some(worker.config.folder.clone());
+    Ok(crossdock_resources::spawn(async move {
+        while checkpoints.changed().await.is_ok() {
+            let Some(latest) = *checkpoints.borrow_and_update() else { continue };
+            file.set(latest).save().await;
+            if let Some(folder) = folder_to_note.take() {
+                tokio::task::spawn_blocking(move || note_folder_is_current(&folder)).await.ok();
+            }
+        }
+    }))
+}

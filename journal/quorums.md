@@ -1,0 +1,82 @@
+# Quorums instead of deadlines
+
+**Decision.** Only `crossdock init` creates a cluster. Stores that have restarted are believed on the word of workers, and never
+because time has passed. Only `crossdock recover` overrides that. The rules are a state machine in `crates/commit`, which the
+coordinator runs and a simulation tests.
+
+## The problem
+
+Five ways to lose a write, give a stale answer or admit a dropped user had one cause: silence for 1, 12, 45 or 120 s was taken as
+proof that nobody knew better. Each earlier fix had moved a limit or added an exception. The waits could be tested only in real
+time, for up to 100 s each, so few of their combinations ever were.
+
+Once, there had been no limit, and a [scale-down locked everybody out](bugs/scale-down-and-a-store-restart-lock-everybody-out.md).
+The fault there was the list, which kept a worker for a minute after it had left, and the lack of a command to end the wait. Now a
+departure is committed at once. The last worker stays listed if it crashed, so that a root taken just then still has a witness.
+
+## A starting coordinator
+
+It hears every listed worker. Half would not do: a commit waits for only one worker, and any of the others may come back empty.
+
+A worker that joined after the old disks were taken is on no list. Compare a power cut from which every node returns with a
+return of snapshots while that worker is away. The nodes in reach hold the same bits and hear the same messages, and the first
+case must be served. So no system can refuse the second. Copies of folders differ from snapshots, since their files have new
+inodes. If the store and every listed worker have such copies, the coordinator waits for the command. And if no worker remembers
+anything, it gives an unlisted one 12 s. That is the only timer left that ends a wait, and no promise rests on it.
+
+## A running coordinator
+
+It knows its own commits, and has only to rule out a successor. The stores cannot do that if all have restarted, or if the second
+is silent, since the first may have been replaced. These options were weighed, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| It needs every worker, as at a start | One rule, and no fencing. But queries would not finish on half of the workers |
+| It needs both stores | Losing the second store would stop every read |
+| It needs half, and a successor needs more than half to join it before it writes | Safe. But a standby could not write after losing half of the workers, nor could a coordinator whose workers know only the old address |
+| **It needs half, and a successor calls the old coordinator and its workers itself** | Each worker listens on one more port |
+
+The successor writes once the old coordinator has answered or has ended, or more than half of its workers have. A restart at the
+same address needs nothing. What is left to wait for is a silent coordinator together with half of the workers, as when one of two
+machines loses power. The other side of a partition looks the same, so there one command is needed before writes go on.
+
+A refused connection counts as proof that a process has ended. A firewall that rejects packets can fake that, but it does harm only
+if the stores also go back. Where the first store was replaced, it would do harm by itself, so there only answers count, unless no
+worker is listed.
+
+Half means half of the listed *processes*. A worker that has restarted may have lost its memory of the successor.
+
+## Logins
+
+A coordinator that cannot reach the first store cannot tell an outage from its own replacement. It used to admit users for two
+minutes, so that queries could be cancelled. Now nobody logs in until the epoch is confirmed. Connections and tokens from before
+still watch and cancel queries, and see no other user's SQL unless a check succeeds. A timeout there only hides more.
+
+The 1.5 s for which a check was trusted is gone too, and with it a successor's wait of 1.5 s before its first write. Describing a
+statement now needs a check of its own. On the PostgreSQL wire, that check also serves whatever had arrived before it began, so a
+statement that is described and run in one round trip still reads the root once. A Flight client that prepares pays one more read.
+With several stores, each check reads the copy too, beside the root. The workers are asked only if that takes over 100 ms.
+
+## What the simulation found
+
+It runs three coordinators, up to five workers and one or two stores through 30 faults, about 1,100 seeds a second. Each of five
+planted defects shows within the first 30 seeds. After the fixes below, 200,000 seeds passed.
+
+- **A stale certificate** (3 of 60,000 seeds). A starting coordinator read the second store, was paused, and read the first after both
+  had gone back. The second had not restarted *when it was read*, so nobody was asked. The earlier code had this bug too. Evidence now counts
+  only if it was gathered after the restart was seen.
+- **An abandoned root on an emptied second store** (1 of 6,000). A coordinator that has slept through a rollback of the first store
+  and its own replacement can write its copy there. The next start is refused while any node remembers more, until that store is emptied again. That
+  takes three faults and loses nothing, so it was left.
+
+Writing the simulation showed a third before it ran: a paused writer stamped the copy with the second store's new incarnation, and so
+vouched for an old disk. It now stamps only an incarnation that a check has accepted.
+
+The simulation leaves out the stores' marks and files, and buckets. Real processes test those.
+
+## A restore that misses two neighbours
+
+Another tool may use a file's name again, and Iceberg has no checksum to tell the versions apart. Refusing such a restore would leave
+no way back after the first two stores have lost their disks. So each such file on a store that was not restored is moved to
+`set-aside/`. Its name is filled from a restored neighbour if there is one, and otherwise reading it fails. That also takes files whose
+names were never used again, which an operator who knows so can move back.
