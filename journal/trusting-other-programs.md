@@ -27,6 +27,9 @@ decodes every value, so `StatisticsCheck` takes those arrays and compares each w
 Counts of nulls inside lists and structs are left out: writers disagree on their meaning (apache/arrow#51357), and we never use them. The checksums' magic number then vouches for the file, and a
 property in its header for a manifest. A manifest that another tool rewrites loses that property, which costs only speed.
 
+For a file of DuckDB's with 5 million rows and 230 MiB, the load command took 1.2 s of CPU in a lightly optimised development build, where a development build of a7173281 took 0.7 s. The builds differ in more than
+the check, and release builds have not been compared. Bloom filters are at least 13% of the profile. DuckDB writes them for dictionary columns, so testing only the dictionary would save most of that.
+
 **In place.** The first plan was a list of faulty writers. Seven searches of trackers found a fault in nearly every one, so the list names those that are believed:
 
 | Writer | Fault | Report |
