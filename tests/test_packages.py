@@ -13,7 +13,7 @@ def test_the_wheel_gives_a_cluster_without_rust(start_cluster, tmp_path):
     cluster = start_cluster(start=False, workers=1)
     for node in cluster.nodes:
         node.binary, node.environment["PATH"] = tmp_path / "venv/bin/crossdock", ""
-    assert cluster.restore().value("SELECT sum(n) FROM generate_series(1, 1000) AS s(n)") == 800500
+    assert cluster.restore().value("SELECT sum(n) FROM generate_series(1, 1000) AS s(n)") == 500500
     for path in tmp_path / "venv/bin/crossdock", *tmp_path.glob("*.whl"):
         path.unlink()
 
@@ -23,7 +23,7 @@ def test_the_compose_file_and_the_manifests_use_real_options():
     manifests = yaml.safe_load_all((ROOT / "packaging/kubernetes.yaml").read_text())
     pods = [manifest["spec"]["template"]["spec"] for manifest in manifests if "template" in manifest["spec"]]
     commands = [service["command"] for service in services] + [pod["containers"][0]["args"] for pod in pods]
-    assert len(commands) == 5
+    assert len(commands) == 8
     for command in commands:
         # The secret is the first thing that a node asks for once its options are accepted.
         assert "CROSSDOCK_SECRET is not set" in crossdock(*command, environment={"CROSSDOCK_DIR": "unused"}).stderr, command
