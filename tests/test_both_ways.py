@@ -1,4 +1,5 @@
 """A file gives the same rows and types whether it is loaded or queried in place, or both ways name what is wrong."""
+# ruff: noqa: F811
 import gzip
 import json
 from datetime import UTC, date, datetime
@@ -140,6 +141,7 @@ def test_a_json_array_that_is_too_large_for_one_part_is_read_whole(lake, table, 
 @pytest.mark.parametrize("text, declared, count", [
     ("1,Kiel\n2,Oslo\n", "id int, depot text", 2), ("1,Kiel\n", "id text, depot text", 1), ("yes,Kiel\n", "ok boolean, depot text", 1),
     ("Ann,Kiel\nBob,Oslo\n", "name text, depot text", None), ("1,soon\n2,2024-01-01\n", "id int, day date", None),
+    ("Ann,\nBob,none yet\nCy,5\n", "name text, score text", None),
     ("1,error\n2,fine\n", "id int, error text", None), ("Ann,555-1234\nBob,12345\n", "name text, phone text", None),
 ])
 def test_declared_columns_lose_no_first_row(lake, table, tmp_path, text, declared, count):
@@ -159,6 +161,24 @@ def test_a_column_that_no_type_holds_fails_only_its_readers(lake, table, tmp_pat
         lake.query(f"SELECT v FROM '{tmp_path}'")
     refusal = lake.command("load", "--server", lake.http_url, table, tmp_path).stderr
     assert "b.parquet" in refusal and 'column "v"' in refusal
+
+
+@pytest.mark.parametrize("first, second", [(5, 6.5), (5, Decimal("6.5")), (Decimal("5.1"), 6.5), (date(2024, 1, 1), datetime(2024, 1, 2, 8))])
+def test_a_filter_finds_the_rows_of_a_file_that_has_another_type(lake, tmp_path, first, second):
+    for name, value in ("a", first), ("b", second):
+        write(tmp_path / f"{name}.parquet", {"v": [value] * 100}, write_page_index=True)
+    for condition in f"v = '{first}'", f"v < '{second}'", f"v IN (SELECT min(v) FROM '{tmp_path}')":
+        assert lake.value(f"SELECT count(*) FROM '{tmp_path}' WHERE {condition}") == 100
+
+
+@pytest.mark.parametrize("query", ["SELECT (s).at FROM {0}", "SELECT (s).at FROM (SELECT s FROM {0} UNION ALL SELECT s FROM {0}) u",
+                                   "WITH c AS MATERIALIZED (SELECT s FROM {0}) SELECT (a.s).at FROM c a, c b WHERE (b.s).n = 2"])
+def test_members_are_followed_through_a_query_in_any_time_zone(lake, tmp_path, query):
+    usual = '{"s": {"at": "2024-01-01T00:00:00Z", "n": 1}}\n'
+    file = write(tmp_path / "a.json", usual * 20_000 + usual.replace("1}", '2, "late": 1}'))
+    with lake.connect(options="-c TimeZone=Asia/Tokyo") as connection:
+        found = connection.execute(f"SELECT DISTINCT at::text FROM ({query.format(repr(str(file)))}) q").fetchall()
+    assert found == [("2024-01-01 09:00:00+09",)]
 
 
 @pytest.mark.parametrize("first, is_read", [("1.5", False), ("1.5e-7", True), ("1.2345678901234567", True)])

@@ -27,6 +27,10 @@ impl Line {
         self.record.fields().map(str::trim).filter(|field| !field.is_empty())
     }
 
+    fn may_be_title(&self) -> bool {
+        self.filled().count() <= 1 && self.filled().all(|field| Kind::of(field) != Kind::Number)
+    }
+
     /// The number of its fields, without the empty ones that a spreadsheet adds at the end.
     fn width(&self) -> usize {
         self.record.fields().rposition(|field| !field.trim().is_empty()).map_or(0, |last| last + 1)
@@ -200,7 +204,9 @@ pub(super) fn title_length(
         if !is_table || !is_wider && !follows_blank {
             continue;
         }
-        let is_title = is_wider && above.iter().all(|line| line.filled().count() <= 1);
+        let is_named =
+            dialect.declared.is_empty() || header.filled().any(|field| is_declared(field, dialect));
+        let is_title = is_wider && is_named && above.iter().all(Line::may_be_title);
         let has_only_words = header.filled().all(|field| Kind::of(field) == Kind::Word);
         let is_suspect = match verdict(table, dialect) {
             Verdict::Header if is_title => return Ok(place),
