@@ -74,7 +74,8 @@ def test_an_upgrade_outlasts_the_death_of_its_coordinator(unpack, name):
     cluster, expected = unpack(name)
     root = cluster.stores[0].dir / "objects/catalog/root.json"
     for node in cluster.nodes:
-        node.start()
+        if not node.is_running():
+            node.start()
     # The coordinator runs in short steps, so that it is caught between two commits however slowly this test runs.
     cluster.coordinator.pause()
     while '"sources"' not in root.read_text():

@@ -48,7 +48,7 @@ def resume(cluster):
 def test_an_outage_costs_time_and_not_the_query(start_cluster, stores, harm, heal):
     cluster = start_cluster(stores=stores, **THROUGH_THE_STORE)
     job, _ = paused_with_committed_output(cluster)
-    harm(cluster.stores[-1])
+    harm(cluster.stay_logged_in().stores[-1])
     resume(cluster)
     job.wait_until(lambda: any("cannot reach a store" in worker.log() for worker in cluster.workers), "it was missed")
     if stores == 1:
