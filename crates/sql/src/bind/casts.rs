@@ -38,6 +38,11 @@ impl Binder<'_> {
         }
         match name {
             Interval { fields: Some(_), .. } => Err(unsupported(format!("a cast to {name}"))),
+            _ if strings::kind_of(&value.data_type) == Some(Extension::Varchar)
+                && names::sql_type(name)? == value.data_type.clone().into() =>
+            {
+                Ok(value)
+            }
             Timestamp(None, _) if typing::zone::local_type(&value.data_type) == data_type => Ok(value),
             _ => {
                 value = typing::parameter_as(value, &names::sql_type(name)?.data_type);

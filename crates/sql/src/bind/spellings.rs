@@ -109,7 +109,7 @@ impl Spelling {
         spelling.may_widen_operands = match &construct {
             Construct::Function(name) => name != "grouping",
             // A cast to `numeric(10, 2)` is one to `numeric` first.
-            Construct::Cast { to, .. } => is_decimal_or_numeric(to),
+            Construct::Cast { to } => is_decimal_or_numeric(to),
             _ => !operands.iter().filter_map(|operand| operand.data_type.as_ref()).all_equal(),
         };
         let mut written = HashSet::new();
@@ -143,7 +143,7 @@ impl Spelling {
 /// An expression's syntax, without its operands. Those that PostgreSQL parses alike are one.
 #[derive(Hash)]
 enum Construct {
-    Cast { to: DataType, is_varchar: bool },
+    Cast { to: DataType },
     NullTest { negated: bool },
     Function(String),
     Operator(String),
@@ -152,7 +152,6 @@ enum Construct {
 
 impl Construct {
     fn of(syntax: &Expr, result: &DataType) -> Self {
-        use ast::DataType::{CharVarying, CharacterVarying, Varchar};
         let is_null =
             |value: &Expr| matches!(value, Expr::Value(literal) if literal.value == ast::Value::Null);
         match syntax {
@@ -163,14 +162,9 @@ impl Construct {
             Expr::InList { list, negated, .. } if list.len() == 1 => {
                 Self::Operator(if *negated { "<>" } else { "=" }.to_owned())
             }
-            Expr::Cast { data_type, .. } => Self::Cast {
-                to: result.clone(),
-                is_varchar: matches!(data_type, Varchar(_) | CharacterVarying(_) | CharVarying(_)),
-            },
+            Expr::Cast { .. } => Self::Cast { to: result.clone() },
             Expr::Function(call) => match name_parts(&call.name).pop().unwrap_or_default() {
-                name if typing::names::by_internal_name(&name).is_some() => {
-                    Self::Cast { to: result.clone(), is_varchar: false }
-                }
+                name if typing::names::by_internal_name(&name).is_some() => Self::Cast { to: result.clone() },
                 name => Self::Function(name),
             },
             // These have no version for integers.
@@ -197,7 +191,7 @@ fn is_implicit_cast(from: &DataType, to: &DataType) -> bool {
         _ if to.is_decimal() => from.is_integer(),
         _ if is_decimal_or_numeric(to) => from.is_integer() || is_decimal_or_numeric(from),
         _ if to.is_floating() => from.is_integer() || is_decimal_or_numeric(from),
-        _ => typing::strings::is_char(from) && *to == typing::TEXT,
+        _ => typing::strings::kind_of(from).is_some() && *to == typing::TEXT,
     }
 }
 
