@@ -22,4 +22,4 @@ Wrong answer. Fixed.
 
 **Test.** The end of `crates/sql/tests/logic/extensions.slt`
 
-**Found by** other engines' bug reports.
+**Found by** a review of a7173281.
