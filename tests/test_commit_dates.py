@@ -28,8 +28,12 @@ def test_an_earlier_time_has_the_rows_that_were_read_while_a_commit_waited(start
     cluster.query("INSERT INTO t VALUES (2)")
     [(moment, rows)] = seen
     assert (rows, count_as_of(cluster, moment), cluster.value("SELECT count(*) FROM t FOR TIMESTAMP AS OF now()")) == (1, 1, 2)
-    stored = lambda: [found["Key"] for found in seaweedfs.client.list_objects_v2(Bucket=tap.bucket)["Contents"]]
-    wait_until(lambda: sum("/snapshot-" in key and key.endswith(".avro") for key in stored()) == 2, "the first attempt's files to go")
+
+    def manifest_lists():
+        keys = [found["Key"] for found in seaweedfs.client.list_objects_v2(Bucket=tap.bucket)["Contents"]]
+        return [key for key in keys if "/snapshot-" in key and key.endswith(".avro")]
+
+    wait_until(lambda: len(manifest_lists()) == 2, "the first attempt's files to go")
 
 
 def test_only_reads_of_its_table_wait_for_a_commit_that_may_land(start_cluster, seaweedfs):

@@ -510,3 +510,12 @@ def test_a_manifest_list_whose_schema_holds_itself_stops_no_coordinator(start_cl
     status, reply = post(cluster, "namespaces/public/tables/t", {"requirements": [], "updates": updates})
     assert status == 400, reply
     assert cluster.query("SELECT * FROM t") == []
+
+
+def test_a_snapshot_is_not_dated_before_its_commit(cluster, s, session):
+    session.execute("CREATE TABLE t AS SELECT 1::bigint AS n")
+    with catalog_of(cluster).load_table(f"{s}.t").transaction() as transaction:
+        transaction.append(pa.table({"n": [2]}))
+        [(moment,)] = rows(session, "SELECT now() FROM t")
+    assert rows(session, f"SELECT n FROM t FOR TIMESTAMP AS OF timestamptz '{moment}'") == [(1,)]
+    assert rows(session, "SELECT n FROM t FOR TIMESTAMP AS OF now()") == [(1,), (2,)]

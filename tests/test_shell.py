@@ -49,7 +49,9 @@ def test_a_script_stops_at_its_first_error_and_points_at_it(cluster, url):
 
 
 def test_what_the_url_sets_is_obeyed_or_refused(cluster, url):
-    run = lambda url: cluster.command("sql", "--url", url, "--format", "csv", "SHOW application_name")
+    def run(url):
+        return cluster.command("sql", "--url", url, "--format", "csv", "SHOW application_name")
+
     assert "hostaddr" in run(f"{url}?hostaddr={cluster.host}").stderr
     with socket.create_server((cluster.host, 0)) as silent:
         both = url.replace("//", f"//{cluster.host}:{silent.getsockname()[1]},")
