@@ -5,12 +5,13 @@ What the digits are is tested in `crates/sql/tests/logic/scales.slt`.
 from decimal import Decimal
 
 import psycopg
+import pyarrow as pa
 import pytest
 from fuzz import digits
 from fuzz.engines import postgres_programs, postgres_server
 from harness import require
 from harness.clients import flight, http
-from lake.files import lake, table, write  # noqa: F401
+from lake.files import catalog_of, lake, table, write  # noqa: F401
 from psycopg.errors import NumericValueOutOfRange
 
 SHARES = "SELECT amount / sum(amount) OVER () AS share FROM (VALUES (0.01), (3000000000), (7)) AS t(amount) ORDER BY 1"
@@ -157,3 +158,68 @@ def test_a_table_from_parquet_has_the_files_scale_as_if_it_were_declared(lake, t
     lake.query(f"UPDATE {table} SET v = 0.25")
     assert lake.value(f"SELECT v FROM {table}") == Decimal("0.3")
     assert "numeric(3,1)" in lake.value(f"SHOW CREATE TABLE {table}")
+
+
+def test_a_column_that_an_earlier_version_made_from_a_query_rounds_until_it_is_made_plain(lake, table):
+    """This is all that `CREATE TABLE AS SELECT 0::numeric AS v` left in the catalog."""
+    schema = pa.schema({"v": pa.decimal128(10, 0)})
+    catalog_of(lake).create_table(f"public.{table}", schema).append(pa.table({"v": [Decimal(0)]}, schema))
+    lake.query(f"UPDATE {table} SET v = 19.99; ALTER TABLE {table} ALTER v TYPE numeric; INSERT INTO {table} VALUES (19.99)")
+    assert lake.query(f"SELECT v::text FROM {table} ORDER BY 1") == [("19.99",), ("20",)]
+
+
+def test_a_column_that_is_made_plain_keeps_its_place_its_declarations_and_its_past(lake, table):
+    lake.query(f"""CREATE TABLE {table} ("V" numeric(9, 2) NOT NULL DEFAULT 1.125 PRIMARY KEY, n int); COMMENT ON COLUMN {table}."V" IS 'price';
+                   INSERT INTO {table} SELECT n * 0.25, n FROM generate_series(1, 1000) AS s(n)""")
+    before = lake.value(f"SHOW CREATE TABLE {table}")
+    moment = lake.value("SELECT clock_timestamp()::text")
+    lake.query(f'ALTER TABLE {table} ALTER "V" TYPE numeric')
+    assert lake.value(f"SHOW CREATE TABLE {table}") == before.replace("numeric(9,2)", "numeric")
+    lake.query(f"INSERT INTO {table} (n) VALUES (0)")
+    assert lake.value(f'SELECT sum("V") FROM {table}') == Decimal("125126.125")
+    assert sum(catalog_of(lake).load_table(f"public.{table}").scan().to_arrow()["V"].to_pylist()) == Decimal("125126.125")
+    assert lake.value(f"""SELECT sum("V")::text FROM {table} FOR SYSTEM_TIME AS OF '{moment}'""") == "125125.00"
+
+
+def test_a_column_is_not_made_plain_if_that_would_lose_a_digit_or_a_row(lake, table):
+    lake.query(f"CREATE TABLE {table} (v numeric(20, 18), w numeric(5, 2)); INSERT INTO {table} VALUES (1.000000000000000001, 1)")
+    with pytest.raises(NumericValueOutOfRange):
+        lake.query(f"ALTER TABLE {table} ALTER v TYPE numeric")
+    with lake.connect() as connection, pytest.raises(psycopg.errors.SerializationFailure), connection.transaction():
+        connection.execute(f"ALTER TABLE {table} ALTER w TYPE numeric")
+        lake.query(f"INSERT INTO {table} VALUES (2, 2)")
+    with lake.connect() as connection, pytest.raises(psycopg.errors.SerializationFailure), connection.transaction():
+        connection.execute(f"INSERT INTO {table} VALUES (3, 3)")
+        lake.query(f"ALTER TABLE {table} ALTER w TYPE numeric")
+    assert lake.query(f"SELECT * FROM {table} ORDER BY w") == [(Decimal("1.000000000000000001"), 1), (2, 2)]
+
+
+@pytest.mark.parametrize("form", ["%t", "%b"], ids=["text", "binary"])
+def test_a_parameter_keeps_all_its_digits(cluster, form):
+    texts = ["1.50", "-0." + "0" * 60 + "7", "9" * 300 + ".5", "2"]
+    numbers = [Decimal(text) for text in texts]
+    assert [cluster.value(f"SELECT ({form} + 0)::text", [number]) for number in numbers] == texts
+    assert cluster.value(f"SELECT {form}::text[]", [numbers]) == texts
+    assert cluster.value(f"SELECT 1 / 3.0 = {form}", [cluster.value("SELECT 1 / 3.0")])
+
+
+@pytest.mark.parametrize("condition", ["v = 1.50", "v < 4 / 3.0", "v IN (1.5, 1.25)", "v + 1 < 2.5", "floor(v) = 1", "d < 4 / 3.0", "d / 100 < 0.02"])
+def test_a_condition_on_a_plain_numeric_skips_files(lake, tmp_path, condition):
+    values = {"low": [Decimal("1.25"), Decimal("1.5")], "high": [Decimal(10 + n) for n in range(1000)]}
+    for name, part in values.items():
+        write(tmp_path / f"{name}.parquet", {"v": pa.array(part, pa.decimal128(38, 16)), "d": pa.array(part, pa.decimal128(9, 2))})
+    with (tmp_path / "high.parquet").open("r+b") as file:
+        size = file.seek(0, 2)
+        file.seek(4)
+        file.write(bytes(size - 2000))
+    with pytest.raises(psycopg.Error):
+        lake.query(f"SELECT count({condition} OR NULL) FROM '{tmp_path}'")
+    assert lake.value(f"SELECT count(*) FROM '{tmp_path}' WHERE {condition}") in (1, 2)
+
+
+def test_numbers_of_every_size_are_grouped_joined_and_sorted_across_workers(cluster):
+    numbers = """SELECT n, CASE n % 3 WHEN 0 THEN n / 2 WHEN 1 THEN n / 2 * 1.00 ELSE round(n / 2, 50) END * 1e20::numeric AS v
+                 FROM generate_series(0, 399999) AS s(n)"""
+    with cluster.connect(options="-c crossdock.task_bytes=64kB -c crossdock.broadcast_bytes=0") as connection:
+        assert connection.execute(f"""WITH t AS ({numbers}) SELECT (SELECT count(DISTINCT v) FROM t), (SELECT count(*) FROM t JOIN t u USING (v)),
+            (SELECT bool_and(place = n / 2 + 1) FROM (SELECT n, dense_rank() OVER (ORDER BY v) AS place FROM t) s)""").fetchone() == (200000, 800000, True)

@@ -42,6 +42,8 @@ pub enum TableChange {
 pub enum ColumnChange {
     Rename(String),
     Drop,
+    /// Drops the column, and gives the table's last one its name, place, comment and nullability.
+    ReplaceWithLast,
     /// The new type must be stored as one that every reader can give the existing files. The caller checks that
     /// their rows fit its modifier.
     Retype(SqlType),
@@ -125,11 +127,18 @@ impl ColumnChange {
                 let column = &columns_of(metadata, metadata.current_schema())?[index];
                 widen(&mut field, column, wider, metadata)?;
             }
-            Self::Drop => {
+            Self::Drop | Self::ReplaceWithLast => {
                 refuse_partition_source(&field, metadata)?;
                 refuse_identifier(&field, metadata)?;
                 refuse_sort_key(&field, metadata)?;
                 fields.remove(index);
+                if let Some(last) = fields.pop_if(|_| matches!(self, Self::ReplaceWithLast)) {
+                    let NestedField { name, required, doc, .. } = field;
+                    fields.insert(
+                        index,
+                        Arc::new(NestedField { name, required, doc, ..NestedField::clone(&last) }),
+                    );
+                }
                 return Ok(());
             }
         }

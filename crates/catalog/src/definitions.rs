@@ -34,7 +34,7 @@ pub(crate) fn check_size_of_views<'a>(entries: impl Iterator<Item = &'a Entry>) 
 fn changes_what_views_read(change: &TableChange) -> bool {
     use ColumnChange::*;
     match change {
-        TableChange::Column { change: Rename(_) | Drop | Retype(_), .. } => true,
+        TableChange::Column { change: Rename(_) | Drop | ReplaceWithLast | Retype(_), .. } => true,
         TableChange::Column { change: AllowNulls | DropWriteDefault | Comment(_), .. } => false,
         TableChange::Property { .. } | TableChange::MapNames | TableChange::AllowUnpartitioned => false,
         // A view sees only the columns that it was written for.

@@ -137,7 +137,7 @@ impl Draft {
     pub fn narrows_a_column(&self) -> bool {
         let mut freed = HashSet::new();
         self.changes.iter().any(|change| match change {
-            TableChange::Column { change: ColumnChange::Drop, .. } => true,
+            TableChange::Column { change: ColumnChange::Drop | ColumnChange::ReplaceWithLast, .. } => true,
             TableChange::Column { name, change: ColumnChange::Rename(new_name) } => {
                 freed.insert(name);
                 freed.contains(new_name)

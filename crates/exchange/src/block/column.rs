@@ -1,9 +1,12 @@
 //! One column of a block: a byte that says whether a validity bitmap follows, that bitmap, and
 //! then the values that are not null, in the encoding for their type.
 
-use arrow::array::{Array, ArrayRef, BooleanBufferBuilder};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, StructArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
+use crossdock_plan::{Extension, Numeric};
 use crossdock_protocol::Result;
 
 use super::wire::{Input, capacity_bytes, words_of};
@@ -70,6 +73,11 @@ impl Validity<'_> {
     }
 }
 
+/// The type that is encoded. A [`Numeric`] travels as its bytes.
+fn encoded_type(data_type: &DataType) -> &DataType {
+    if Numeric::of(data_type).is_some() { &DataType::BinaryView } else { data_type }
+}
+
 pub struct ColumnEncoder {
     values: Box<dyn ValueEncoder>,
     /// IPC keeps its own nulls.
@@ -83,6 +91,7 @@ pub struct ColumnEncoder {
 
 impl ColumnEncoder {
     pub fn new(data_type: &DataType, hints: Hints) -> Self {
+        let data_type = encoded_type(data_type);
         let values = numbers::encoder(data_type, hints).or_else(|| strings::encoder(data_type, hints));
         Self {
             keeps_validity: values.is_some(),
@@ -100,7 +109,8 @@ impl ColumnEncoder {
             self.validity.append_buffer(nulls.inner());
         }
         self.rows += array.len();
-        self.values.push(array, nulls)
+        let wrapper = array.as_struct_opt().filter(|_| self.keeps_validity);
+        self.values.push(wrapper.map_or(array, |wrapper| wrapper.column(0)), nulls)
     }
 
     pub fn prepare(&mut self, blocks: usize) -> Result<()> {
@@ -160,6 +170,7 @@ impl ColumnEncoder {
 
 pub struct ColumnDecoder {
     values: Box<dyn ValueDecoder>,
+    numeric: Option<Numeric>,
     /// Up to the last block that had a bitmap.
     validity: BooleanBufferBuilder,
     rows: usize,
@@ -167,9 +178,11 @@ pub struct ColumnDecoder {
 
 impl ColumnDecoder {
     pub fn new(data_type: &DataType) -> Self {
+        let numeric = Numeric::of(data_type);
+        let data_type = encoded_type(data_type);
         let values = numbers::decoder(data_type).or_else(|| strings::decoder(data_type));
         let values = values.unwrap_or_else(|| ipc::decoder(data_type));
-        Self { values, validity: BooleanBufferBuilder::new(0), rows: 0 }
+        Self { values, numeric, validity: BooleanBufferBuilder::new(0), rows: 0 }
     }
 
     /// Returns what the rows take once decoded.
@@ -194,6 +207,13 @@ impl ColumnDecoder {
             self.validity.append_n(rows - self.validity.len(), true);
             NullBuffer::new(self.validity.finish())
         });
-        self.values.finish(nulls.filter(|nulls| nulls.null_count() > 0))
+        let values = self.values.finish(nulls.filter(|nulls| nulls.null_count() > 0))?;
+        let Some(numeric) = self.numeric else { return Ok(values) };
+        let nulls = values.nulls().cloned();
+        Ok(Arc::new(StructArray::try_new(
+            vec![Extension::Numeric(numeric).member()].into(),
+            vec![values],
+            nulls,
+        )?))
     }
 }

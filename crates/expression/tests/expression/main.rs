@@ -4,6 +4,7 @@
 mod branches;
 mod decimals;
 mod long_calls;
+mod numerics;
 mod sums;
 
 use arrow::array::{ArrayRef, RecordBatch};

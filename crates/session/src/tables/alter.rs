@@ -1,4 +1,4 @@
-//! `ALTER TABLE`, `COMMENT ON` and indexes. Only a shorter `varchar(n)` may write data files, to cut off spaces.
+//! `ALTER TABLE`, `COMMENT ON` and indexes. Only a shorter `varchar(n)` and a [new scale](super::rescale) write data files.
 
 use std::sync::Arc;
 
@@ -16,6 +16,7 @@ use super::declarations::{
 use super::definition::{self, DeclaredKey, key_columns, no_column};
 use super::drop::reads_a_column;
 use super::kinds::wrong_kind;
+use super::rescale::needs_rescaling;
 use super::{missing, simple_name, unsupported};
 use crate::statement::PrivateTable;
 use crate::view_sources::untrusted_column_property;
@@ -49,6 +50,18 @@ impl Session {
         for operation in &alter.operations {
             let table = self.table(&name).await?;
             let changes = self.changes_for(statement, operation, &name, &table).await?;
+            if let [TableChange::Column { name: column, change: ColumnChange::Retype(new_type) }] =
+                &changes[..]
+            {
+                let written = [ast::Ident::with_quote('"', column)];
+                let column = column_of(&table, &written[0])?;
+                if needs_rescaling(column, new_type) {
+                    // A view knows its columns by their field ids. PostgreSQL refuses this too.
+                    self.keep_views(|view| reads_a_column(view, &table, &written), true).await?;
+                    self.rescale(statement, &name, &table, column).await?;
+                    continue;
+                }
+            }
             self.cut_trailing_spaces(statement, operation, &name, &table).await?;
             self.catalog.alter_table(&name, changes).await?;
             self.mark_untrusted_columns(&name, &table).await?;
@@ -57,7 +70,7 @@ impl Session {
     }
 
     /// Marks the columns that the table has gained since it was `before`, unless the user may choose its rows.
-    async fn mark_untrusted_columns(&mut self, name: &TableRef, before: &Table) -> Result<()> {
+    pub(super) async fn mark_untrusted_columns(&mut self, name: &TableRef, before: &Table) -> Result<()> {
         let after = self.table(name).await?;
         let marks = after.columns().iter().skip(before.columns().len()).map(|added| TableChange::Property {
             key: untrusted_column_property(added.field_id),
@@ -92,9 +105,19 @@ impl Session {
         {
             return Ok(());
         }
-        let (name, old) = (full_name(name), quoted(&column.name));
+        let old = quoted(&column.name);
         let new = format!("{old}::{data_type}");
-        let text = format!("UPDATE {name} SET {old} = {new} WHERE {old} IS DISTINCT FROM {new}");
+        self.update_rows(statement, name, &format!("{old} = {new} WHERE {old} IS DISTINCT FROM {new}")).await
+    }
+
+    /// Runs `UPDATE name SET assignment` as a part of `statement`, if the user may.
+    pub(super) async fn update_rows(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        assignment: &str,
+    ) -> Result<()> {
+        let text = format!("UPDATE {} SET {assignment}", full_name(name));
         let mut update = statement.clone();
         update.parsed.kind = crossdock_sql::parse(&text)?.remove(0).kind;
         self.require_on_target(&update)?;

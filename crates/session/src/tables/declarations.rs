@@ -131,7 +131,14 @@ pub(super) fn default_zone_property(field_id: i32) -> String {
 
 /// The properties of a new table whose columns, which were numbered from 1, have been given these field ids.
 pub(super) fn renumbered(properties: &HashMap<String, String>, ids: &[i32]) -> HashMap<String, String> {
-    let new_id = |old: i32| ids[old as usize - 1];
+    with_field_ids(properties, |old| ids[old as usize - 1])
+}
+
+/// A table's properties after its columns have been given other field ids.
+pub(super) fn with_field_ids(
+    properties: &HashMap<String, String>,
+    new_id: impl Fn(i32) -> i32 + Copy,
+) -> HashMap<String, String> {
     let properties = properties.iter().map(|(property, value)| {
         for prefix in [DEFAULT, DEFAULT_ZONE] {
             if let Some(Ok(id)) = property.strip_prefix(prefix).map(str::parse) {

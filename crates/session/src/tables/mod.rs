@@ -13,6 +13,7 @@ pub(crate) mod lake;
 mod literals;
 mod modify;
 mod replace;
+mod rescale;
 mod show_create;
 mod slices;
 mod views;

@@ -1,0 +1,49 @@
+//! `ALTER COLUMN .. TYPE numeric` for a decimal column of another scale.
+//!
+//! Iceberg cannot change a column's scale. So the values are copied to a new column, which then takes the old one's place.
+//! All of that is one transaction.
+
+use std::collections::HashMap;
+
+use crossdock_catalog::{ColumnChange, NewColumn, Table, TableChange};
+use crossdock_plan::{NUMERIC, SqlType, TableColumn, TableRef};
+use crossdock_protocol::Result;
+
+use super::declarations::{quoted, with_field_ids};
+use crate::{Session, Statement};
+
+const COPY: &str = "crossdock rescaled";
+
+pub(super) fn needs_rescaling(column: &TableColumn, new_type: &SqlType) -> bool {
+    *new_type == SqlType::from(NUMERIC) && column.data_type.is_decimal() && column.data_type != NUMERIC
+}
+
+impl Session {
+    pub(super) async fn rescale(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        table: &Table,
+        column: &TableColumn,
+    ) -> Result<()> {
+        let copy = NewColumn { name: COPY.to_owned(), sql_type: NUMERIC.into(), not_null: false };
+        // A row that is added meanwhile would have no value in the copy.
+        self.catalog.note_read(name);
+        self.catalog.alter_table(name, vec![TableChange::AddColumn(copy)]).await?;
+        self.mark_untrusted_columns(name, table).await?;
+        self.update_rows(statement, name, &format!("{} = {}", quoted(COPY), quoted(&column.name))).await?;
+        let mut changes = moved_declarations(&*self.table(name).await?, column.field_id);
+        changes
+            .push(TableChange::Column { name: column.name.clone(), change: ColumnChange::ReplaceWithLast });
+        self.catalog.alter_table(name, changes).await
+    }
+}
+
+/// Gives the table's last column the default and the keys of the column `old_id`.
+fn moved_declarations(table: &Table, old_id: i32) -> Vec<TableChange> {
+    let new_id = table.columns().last().map_or(old_id, |copy| copy.field_id);
+    let before = table.properties();
+    let after: HashMap<_, _> = with_field_ids(before, |id| if id == old_id { new_id } else { id });
+    let changed = before.keys().chain(after.keys()).filter(|key| before.get(*key) != after.get(*key));
+    changed.map(|key| TableChange::Property { key: key.clone(), value: after.get(key).cloned() }).collect()
+}
