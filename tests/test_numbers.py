@@ -73,7 +73,7 @@ def test_exact_sums_and_averages_are_merged_from_many_tasks(lake):
 def test_a_result_is_described_with_a_scale_only_if_its_values_have_that(cluster):
     """DuckDB places the point of a binary number by its column's scale."""
     with cluster.connect() as connection:
-        cursor = connection.execute("""SELECT x * 0.075, least(x, 1.5), round(price, places), price
+        cursor = connection.execute("""SELECT x * 0.075, least(x, 1.5), round(price, places), price::numeric(9, 2)
             FROM (VALUES (2::numeric(30, 18), 10.50, 0), (3, 1.25, 1)) AS t(x, price, places)""")
         for row in cursor.fetchall():
             for column, value in zip(cursor.description, row):
@@ -223,3 +223,26 @@ def test_numbers_of_every_size_are_grouped_joined_and_sorted_across_workers(clus
     with cluster.connect(options="-c crossdock.task_bytes=64kB -c crossdock.broadcast_bytes=0") as connection:
         assert connection.execute(f"""WITH t AS ({numbers}) SELECT (SELECT count(DISTINCT v) FROM t), (SELECT count(*) FROM t JOIN t u USING (v)),
             (SELECT bool_and(place = n / 2 + 1) FROM (SELECT n, dense_rank() OVER (ORDER BY v) AS place FROM t) s)""").fetchone() == (200000, 800000, True)
+
+
+def test_flight_sends_decimals_or_on_request_the_exact_text(cluster):
+    def fetch(query, **options):
+        with flight(cluster, **options) as connection, connection.cursor() as cursor:
+            cursor.execute(query + " FROM (VALUES (1.0, 3, '1.000000000000000001')) AS t(a, b, given) WHERE a / b < $1", [Decimal(1)])
+            return cursor.fetchone()
+
+    exact = {"adbc.flight.sql.rpc.call_header.crossdock-exact-numeric": "true"}
+    query = "SELECT a / b, ARRAY[a, 2.25], a * b"
+    assert fetch(query) == (Decimal("0.3333333333333333"), [Decimal(1), Decimal("2.25")], 3)
+    assert fetch(query, **exact) == ("0.33333333333333333333", ["1.0", "2.25"], 3)
+    with pytest.raises(Exception, match="cannot hold all"):
+        fetch("SELECT given::numeric")
+    assert fetch("SELECT given::numeric, 1e40 * b", **exact) == ("1.000000000000000001", "3" + "0" * 40)
+
+
+def test_plain_numeric_columns_are_joined_grouped_and_sorted_as_they_are_stored(lake, table):
+    lake.query(f"CREATE TABLE {table} AS SELECT (n * 0.50)::numeric AS v, n::numeric AS w FROM generate_series(1, 4) AS s(n)")
+    query = f"SELECT a.v::text, max(b.v)::text FROM {table} a JOIN {table} b ON a.v = b.w WHERE a.w > 0 GROUP BY a.v ORDER BY a.v"
+    assert lake.query(query) == [("1", "0.5"), ("2", "1")]
+    steps = [line.split()[0] for line, in lake.query(f"EXPLAIN {query}") if "stored_numeric" in line]
+    assert set(steps) == {"Project:"}

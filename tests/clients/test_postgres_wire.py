@@ -176,8 +176,8 @@ def test_a_parameter_in_an_array_or_a_subquery_takes_the_type_that_is_wanted_the
 
 def test_a_decimal_parameter_is_refused_rather_than_rounded(connection):
     for placeholder in "%t", "%b":
-        for value in Decimal("0." + "1" * 39), Decimal(10**38), Decimal("NaN"):
-            with pytest.raises(psycopg.DataError):
+        for value in Decimal("0." + "1" * 401), Decimal(10**400), Decimal("NaN"):
+            with pytest.raises((psycopg.DataError, psycopg.NotSupportedError)):
                 connection.execute(f"SELECT {placeholder}", [value])
 
 

@@ -56,6 +56,8 @@ def query(draw, table):
         f"SELECT id, rank() OVER (ORDER BY {b} {order}), count(*) OVER (PARTITION BY {b}) FROM {table} ORDER BY {a} {order}, id",
         f"SELECT id, (sum({a}) OVER (PARTITION BY k ORDER BY {b} {order} RANGE BETWEEN {near} PRECEDING AND {far} FOLLOWING))::text FROM {table} ORDER BY id",
         f"SELECT l.id, r.id FROM (SELECT id, {a} AS v FROM {table}) l JOIN (SELECT id, {b} AS v FROM {table}) r USING (v) ORDER BY 1, 2",
+        f"""WITH w AS MATERIALIZED (SELECT plain, max(plain) AS m FROM {table} GROUP BY ROLLUP (plain)) SELECT round(v, 60)::text,
+            (SELECT min(plain) FROM {table} WHERE plain > v)::text FROM (SELECT m FROM w UNION SELECT {b} FROM {table} JOIN w USING (plain)) s(v) ORDER BY v""",
         f"SELECT id FROM {table} WHERE {b} {draw.choice('<=>')} {number(draw)} OR {b} IN ({', '.join(number(draw) for _ in range(20))}) ORDER BY id",
     ])
 

@@ -17,6 +17,9 @@ pub struct Options {
     pub compression: Option<CompressionType>,
     /// One location for each connection that a result is to be spread over. Empty for a plain single stream.
     pub locations: Vec<String>,
+    /// Gives every digit of a quotient or a plain `numeric`, as text. It is off because dataframes want numbers.
+    /// Turn it on where a result does not fit one scale. See journal/a-real-numeric.md.
+    pub exact_numeric: bool,
     /// Before its version 19, the JDBC driver cannot be told from any other client that is written in Java.
     pub may_be_jdbc: bool,
     /// The client knows that each statement commits by itself.
@@ -46,6 +49,9 @@ impl Options {
         match name {
             "crossdock-autocommit" => {
                 self.accepts_autocommit = value.parse().map_err(|_| invalid(name, "true or false"))?
+            }
+            "crossdock-exact-numeric" => {
+                self.exact_numeric = value.parse().map_err(|_| invalid(name, "true or false"))?
             }
             "crossdock-compression" => match value {
                 "none" => {}

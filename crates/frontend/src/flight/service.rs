@@ -54,8 +54,12 @@ impl Service {
     }
 
     fn session<T>(&self, request: &Request<T>) -> Result<Session, Status> {
-        let mut session = self.database.session(user(request)?.clone()).with_fixed_scales();
-        if options(request)?.is_read_only() {
+        let mut session = self.database.session(user(request)?.clone());
+        let options = options(request)?;
+        if !options.exact_numeric {
+            session = session.with_fixed_scales();
+        }
+        if options.is_read_only() {
             session.set_at_login("default_transaction_read_only", "on").map_err(status)?;
         }
         let waited = request.extensions().get().map(|arrival: &Arrival| arrival.waited);

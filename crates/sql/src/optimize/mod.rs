@@ -21,6 +21,7 @@ mod recursion_limits;
 mod sharing;
 mod simplify;
 mod sorts;
+mod stored_numerics;
 mod struct_members;
 mod two_passes;
 
@@ -33,6 +34,7 @@ pub use estimate::estimated_rows;
 /// The passes that only take work away. They come before [`optimize`], which also moves it.
 pub fn drop_unused_work(tree: &mut Tree) -> Result<()> {
     limits::check_height(tree)?;
+    stored_numerics::convert_late(tree);
     // Simplifying first shows which subqueries are never looked at.
     each_output(tree, |node, _| simplify::simplify(node));
     prune::prune(tree);

@@ -152,6 +152,9 @@ fn compare(left: Expression, operator: BinaryOperator, right: Expression) -> Exp
     {
         return compare(right, mirrored, left);
     }
+    if let (Some(left), Some(right)) = (numeric::as_stored(&left), numeric::as_stored(&right)) {
+        return compare(left.clone(), operator, right.clone());
+    }
     if let Some(narrow) = widened(&left)
         && let Some(constant) = narrowed(&right, &narrow.data_type)
     {
@@ -164,7 +167,7 @@ fn compare(left: Expression, operator: BinaryOperator, right: Expression) -> Exp
 /// The operand of a cast that keeps every value and their order.
 fn widened(expression: &Expression) -> Option<&Expression> {
     let ExpressionKind::Cast { .. } = expression.kind else {
-        return numeric::as_stored(expression).filter(|stored| stored.data_type.is_decimal());
+        return numeric::as_stored(expression);
     };
     let operand = &expression.operands[0];
     let is_exact = match (&operand.data_type, &expression.data_type) {

@@ -164,7 +164,7 @@ pub fn read_stored(column: Expression) -> Expression {
 pub fn as_stored(value: &Expression) -> Option<&Expression> {
     let is_read =
         matches!(&value.kind, ExpressionKind::Call { function, .. } if function == FROM_STORED_NUMERIC);
-    value.operands.first().filter(|_| is_read)
+    value.operands.first().filter(|stored| is_read && stored.data_type == NUMERIC)
 }
 
 /// A value for a new table, an export or an Arrow client, whose columns have one scale each.
