@@ -47,9 +47,7 @@ A sum is one 64-bit word. When that would overflow, it is moved to a 256-bit tot
 again. Only the final total is checked against the result's type. The first version kept 128 bits for every group;
 [hash-aggregation.md](hash-aggregation.md) says why that was slow.
 
-Result types are PostgreSQL's where a fixed scale allows: `sum(bigint)` is `numeric`, and an average of exact numbers
-has 16 digits after the point. Two differ. The variance family is `double precision` even for integers, and so are
-`sqrt`, `power` and the logarithms of a `numeric`.
+Result types are PostgreSQL's. Quotients, averages, variances and powers of exact numbers have [a scale for each value](a-real-numeric.md).
 
 Decimal operators take three paths. If the operands' types show that the result fits, nothing is checked. Otherwise,
 if every value in the batch fits 64 bits, the results are checked together afterwards. Only then is 256-bit arithmetic
@@ -84,7 +82,7 @@ A column has one scale, so digits after the point are taken from those before it
 | An average or a quotient over 10²², or such a value compared with one | Overflow | The same, with a hint |
 | `1.0 / 3e15 * 3e15` | 0.9 | The same. PostgreSQL gives 1 |
 
-The last two pull in opposite directions, and only a scale for each value would mend both. Choosing a quotient's scale
+The last two pull in opposite directions, and only [a scale for each value](a-real-numeric.md) mended both. Choosing a quotient's scale
 from its operands' types was rejected: a sum always has the type of 38 digits, so every ratio of sums would lose its
 fraction.
 

@@ -139,8 +139,10 @@ def test_a_sum_below_a_join_overflows_only_with_its_total(start_cluster):
 
 
 def test_everyday_arithmetic_has_room(connection):
-    assert connection.execute(f"SELECT avg(x * x) - avg(x) * avg(x) FROM (SELECT 1700000000::BIGINT + n % 2 AS x FROM {NUMBERS}) x"
-                              ).fetchall() == [(0.25,)]
+    # As in PostgreSQL, an average of whole numbers beyond 10^16 is whole, which spoils the textbook formula.
+    seconds = f"(SELECT 1700000000::BIGINT + n % 2 AS x FROM {NUMBERS}) x"
+    assert connection.execute(f"SELECT var_pop(x), avg(x * x * 1.0) - avg(x) * avg(x), avg(x * x) - avg(x) * avg(x) FROM {seconds}"
+                              ).fetchall() == [(0.25, 0.25, 0.75)]
     hours = f"{ROWS * 230} * INTERVAL '1 hour'"
     assert connection.execute(f"SELECT sum(INTERVAL '230 hours') = {hours}, extract(epoch FROM {hours}) FROM {NUMBERS}"
                               ).fetchall() == [(True, ROWS * 230 * 3600)]

@@ -11,6 +11,8 @@ Wrong answer. Fixed.
 
 **Cost.** In a result, a column that was declared with 16 places or more has no modifier either. The catalog still reports it.
 
+**Now.** The two forms and their rules have been replaced by [a scale for each value](../a-real-numeric.md).
+
 **Test.** `tests/test_numbers.py::test_a_result_is_described_with_a_scale_only_if_its_values_have_that`, `tests/clients/test_catalog_views.py::test_only_a_declared_scale_is_reported`
 
 **Found by** a tester of the clients.

@@ -10,6 +10,8 @@ the exact form remember what it was before.
 
 **Fix.** So it does for arrays, and through unions.
 
+**Now.** The two forms and their rules have been replaced by [a scale for each value](../a-real-numeric.md).
+
 **Test.** `crates/sql/tests/logic/scales.slt`
 
 **Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -8,6 +8,8 @@ Lost data. Fixed.
 
 **Fix.** An exact form also notes whether some part of it has more than 16 places that are not a quotient's. Such a value is refused rather than rounded.
 
+**Now.** The two forms and their rules have been replaced by [a scale for each value](../a-real-numeric.md). The expression's type notes such digits.
+
 **Test.** `crates/sql/tests/logic/scales.slt`
 
 **Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

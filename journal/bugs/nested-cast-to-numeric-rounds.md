@@ -10,6 +10,8 @@ a cast to a struct or a map, and `TRY_CAST`. `to_char` showed zeros past the 16t
 **Fix.** The check goes through a value at every depth, and fails as it does for a single one. An array of decimals keeps its scale, and `TRY_CAST` uses the usual cast
 for every value that is a number. `to_char` reads the exact form if its template has that many places.
 
+**Now.** The two forms and their rules have been replaced by [a scale for each value](../a-real-numeric.md).
+
 **Test.** `crates/sql/tests/logic/scales.slt`
 
 **Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -33,6 +33,8 @@ One difference is deliberate. PostgreSQL rounds an average beyond 10¹⁶ to a w
 `round(a / b, 2)` and `a / b > 0.5` use the fixed form, and doubles are unaffected. A sum of plain `numeric`s in grouping sets is computed in one level.
 A quotient below 10⁻¹² must be rounded before it is stored, exported or sent by Flight, or given to `unnest`, a `RANGE` frame or another function without an exact form. A number is rounded at 400 places.
 
+**Now.** The two forms and their rules have been replaced by [a scale for each value](../a-real-numeric.md).
+
 **Test.** `crates/sql/tests/logic/numbers.slt`, `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py`
 
 **Found by** the outside review of 5eb2023.

@@ -1,6 +1,6 @@
 # A `numeric` column that an earlier version made from a query still rounds
 
-Lost data. Open.
+Lost data. Documented.
 
 **How it showed.** In a table that an earlier version made by `CREATE TABLE AS SELECT 0::numeric`, 19.99 is stored as 20.
 
@@ -20,6 +20,8 @@ and for which `SET price = price * 1.1` must round.
 
 Making the table again, with `CREATE OR REPLACE TABLE t AS SELECT v::numeric AS v, ... FROM t`, gives a column that does not round.
 
-**Test.** `tests/known_issues/test_values.py::test_a_numeric_column_that_an_earlier_version_made_from_a_query_does_not_round`
+**Now.** `ALTER COLUMN v TYPE numeric` converts such a column. [Nothing can do that unasked](../a-real-numeric.md).
+
+**Test.** `tests/test_numbers.py::test_a_column_that_an_earlier_version_made_from_a_query_rounds_until_it_is_made_plain`
 
 **Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -1,6 +1,6 @@
 # The text of a plain `numeric` has zeros that nobody wrote
 
-Wrong answer. Partly fixed.
+Wrong answer. Fixed.
 
 **How it showed.** 42 in such a column was `42.0000000000000000`: in results, in `||` and `::text`, and in arrays, rows and JSON.
 
@@ -17,7 +17,8 @@ described with a scale, and [some clients misread](described-scale-is-not-that-o
 
 **Cost.** Results with such columns travel from the workers as text.
 
-**Test.** `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py`, and for what is left,
-`tests/known_issues/test_values.py::test_the_text_of_a_plain_numeric_keeps_written_zeros` and the test after it
+**Now.** The two forms and their rules have been replaced by [a scale for each value](../a-real-numeric.md). `round` with a column of places shows that many. Only a stored value forgets its trailing zeros.
+
+**Test.** `tests/test_numbers.py::test_a_plain_numeric_column_keeps_a_value_but_not_its_trailing_zeros`
 
 **Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

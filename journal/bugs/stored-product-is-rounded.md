@@ -1,6 +1,6 @@
 # A product or a sum that is stored differs in its 16th place
 
-Wrong answer. Partly fixed.
+Wrong answer. Documented.
 
 **How it showed.** With 1.000000001 in a plain `numeric`, `SET v = v * v` stores 1.000000002, where PostgreSQL stores 1.000000002000000001.
 Text with more places loses them too, if it is cast and then goes through a recursion or is added to a quotient.
@@ -26,8 +26,8 @@ A plain `numeric` cannot hold PostgreSQL's value, so only another neighbour or a
 - A product of two plain numerics was computed whole, and failed in just the rows where 16 places would lose a digit. That refused `v * v` and spared `v * 1.1`.
   But with a rate of 0.0375, the fourth `SET v = v * (1 + rate)` failed. So did the first `INSERT ... SELECT amount * rate` where the rate was a stored quotient, as an exchange rate often is.
 
-**Test.** `tests/test_stored_values.py::test_a_recursion_does_not_round_the_text_that_it_passes_on`,
-`tests/test_stored_values.py::test_a_declared_scale_of_16_rounds_a_computed_number_as_postgresql_does`, and for what is left,
-`tests/known_issues/test_values.py::test_a_product_is_stored_whole_or_refused` and the one after it
+**Now.** The two forms and their rules have been replaced by [a scale for each value](../a-real-numeric.md). An inexact value is rounded once, when it is stored, and is that number from then on. That is a limit of Iceberg's decimal.
+
+**Test.** `tests/test_numbers.py::test_an_inexact_value_is_stored_rounded_and_is_then_another_number`
 
 **Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -1,6 +1,6 @@
 # A stored quotient minus the same quotient is not zero
 
-Wrong answer. Partly fixed.
+Wrong answer. Documented.
 
 **How it showed.** After `CREATE TABLE s AS SELECT a, b, a / b AS ratio ...`, `WHERE ratio - a / b <> 0` found nearly every row, though `ratio = a / b` held.
 `coalesce(ratio, a / b)`, `ratio / 3` and `avg(ratio)` did not equal their recomputed twins. An Arrow client did not find a row by the value of
@@ -24,7 +24,8 @@ of PostgreSQL. And a plain `numeric` refuses the 20 places that a client was sho
 
 Only a stored type with a scale for each value would do, and Iceberg has none.
 
-**Test.** `crates/sql/tests/logic/scales.slt`, `tests/test_numbers.py::test_an_arrow_client_finds_a_row_by_the_value_that_it_was_given`, and for what is left,
-`tests/known_issues/test_values.py::test_a_stored_quotient_is_in_every_way_like_a_new_one` and `test_a_quotient_that_was_shown_can_be_stored`
+**Now.** The two forms and their rules have been replaced by [a scale for each value](../a-real-numeric.md). An inexact value is rounded once, when it is stored, and is that number from then on. That is a limit of Iceberg's decimal.
+
+**Test.** `tests/test_numbers.py::test_an_inexact_value_is_stored_rounded_and_is_then_another_number`
 
 **Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

@@ -1,6 +1,6 @@
 # A table that is made from Parquet rounds to a scale that was only inferred
 
-Lost data. Open.
+Lost data. Documented.
 
 **How it showed.** pyarrow wrote the one value 10.5 as `DECIMAL(3, 1)`. A table that a load or `CREATE TABLE AS` made from that file acknowledged 0.25, and stored 0.3.
 
@@ -13,6 +13,8 @@ loaded from `DECIMAL(15, 2)`, which PostgreSQL runs, and a load is the usual way
 A type with no digit to spare hints at inference, but TPC-DS fills its declared `DECIMAL(7, 2)`, and Polars infers a scale under a precision of 38.
 Not built: a third kind of column, which refuses digits that somebody gave and rounds computed ones.
 
-**Test.** `tests/known_issues/test_values.py::test_a_table_from_parquet_does_not_round_to_a_scale_that_nobody_declared`
+**Now.** The [rule](../a-real-numeric.md) is that the table has the file's type. `ALTER COLUMN v TYPE numeric` changes it.
+
+**Test.** `tests/test_numbers.py::test_a_table_from_parquet_has_the_files_scale_as_if_it_were_declared`
 
 **Found by** a tester of the clients.

@@ -1,6 +1,6 @@
 # One tiny quotient fails a query that does not need its digits
 
-Broken promise. Partly fixed.
+Broken promise. Fixed.
 
 **How it showed.** If one share was below 10⁻¹², its `stddev`, `median` and `percentile_cont` failed with "too small to hold". So did `round(share, 3)` after
 `UNION ALL` or `lag`, `width_bucket(share, 0, 0.5, 10)`, and a comparison of `a / b / c` with a plain `numeric`.
@@ -18,6 +18,8 @@ To round by default would bring back the wrong digits.
 
 **Cost.** A statistic of quotients computes each one exactly, which is 7 to 20 times slower. So does grouping them beside a plain `numeric`, and storing them in a column declared with 16 places.
 
-**Test.** `crates/sql/tests/logic/scales.slt`, and for what is left, `tests/known_issues/test_values.py::test_a_tiny_quotient_can_be_used_anywhere`
+**Now.** The two forms and their rules have been replaced by [a scale for each value](../a-real-numeric.md). A tiny quotient works in every expression.
+
+**Test.** `tests/test_numbers.py::test_a_tiny_quotient_can_be_used_anywhere`
 
 **Found by** a developer or a reviewer, while the outside review's bugs were mended. Which one was not recorded.

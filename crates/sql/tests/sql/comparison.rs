@@ -173,7 +173,7 @@ fn brief(answer: &Answer) -> String {
         .join(" / ")
 }
 
-/// A column or an array has one scale here, so `{2.0,0.5}` is PostgreSQL's `{2,0.5}`.
+/// A constant zero takes the scale of the decimal beside it here, so `0.00` is PostgreSQL's `0`.
 fn without_trailing_zeros(text: &str) -> String {
     let parts = text.chars().chunk_by(|letter| letter.is_ascii_digit() || *letter == '.');
     let trimmed = |part: String| {
@@ -182,7 +182,7 @@ fn without_trailing_zeros(text: &str) -> String {
     parts.into_iter().map(|(_, part)| trimmed(part.collect())).collect()
 }
 
-/// Numbers need agree only to 12 digits, since quotients have another scale here, and doubles are summed exactly.
+/// Numbers need agree only to 12 digits, since doubles are summed exactly here.
 fn have_same_rows(ours: &Answer, theirs: &Answer, is_ordered: bool) -> bool {
     let is_same_cell = |((left, right), &is_number): ((&Option<String>, &Option<String>), &bool)| {
         let number = |cell: &Option<String>| cell.as_ref()?.parse::<f64>().ok().filter(|_| is_number);

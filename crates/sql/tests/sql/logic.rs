@@ -1,7 +1,7 @@
 //! Runs the sqllogictest files in `tests/logic`. `python tests/postgresql.py record` records their answers.
 //!
 //! A record is `statement ok`, `query error SQLSTATE`, or `query` with a letter for each column and perhaps
-//! `rowsort`. A number's trailing zeros do not count, because a column here has one scale.
+//! `rowsort`. A number's trailing zeros count only in its cast to text.
 
 use std::path::Path;
 
