@@ -54,4 +54,5 @@ It says nothing of who chose its sources' rows, so that record and `session/src/
 - `*` and a whole row no longer gain a table's new columns, and `SELECT *` from a view fails once one of its columns is dropped. For `*` that is PostgreSQL's meaning.
   PostgreSQL's whole row does gain columns, but to keep that would have kept the search and the race.
 - A view stores every column of its sources, not only those that it reads. They count towards the 32 MiB of all views.
-- After a table has been replaced, the view knows its columns only by name, as it did before. Two renames can then swap them, until the view is created again.
+- After a table has been replaced, the view knows its columns only by name. If a rename has passed that name from one column to another, the view fails,
+  even if the rename came before the replacement, since the table does not record which came first.

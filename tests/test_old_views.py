@@ -2,10 +2,11 @@
 import json
 
 import psycopg
+import pyarrow as pa
 import pytest
 from harness import wait_until
 from harness.clients import new_user
-from lake.files import catalog_of
+from lake.files import catalog_of, write
 
 
 def store_old_views(cluster, views, format=1):
@@ -41,6 +42,21 @@ def test_a_literal_in_an_old_view_is_read_in_the_readers_zone_until_the_view_is_
     assert (hour_in("Asia/Tokyo"), hour_in("Europe/Berlin")) == (3, 10)
     cluster.query(f"CREATE OR REPLACE VIEW old AS {query}")
     assert (hour_in("Asia/Tokyo"), hour_in("Europe/Berlin")) == (12, 12)
+
+
+def test_an_old_view_reads_sparks_96_bit_timestamps_as_local_times_at_any_depth(start_cluster, tmp_path):
+    time = pa.timestamp("us")
+    rows = pa.table({"it's": pa.array([0], time), "times": pa.array([[0]], pa.list_(time)), "price": pa.array([1], pa.decimal128(5, 2))},
+                    metadata={"org.apache.spark.version": "4.1.0"})
+    write(tmp_path / "spark/day=7/a.parquet", rows, use_deprecated_int96_timestamps=True)
+    other = write(tmp_path / "other.parquet", {"instant": pa.array([0], pa.timestamp("us", "UTC"))})
+    cluster = start_cluster(workers=1)
+    cluster.query(f"CREATE LOCATION files '{tmp_path}'")
+    store_as_an_earlier_version_did(cluster, "old", f"""SELECT 'é', "it's"::text, times[1]::text, price::text, day, instant::text
+        FROM read_parquet(ARRAY['{tmp_path}/spark'], filename => true) AS spark, '{other}'""")
+    with cluster.connect(options="-c TimeZone=Asia/Tokyo") as connection:
+        midnight = "1970-01-01 00:00:00"
+        assert connection.execute("TABLE old").fetchall() == [("é", midnight, midnight, "1.00", 7, "1970-01-01 09:00:00+09")]
 
 
 def test_an_old_view_that_does_not_bind_fails_until_it_is_created_again(start_cluster):

@@ -154,6 +154,8 @@ def test_a_view_follows_a_column_that_is_renamed_and_a_table_that_is_replaced(ru
     run("ALTER TABLE t DROP COLUMN net RESTRICT")
     run("CREATE OR REPLACE TABLE t AS SELECT 0 AS other, 3 AS net", "ALTER TABLE m RENAME net TO total", "REFRESH MATERIALIZED VIEW m")
     assert run("SELECT * FROM v") == run("SELECT total FROM m") == [(3,)]
+    with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+        run("ALTER TABLE t RENAME net TO old_net", "ALTER TABLE t RENAME other TO net", "TABLE v")
 
 
 def test_a_view_follows_a_column_to_a_like_type_and_not_to_one_that_compares_otherwise(run):

@@ -74,6 +74,11 @@ impl Table {
         &self.version.columns
     }
 
+    /// Whether one of the table's columns was called `name`, and has been renamed.
+    pub fn is_former_name(&self, name: &str) -> bool {
+        self.version.former_names.contains(name)
+    }
+
     pub fn is_not_null(&self, column: &TableColumn) -> bool {
         self.version.required.contains(&column.field_id)
     }

@@ -1,6 +1,6 @@
 //! One version of a table, as far as it is needed to plan a query.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
@@ -34,6 +34,8 @@ pub(crate) struct Version {
     /// Whether a text file that is not compressed may be cut at any line break.
     pub has_one_line_records: bool,
     pub columns: Vec<TableColumn>,
+    /// The names that those columns had before they were renamed.
+    pub former_names: HashSet<String>,
     /// The field ids of the columns that are `NOT NULL`.
     pub required: Vec<i32>,
     /// By field id.
@@ -148,8 +150,12 @@ impl Version {
         let write_defaults = fields().zip(&columns).filter_map(|(field, column)| {
             Some(sql_literal(field.write_default.as_ref()?, column).map(|text| (field.id, text)))
         });
+        let renamed = metadata.schemas_iter().flat_map(|other| other.as_struct().fields());
+        let renamed =
+            renamed.filter(|then| schema.field_by_id(then.id).is_some_and(|now| now.name != then.name));
         Ok(Self {
             uuid: metadata.uuid(),
+            former_names: renamed.map(|field| field.name.clone()).collect(),
             required: fields().filter(|field| field.required).map(|field| field.id).collect(),
             comments: fields().filter_map(|field| Some((field.id, field.doc.clone()?))).collect(),
             write_defaults: write_defaults.collect::<Result<_>>()?,

@@ -179,7 +179,9 @@ fn find_in<'a>(table: &'a Table, source: &ViewSource, column: &SourceColumn) -> 
         let found = present.find(|present| Some(present.field_id) == column.field_id);
         found.filter(|found| !member_ids(found).into_iter().any(has_moved))
     } else {
-        let found = present.find(|present| present.name == column.name);
+        // If the name has passed from one column to another, the view may have been reading either.
+        let found =
+            present.find(|present| present.name == column.name && !table.is_former_name(&column.name));
         found.filter(|found| !table.properties().contains_key(&untrusted_column_property(found.field_id)))
     };
     found.filter(|found| category(&type_name(&found.input_type())) == category(&column.type_name))
