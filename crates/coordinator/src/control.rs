@@ -15,7 +15,7 @@ use crossdock_protocol::messages::{
     Assignment, Heartbeat, Placement, Priority, Registration, ToWorker, UploadScope, Usage, Vitals, Welcome,
 };
 use crossdock_protocol::{
-    AttemptId, Epoch, Error, ErrorKind, Manifest, Profile, QueryId, Result, StageId, WorkerId,
+    AttemptId, Epoch, Error, ErrorKind, Manifest, Profile, QueryId, Result, StageId, TaskId, WorkerId,
 };
 use crossdock_resources::EssentialMutex;
 use crossdock_scheduler::{
@@ -295,6 +295,10 @@ impl Control {
         self.apply(&mut self.state.lock(), Event::ResultUnreadable { attempt, error }, None);
     }
 
+    pub(crate) fn report_contradicted_result(&self, task: TaskId, error: Error) {
+        self.apply(&mut self.state.lock(), Event::ResultContradicted { task, error }, None);
+    }
+
     /// The client has read the result's tasks up to `next_task`, so more may be made.
     pub(crate) fn consume(&self, stage: StageId, restarts: u32, next_task: u32, horizon: u32) {
         self.garbage.send_replace(());
@@ -382,6 +386,13 @@ impl Control {
                     state.change_run(task.stage.query, |run| {
                         run.forget_winners(task.stage, task.number..=task.number)
                     });
+                }
+                Command::SetAside(attempt) => {
+                    _ = state.change_run(attempt.query(), |run| run.set_aside(attempt))
+                }
+                Command::Reinstate(attempt) => {
+                    tracing::info!(%attempt, "going back to an output on a lost store");
+                    state.change_run(attempt.query(), |run| run.reinstate(attempt));
                 }
                 Command::Discard(stage) => {
                     state.change_run(stage.query, |run| run.discard(stage));

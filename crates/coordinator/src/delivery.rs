@@ -3,15 +3,18 @@
 //! Rows are sent only from committed output, and only once the scheduler has said that no loss of workers
 //! could call for it to be computed again. The store may still lose it. Then a task of which the client has
 //! no row simply runs again, and one of which it has some goes on only if those very rows come again.
-//! So no retry can repeat or withdraw a row.
+//! So no retry can repeat or withdraw a row. An output on a store that is away is given up likewise, but if the rows
+//! do not come again, the scheduler goes back to it, and the result waits for that store after all.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use crossdock_planner::Stage;
-use crossdock_protocol::{Error, ErrorKind, Manifest, Result, StageId};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Result, StageId};
 use crossdock_resources::Resources;
+use crossdock_scheduler::{LOST_STORE_PATIENCE, STORE_PATIENCE};
 use tokio::runtime::Handle;
 
 use crate::admission::Turn;
@@ -48,6 +51,7 @@ pub(crate) struct Delivering {
     allows_any_order: bool,
     read_bytes: u64,
     reading: Option<Reading>,
+    recovery: Recovery,
     /// It ends at the first rows. From then on the client sets the pace, and must not keep others waiting.
     turn: Option<Turn>,
     /// Keeps the files of the pinned versions from being deleted.
@@ -92,6 +96,7 @@ impl Delivering {
             allows_any_order,
             read_bytes: 0,
             reading: None,
+            recovery: Recovery::default(),
             turn,
             _tables: tables,
             _permits: permits,
@@ -114,7 +119,7 @@ impl Delivering {
                     Ok(Some(_)) => {}
                     Ok(None) => self.finish(&reading),
                     Err(error) => {
-                        self.have_recomputed(&reading.rows, error)?;
+                        self.recovery.after_failure(&self.driver, &reading.rows, error)?;
                         self.next_task -= (reading.outputs.len() - reading.done) as u32;
                     }
                 }
@@ -152,12 +157,13 @@ impl Delivering {
         }
         self.next_task += outputs.len() as u32;
         self.charge_for(&outputs).await?;
-        let rows = read(&self.driver, &outputs, &self.types);
+        let rows = read(&self.driver, &outputs, &self.types, &self.recovery);
         self.reading = Some(Reading { outputs, rows, done: 0, repeated });
         Ok(())
     }
 
-    /// Checks that a task's new output has all the rows that were sent, before any other is. `None` if it is lost too.
+    /// Checks that a task's new output has all the rows that were sent, before any other is.
+    /// `None` if it has not, or is lost too.
     async fn find_sent_rows(&mut self, output: &[Arc<Manifest>]) -> Result<Option<Repeated>> {
         let sent = self.sent.prefix;
         let mut leading = Prefix::default();
@@ -172,12 +178,16 @@ impl Delivering {
         if leading == sent {
             return Ok(Some(Repeated::Leading(sent.rows)));
         }
-        let mut bag = self.sent.load(&self.driver.backlog.allowance).await?.ok_or_else(contradiction)?;
+        let Some(mut bag) = self.sent.load(&self.driver.backlog.allowance).await? else {
+            self.report_contradiction();
+            return Ok(None);
+        };
         if !self.read_while(output, |batch| bag.take(&batch).map(|_| true)).await? {
             return Ok(None);
         }
         if !bag.is_empty() {
-            return Err(contradiction());
+            self.report_contradiction();
+            return Ok(None);
         }
         bag.refill();
         Ok(Some(Repeated::Scattered(bag)))
@@ -185,15 +195,15 @@ impl Delivering {
 
     /// Gives batches to `wants_more` until it does not. Returns false if the output is lost.
     async fn read_while(
-        &self,
+        &mut self,
         output: &[Arc<Manifest>],
         mut wants_more: impl FnMut(RecordBatch) -> Result<bool>,
     ) -> Result<bool> {
-        let mut rows = read(&self.driver, output, &self.types);
+        let mut rows = read(&self.driver, output, &self.types, &self.recovery);
         loop {
             let batch = match rows.next().await {
                 Ok(batch) => batch,
-                Err(error) => return self.have_recomputed(&rows, error).map(|()| false),
+                Err(error) => return self.recovery.after_failure(&self.driver, &rows, error).map(|()| false),
             };
             if !batch.map_or(Ok(false), &mut wants_more)? {
                 return Ok(true);
@@ -216,16 +226,18 @@ impl Delivering {
     }
 
     fn finish(&mut self, reading: &Reading) {
+        self.recovery = Recovery::default();
         self.read_bytes += reading.outputs.iter().map(|output| output.decoded_bytes).sum::<u64>();
         let lookahead = self.driver.lookahead(self.read_bytes / u64::from(self.next_task));
         self.control().consume(self.stage, self.restarts, self.next_task, self.next_task + lookahead);
     }
 
-    /// Asks for the output that `rows` could not read to be made again. Returns any other error.
-    fn have_recomputed(&self, rows: &Rows, error: Error) -> Result<()> {
-        let Some(unreadable) = rows.unreadable_input() else { return Err(error) };
-        self.control().report_unreadable_result(unreadable, error);
-        Ok(())
+    /// The scheduler then fails the query, or goes back to the output that the client's rows came from.
+    fn report_contradiction(&self) {
+        let message =
+            "a part of the result is damaged in the store, and cannot be computed again with the same rows";
+        let error = ErrorKind::Corrupt.with(message).with_hint("Send the query again.");
+        self.control().report_contradicted_result(self.stage.task(self.next_task), error);
     }
 
     fn control(&self) -> &Control {
@@ -258,13 +270,39 @@ impl Repeated {
     }
 }
 
-fn contradiction() -> Error {
-    let message =
-        "a part of the result is damaged in the store, and cannot be computed again with the same rows";
-    ErrorKind::Corrupt.with(message).with_hint("Send the query again.")
+/// What has been tried for some outputs that could not be read.
+#[derive(Default)]
+pub(crate) struct Recovery {
+    /// The outputs that the scheduler has been told are on a lost store.
+    unreachable: HashSet<AttemptId>,
+    waits_for_store: bool,
 }
 
-pub(crate) fn read(driver: &Driver, outputs: &[Arc<Manifest>], types: &[DataType]) -> Rows {
+impl Recovery {
+    /// Asks for the output that `rows` could not read to be made again. If that is no way around a lost store, the next
+    /// read waits for the store as long as any request does. Returns `error` once nothing is left to try.
+    pub(crate) fn after_failure(&mut self, driver: &Driver, rows: &Rows, error: Error) -> Result<()> {
+        let control = &driver.coordinator.0.control;
+        let is_outage = error.kind == ErrorKind::StoreUnavailable;
+        let gave_up_early = is_outage && !self.waits_for_store && control.storage.store_count() > 1;
+        match rows.unreadable_input() {
+            Some(attempt) if !is_outage || self.unreachable.insert(attempt) => {
+                control.report_unreadable_result(attempt, error);
+            }
+            _ if gave_up_early => self.waits_for_store = true,
+            _ => return Err(error),
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn read(
+    driver: &Driver,
+    outputs: &[Arc<Manifest>],
+    types: &[DataType],
+    recovery: &Recovery,
+) -> Rows {
+    let store_patience = if recovery.waits_for_store { STORE_PATIENCE } else { LOST_STORE_PATIENCE };
     let Coordinator(parts) = &driver.coordinator;
     let memory_bytes = READER_MEMORY_BYTES.max(driver.backlog.allowance.most_in_turn());
     let resources = Resources::new(memory_bytes, parts.scratch.clone(), Handle::current());
@@ -273,7 +311,7 @@ pub(crate) fn read(driver: &Driver, outputs: &[Arc<Manifest>], types: &[DataType
         pieces,
         None,
         types,
-        parts.exchange.with_fetch_bytes(FETCH_BYTES),
+        parts.exchange.with_fetch_bytes(FETCH_BYTES).giving_up_on_lost_stores(store_patience),
         resources.clone(),
     );
     Rows::new(resources, &driver.backlog, || Ok(batches))

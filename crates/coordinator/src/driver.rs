@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::control::Control;
-use crate::delivery::read;
+use crate::delivery::{Recovery, read};
 use crate::record::Record;
 use crate::rows::Backlog;
 use crate::run::{Completed, Run};
@@ -112,20 +112,20 @@ impl Driver {
     /// The rows of the last stage of a plan that has no client. `None` if they are too large.
     pub(crate) async fn rows_of(&self, last: &Stage) -> Result<Option<RecordBatch>> {
         self.winners(last.id).await?;
+        let mut recovery = Recovery::default();
         loop {
             let outputs = self.until(|run| run.output_of(last.id)).await?;
             if outputs.iter().map(|output| output.decoded_bytes).sum::<u64>() > MAX_SCOUTED_BYTES {
                 self.control().release(last.id);
                 return Ok(None);
             }
-            let mut rows = read(self, &outputs, &last.fragment.types());
-            match (rows.read_all().await, rows.unreadable_input()) {
-                (Ok(batches), _) => {
+            let mut rows = read(self, &outputs, &last.fragment.types(), &recovery);
+            match rows.read_all().await {
+                Ok(batches) => {
                     self.control().release(last.id);
                     return Ok(Some(concat_batches(&last.fragment.schema(), &batches)?));
                 }
-                (Err(error), Some(unreadable)) => self.control().report_unreadable_result(unreadable, error),
-                (Err(error), None) => return Err(error),
+                Err(error) => recovery.after_failure(self, &rows, error)?,
             }
         }
     }

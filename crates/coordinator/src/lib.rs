@@ -188,9 +188,7 @@ impl Coordinator {
         tracing::info!(cluster = %catalog.cluster(), epoch = %catalog.epoch(), %address, "coordinating");
 
         let peers = Peers::new(links, catalog.epoch(), None);
-        // A result waits for a lost store once, and not again for each of its outputs there.
-        let spool = storage.clone().giving_up_on_lost_stores(crossdock_scheduler::STORE_PATIENCE);
-        let exchange = Exchange::new(spool).with_peers(peers.clone());
+        let exchange = Exchange::new(storage.clone()).with_peers(peers.clone());
         let control = Arc::new(Control::new(catalog.epoch(), peers, storage.clone()));
         let stores = Stores { urls: stores, identities: storage.identities() };
         let tenure = Arc::new(Tenure::new(catalog.clone(), control.clone()));

@@ -32,6 +32,8 @@ pub(crate) struct Run {
     stages: BTreeMap<u32, StageRun>,
     /// Complete, and not yet taken by the planner.
     completed: Vec<Completed>,
+    /// Former winners on a lost store, which the query may go back to.
+    set_aside: HashMap<AttemptId, Arc<Manifest>>,
     running: HashMap<AttemptId, Running>,
     /// The sums of what they have spooled, and of what they may send inline.
     running_spooled_bytes: u64,
@@ -109,6 +111,7 @@ impl Run {
             news: Arc::default(),
             stages: BTreeMap::new(),
             completed: Vec::new(),
+            set_aside: HashMap::new(),
             running: HashMap::new(),
             running_spooled_bytes: 0,
             running_inline_bytes: 0,
@@ -135,6 +138,7 @@ impl Run {
         self.plan_bytes = 0;
         self.stages.clear();
         self.completed.clear();
+        self.set_aside.clear();
     }
 
     pub(crate) fn check_spool(&self) -> Result<()> {
@@ -179,6 +183,7 @@ impl Run {
     /// Whether anyone may yet read what this attempt has written.
     pub(crate) fn needs_output_of(&self, attempt: AttemptId) -> bool {
         self.running.contains_key(&attempt)
+            || self.set_aside.contains_key(&attempt)
             || self.winner(attempt.task).is_some_and(|winner| winner.attempt == attempt)
     }
 
@@ -268,11 +273,26 @@ impl Run {
         self.running_inline_bytes -= ended.inline_bytes;
         let Some(stage) = self.stages.get_mut(&attempt.task.stage.number) else { return };
         let Some(manifest) = winner else { return };
+        stage.winning_bytes.insert(attempt.task.number, ended.memory_bytes);
+        stage.winning_seeds.insert(attempt.task.number, ended.seed);
+        self.add_winner(attempt, manifest);
+    }
+
+    pub(crate) fn set_aside(&mut self, attempt: AttemptId) {
+        let winner = self.winner(attempt.task).expect("only a winner that is yet to be read is set aside");
+        self.set_aside.insert(attempt, winner.manifest.clone());
+    }
+
+    pub(crate) fn reinstate(&mut self, attempt: AttemptId) {
+        let manifest = self.set_aside.remove(&attempt).expect("the attempt was set aside");
+        self.add_winner(attempt, manifest);
+    }
+
+    fn add_winner(&mut self, attempt: AttemptId, manifest: Arc<Manifest>) {
+        let Some(stage) = self.stages.get_mut(&attempt.task.stage.number) else { return };
         stage.held_bytes += held_bytes(&manifest);
         stage.spooled_bytes += spooled_bytes(&manifest);
         stage.inline_bytes += manifest.bytes() - spooled_bytes(&manifest);
-        stage.winning_bytes.insert(attempt.task.number, ended.memory_bytes);
-        stage.winning_seeds.insert(attempt.task.number, ended.seed);
         stage.winners.insert(attempt.task.number, Winner { attempt, manifest });
         if stage.stage.is_result {
             self.news.notify_one();

@@ -21,6 +21,7 @@ pub mod spool;
 mod writer;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use copies::Copies;
 use crossdock_storage::{Priority, Storage};
@@ -57,6 +58,11 @@ impl Exchange {
     /// For a reader that may take much memory for one huge row, and must take little otherwise.
     pub fn with_fetch_bytes(&self, bytes: usize) -> Self {
         Self { fetch_bytes: Some(bytes), ..self.clone() }
+    }
+
+    /// See [`Storage::giving_up_on_lost_stores`].
+    pub fn giving_up_on_lost_stores(self, patience: Duration) -> Self {
+        Self { storage: self.storage.giving_up_on_lost_stores(patience), ..self }
     }
 
     /// The same, with requests that queue at this priority for workers and for the store.

@@ -58,9 +58,15 @@ pub enum Event {
     },
     /// The client is about to get its first rows.
     RowsSent(QueryId),
-    /// The output of this winner of a result stage is missing or damaged.
+    /// The output of this winner of a result stage is missing or damaged. If the error is `StoreUnavailable`, its
+    /// store has been lost for [`crate::LOST_STORE_PATIENCE`]. Unless it is then withdrawn, the reader must wait on.
     ResultUnreadable {
         attempt: AttemptId,
+        error: Error,
+    },
+    /// The new winner of this task of a result stage lacks rows that the client has from an earlier one.
+    ResultContradicted {
+        task: TaskId,
         error: Error,
     },
     /// It succeeded, failed or was cancelled.
@@ -139,6 +145,10 @@ pub enum Command {
     },
     /// Forget this task's winner, whose output is lost.
     Withdraw(TaskId),
+    /// Keep the output of this winner, which is about to be withdrawn, until its query ends.
+    SetAside(AttemptId),
+    /// This attempt, which was set aside, is its task's winner again.
+    Reinstate(AttemptId),
     /// Forget all of this stage's winners, and delete their output. It is not needed, or is out of date.
     Discard(StageId),
     /// The client may read the winners of the result stage from now on, unless that is discarded before

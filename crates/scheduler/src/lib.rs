@@ -59,6 +59,7 @@ pub use interface::{
 };
 use pool::Pool;
 use query::{Query, heavy_cpu};
+pub use recovery::LOST_STORE_PATIENCE;
 use stage::Stage;
 use task::Task;
 pub use timers::{STORE_PATIENCE, TICK};
@@ -149,8 +150,12 @@ impl Scheduler {
                 }
             }
             Event::ResultUnreadable { attempt, error } => {
-                self.recompute_damaged(attempt, error);
+                self.recompute_result(attempt, error);
                 self.review(attempt.query());
+            }
+            Event::ResultContradicted { task, error } => {
+                self.reject_output(task, error);
+                self.review(task.stage.query);
             }
             Event::QueryStarted { query, user } => {
                 self.queries.entry(query).or_insert_with(|| Query::new(user, now));
@@ -227,8 +232,10 @@ impl Scheduler {
         let Some(completion) = self.stage(id).and_then(Stage::complete) else { return };
         self.commands.push(Command::StageComplete { stage: id, tasks: completion.tasks });
         completion.abandoned.into_iter().for_each(|task| self.stop_attempts(task));
-        if completion.has_changed {
-            self.restart_readers(id, |_| true);
+        if completion.has_changed
+            && let Err(error) = self.restart_readers(id, |_| true)
+        {
+            self.fail_query(id.query, error);
         }
     }
 

@@ -46,6 +46,8 @@ pub(crate) struct Query {
     pub(crate) parked_until: Option<Instant>,
     /// When it last stopped waiting for a lost store, and had what that held computed again.
     pub(crate) gave_up_store: Option<Instant>,
+    /// What it computed again has contradicted its client's rows, so it gives up no store any more.
+    pub(crate) waits_for_store: bool,
     /// Its client may read the result's winners.
     pub(crate) is_delivering: bool,
     /// Its client has rows, so its result can no longer start over.
@@ -73,6 +75,7 @@ impl Query {
             awaits_uploads: false,
             parked_until: None,
             gave_up_store: None,
+            waits_for_store: false,
             is_delivering: false,
             has_sent_rows: false,
         }

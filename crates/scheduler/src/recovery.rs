@@ -10,13 +10,14 @@
 //! old. Unless it is provably equivalent, every stage that depends on it starts over.
 //!
 //! Rows that a client has cannot be taken back. So the client gets none until the result is complete
-//! or its inputs are in the store. After that, only damage in the store can call for a new start, and
-//! the query then fails, unless no row has been sent yet.
+//! or its inputs are in the store. After that, only damage in the store or a lost store can call for a new
+//! start. If rows have been sent, the query then goes back to the outputs on the lost store, and waits for it.
+//! If there are none, it fails.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::{AttemptId, Error, ErrorKind, Fingerprint, QueryId, StageId, TaskId};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Fingerprint, QueryId, Result, StageId, TaskId};
 
 use crate::fairness::Lane;
 use crate::query::Query;
@@ -30,7 +31,7 @@ const MAX_DAMAGES: u32 = 3;
 
 /// How long spooled output is waited for on a store that is lost. Computing it again may mean starting
 /// from the tables, which is not worth it for a restart.
-const LOST_STORE_PATIENCE: Duration = Duration::from_secs(20);
+pub const LOST_STORE_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Workers remember for less than this that an object was not in the store.
 const ABSENCE_MARGIN: Duration = Duration::from_secs(1);
@@ -122,7 +123,7 @@ impl Scheduler {
         down_since: Option<Instant>,
     ) -> bool {
         let task = input.task;
-        let Query { has_sent_rows, gave_up_store, .. } = self.queries[&input.query()];
+        let gave_up_store = self.queries[&input.query()].gave_up_store;
         let Some(stage) = self.stage(task.stage) else { return false };
         let Some(winner) = stage.winner(task.number).filter(|winner| winner.attempt == input) else {
             return true;
@@ -131,22 +132,76 @@ impl Scheduler {
             self.doubt(task);
             return true;
         }
-        // New output may contradict rows that were sent, so then it is the last resort.
-        let is_due = match has_sent_rows {
-            // The query has waited out this very outage for another of its stages.
-            _ if down_since.is_some() && down_since <= gave_up_store => true,
-            true => outage.exhausts_patience(),
-            // A reader that waits long for each slot finds every outage new.
-            false => outage.length() >= LOST_STORE_PATIENCE || outage.earlier_outages > 0,
+        // The query may have waited out this very outage for another of its stages.
+        let has_waited = down_since.is_some() && down_since <= gave_up_store;
+        // A reader that waits long for each slot finds every outage new.
+        let is_due = has_waited || outage.length() >= LOST_STORE_PATIENCE || outage.earlier_outages > 0;
+        // A stage's outputs are dealt to all stores, and finding the lost ones singly would take a round each.
+        let tasks = stage.stored_tasks();
+        is_due && self.give_up_store(input, tasks)
+    }
+
+    /// The coordinator could not read this output for the client. The caller must [`Self::review`] the query.
+    pub(crate) fn recompute_result(&mut self, unreadable: AttemptId, error: Error) {
+        if error.kind == ErrorKind::StoreUnavailable {
+            self.give_up_store(unreadable, vec![unreadable.task.number]);
+        } else {
+            self.recompute_damaged(unreadable, error);
+        }
+    }
+
+    /// The output of `lost` is on a lost store. Unless the query must wait for that, this withdraws the outputs
+    /// of these `tasks` of its stage, and returns true.
+    fn give_up_store(&mut self, lost: AttemptId, tasks: Vec<u32>) -> bool {
+        let now = self.now;
+        let id = lost.task.stage;
+        let Some(query) = self.live_query(id.query).filter(|query| !query.waits_for_store) else {
+            return false;
         };
-        if !is_due || stage.history(task.number).lost_stores == MAX_DAMAGES {
+        let Some(stage) = query.stages.get_mut(&id.number) else { return false };
+        let is_winner = stage.winner(lost.task.number).is_some_and(|winner| winner.attempt == lost);
+        if !is_winner || stage.history(lost.task.number).lost_stores == MAX_DAMAGES {
             return false;
         }
-        stage.history(task.number).lost_stores += 1;
-        // A stage's outputs are dealt to all stores, and finding the lost ones singly would take a round each.
-        stage.stored_tasks().into_iter().for_each(|number| self.withdraw(task.stage.task(number)));
-        self.live_query(input.query()).expect("it has a stage").gave_up_store = Some(self.now);
+        stage.history(lost.task.number).lost_stores += 1;
+        stage.is_damaged |= stage.spec.horizon.is_some();
+        query.gave_up_store = Some(now);
+        let is_delivering = query.is_delivering;
+        for number in tasks {
+            let stage = self.stage(id).expect("the query is live");
+            let winner = stage.winner(number).expect("only a winner's output is given up");
+            if is_delivering && stage.history(number).set_aside.is_none() {
+                stage.history(number).set_aside = Some(winner);
+                self.commands.push(Command::SetAside(winner.attempt));
+            }
+            self.withdraw(id.task(number));
+        }
         true
+    }
+
+    /// The new output of `task` contradicts rows that the client has. The outputs that were given up with a store
+    /// are taken back, so that nothing needs it any more. The caller must [`Self::review`] the query.
+    pub(crate) fn reject_output(&mut self, task: TaskId, error: Error) {
+        let Some(query) = self.live_query(task.stage.query) else { return };
+        let mut earlier = Vec::new();
+        for stage in query.stages.values() {
+            let is_vacant = |other: TaskId| !stage.is_complete() && stage.winner(other.number).is_none();
+            earlier
+                .extend(stage.set_aside().filter(|attempt| attempt.task == task || is_vacant(attempt.task)));
+        }
+        // Attempts that were under way when the query went back may still report.
+        if earlier.is_empty() && query.stages[&task.stage.number].demand == Demand::Needed {
+            return self.fail_query(task.stage.query, error);
+        }
+        query.waits_for_store |= !earlier.is_empty();
+        self.withdraw(task);
+        for &attempt in &earlier {
+            let tried =
+                self.stage(attempt.task.stage).expect("the query is live").reinstate(attempt.task.number);
+            self.commands.push(Command::Reinstate(attempt));
+            tried.into_iter().for_each(|task| self.stop_attempts(task));
+        }
+        earlier.into_iter().for_each(|attempt| self.complete_if_due(attempt.task.stage));
     }
 
     /// Whether a reader of `input` should pause before it tries again, and for how long.
@@ -175,18 +230,30 @@ impl Scheduler {
         if old == new {
             return;
         }
-        if stage.spec.is_reproducible && old.partition_rows == new.partition_rows {
-            // Each partition has the same rows, but they may be cut into other segments.
-            self.restart_readers(task.stage, |reader| reader.spec.splits_input_tasks);
-        } else {
-            self.restart_readers(task.stage, |_| true);
+        // If each partition has the same rows, they may still be cut into other segments.
+        let has_same_rows = stage.spec.is_reproducible && old.partition_rows == new.partition_rows;
+        let restarted =
+            self.restart_readers(task.stage, |reader| !has_same_rows || reader.spec.splits_input_tasks);
+        let has_sent_rows = self.queries[&task.stage.query].has_sent_rows;
+        let history = self.stage(task.stage).expect("the query is live").history(task.number);
+        if let Err(error) = restarted {
+            history.fingerprint = Some(old);
+            self.reject_output(task, error);
+        } else if !has_sent_rows {
+            // The client's rows will come from the new output, which the old one may contradict.
+            history.set_aside = None;
         }
     }
 
     /// Discards all that was made from `changed` by those of its readers that are `affected`.
-    pub(crate) fn restart_readers(&mut self, changed: StageId, affected: impl Fn(&Stage) -> bool) {
+    /// If the client has such rows, it fails and changes nothing.
+    pub(crate) fn restart_readers(
+        &mut self,
+        changed: StageId,
+        affected: impl Fn(&Stage) -> bool,
+    ) -> Result<()> {
         let id = changed.query;
-        let Some(query) = self.live_query(id) else { return };
+        let Some(query) = self.live_query(id) else { return Ok(()) };
         let mut stale = BTreeSet::new();
         for (&number, stage) in &query.stages {
             let inputs = &stage.spec.inputs;
@@ -202,7 +269,7 @@ impl Scheduler {
                 "the output of stage {} is damaged in the store, and cannot be computed again with the same rows",
                 changed.number
             );
-            return self.fail_query(id, ErrorKind::Corrupt.with(message).with_hint("Send the query again."));
+            return Err(ErrorKind::Corrupt.with(message).with_hint("Send the query again."));
         }
         let ends_delivery = is_result_stale && std::mem::take(&mut query.is_delivering);
         for number in stale {
@@ -212,6 +279,7 @@ impl Scheduler {
                 self.discard(id.stage(number));
             }
         }
+        Ok(())
     }
 }
 

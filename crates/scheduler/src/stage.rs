@@ -66,6 +66,8 @@ pub(crate) struct History {
     pub(crate) damages: u32,
     /// How often it was given up with the store that held it.
     pub(crate) lost_stores: u32,
+    /// A winner on a lost store, to go back to if a new output contradicts rows that the client has.
+    pub(crate) set_aside: Option<Winner>,
     /// The largest grant that proved too small before its latest winner. A recomputation begins above it.
     outgrown_bytes: Option<u64>,
     /// The grant of its latest winner.
@@ -94,6 +96,15 @@ struct Winners {
 }
 
 impl Winners {
+    fn add(&mut self, winner: Winner) {
+        self.by_task.insert(winner.attempt.task.number, winner);
+        self.rows += winner.rows;
+        while let Some(next) = self.by_task.get(&self.leading) {
+            self.leading += 1;
+            self.leading_rows += next.rows;
+        }
+    }
+
     /// The leading tasks must have that many rows.
     fn fewest_tasks_with(&self, rows: u64) -> u32 {
         let mut missing = rows;
@@ -282,17 +293,23 @@ impl Stage {
         let task = self.unsettled.remove(&number).expect("a task has only one winner at a time");
         self.take_from_line(number);
         self.history(number).outgrown_bytes = task.outgrown_bytes;
-        let winners = &mut self.winners;
-        winners.by_task.insert(number, winner);
-        winners.rows += winner.rows;
-        winners.commits += 1;
-        winners.cpu += cpu;
-        winners.elapsed += elapsed;
-        while let Some(next) = winners.by_task.get(&winners.leading) {
-            winners.leading += 1;
-            winners.leading_rows += next.rows;
-        }
+        self.winners.add(winner);
+        self.winners.commits += 1;
+        self.winners.cpu += cpu;
+        self.winners.elapsed += elapsed;
         task
+    }
+
+    pub(crate) fn set_aside(&self) -> impl Iterator<Item = AttemptId> {
+        self.histories.iter().filter_map(|history| Some(history.set_aside?.attempt))
+    }
+
+    /// Gives a task without a winner the one that was set aside. Returns the task if it was being tried.
+    pub(crate) fn reinstate(&mut self, task: u32) -> Option<Task> {
+        let winner = self.history(task).set_aside.take().expect("a winner was set aside");
+        self.take_from_line(task);
+        self.winners.add(winner);
+        self.unsettled.remove(&task)
     }
 
     pub(crate) fn mark_stored(&mut self, task: u32, now: Instant) {
@@ -324,7 +341,10 @@ impl Stage {
 
     /// Forgets what readers may have seen, because they have all been reset.
     pub(crate) fn forget_fingerprints(&mut self) {
-        self.histories.iter_mut().for_each(|history| history.fingerprint = None);
+        for history in &mut self.histories {
+            history.fingerprint = None;
+            history.set_aside = None;
+        }
         self.output_tasks = None;
     }
 

@@ -76,6 +76,8 @@ scripts! {
     waiting_for_a_store_gives_up_the_place
     spool_on_a_lost_store
     lost_store_is_waited_for_once
+    contradicted_result_goes_back_to_its_store
+    contradicted_input_goes_back_to_its_store
     silence_during_an_outage
     useless_workers_do_not_outvote
     more_users_than_slots
@@ -279,6 +281,14 @@ impl Player {
             ["unreadable", name] => {
                 Event::ResultUnreadable { attempt: attempt(name), error: ErrorKind::Corrupt.with("trouble") }
             }
+            ["unreachable", name] => Event::ResultUnreadable {
+                attempt: attempt(name),
+                error: ErrorKind::StoreUnavailable.with("trouble"),
+            },
+            ["contradicted", name] => Event::ResultContradicted {
+                task: attempt(name).task,
+                error: ErrorKind::Corrupt.with("other rows"),
+            },
             ["floor", user, percent] => {
                 Event::FloorSet { user: UserId(user.parse().unwrap()), percent: percent.parse().unwrap() }
             }
@@ -370,6 +380,8 @@ fn show(command: &Command) -> String {
             format!("upload {attempt} from {worker}{detail}")
         }
         Command::Withdraw(task) => format!("withdraw {task}"),
+        Command::SetAside(attempt) => format!("set aside {attempt}"),
+        Command::Reinstate(attempt) => format!("reinstate {attempt}"),
         Command::Discard(stage) => format!("discard {stage}"),
         Command::Deliver(query) => format!("deliver {query}"),
         Command::Queued(query) => format!("queued {query}"),

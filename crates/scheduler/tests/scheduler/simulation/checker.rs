@@ -41,7 +41,14 @@ pub const MUST_HAPPEN: [&str; 25] = [
 ];
 
 /// What runs with partial faults must bring about besides.
-pub const MUST_HAPPEN_WITH_PARTIAL_FAULTS: [&str; 3] = ["stall", "result lost", "result started over"];
+pub const MUST_HAPPEN_WITH_PARTIAL_FAULTS: [&str; 6] = [
+    "stall",
+    "result lost",
+    "result started over",
+    "result contradicted",
+    "input reinstated",
+    "reinstated result read",
+];
 
 /// A query's only attempt is never preempted sooner.
 const MIN_LONE_RUN: Duration = Duration::from_secs(2);
@@ -60,6 +67,8 @@ pub struct Checker {
     winners: BTreeMap<TaskId, (AttemptId, u64)>,
     /// Including those that have been forgotten since.
     last_winners: BTreeMap<TaskId, AttemptId>,
+    /// With their rows.
+    set_aside: BTreeMap<AttemptId, u64>,
     /// The winners that only workers hold: who produced each, and when.
     unstored: BTreeMap<TaskId, (WorkerId, Duration)>,
     /// The tasks that have run out of memory.
@@ -99,7 +108,7 @@ impl Checker {
         self.digest.finish()
     }
 
-    fn count(&mut self, what: &'static str) {
+    pub fn count(&mut self, what: &'static str) {
         *self.coverage.entry(what).or_default() += 1;
     }
 
@@ -120,7 +129,9 @@ impl Checker {
         let whole_query = |query: QueryId| (query.stage(0).task(0), query.stage(u32::MAX).task(u32::MAX));
         let ended = if let Event::QueryEnded(query) = event { Some(whole_query(*query)) } else { None };
         let settled = commands.iter().filter_map(|command| match *command {
-            Command::Ended { attempt, state: AttemptState::Committed } => Some((attempt.task, attempt.task)),
+            Command::Ended { attempt, state: AttemptState::Committed } | Command::Reinstate(attempt) => {
+                Some((attempt.task, attempt.task))
+            }
             Command::StageComplete { stage, .. } | Command::Discard(stage) => {
                 Some((stage.task(0), stage.task(u32::MAX)))
             }
@@ -244,6 +255,7 @@ impl Checker {
             Event::RowsSent(query) => _ = self.sending.insert(*query),
             Event::Stalled { .. } => self.count("stall"),
             Event::ResultUnreadable { .. } => self.count("result lost"),
+            Event::ResultContradicted { .. } => self.count("result contradicted"),
             Event::Tick
             | Event::FloorSet { .. }
             | Event::Uploaded { .. }
@@ -307,6 +319,11 @@ impl Checker {
                 self.forget(task..=task);
                 self.stages.get_mut(&task.stage).unwrap().complete = false;
             }
+            Command::SetAside(attempt) => {
+                assert_eq!(self.winner(attempt.task), Some(attempt), "only a winner is set aside");
+                self.set_aside.insert(attempt, self.winners[&attempt.task].1);
+            }
+            Command::Reinstate(attempt) => self.reinstate(event, attempt),
             Command::Discard(stage) => self.discard(stage),
             Command::Deliver(query) => self.deliver(query),
             Command::Queued(_) => self.count("query queued"),
@@ -381,6 +398,17 @@ impl Checker {
                 self.recomputed = Some(attempt.task.stage);
             }
         }
+    }
+
+    fn reinstate(&mut self, event: &Event, attempt: AttemptId) {
+        assert!(self.sending.contains(&attempt.query()), "{attempt} came back, though no row was sent");
+        if !matches!(event, Event::ResultContradicted { .. }) {
+            assert!(self.recomputed.is_some(), "{attempt} came back without a contradiction");
+            self.count("input reinstated");
+        }
+        let rows = self.set_aside.remove(&attempt).expect("only what was set aside comes back");
+        assert!(self.winners.insert(attempt.task, (attempt, rows)).is_none(), "{attempt} is a second winner");
+        self.last_winners.insert(attempt.task, attempt);
     }
 
     fn complete(&mut self, id: StageId, tasks: u32) {

@@ -97,6 +97,7 @@ enum Happening {
     /// The harm lasts.
     Inflict(usize, Harm),
     LoseSecondStore,
+    RegainSecondStore,
     /// The worker flaps, or its watchdog gives up on an attempt that has ignored a stop.
     Restart(WorkerId),
     Beat(usize),
@@ -262,6 +263,7 @@ impl World {
             Happening::Heal(machine) => self.heal(machine),
             Happening::Inflict(machine, harm) => self.harm(machine, harm),
             Happening::LoseSecondStore => self.lose_second_store(),
+            Happening::RegainSecondStore => self.regain_second_store(),
             Happening::Restart(worker) => {
                 self.machine_of(worker).into_iter().for_each(|machine| self.disconnect(machine))
             }
@@ -341,6 +343,8 @@ impl World {
                 assert!(!self.scenario.harms_one_machine, "{task} was lost with a single machine");
                 self.delete(task, task);
             }
+            Command::SetAside(attempt) => _ = self.partial.set_aside.insert(attempt),
+            Command::Reinstate(attempt) => self.reinstate(attempt),
             Command::Discard(stage) => {
                 let query = self.queries.get_mut(&stage.query).unwrap();
                 query.is_delivering &= stage != query.result().id;
@@ -351,14 +355,20 @@ impl World {
                 assert!(self.deserves(query, error.kind), "{query} did not deserve: {error}");
                 self.mark_ended(query);
             }
-            Command::Drained(query) => self.delete(query.stage(0).task(0), query.stage(u32::MAX).task(0)),
+            Command::Drained(query) => {
+                self.partial.set_aside.retain(|attempt| attempt.query() != query);
+                self.delete(query.stage(0).task(0), query.stage(u32::MAX).task(0));
+            }
         }
     }
 
     fn delete(&mut self, first: TaskId, last: TaskId) {
         let range = first.attempt(0)..=last.attempt(u32::MAX);
         // An attempt that is still running may yet win, and keeps what it has written.
-        let is_over = |attempt: &AttemptId| !self.checker.is_running(*attempt);
+        let is_over = |attempt: &AttemptId| {
+            !self.checker.is_running(*attempt) && !self.partial.set_aside.contains(attempt)
+        };
+        self.partial.on_lost_disk.extract_if(range.clone(), is_over).for_each(drop);
         self.store.extract_if(range.clone(), is_over).for_each(drop);
         self.holders.extract_if(range, |attempt, _| is_over(attempt)).for_each(drop);
     }
@@ -395,11 +405,7 @@ impl World {
     fn read(&mut self, id: QueryId) {
         let (stage, tasks) = (self.queries[&id].result().id, self.queries[&id].result().tasks);
         while let Some(winner) = self.next_result(id) {
-            if self.is_result_lost(winner) {
-                self.tell(Event::ResultUnreadable {
-                    attempt: winner,
-                    error: ErrorKind::Corrupt.with("simulated"),
-                });
+            if !self.can_send(winner) {
                 break;
             }
             let query = self.queries.get_mut(&id).unwrap();

@@ -1,14 +1,15 @@
 //! Faults that take only a part of a node's abilities, and never end.
 //!
 //! Up to half of the workers are harmed for good. Besides, any two may be cut off from each other, they may
-//! differ in size, a second store may be lost, and one user's tasks may never end.
+//! differ in size, a second store may be lost, and one user's tasks may never end. In some runs that store returns
+//! after all, once a query has found that it cannot do without it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use crossdock_protocol::{AttemptId, ErrorKind, QueryId, TaskId, UserId, WorkerId};
-use crossdock_scheduler::{AttemptState, Command, Event};
+use crossdock_scheduler::{AttemptState, Command, Event, LOST_STORE_PATIENCE, STORE_PATIENCE};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -42,6 +43,13 @@ pub(super) struct PartialFaults {
     long_spells: Vec<Range<Duration>>,
     pub(super) is_second_store_lost: bool,
     pub(super) on_lost_store: BTreeSet<AttemptId>,
+    /// Those of them that would not be swept if the store returned.
+    pub(super) on_lost_disk: BTreeSet<AttemptId>,
+    store_lost_at: Option<Duration>,
+    pub(super) set_aside: BTreeSet<AttemptId>,
+    reinstated: BTreeSet<AttemptId>,
+    /// The outputs of which a client had some rows when their store was lost.
+    partly_sent: BTreeMap<TaskId, AttemptId>,
 }
 
 impl PartialFaults {
@@ -143,7 +151,7 @@ impl World {
                 let Some(started) = self.partial.long_attempts.remove(&attempt) else { return };
                 let winners = self.partial.long_winners.entry(attempt.task).or_default();
                 *winners += 1;
-                if *winners <= 1 + u32::from(self.partial.is_second_store_lost) {
+                if *winners <= 1 + u32::from(self.partial.store_lost_at.is_some()) {
                     self.partial.add_long_spell(started..self.now);
                 }
             }
@@ -176,25 +184,72 @@ impl World {
         {
             return true;
         }
-        // Its client has rows, and what the lost store held may come out differently.
-        let is_contradicted = self.partial.is_second_store_lost
+        // Its client has rows, and what the lost store held has come out differently.
+        let is_contradicted = self.has_store_been_lost_for(STORE_PATIENCE)
+            && self.partial.reinstated.iter().any(|attempt| attempt.query() == id)
             && query.consumed > 0
             && query.variations.iter().any(|&variation| variation != Variation::None);
         // The large machine cannot be known of before it has first joined.
         let large = self.partial.large_machine.filter(|_| self.now > Duration::from_millis(100));
         let grantable_bytes = large.map_or(self.shape.1, |(index, _)| self.grantable_bytes(index));
-        (kind == ErrorKind::Corrupt && is_contradicted) || query.deserves(kind, grantable_bytes)
+        (kind == ErrorKind::StoreUnavailable && is_contradicted) || query.deserves(kind, grantable_bytes)
     }
 
     /// It takes half of what is in the spool, and the copies of that too. Later outputs go to the first store.
     pub(super) fn lose_second_store(&mut self) {
         self.partial.is_second_store_lost = true;
         self.partial.on_lost_store = self.store.extract_if(.., |_| self.random.random()).collect();
+        self.partial.on_lost_disk = self.partial.on_lost_store.clone();
+        self.partial.store_lost_at = Some(self.now);
         self.holders.retain(|attempt, _| !self.partial.on_lost_store.contains(attempt));
     }
 
-    pub(super) fn is_result_lost(&self, winner: AttemptId) -> bool {
-        self.partial.on_lost_store.contains(&winner)
+    pub(super) fn regain_second_store(&mut self) {
+        self.partial.is_second_store_lost = false;
+        self.partial.on_lost_store.clear();
+        self.store.append(&mut self.partial.on_lost_disk);
+    }
+
+    fn has_store_been_lost_for(&self, length: Duration) -> bool {
+        self.partial.store_lost_at.is_some_and(|lost_at| self.now >= lost_at + length)
+    }
+
+    pub(super) fn reinstate(&mut self, attempt: AttemptId) {
+        self.partial.set_aside.remove(&attempt);
+        self.partial.reinstated.insert(attempt);
+        if self.random.random_ratio(1, 4) {
+            self.within(STORE_PATIENCE / 2, Happening::RegainSecondStore);
+        }
+    }
+
+    /// Does what the coordinator does before it sends the rows of this `winner` of a result, and says whether it may.
+    pub(super) fn can_send(&mut self, winner: AttemptId) -> bool {
+        let task = winner.task;
+        let is_reinstated = self.partial.reinstated.contains(&winner);
+        if self.partial.on_lost_store.contains(&winner) {
+            if task.number % 2 == 1 {
+                self.partial.partly_sent.insert(task, winner);
+            }
+            if self.has_store_been_lost_for(LOST_STORE_PATIENCE) {
+                let error = ErrorKind::StoreUnavailable.with("simulated");
+                self.tell(Event::ResultUnreadable { attempt: winner, error });
+                if self.checker.winner(task) == Some(winner)
+                    && self.deserves(winner.query(), ErrorKind::StoreUnavailable)
+                {
+                    self.end_query(winner.query());
+                }
+            }
+            return false;
+        }
+        let differs = |sent: &AttemptId| self.outputs[sent].fingerprint != self.outputs[&winner].fingerprint;
+        if self.partial.partly_sent.get(&task).is_some_and(differs) {
+            self.tell(Event::ResultContradicted { task, error: ErrorKind::Corrupt.with("simulated") });
+            return false;
+        }
+        if is_reinstated {
+            self.checker.count("reinstated result read");
+        }
+        true
     }
 
     pub(super) fn are_connected(&self, one: usize, other: usize) -> bool {
