@@ -374,12 +374,12 @@ class Clients:
         first = next(self.numbers)
         wait_until(lambda: self.has_written_since(first), "a new write to be acknowledged", timeout_s=120)
 
-    def run_through(self, harm):
+    def run_through(self, harm, rounds=ROUNDS):
         """Calls `harm` once for each round, with a write acknowledged before each and after the last."""
         with ThreadPoolExecutor(5) as threads:
             running = [threads.submit(self.repeat, step) for step in [self.insert] * 2 + [self.count] + [self.read] * 2]
             try:
-                for number in range(ROUNDS):
+                for number in range(rounds):
                     self.wait_for_a_write()
                     if not self.is_over.is_set():
                         harm(number)

@@ -10,13 +10,6 @@ from harness import BINARY, Reading, Running, wait_until
 from harness.cluster import preloading
 from harness.exchange import (ANSWER, EXPORT, JOIN, ROWS, SMALL_TASKS, committed_spool_files, kill_and_resume,
                               paused_in_the_first_stage, tasks)
-from harness.network import LossyNetwork
-
-
-@pytest.fixture
-def network():
-    with ExitStack() as stack:
-        yield LossyNetwork(stack)
 
 
 def rows_of(job):

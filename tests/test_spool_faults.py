@@ -1,13 +1,16 @@
 """The spool loses what a result rests on, or one of its stores is away. Only rows that were sent limit what can be redone."""
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
+import pyarrow.parquet
 import pytest
 
 from harness import Reading, Running, require, wait_until
 from harness.exchange import (ANSWER, EXPORT, JOIN, ROWS, SMALL_TASKS, committed_spool_files, lose_the_spool_and_the_copies,
                               numbers_and_error, paused_reader, tasks)
+from lake.files import catalog_of
 
 # With no other machine to hold a second copy, every output goes to the spool at once.
 ONE_MACHINE = {"worker_options": ["--machine", "one"]}
@@ -126,7 +129,7 @@ def test_spooled_data_on_a_store_that_is_gone_is_computed_again(start_cluster):
 
 @pytest.mark.long
 def test_a_result_waits_for_a_store_that_is_gone_only_once(start_cluster):
-    """That takes two minutes, since rows that are made again might contradict those that were sent."""
+    """That takes twenty seconds, and not the two minutes for which a store may be waited for."""
     cluster = start_cluster(workers=2, cores=1, stores=2)
     client = paused_reader(cluster, EXPORT)
     for node in [*cluster.workers, cluster.stores[1]]:
@@ -135,8 +138,32 @@ def test_a_result_waits_for_a_store_that_is_gone_only_once(start_cluster):
         worker.start()
     began = time.monotonic()
     assert numbers_and_error(client) == (list(range(1, ROWS + 1)), None)
-    assert time.monotonic() - began < 240
+    assert time.monotonic() - began < 120
     assert tasks(cluster, "cause = 'recomputation'") >= 2
+
+
+def test_a_result_whose_new_rows_contradict_those_sent_waits_for_its_store(start_cluster):
+    """The table's file has no checksums, and is changed behind the cluster's back, so a second run gives other rows."""
+    cluster = start_cluster(workers=1, cores=1, stores=2, worker_options=["--cache-limit", "0"])
+    cluster.query("CREATE TABLE t (word text)")
+    table = catalog_of(cluster).load_table("public.t")
+    with table.io.new_output(f"{table.location()}/data/word.parquet").create() as file:
+        pyarrow.parquet.write_table(pyarrow.table({"word": ["before"]}), file, compression="none", write_statistics=False)
+    table.add_files([f"{table.location()}/data/word.parquet"])
+    sql = f"SELECT n, md5(word || n) FROM generate_series(1, {ROWS}) s(n), t"
+    client = paused_reader(cluster, sql, {"crossdock.task_bytes": 1 << 40})
+    [path] = cluster.stores[0].dir.glob("objects/tables/*/data/word.parquet")
+    path.write_bytes(path.read_bytes().replace(b"before", b"behind"))
+    store = cluster.stores[1]
+    assert any(file.is_relative_to(store.dir) for file in cluster.spool_files())
+    store.kill()
+    cluster.workers[0].restart()
+    with ThreadPoolExecutor(1) as thread:
+        reading = thread.submit(numbers_and_error, client)
+        wait_until(lambda: reading.done() or "going back to an output" in cluster.coordinator.log(), "the contradiction", timeout_s=100)
+        assert not reading.done()
+        store.start()
+    assert reading.result() == (list(range(1, ROWS + 1)), None)
 
 
 def test_the_spool_moves_on_from_a_store_that_is_full(start_cluster, tmp_path):
@@ -159,6 +186,8 @@ def test_queries_that_wait_for_a_lost_store_hold_up_none_that_does_not_need_it(s
     assert any(file.is_relative_to(cluster.stores[1].dir) and file.suffix == ".parquet" for file in cluster.table_files())
     # The coordinator then knows the table's files.
     cluster.query("EXPLAIN SELECT max(digest || 'x') FROM t")
+    for file in cluster.stores[0].dir.glob("objects/tables/**/*.parquet"):  # the other store then has the only copies
+        file.unlink()
     cluster.stores[1].pause()
     waiting = [Running(cluster, f"SELECT max(digest || '{number}') FROM t") for number in range(30)]
     wait_until(lambda: tasks(cluster, "cause = 'store unreachable'"), "a task to be given back")

@@ -65,6 +65,9 @@ def test_losing_one_store_of_several_holds_up_only_the_queries_that_need_its_fil
     for worker in cluster.workers:  # these files are so small that the count left them in the caches whole
         worker.restart(wipe_disk=True)
     cluster.wait_for_workers(len(cluster.workers))
+    for file in cluster.stores[2].dir.glob("objects/tables/**/*.parquet"):  # it then has the only copies
+        for other in cluster.stores[:2]:
+            (other.dir / file.relative_to(cluster.stores[2].dir)).unlink(missing_ok=True)
     cluster.stores[2].kill(wipe_disk=True)
     needs_it = Running(cluster, "SELECT count(DISTINCT consignee_address) FROM orders")
     for worker in cluster.workers:

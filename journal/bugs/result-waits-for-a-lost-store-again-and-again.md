@@ -7,7 +7,7 @@ had been there, and the coordinator began a new wait of two minutes for each bef
 
 **Cause.** The coordinator's patience with a store was counted for each request.
 
-**Fix.** For reading results it is counted from when the store was lost.
+**Fix.** For reading results it is counted from when the store was lost, and it is now [20 s](../one-lost-store.md#a-result-on-a-lost-store).
 
 **Test.** `tests/test_spool_faults.py::test_a_result_waits_for_a_store_that_is_gone_only_once`
 

@@ -7,7 +7,7 @@ Broken promise. Fixed.
 **Cause.** A reader named its unreadable input only if that was missing or damaged.
 
 **Fix.** It also does if the store is lost and others are left. After 20 s all of that stage's stored output is computed again. If the
-client has rows, which new output might contradict, that happens only after two minutes.
+client has rows, and the new output contradicts them, the query [goes back to the old](../one-lost-store.md#a-result-on-a-lost-store).
 
 **Cost.** A long query may redo much for an outage that would have ended soon after.
 

@@ -1,23 +1,22 @@
-//! Gives a store that has come back old or empty the files that it lacks, from its two neighbours in the list.
+//! Gives a store that has come back old or empty the files that it lacks, from its neighbours in the list.
 //!
 //! It happens between a takeover and the first answer, so no write that could still commit is under way. A store's
 //! mark is raised last, and only if the store has not restarted meanwhile, so an interrupted run is simply repeated.
-//! It also loses the files that were deleted while its disk was away.
+//! It also loses the files that were deleted while its disk was away. A store that was excluded is treated alike.
 //!
 //! If a store that is not behind has a mark that is in doubt, as after a restore, any store may lack files. Each is then
 //! given those that only its neighbours have, but for the waste on a store that is behind.
 
-use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crossdock_datafile::Reader;
 use crossdock_protocol::{Epoch, ErrorKind, Result};
 use crossdock_storage::{HISTORY_FOLDER, Storage, TABLES_FOLDER};
-use futures::future::{join_all, try_join_all};
-use tokio::time::sleep;
 
+use crate::copies::{
+    Listing, MissingCopy, copy_all, copy_if_there_is_room, delete_stand_ins, list_each, missing_copies,
+};
 use crate::expiry::unless_gone;
 use crate::files::{Files, METADATA_SUFFIX};
 use crate::foreign_files::FileSet;
@@ -27,12 +26,6 @@ use crate::stores::{self, Mark, Marks, Sequence};
 use crate::sweep::Chore;
 use crate::{Catalog, Shared, outline, reused_names};
 
-/// Each holds up to about 15 MiB.
-const CONCURRENT_COPIES: usize = 16;
-
-/// The size of each file in a folder of one store, by path.
-type Listing = HashMap<String, u64>;
-
 /// Returns the sequence that every mark has then reached.
 pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
     let marks = Marks::read(storage).await?;
@@ -40,8 +33,9 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
     let count = is_behind.len();
     let doubts_all =
         marks.in_doubt().iter().zip(&is_behind).any(|(&is_in_doubt, &is_behind)| is_in_doubt && !is_behind);
+    let had_absences = !marks.absences().is_empty();
     let mut pending = Vec::new();
-    for position in (0..count).filter(|&position| is_behind[position] || doubts_all) {
+    for position in (0..count).filter(|&position| is_behind[position] || doubts_all || had_absences) {
         let version = match &marks.0[position] {
             Some((_, version)) => version.clone(),
             None => {
@@ -52,6 +46,7 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
         };
         pending.push((position, version));
     }
+    let confirm = || async { RootStore::new(storage).check_still_stored(root).await };
     copy_history(storage).await?;
     if count > 1 && !pending.is_empty() {
         let before = Marks::read(storage).await?;
@@ -65,13 +60,11 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
         };
         let listings = list_each(storage, TABLES_FOLDER).await?;
         check_unchanged().await?;
-        let (needed, mut others): (Vec<_>, Vec<_>) =
-            missing_copies(storage, &listings, &is_behind).into_iter().partition(|copy| is_behind[copy.to]);
-        let surplus = others.extract_if(.., |copy| is_behind[copy.from]).collect();
-        if !doubts_all {
-            others.clear();
-        }
-        others.extend(delete_waste(storage, root, surplus).await?);
+        let missing = missing_copies(storage, &listings, |position| is_behind[position]);
+        let (needed, mut others): (Vec<_>, Vec<_>) = missing.into_iter().partition(|copy| is_behind[copy.to]);
+        let unmatched = others.iter().filter(|copy| is_behind[copy.from]).map(|copy| (copy.from, copy.path));
+        delete_waste(storage, root, unmatched.collect(), confirm()).await?;
+        others.retain(|copy| doubts_all || is_behind[copy.from]);
         copy_all(storage, &needed).await?;
         if !copy_if_there_is_room(storage, &others).await? {
             pending.retain(|&(position, _)| is_behind[position]);
@@ -83,20 +76,31 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
         let mark = Mark::new(position, count, Some(caught_up), root.checkpoint()).compared(&version);
         mark.write(&storage.store(position), Some(&version)).await?;
     }
+    if had_absences {
+        delete_stand_ins(storage, confirm()).await?;
+    }
     Ok(root.sequence.unwrap_or(caught_up))
 }
 
 /// Says of each store whether it may lack files of `root`. Fails if some file may be on no store at all.
 pub(crate) fn stores_behind(marks: &Marks, root: &Root) -> Result<Vec<bool>> {
     marks.check_places(root.cluster)?;
+    let absences = marks.absences();
     let marks: Vec<_> = marks.0.iter().map(|found| found.as_ref().map(|(mark, _)| mark)).collect();
     let count = marks.len();
-    let required = Some(root.sequence.unwrap_or(Sequence::first_of(root.epoch)));
-    let is_behind = |position: usize| marks[position].and_then(|mark| mark.sequence) < required;
+    let current = root.sequence.unwrap_or(Sequence::first_of(root.epoch));
+    let was_absent = |position: usize| absences.contains_key(&(position % count));
+    let has_gone_back = |position: usize| {
+        let required = absences.get(&(position % count)).map_or(current, |&reached| reached.min(current));
+        marks[position % count].and_then(|mark| mark.sequence) < Some(required)
+    };
     let has_lost_the_only_copy = |&position: &usize| match root.sequence {
         // The cluster is being founded.
         _ if root.epoch == Epoch(0) || root.sequence == Some(Sequence::first_of(Epoch(0))) => false,
-        Some(_) => is_behind(position) && is_behind((position + 1) % count),
+        Some(_) => {
+            has_gone_back(position)
+                && (has_gone_back(position + 1) || was_absent(position + 1) && has_gone_back(position + 2))
+        }
         // An earlier version kept one copy of each file.
         None => marks[position].is_none_or(|mark| position > 0 && mark.revision < root.marked_revision),
     };
@@ -105,21 +109,28 @@ pub(crate) fn stores_behind(marks: &Marks, root: &Root) -> Result<Vec<bool>> {
             Err(crossdock_commit::errors::lost(position, root.cluster))
         }
         Some(position) => Err(stores::gone_back(position)),
-        None => Ok((0..count).map(is_behind).collect()),
+        None => Ok((0..count).map(|position| has_gone_back(position) || was_absent(position)).collect()),
     }
 }
 
 impl Catalog {
+    /// Whether a store has been excluded, and has yet to catch up.
+    pub fn has_an_absent_store(&self) -> bool {
+        (0..self.shared.files.storage.store_count())
+            .any(|position| self.shared.ledger.stores.is_absent(position))
+    }
+
     /// Fails with `StoreLostData` if a store was given a copy of its folder while we serve, and that lacks a file of
     /// some table. The next takeover finds its mark in doubt.
     pub(crate) async fn check_moved_stores(&self) -> Result<()> {
         let (storage, stores) = (&self.shared.files.storage, &self.shared.ledger.stores);
         let moved = stores.moved.lock().clone();
-        if moved.is_empty() || storage.store_count() == 1 {
+        // A store that is catching up lacks files for good reason, so the check waits until it has.
+        if moved.is_empty() || storage.store_count() == 1 || self.has_an_absent_store() {
             return Ok(());
         }
         let listings = list_each(storage, TABLES_FOLDER).await?;
-        for missing in missing_copies(storage, &listings, &vec![false; listings.len()]) {
+        for missing in missing_copies(storage, &listings, |_| false) {
             if moved.contains_key(&missing.to) && self.is_still_missed(&missing).await? {
                 return Err(stores::gone_back(missing.to));
             }
@@ -158,12 +169,12 @@ impl Catalog {
 }
 
 /// The audit trail is written without commits, so the marks say nothing of it.
-async fn copy_history(storage: &Storage) -> Result<()> {
+pub(crate) async fn copy_history(storage: &Storage) -> Result<()> {
     if storage.store_count() == 1 {
         return Ok(());
     }
     let listings = list_each(storage, HISTORY_FOLDER).await?;
-    let copies = missing_copies(storage, &listings, &vec![false; listings.len()]);
+    let copies = missing_copies(storage, &listings, |_| false);
     copy_if_there_is_room(storage, &copies).await.map(drop)
 }
 
@@ -171,7 +182,7 @@ async fn copy_history(storage: &Storage) -> Result<()> {
 /// copies are made before that. If they do not fit, they are taken back, with those of any try that was cut short.
 pub(crate) async fn make_second_copies(storage: &Storage) -> Result<()> {
     let listings = list_each(storage, TABLES_FOLDER).await?;
-    let mut copies = missing_copies(storage, &listings, &vec![false; listings.len()]);
+    let mut copies = missing_copies(storage, &listings, |_| false);
     copies.retain(|copy| !listings[copy.to].contains_key(copy.path));
     match copy_all(storage, &copies).await {
         Err(error) if error.kind == ErrorKind::DiskFull => {
@@ -204,54 +215,30 @@ fn second_copies<'a>(storage: &Storage, listings: &'a [Listing]) -> Vec<(usize, 
     copies
 }
 
-/// A copy that was cut short is left out, as if it were missing.
-async fn list_each(storage: &Storage, folder: &str) -> Result<Vec<Listing>> {
-    let listings = storage.each_store().map(|store| async move {
-        let files = store.list(folder).await?.into_iter();
-        Result::<Listing>::Ok(files.map(|file| (file.path, file.bytes)).collect())
-    });
-    let mut listings = try_join_all(listings).await?;
-    let mut shorter = Vec::new();
-    for (from, listing) in listings.iter().enumerate() {
-        for (path, bytes) in listing {
-            let is_shorter = |&to: &usize| listings[to].get(path).is_some_and(|held| held < bytes);
-            shorter.extend(storage.holders_of(path).filter(is_shorter).map(|to| (from, to, path.clone())));
-        }
-    }
-    for (from, to, path) in shorter {
-        let Some(&bytes) = listings[to].get(&path) else { continue };
-        // Otherwise, they may be two files that have had the same name.
-        if unless_gone(storage.begin_alike(from, to, &path, bytes).await)? == Some(true) {
-            listings[to].remove(&path);
-        }
-    }
-    Ok(listings)
-}
-
-/// `surplus` are the files that a store which is behind has, and its neighbour lacks. Most have been deleted there as
-/// waste. Returns those that a table needs all the same, which the neighbour must have lost.
-async fn delete_waste<'a>(
+/// `unmatched` are the files that a store which is behind has, and its neighbour lacks, each with that store's position.
+/// They are deleted unless a table needs them, in which case the neighbour must have lost them.
+pub(crate) async fn delete_waste(
     storage: &Storage,
     root: &Root,
-    surplus: Vec<MissingCopy<'a>>,
-) -> Result<Vec<MissingCopy<'a>>> {
+    unmatched: Vec<(usize, &str)>,
+    confirm: impl Future<Output = Result<()>>,
+) -> Result<()> {
     let files = Files::new(storage.clone(), Reader::new(storage.clone(), 0));
     let mut by_table: HashMap<_, Vec<_>> = HashMap::new();
-    for copy in surplus {
-        by_table.entry(table_folder_of(copy.path)).or_default().push(copy);
+    for (position, path) in unmatched {
+        by_table.entry(table_folder_of(path)).or_default().push((position, path));
     }
-    let (mut needed, mut waste) = (Vec::new(), Vec::new());
+    let mut waste = Vec::new();
     for (folder, mut copies) in by_table {
         let kept = kept_files(&files, root, folder).await?;
         let is_kept = |path: &str| {
             kept.as_ref().is_none_or(|kept| kept.iter().any(|set| set.contains(&storage.url_of(path))))
         };
         let is_needed = |path: &str| is_kept(path) || list_beside(path).is_some_and(|list| is_kept(&list));
-        needed.extend(copies.extract_if(.., |copy| is_needed(copy.path)));
-        waste.extend(copies.iter().map(|copy| (storage.store(copy.from), copy.path.to_owned())));
+        copies.retain(|(_, path)| !is_needed(path));
+        waste.extend(copies.into_iter().map(|(position, path)| (storage.store(position), path.to_owned())));
     }
-    let confirm = async { RootStore::new(storage).check_still_stored(root).await };
-    reused_names::delete(waste, confirm).await.map(|_| needed)
+    reused_names::delete(waste, confirm).await.map(drop)
 }
 
 /// The URLs of the files in a table's `folder` that may yet be read, or `None` if any of them may be.
@@ -289,88 +276,4 @@ fn list_beside(path: &str) -> Option<String> {
 
 fn table_folder_of(path: &str) -> &str {
     path.match_indices('/').nth(1).map_or(path, |(end, _)| &path[..end])
-}
-
-/// A file that the store at `to` should hold, as the one at `from` has it.
-struct MissingCopy<'a> {
-    from: usize,
-    to: usize,
-    path: &'a str,
-    bytes: u64,
-}
-
-fn missing_copies<'a>(
-    storage: &Storage,
-    listings: &'a [Listing],
-    is_behind: &[bool],
-) -> Vec<MissingCopy<'a>> {
-    let mut copies = Vec::new();
-    for (from, listing) in listings.iter().enumerate() {
-        for (path, &bytes) in listing {
-            let is_needed_by = |&to: &usize| match listings[to].get(path) {
-                None => true,
-                Some(_) if reused_names::may_be_reused(path) => is_behind[to] && !is_behind[from],
-                // Our own files never change, so the shorter was cut short when its folder was copied.
-                Some(&held_bytes) => held_bytes < bytes && (is_behind[to] || !is_behind[from]),
-            };
-            let targets = storage.holders_of(path).filter(is_needed_by);
-            copies.extend(targets.map(|to| MissingCopy { from, to, path, bytes }));
-        }
-    }
-    copies
-}
-
-/// A store leaves more room free beside large files than beside small ones, so the largest go first. An unfinished
-/// upload takes room too, so a copy that finds none among others is tried again alone. None is then still under way,
-/// to land after the caller has taken them back.
-async fn copy_all(storage: &Storage, copies: &[MissingCopy<'_>]) -> Result<()> {
-    if !copies.is_empty() {
-        tracing::warn!(files = copies.len(), "copying files to the stores that lack them");
-    }
-    let mut copies: Vec<_> = copies.iter().collect();
-    copies.sort_by_key(|missing| Reverse(missing.bytes));
-    for group in copies.chunks(CONCURRENT_COPIES) {
-        let outcomes = join_all(group.iter().map(|missing| copy(storage, missing))).await;
-        for (missing, outcome) in group.iter().zip(outcomes) {
-            match outcome {
-                Err(error) if error.kind == ErrorKind::DiskFull => copy_alone(storage, missing).await?,
-                outcome => outcome?,
-            }
-        }
-    }
-    Ok(())
-}
-
-/// The parts of uploads that were refused are removed in the background, so room may yet appear.
-async fn copy_alone(storage: &Storage, missing: &MissingCopy<'_>) -> Result<()> {
-    for _ in 0..3 {
-        match copy(storage, missing).await {
-            Err(error) if error.kind == ErrorKind::DiskFull => sleep(Duration::from_secs(1)).await,
-            outcome => return outcome,
-        }
-    }
-    copy(storage, missing).await
-}
-
-/// Returns whether there was. Only a coordinator that serves can make room.
-async fn copy_if_there_is_room(storage: &Storage, copies: &[MissingCopy<'_>]) -> Result<bool> {
-    match copy_all(storage, copies).await {
-        Err(error) if error.kind == ErrorKind::DiskFull => {
-            tracing::warn!(%error, "some files have only one copy");
-            Ok(false)
-        }
-        outcome => outcome.map(|()| true),
-    }
-}
-
-async fn copy(storage: &Storage, missing: &MissingCopy<'_>) -> Result<()> {
-    let &MissingCopy { from, to, path, bytes } = missing;
-    match storage.copy_between(from, to, path, bytes).await {
-        // Something is missing: either the file, which was waste that is being swept, or our unfinished upload.
-        Err(error) if error.kind == ErrorKind::Corrupt => match storage.store(from).find(path).await? {
-            None => Ok(()),
-            Some(_) => Err(ErrorKind::Conflict.with(format!("the copy of {path} was cut short: {error}"))),
-        },
-        outcome => outcome,
-    }
 }

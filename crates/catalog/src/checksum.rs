@@ -39,9 +39,9 @@ pub(crate) fn verify(path: &str, file: Bytes) -> Result<Bytes> {
     Ok(file)
 }
 
-/// Whether a JSON document has a checksum, and that is right.
+/// Whether a file has a checksum, and that is right.
 pub(crate) fn proves_whole(file: Bytes) -> bool {
-    file.starts_with(JSON.before) && verify("", file).is_ok()
+    (file.starts_with(JSON.before) || file.starts_with(AVRO.before)) && verify("", file).is_ok()
 }
 
 /// A JSON document without its checksum, which would be wrong for any document that is derived from it.

@@ -78,7 +78,7 @@ impl Expired {
     pub async fn delete(self, files: &Files, ledger: &Ledger) -> Result<()> {
         for paths in [self.data, self.manifests, self.lists] {
             let (foreign, own): (Vec<_>, _) =
-                paths.into_iter().partition(|path| reused_names::may_be_reused(path));
+                paths.into_iter().partition(|path| crossdock_storage::may_be_reused(path));
             files.delete(own).await?;
             reused_names::delete_from_table(&files.storage, &foreign, ledger).await?;
         }

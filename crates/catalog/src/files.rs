@@ -124,13 +124,6 @@ impl Files {
         self.memory.as_ref()?.lock().get(path).cloned()
     }
 
-    async fn get(&self, path: &str) -> Result<Bytes> {
-        match self.in_memory(path) {
-            Some(bytes) => Ok(bytes),
-            None => self.storage.get(path).await,
-        }
-    }
-
     pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
         if let Some(written) = &self.written {
             written.lock().push(path.to_owned());
@@ -142,11 +135,21 @@ impl Files {
 
     /// The whole of a file that a table's metadata names.
     pub async fn read(&self, url: &str) -> Result<Bytes> {
+        self.read_with(url, |bytes| async { Ok(bytes) }).await
+    }
+
+    /// What `decode` makes of the first copy of that file which passes its checksum, and which it can decode.
+    async fn read_with<T: Send, F: Future<Output = Result<T>> + Send>(
+        &self,
+        url: &str,
+        decode: impl Fn(Bytes) -> F + Send + Sync,
+    ) -> Result<T> {
         if let Some(bytes) = self.storage.path_of(url).and_then(|path| self.in_memory(path)) {
-            return Ok(bytes);
+            return decode(bytes).await;
         }
         let (store, path) = self.resolve(url)?;
-        checksum::verify(url, store.get_at_most(path, LARGEST_METADATA_BYTES).await?)
+        let verified = |bytes| async { decode(checksum::verify(url, bytes)?).await };
+        store.get_decoded(path, LARGEST_METADATA_BYTES, verified).await
     }
 
     async fn write(&self, url: &str, bytes: Bytes) -> Result<()> {
@@ -183,9 +186,15 @@ impl Files {
 
     /// The JSON is needed to write the table's next metadata.
     pub async fn metadata_with_json(&self, path: &str) -> Result<(TableMetadata, Value)> {
-        let bytes = checksum::verify(path, self.get(path).await?)?;
-        let json = checksum::parse_json(&bytes).map_err(|error| damaged(path, error))?;
-        Ok((metadata::parse(&json).map_err(|error| damaged(path, error))?, json))
+        let decode = |bytes| async {
+            let bytes = checksum::verify(path, bytes)?;
+            let json = checksum::parse_json(&bytes).map_err(|error| damaged(path, error))?;
+            Ok((metadata::parse(&json).map_err(|error| damaged(path, error))?, json))
+        };
+        match self.in_memory(path) {
+            Some(bytes) => decode(bytes).await,
+            None => self.storage.get_decoded(path, u64::MAX, decode).await,
+        }
     }
 
     /// `previous` is the JSON from which `metadata` was derived, or null. Returns the JSON that was written.
@@ -241,16 +250,19 @@ impl Files {
     async fn decode<T: Send + 'static>(
         &self,
         url: &str,
-        decode: impl FnOnce(&[u8]) -> Result<T> + Send + 'static,
+        decode: impl FnOnce(&[u8]) -> Result<T> + Clone + Send + Sync + 'static,
     ) -> Result<T> {
-        let bytes = self.read(url).await?;
-        let decoded = crossdock_resources::blocking(move || Ok(decode(&bytes))).await;
-        decoded
-            .map_err(|error| if error.kind == ErrorKind::Internal { damaged(url, error) } else { error })?
-            .map_err(|error| match error.kind {
-                ErrorKind::OutOfMemory => error.context(url),
-                _ => error.context(format_args!("{url} is damaged")),
-            })
+        let decode_copy = |bytes: Bytes| async {
+            let decode = decode.clone();
+            let decoded = crossdock_resources::blocking(move || Ok(decode(&bytes))).await;
+            decoded
+                .map_err(|error| if error.kind == ErrorKind::Internal { damaged(url, error) } else { error })?
+                .map_err(|error| match error.kind {
+                    ErrorKind::OutOfMemory => error.context(url),
+                    _ => error.context(format_args!("{url} is damaged")),
+                })
+        };
+        self.read_with(url, decode_copy).await
     }
 
     pub async fn write_manifest_list(

@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_storage::canonical_url;
+use crossdock_storage::may_be_reused;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{ManifestFile, Snapshot, TableMetadata};
 
 use crate::Catalog;
 use crate::expiry::{Expired, unless_gone};
 use crate::foreign_files::{FileSet, PARTS_FOLDER};
-use crate::reused_names::{check_not_being_deleted, may_be_reused};
+use crate::reused_names::check_not_being_deleted;
 use crate::sweep::{Chore, committed_files};
 use crate::version::CONCURRENT_READS;
 

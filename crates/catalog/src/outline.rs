@@ -5,16 +5,18 @@
 //! a cache: if it is missing or damaged, it is made again from the parent's and from the manifests.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
+use bytes::Bytes;
 use crossdock_datafile::prune::Bounds;
 use crossdock_plan::TableColumn;
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use iceberg::spec::{ManifestFile, Snapshot, TableMetadata};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::files::{Files, beside, path_of};
+use crate::files::{Files, LARGEST_METADATA_BYTES, beside, path_of};
 use crate::manifest_list::LiveCounts;
 use crate::manifest_schema::ManifestSchemas;
 use crate::types::{decode_values, encode_value};
@@ -69,13 +71,12 @@ pub(crate) async fn of_snapshot(
     let parent = |child: &&Snapshot| metadata.snapshot_by_id(child.parent_snapshot_id()?).map(AsRef::as_ref);
     let lineage: Vec<_> = std::iter::successors(Some(snapshot), parent).take(ANCESTORS_TRIED).collect();
     let (mut known, mut is_saved) = (HashMap::new(), false);
+    // No query waits for a lost store for the sake of a cache.
+    let mut cache = files.clone();
+    cache.storage = cache.storage.giving_up_on_lost_stores(Duration::ZERO);
     for ancestor in lineage {
         let Ok(path) = path(files, ancestor) else { break };
-        let bytes = match files.in_memory(&path) {
-            Some(bytes) => Some(bytes),
-            None => files.storage.get_versioned(&path).await?.map(|(bytes, _)| bytes),
-        };
-        if let Some(found) = bytes.and_then(|bytes| decode(&bytes)) {
+        if let Some(found) = read(&cache, &path).await {
             (known, is_saved) = (found, ancestor.snapshot_id() == snapshot.snapshot_id());
             break;
         }
@@ -92,11 +93,20 @@ pub(crate) async fn of_snapshot(
         stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await?;
     if !is_saved && let Ok(mut bytes) = postcard::to_stdvec(&outlines) {
         bytes.extend(xxh3_64_with_seed(&bytes, FORMAT).to_le_bytes());
-        if let Err(error) = files.put(&path(files, snapshot)?, bytes.into()).await {
+        if let Err(error) = cache.put(&path(files, snapshot)?, bytes.into()).await {
             tracing::warn!(%error, "cannot save a snapshot's outline");
         }
     }
     Ok(outlines.into_iter().map(|(_, outline)| outline).collect())
+}
+
+async fn read(files: &Files, path: &str) -> Option<HashMap<String, Outline>> {
+    if let Some(bytes) = files.in_memory(path) {
+        return decode(&bytes);
+    }
+    let decode =
+        |bytes: Bytes| async move { decode(&bytes).ok_or_else(|| ErrorKind::Corrupt.with("it is damaged")) };
+    files.storage.get_decoded(path, LARGEST_METADATA_BYTES, decode).await.ok()
 }
 
 /// For a snapshot that lies elsewhere, beside which nothing can be saved. Of a large one only a few manifests are
@@ -183,7 +193,7 @@ fn path(files: &Files, snapshot: &Snapshot) -> Result<String> {
 }
 
 /// By the manifests' URLs.
-fn decode(bytes: &[u8]) -> Option<HashMap<String, Outline>> {
+pub(crate) fn decode(bytes: &[u8]) -> Option<HashMap<String, Outline>> {
     let (body, checksum) = bytes.split_last_chunk()?;
     (xxh3_64_with_seed(body, FORMAT) == u64::from_le_bytes(*checksum))
         .then(|| postcard::from_bytes(body).ok())?

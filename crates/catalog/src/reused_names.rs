@@ -10,9 +10,8 @@
 use std::collections::BTreeSet;
 
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_storage::{Sighting, Storage, TABLES_FOLDER};
+use crossdock_storage::{Sighting, Storage, TABLES_FOLDER, may_be_reused};
 use futures::{StreamExt, TryStreamExt, stream};
-use uuid::Uuid;
 
 use crate::ledger::Ledger;
 use crate::root::Root;
@@ -21,12 +20,6 @@ const CONCURRENT_REQUESTS: usize = 16;
 /// A crash leaves at most so many names listed.
 const NAMES_AT_ONCE: usize = 256;
 const SET_ASIDE_FOLDER: &str = "set-aside";
-
-/// Each of our own writes has a folder that is named by a UUID, and no commit may bring back a file that has left one.
-/// Other tools may use a deleted file's name again.
-pub(crate) fn may_be_reused(path: &str) -> bool {
-    path.split('/').nth(2).is_none_or(|folder| Uuid::try_parse(folder).is_err())
-}
 
 /// `files` gives each path with the stores to delete it from. `confirm` must fail if we have been replaced.
 /// Returns for each file whether a delete of it may yet arrive.
@@ -47,6 +40,7 @@ pub(crate) async fn delete(
 /// Deletes files of a table that is still in use.
 pub(crate) async fn delete_from_table(storage: &Storage, paths: &[String], ledger: &Ledger) -> Result<()> {
     for paths in paths.chunks(NAMES_AT_ONCE) {
+        let _turn = storage.begin_deletion().await;
         let files = paths.iter().map(|path| (storage.clone(), path.clone())).collect();
         // One that is listed already stays so, for the sake of an earlier delete.
         let root = ledger.root();
@@ -88,7 +82,8 @@ pub(crate) async fn set_aside(store: &Storage) -> Result<()> {
         );
     }
     for file in files {
-        store.copy_to(&file.path, file.bytes, store, &format!("{SET_ASIDE_FOLDER}/{}", file.path)).await?;
+        let upload = store.upload(&format!("{SET_ASIDE_FOLDER}/{}", file.path))?;
+        store.copy_into(&file.path, file.bytes, upload).await?;
         store.delete(&file.path).await?;
     }
     Ok(())

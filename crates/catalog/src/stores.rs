@@ -8,16 +8,21 @@
 //! sequence has every committed file, and any other is behind. It is put right by [`crate::catch_up`].
 //! The marks are also raised after files have been deleted for good, so a disk that still has those is behind too.
 //!
+//! A store that holds no root, and is away, is *excluded*: files then go to their third place instead. The other marks
+//! first record its absence, with the sequence that its own had reached. A disk that comes back with that sequence has
+//! all the copies that were ever counted on it, and [`crate::readmission`] gives it the rest.
+//!
 //! A mark speaks only for the folder in which it was written, and for the history of that time. A copy of the folder may
 //! have been cut short, and a restored root may name files that the store has since deleted. Then the mark is in doubt.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use crossdock_commit::errors::{foreign, is_worth_repeating, lost, wrong_stores};
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result};
 use crossdock_storage::wire::Restart;
-use crossdock_storage::{Storage, Version};
+use crossdock_storage::{Copies, MAX_PLACES, Storage, Version};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -31,7 +36,14 @@ use crate::root::Root;
 
 const PATH: &str = "catalog/store.json";
 const CONCURRENT_LOOKUPS: usize = 32;
-const MAX_REPAIRS: u32 = 3;
+const MAX_REPAIRS: u32 = 5;
+/// So many stores, from the first, hold the root. None of them is ever excluded.
+const ROOT_STORES: usize = 2;
+/// A store that answers probes is excluded too if it takes this long over its mark, as when its disk hangs.
+const MARK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The stores that have been excluded and have yet to catch up, by position, with the sequence that each has reached.
+type Absences = BTreeMap<usize, Sequence>;
 
 /// Orders the raisings of the marks. No two have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,12 +74,24 @@ pub(crate) struct Mark {
     /// The incarnation in which the store's files were last compared with its neighbours', or 0 on S3.
     #[serde(default)]
     compared_in: Option<u64>,
+    #[serde(default)]
+    absences: Absences,
 }
 
 impl Mark {
     pub fn new(position: usize, stores: usize, sequence: Option<Sequence>, commit: Checkpoint) -> Self {
         let Checkpoint { cluster, revision, coordinator, .. } = commit;
-        Self { cluster, position, stores, sequence, revision, coordinator, replaced: None, compared_in: None }
+        Self {
+            cluster,
+            position,
+            stores,
+            sequence,
+            revision,
+            coordinator,
+            replaced: None,
+            compared_in: None,
+            absences: Absences::new(),
+        }
     }
 
     /// For a store that has just been given its files, and whose mark has that `version`.
@@ -134,6 +158,12 @@ impl Marks {
         (0..self.0.len()).filter(is_ahead).collect()
     }
 
+    /// As the latest mark has them.
+    pub fn absences(&self) -> Absences {
+        let latest = self.0.iter().flatten().max_by_key(|(mark, _)| mark.sequence);
+        latest.map(|(mark, _)| mark.absences.clone()).unwrap_or_default()
+    }
+
     /// Which life of each store answered.
     pub fn incarnations(&self) -> Vec<Option<u64>> {
         self.0.iter().map(|found| found.as_ref()?.1.incarnation()).collect()
@@ -193,13 +223,16 @@ pub(crate) async fn ask_to_yield(storage: &Storage, root: &Root) -> Result<()> {
 /// A serving coordinator's hold on the marks.
 pub(crate) struct Stores {
     storage: Storage,
-    /// Every mark has been seen at this sequence or a later one.
+    /// The mark of every store that is not absent has been seen at this sequence or a later one.
     reached: Mutex<Sequence>,
+    absences: Mutex<Absences>,
+    /// Set once an excluded store has come back without its data.
+    loss: Mutex<Option<Error>>,
     /// Counts the commits that have asked for the marks to be raised.
     requests: AtomicU64,
     raising: tokio::sync::Mutex<()>,
     /// Which life of each store answered the last check.
-    incarnations: Mutex<Vec<Option<u64>>>,
+    incarnations: Mutex<BTreeMap<usize, Option<u64>>>,
     /// Told when those change, and at the first check.
     pub has_restarted: Notify,
     /// The stores that have been given another folder, whose files are yet to be checked: their incarnations, by position.
@@ -211,6 +244,8 @@ impl Stores {
         Self {
             storage,
             reached: Mutex::new(reached),
+            absences: Mutex::default(),
+            loss: Mutex::default(),
             requests: 0.into(),
             raising: Default::default(),
             incarnations: Mutex::default(),
@@ -224,62 +259,99 @@ impl Stores {
     }
 
     /// Fails with `StoreLostData` if a store is not as we left it, and with `Superseded` if we are asked to yield.
+    /// It excludes a store that is away, so that listings and deletions go on without it.
     pub async fn check(&self, ours: Checkpoint) -> Result<()> {
-        let marks = (0..self.storage.store_count()).map(|position| self.read_mark(position, ours));
-        let found: Vec<_> =
-            try_join_all(marks).await?.iter().map(|(_, version)| version.incarnation()).collect();
-        let mut known = self.incarnations.lock();
-        for (position, (&earlier, &later)) in known.iter().zip(&found).enumerate() {
-            if Restart::between(earlier, later) != Restart::InPlace {
-                self.moved.lock().insert(position, later);
-            }
-        }
-        if *known != found {
-            *known = found;
-            self.has_restarted.notify_one();
+        self.loss.lock().clone().map_or(Ok(()), Err)?;
+        let absences = &self.absences.lock().clone();
+        let checks = self.included().into_iter().map(|position| {
+            self.unless_away(position, absences, async move {
+                let (_, version) = self.read_mark(position, ours).await?;
+                self.note_incarnation(position, version.incarnation());
+                Ok(())
+            })
+        });
+        if try_join_all(checks).await?.iter().any(Option::is_some) {
+            self.raise(ours).await?;
         }
         Ok(())
     }
 
-    /// Says which of the files at `paths` is missing. If none is, every copy of each is on a disk whose mark has got
-    /// to [`Self::reached`]. A copy that a store has lost is made again from the other.
-    pub async fn find_loss(&self, paths: &[String], ours: Checkpoint) -> Result<Option<Error>> {
-        let mut repairs = 0;
-        loop {
-            // Again after a repair, since a disk may have had the last mark without the new copies.
-            self.raise(ours).await?;
-            let missing = self.missing_copies(paths).await?;
-            if missing.is_empty() {
-                return Ok(None);
+    fn note_incarnation(&self, position: usize, found: Option<u64>) {
+        let known = self.incarnations.lock().insert(position, found);
+        if Restart::between(known.flatten(), found) != Restart::InPlace {
+            self.moved.lock().insert(position, found);
+        }
+        if known != Some(found) {
+            self.has_restarted.notify_one();
+        }
+    }
+
+    pub fn is_absent(&self, position: usize) -> bool {
+        self.absences.lock().contains_key(&position)
+    }
+
+    /// Waits for an absent store, and says whether it has its own disk and takes writes. If it has another disk,
+    /// every later [`Self::check`] fails.
+    pub async fn has_returned(&self, position: usize, ours: Checkpoint) -> bool {
+        let rewrite = async {
+            let (mark, version) = self.read_mark(position, ours).await?;
+            mark.write(&self.storage.store(position), Some(&version)).await
+        };
+        match rewrite.await {
+            Ok(_) => !self.storage.unreachable_stores().contains(&position),
+            Err(error) if error.kind == ErrorKind::StoreLostData => {
+                *self.loss.lock() = Some(error);
+                false
             }
-            repairs += 1;
-            for (path, holder) in missing {
-                if repairs > MAX_REPAIRS || !self.copy_again(path, holder).await? {
-                    let message = format!("store {} has lost {path} since it was written", holder + 1);
-                    let loss = ErrorKind::StoreUnavailable.with(message);
-                    return Ok(Some(loss.with_hint("Nothing was saved. Repeat the write.")));
-                }
+            Err(error) => {
+                tracing::warn!(%error, "a store stays excluded");
+                false
             }
         }
     }
 
-    /// Each with the position of the store that lacks it.
-    async fn missing_copies<'a>(&self, paths: &'a [String]) -> Result<Vec<(&'a String, usize)>> {
-        let copies =
-            paths.iter().flat_map(|path| self.storage.holders_of(path).map(move |holder| (path, holder)));
-        let lookups = copies.map(|(path, holder)| async move {
-            let found = self.storage.store(holder).find(path).await?;
-            Result::<_>::Ok(found.is_none().then_some((path, holder)))
-        });
-        let lookups = stream::iter(lookups.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_LOOKUPS);
-        Ok(lookups.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    /// Call it once the store at `position` has all its files. If it has been excluded again, it stays absent.
+    pub async fn end_absence(&self, position: usize, ours: Checkpoint) -> Result<()> {
+        let _turn = self.raising.lock().await;
+        let mut absences = self.absences.lock().clone();
+        if !self.storage.is_excluded(position) {
+            absences.remove(&position);
+        }
+        self.raise_marks(absences, ours).await
     }
 
-    /// Returns whether another store had the file.
-    async fn copy_again(&self, path: &str, to: usize) -> Result<bool> {
-        let Some(from) = self.storage.holders_of(path).find(|&holder| holder != to) else { return Ok(false) };
-        let Some(file) = self.storage.store(from).find(path).await? else { return Ok(false) };
-        Ok(unless_gone(self.storage.copy_between(from, to, path, file.bytes).await)?.is_some())
+    /// Says which of the files at `paths` is missing. If none is, each is on two disks whose marks have been raised
+    /// since it was written. A copy that a store lacks is made again from the other.
+    pub async fn find_loss(&self, paths: &[String], ours: Checkpoint) -> Result<Option<Error>> {
+        let loss = |message| {
+            ErrorKind::StoreUnavailable.with(message).with_hint("Nothing was saved. Repeat the write.")
+        };
+        for _ in 0..=MAX_REPAIRS {
+            let included = self.included();
+            // Again after a repair, since a disk may have had the last mark without the new copies.
+            self.raise(ours).await?;
+            let lookups = paths.iter().map(|path| async move {
+                // A copy fails as corrupt if its source is deleted meanwhile. The next round finds that out.
+                let copies = unless_gone(self.storage.complete_copies(path).await)?;
+                Result::<_>::Ok((path, copies.unwrap_or(Copies::Changed)))
+            });
+            let mut lookups = stream::iter(lookups.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_LOOKUPS);
+            let mut is_complete = true;
+            while let Some((path, copies)) = lookups.try_next().await? {
+                if let Copies::LostBy(holder) = copies {
+                    return Ok(Some(loss(format!(
+                        "store {} has lost {path} since it was written",
+                        holder + 1
+                    ))));
+                }
+                is_complete &= copies == Copies::Complete;
+            }
+            // The mark of a store that was readmitted meanwhile may not have been raised.
+            if is_complete && self.included().iter().all(|position| included.contains(position)) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(loss("the stores keep losing the files of a write".to_owned())))
     }
 
     /// One raising serves all who asked before it began.
@@ -287,19 +359,88 @@ impl Stores {
         if self.storage.store_count() == 1 {
             return Ok(());
         }
-        let needed = Sequence(ours.epoch, self.requests.fetch_add(1, SeqCst) + 1);
+        let needed = self.next_sequence(ours);
         let _turn = self.raising.lock().await;
         if self.reached() >= needed {
             return Ok(());
         }
-        let next = Sequence(ours.epoch, self.requests.load(SeqCst));
-        try_join_all((0..self.storage.store_count()).map(|position| self.raise_mark(position, next, ours)))
-            .await?;
-        *self.reached.lock() = next;
-        Ok(())
+        let absences = self.absences.lock().clone();
+        self.raise_marks(absences, ours).await
     }
 
-    async fn raise_mark(&self, position: usize, next: Sequence, ours: Checkpoint) -> Result<()> {
+    fn next_sequence(&self, ours: Checkpoint) -> Sequence {
+        Sequence(ours.epoch, self.requests.fetch_add(1, SeqCst) + 1)
+    }
+
+    fn included(&self) -> Vec<usize> {
+        (0..self.storage.store_count()).filter(|&position| !self.storage.is_excluded(position)).collect()
+    }
+
+    /// The sequence at which the mark of the store at `position` has last been seen.
+    fn reached_by(&self, position: usize) -> Sequence {
+        let reached = self.reached();
+        self.absences.lock().get(&position).copied().unwrap_or(reached)
+    }
+
+    /// Raises the mark of each store that is not excluded. One that is found away is excluded, but only once all the
+    /// others have recorded that. The caller holds `raising`.
+    async fn raise_marks(&self, mut absences: Absences, ours: Checkpoint) -> Result<()> {
+        let mut leaving = Vec::new();
+        loop {
+            let next = self.next_sequence(ours);
+            let mut included = self.included();
+            included.retain(|position| !leaving.contains(position));
+            for position in &included {
+                absences.entry(*position).and_modify(|reached| *reached = next);
+            }
+            let raisings = included.iter().map(|&position| {
+                self.unless_away(position, &absences, self.raise_mark(position, next, &absences, ours))
+            });
+            if let Some(away) = try_join_all(raisings).await?.into_iter().flatten().next() {
+                absences.insert(away, self.reached_by(away));
+                leaving.push(away);
+                continue;
+            }
+            *self.absences.lock() = absences;
+            for position in leaving {
+                tracing::warn!(store = position + 1, "going on without a store");
+                self.storage.set_excluded(position, true);
+            }
+            *self.reached.lock() = next;
+            return Ok(());
+        }
+    }
+
+    /// Runs a `request` to the store at `position`. If that store is away and may be excluded, it gives the request up
+    /// and returns the position. Every file must be left with two places that have missed nothing.
+    async fn unless_away(
+        &self,
+        position: usize,
+        absences: &Absences,
+        request: impl Future<Output = Result<()>>,
+    ) -> Result<Option<usize>> {
+        let shares_files = |other: &usize| {
+            let distance = position.abs_diff(*other);
+            (1..MAX_PLACES).contains(&distance.min(self.storage.store_count() - distance))
+        };
+        if position < ROOT_STORES || absences.keys().any(shares_files) {
+            return request.await.map(|()| None);
+        }
+        let outcome = tokio::select! {
+            biased;
+            outcome = crossdock_resources::timeout_unpaused(MARK_TIMEOUT, request) => outcome,
+            () = self.storage.until_unreachable(position) => None,
+        };
+        outcome.map_or(Ok(Some(position)), |outcome| outcome.map(|()| None))
+    }
+
+    async fn raise_mark(
+        &self,
+        position: usize,
+        next: Sequence,
+        absences: &Absences,
+        ours: Checkpoint,
+    ) -> Result<()> {
         let mut tries = 0;
         loop {
             tries += 1;
@@ -307,8 +448,11 @@ impl Stores {
             if mark.sequence >= Some(next) {
                 return Ok(());
             }
-            let raised =
-                Mark { compared_in: mark.compared_in, ..Mark::new(position, mark.stores, Some(next), ours) };
+            let raised = Mark {
+                compared_in: mark.compared_in,
+                absences: absences.clone(),
+                ..Mark::new(position, mark.stores, Some(next), ours)
+            };
             match raised.write(&self.storage.store(position), Some(&version)).await {
                 Err(error) if is_worth_repeating(&error, tries) => {}
                 outcome => return outcome.map(drop),
@@ -317,7 +461,7 @@ impl Stores {
     }
 
     async fn read_mark(&self, position: usize, ours: Checkpoint) -> Result<(Mark, Version)> {
-        let reached = self.reached();
+        let reached = self.reached_by(position);
         let found = Mark::read(&self.storage.store(position)).await?;
         let (mark, version) = found.ok_or_else(|| lost(position, ours.cluster))?;
         mark.check_place(ours.cluster, position, self.storage.store_count())?;

@@ -70,6 +70,8 @@ struct Peer {
     registration: Registration,
     joined: SystemTime,
     vitals: Vitals,
+    /// As the worker was last told.
+    excluded_stores: Vec<usize>,
     outbox: mpsc::Sender<Outgoing>,
     /// Closes the connection, even in the middle of a write.
     expelled: CancellationToken,
@@ -121,6 +123,7 @@ impl Control {
             registration,
             joined: SystemTime::now(),
             vitals: Vitals::default(),
+            excluded_stores: Vec::new(),
             outbox,
             _expel_on_drop: expelled.clone().drop_guard(),
             expelled,
@@ -145,12 +148,14 @@ impl Control {
             number,
             vitals,
             unreachable_stores,
+            suspect_files,
             reaches_peers,
             draining,
             spooled_bytes,
             stalled,
             kept_stages,
         } = heartbeat;
+        self.storage.add_suspects(suspect_files);
         let reaches_stores = !self.storage.is_cut_off(&unreachable_stores);
         let state = &mut *self.state.lock();
         state.peers.entry(worker).and_modify(|peer| peer.vitals = vitals);
@@ -161,6 +166,7 @@ impl Control {
             self.apply(state, Event::Stalled { worker, attempt }, None);
         }
         state.send_peer_changes(worker);
+        state.send_excluded_stores(worker, &self.storage);
         // After any uploads that were just ordered, since a draining worker leaves once it has its answer.
         state.send(worker, Outgoing::Message(ToWorker::Lease { heartbeat: number }));
         let is_over =
@@ -361,6 +367,7 @@ impl Control {
         for command in state.scheduler.handle(Instant::now(), event) {
             match command {
                 Command::Start { worker, attempt, cause, memory_bytes, priority } => {
+                    state.send_excluded_stores(worker, &self.storage);
                     state.start(worker, attempt, cause, memory_bytes, priority);
                 }
                 Command::Upload { worker, attempt, scope } => {
@@ -478,6 +485,15 @@ impl State {
         let changes = self.directory.take_news_for(worker);
         if !changes.is_empty() {
             self.send(worker, Outgoing::Message(ToWorker::Peers(changes)));
+        }
+    }
+
+    fn send_excluded_stores(&mut self, worker: WorkerId, storage: &Storage) {
+        let Some(peer) = self.peers.get_mut(&worker) else { return };
+        let excluded = storage.excluded_stores();
+        if peer.excluded_stores != excluded {
+            peer.excluded_stores.clone_from(&excluded);
+            self.send(worker, Outgoing::Message(ToWorker::ExcludedStores(excluded)));
         }
     }
 

@@ -84,6 +84,25 @@ impl BlockChecksums {
         Ok(Self { vouch_for_statistics: has_magic(tail, MAGIC), block_bytes, covered_bytes, crcs })
     }
 
+    /// Checks as much as it can of the `tail` of a file: the ending, any checksums, and each block that it holds in full.
+    pub fn verify_tail(tail: &Bytes, file_bytes: u64) -> Result<()> {
+        if !tail.ends_with(b"PAR1") {
+            return Err(mismatch("its ending"));
+        }
+        if !Self::are_in(tail) {
+            return Ok(());
+        }
+        let checksums = Self::decode(tail, file_bytes)?;
+        let tail_start = file_bytes - tail.len() as u64;
+        let end = checksums.covered_bytes;
+        let start = tail_start.next_multiple_of(checksums.block_bytes);
+        if start >= end {
+            return Ok(());
+        }
+        let blocks = tail.slice((start - tail_start) as usize..(end - tail_start) as usize);
+        checksums.verify(&(start..end), blocks).map(drop)
+    }
+
     /// Where the original footer ends.
     pub fn covered_bytes(&self) -> u64 {
         self.covered_bytes

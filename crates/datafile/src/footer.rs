@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 
 use crate::calendar::LegacyCalendar;
 use crate::checksums::BlockChecksums;
-use crate::fetch::tail_of;
+use crate::fetch::{read_tail, tail_of};
 use crate::limits::{check_chunk_paths, check_footer_limits};
 use crate::prune::Bounds;
 use crate::statistics::Trust;
@@ -103,13 +103,13 @@ impl Footer {
         static DECODING: Semaphore = Semaphore::const_new(MAX_BYTES_IN_TURN);
         let permits = |bytes: usize| bytes.min(MAX_BYTES_IN_TURN) as u32;
 
-        let tail = storage.read_file(file, tail_of(file)).await?;
+        let tail = read_tail(storage, file, tail_of(file)).await?;
         let Some(range) = EncodedFooter::longer_tail(file, &tail)? else {
             return EncodedFooter::in_tail(file, &tail)?.decode();
         };
         let fetching = FETCHING.acquire_many(permits((range.end - range.start) as usize)).await;
         // Others wait for the turn, so it is not kept through a long outage.
-        let read = with_outage_patience(Duration::ZERO, storage.read_file(file, range));
+        let read = with_outage_patience(Duration::ZERO, read_tail(storage, file, range));
         let (tail, file) = (read.await?, file.clone());
         let encoded = blocking(move || EncodedFooter::in_tail(&file, &tail)).await?;
         // The estimate leaves out the smaller parts.
@@ -121,8 +121,8 @@ impl Footer {
     /// Checks what it reads, if the file has checksums.
     pub(crate) async fn read_range(&self, storage: &Storage, range: Range<u64>) -> Result<Bytes> {
         let Some(checksums) = &self.checksums else { return storage.read_file(&self.file, range).await };
-        let blocks = storage.read_file(&self.file, checksums.widen(&range)?).await?;
-        checksums.verify(&range, blocks)
+        let check = |blocks| checksums.verify(&range, blocks);
+        storage.read_file_checked(&self.file, checksums.widen(&range)?, &check).await
     }
 
     /// If so, its pages' CRCs need no checking: they were checked before the checksums were added.

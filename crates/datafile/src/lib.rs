@@ -21,6 +21,7 @@ mod scan;
 mod statistics;
 pub mod text;
 mod values;
+mod whole;
 mod write;
 mod zstd_frames;
 
@@ -29,15 +30,17 @@ use std::sync::Arc;
 pub use cache::{Cache, TableCache};
 pub use checksums::ChecksumWriter;
 use crossdock_plan::{Batches, FileFormat, FileSplit, KeyFilter, Scan};
-use crossdock_protocol::{Access, FileId, Result};
+use crossdock_protocol::{Access, Error, ErrorKind, FileId, Result};
 use crossdock_resources::Resources;
 use crossdock_storage::{Priority, Storage};
 pub use decode::{PageCache, PageFiller, may_be_exported_uuid, may_convert, widens};
 pub use footer::Footer;
+use futures::TryFutureExt;
 pub use import::LocalFile;
 pub use limits::check_column_count;
 pub use scan::RARE_VALUE_BYTES;
 pub use statistics::StatisticsCheck;
+pub use whole::verify_whole;
 pub use write::{
     ParquetWriter, WrittenFile, as_stored, file_batch, file_schema, parquet_writer, transform, write,
 };
@@ -86,7 +89,28 @@ impl Reader {
     pub async fn footer(&self, file: &FileId) -> Result<Arc<Footer>> {
         // A cached footer must not bypass the check of access.
         self.storage.check_access(&file.url)?;
-        self.cache.footers.get_or_load(file.clone(), Footer::read(file, &self.storage)).await
+        let read = Footer::read(file, &self.storage).or_else(|error| self.footer_of_any_copy(file, error));
+        self.cache.footers.get_or_load(file.clone(), read).await
+    }
+
+    /// For a footer whose read has failed with `error`. If that is for damage, another copy may be sound.
+    async fn footer_of_any_copy(&self, file: &FileId, error: Error) -> Result<Arc<Footer>> {
+        if error.kind == ErrorKind::Corrupt {
+            for copy in self.each_copy(file) {
+                if let Ok(footer) = Box::pin(Footer::read(file, &copy.storage)).await {
+                    return Ok(footer);
+                }
+            }
+        }
+        Err(error)
+    }
+
+    /// A reader without a cache for each copy of `file`, if it has several. In a file without checksums of ours, damage
+    /// shows only as it is decoded, which is too late for the storage layer to turn to another copy.
+    fn each_copy(&self, file: &FileId) -> Vec<Self> {
+        let Ok((storage, path)) = self.storage.resolve(&file.url) else { return Vec::new() };
+        let holders = storage.holders_of(path).filter(|_| storage.store_count() > 1);
+        holders.map(|holder| Self::new(storage.store(holder), 0)).collect()
     }
 
     /// Each key filter names a column of the scan's output. There is no I/O before the first pull.

@@ -94,6 +94,8 @@ pub enum ToWorker {
     Discard {
         stages: Vec<StageId>,
     },
+    /// The positions of the stores that are excluded from now on. It comes before any task that must not trust them.
+    ExcludedStores(Vec<usize>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -168,6 +170,8 @@ pub struct Heartbeat {
     pub vitals: Vitals,
     /// By their positions in [`Stores::urls`].
     pub unreachable_stores: Vec<usize>,
+    /// The paths of the files of which the worker has just found one copy damaged or missing.
+    pub suspect_files: Vec<String>,
     pub reaches_peers: bool,
     /// The worker is finishing what it has, and wants no more.
     pub draining: bool,

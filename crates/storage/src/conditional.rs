@@ -40,13 +40,23 @@ pub struct Sighting {
 }
 
 impl Sighting {
+    /// Those of the stores that had the object, in the order of its places.
+    pub(crate) fn positions(&self) -> impl Iterator<Item = usize> {
+        self.copies.iter().map(|&(position, _)| position)
+    }
+
+    /// Leaves the copies on the stores at these positions out of the deletion.
+    pub(crate) fn spare(&mut self, positions: &[usize]) {
+        self.copies.retain(|(position, _)| !positions.contains(position));
+    }
+
     /// Spares an object that has been written under the same name since. An S3 service cannot tell one with the same
     /// bytes, and some take no condition on a delete. Returns whether a try went unanswered, and so may yet arrive.
     pub async fn delete(&self) -> Result<bool> {
         let was_unanswered = AtomicBool::new(false);
         let deletions = self.copies.iter().map(|(position, tag)| {
             let shard = &self.storage.shards[*position];
-            self.storage.unless_lost(shard, self.delete_copy(shard, tag.as_deref(), &was_unanswered))
+            self.storage.unless_lost(*position, self.delete_copy(shard, tag.as_deref(), &was_unanswered))
         });
         join_all(deletions).await.into_iter().collect::<Result<()>>()?;
         Ok(was_unanswered.into_inner())
@@ -76,16 +86,9 @@ impl Sighting {
 impl Storage {
     /// Notes which object is at `path` now, so that it can be deleted however much later.
     pub async fn sight(&self, path: &str) -> Result<Sighting> {
-        let location = &parse(path)?;
-        let looks = self.holders_of(path).map(|position| {
-            let shard = &self.shards[position];
-            let head = move || async move {
-                match shard.objects.head(location).await {
-                    Err(object_store::Error::NotFound { .. }) => Ok(None),
-                    found => Ok(Some((position, found?.e_tag))),
-                }
-            };
-            self.unless_lost(shard, shard.retry(self.read(0), path, head))
+        let looks = self.places_of(path).into_iter().map(|position| {
+            let look = self.find_in(position, path).map_ok(move |found| Some((position, found?.e_tag)));
+            self.unless_excluded(position, look)
         });
         let copies = try_join_all(looks).await?.into_iter().flatten().collect();
         Ok(Sighting { storage: self.clone(), path: path.to_owned(), copies })

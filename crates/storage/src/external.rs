@@ -15,9 +15,8 @@ use object_store::client::HttpRequest;
 use parking_lot::Mutex;
 
 use crate::hedge::Hedger;
-use crate::limiter::Limiter;
 use crate::local::{self, LocalFiles};
-use crate::shard::{self, Objects, Shard};
+use crate::shard::{Objects, Shard};
 use crate::transport::Transport;
 use crate::unfinished::Bucket;
 use crate::urls::split_url;
@@ -108,12 +107,9 @@ impl Client {
             presigner: None,
             contact,
             hedger,
-            reads: Limiter::new(),
-            downloads: shard::transfer_window(),
-            background_uploads: shard::transfer_window(),
-            writes: Limiter::new(),
             patience: PATIENCE,
             has_expiring_credentials: grant.is_vended,
+            ..Shard::in_memory()
         };
         Ok(Self { settings: grant.settings.clone(), transport, shard: Arc::new(shard) })
     }

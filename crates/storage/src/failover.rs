@@ -1,74 +1,189 @@
-//! Keeps the spool usable while one of several stores is lost.
+//! Sends a request to an object's [places](crate::placement) in turn, until enough of them have served it.
 //!
-//! An object's home is the store that its path hashes to. If that is lost, stuck or full, a spooled object goes to one
-//! of the next stores in the list instead, and readers look there too. This is safe only because each of the spool's
-//! names is written once. Tables and the catalog never move.
+//! Stores that are known to be away come last, so nobody waits for them twice. If a store goes away during a request,
+//! the next one is asked as well. The first request goes on, since its store may be the only one that can serve it.
 
-use crossdock_protocol::ErrorKind::{Corrupt, DiskFull, StoreUnavailable};
-use crossdock_protocol::Result;
+use std::collections::VecDeque;
+
+use crossdock_protocol::ErrorKind::{Corrupt, DiskFull, Io, StoreLostData, StoreUnavailable};
+use crossdock_protocol::{Error, Result};
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 use crate::Storage;
+use crate::placement::{is_spooled, may_be_reused};
 use crate::progress::Direction;
 use crate::shard::Shard;
-use crate::wire::SPOOL;
-
-/// The home, and two more.
-const MAX_PLACES: usize = 3;
 
 impl Storage {
-    /// The same stores as [`Self::places_of`]. Those that are stuck come last, so that writes do not pile up there.
-    pub(crate) fn places_to_write(&self, path: &str) -> Vec<&Shard> {
+    /// The places of `path`, in the order in which to try them.
+    pub(crate) fn places_to_try(&self, path: &str, direction: Direction) -> Vec<usize> {
         let mut places = self.places_of(path);
-        places.sort_by_key(|shard| shard.is_stuck(Direction::Write));
+        // The key is cached because another thread may change it during the sort.
+        places.sort_by_cached_key(|&position| {
+            let shard = &self.shards[position];
+            (self.is_excluded(position), shard.contact.is_lost() || shard.is_stuck(direction))
+        });
         places
     }
 
-    /// The stores that may hold `path`, its home first.
-    pub(crate) fn places_of(&self, path: &str) -> Vec<&Shard> {
-        let is_spooled = path.split('/').next() == Some(SPOOL);
-        let count = if is_spooled { MAX_PLACES.min(self.shards.len()) } else { 1 };
-        self.shards.iter().cycle().skip(self.shard_number(path)).take(count).map(|shard| &**shard).collect()
+    /// Returns what `read` makes of the first sound copy of `path`, or `None` if no store has one. `read` is given a
+    /// store's position. It must return `None` if that store lacks the object, and `Corrupt` if its copy is damaged.
+    pub(crate) async fn read_any<T: Send, F: Future<Output = Result<Option<T>>> + Send>(
+        &self,
+        path: &str,
+        read: impl Fn(usize) -> F + Send + Sync,
+    ) -> Result<Option<T>> {
+        let read = |position| read(position).boxed();
+        if self.shards.len() == 1 {
+            return read(0).await;
+        }
+        let mut places = self.places_to_try(path, Direction::Read);
+        places.retain(|&position| !(self.is_excluded(position) && may_be_reused(path)));
+        let mut may_have_it = places.clone();
+        let mut requests = Requests::begin(self, places, 1, Direction::Read, &read);
+        let mut faulty = Vec::new();
+        let mut failure: Option<Error> = None;
+        while let Some((position, outcome)) = requests.next().await {
+            match outcome {
+                Ok(Some(found)) => {
+                    self.note_faulty_copies(path, &faulty);
+                    return Ok(Some(found));
+                }
+                Ok(None) => {
+                    faulty.push(position);
+                    may_have_it.retain(|&other| other != position);
+                }
+                Err(error) if error.kind == Corrupt => {
+                    faulty.push(position);
+                    failure.get_or_insert(error);
+                }
+                // An object is not called damaged while a store that may have it whole is away.
+                Err(error) if matches!(error.kind, StoreUnavailable | StoreLostData | Io) => {
+                    failure = failure.filter(|first| first.kind != Corrupt).or(Some(error));
+                }
+                Err(error) => return Err(error),
+            }
+            requests.replace(position);
+            // Of three places, the one that is excluded cannot hold both copies.
+            if let [last] = may_have_it[..]
+                && !is_spooled(path)
+                && failure.is_none()
+            {
+                let answer = async { requests.next().await.map_or(Ok(None), |(_, outcome)| outcome) };
+                let found = self.unless_excluded(last, answer).await?;
+                return Ok(found.inspect(|_| self.note_faulty_copies(path, &faulty)));
+            }
+        }
+        failure.map_or(Ok(None), Err)
+    }
+
+    /// Returns once `write` has succeeded on `copies` of `places`, which are those of `path`.
+    pub(crate) async fn write_to<F: Future<Output = Result<()>> + Send>(
+        &self,
+        path: &str,
+        places: Vec<usize>,
+        mut copies: usize,
+        write: impl Fn(usize) -> F + Send + Sync,
+    ) -> Result<()> {
+        let write = |position| write(position).boxed();
+        let spares = places.len() - copies;
+        let mut requests = Requests::begin(self, places, copies, Direction::Write, &write);
+        let mut failures = Vec::new();
+        while copies > 0 {
+            let (position, outcome) = requests.next().await.expect("enough places are left");
+            match outcome {
+                Ok(()) => {
+                    requests.relied_on.retain(|&other| other != position);
+                    copies -= 1;
+                }
+                // A table's file does not pass a full store, since its commit would have to move it there.
+                Err(error)
+                    if error.kind == StoreUnavailable || error.kind == DiskFull && is_spooled(path) =>
+                {
+                    requests.replace(position);
+                    failures.push(error);
+                }
+                Err(error) => return Err(error),
+            }
+            if failures.len() > spares {
+                return Err(failures.swap_remove(0));
+            }
+        }
+        Ok(())
     }
 }
 
-/// Sends `request` to the first of `places`, and to the later ones if that is lost, stuck or full, or lacks the object.
-pub(crate) fn in_any<'a, T: Send + 'a, F: Future<Output = Result<T>> + Send + 'a>(
-    places: &'a [&'a Shard],
+/// The requests for one object that are under way.
+struct Requests<'a, 'r, T> {
+    storage: &'a Storage,
     direction: Direction,
-    request: &'a (impl Fn(&'a Shard) -> F + Sync),
-) -> BoxFuture<'a, Result<T>> {
-    match places {
-        [] => unreachable!("every path has a home"),
-        [only] => Box::pin(request(only)),
-        [first, later @ ..] => {
-            let fallback = move || in_any(later, direction, request);
-            Box::pin(with_fallback(first, direction, request(first), fallback))
+    request: &'a (dyn Fn(usize) -> BoxFuture<'r, Result<T>> + Sync),
+    untried: VecDeque<usize>,
+    /// The stores that have been asked, and in whose stead no other has.
+    relied_on: Vec<usize>,
+    answers: FuturesUnordered<BoxFuture<'r, (usize, Result<T>)>>,
+    departures: FuturesUnordered<BoxFuture<'a, usize>>,
+}
+
+impl<'a, 'r, T: Send + 'r> Requests<'a, 'r, T> {
+    /// Asks the first `count` of `places`.
+    fn begin(
+        storage: &'a Storage,
+        places: Vec<usize>,
+        count: usize,
+        direction: Direction,
+        request: &'a (dyn Fn(usize) -> BoxFuture<'r, Result<T>> + Sync),
+    ) -> Self {
+        let mut requests = Self {
+            storage,
+            direction,
+            request,
+            untried: places.into(),
+            relied_on: Vec::new(),
+            answers: FuturesUnordered::new(),
+            departures: FuturesUnordered::new(),
+        };
+        (0..count).for_each(|_| requests.ask_another());
+        requests
+    }
+
+    fn ask_another(&mut self) {
+        let Some(position) = self.untried.pop_front() else { return };
+        self.relied_on.push(position);
+        self.answers.push((self.request)(position).map(move |outcome| (position, outcome)).boxed());
+        let departure = self.storage.shards[position].until_away(self.direction);
+        self.departures.push(departure.map(move |()| position).boxed());
+    }
+
+    /// Asks another store instead of the one at `position`, unless that has been done.
+    fn replace(&mut self, position: usize) {
+        if self.relied_on.contains(&position) {
+            self.relied_on.retain(|&other| other != position);
+            self.ask_another();
+        }
+    }
+
+    /// The next answer, with its store's position.
+    async fn next(&mut self) -> Option<(usize, Result<T>)> {
+        loop {
+            tokio::select! {
+                biased;
+                Some(position) = self.departures.next(), if !self.untried.is_empty() => self.replace(position),
+                answer = self.answers.next() => return answer,
+            }
         }
     }
 }
 
-/// Runs `request`, which goes to `shard`. If `fallback` does not succeed either, the error is that of `request`.
-/// But an object is not called missing while a store that may have it is away.
-pub(crate) async fn with_fallback<T, F: Future<Output = Result<T>>>(
-    shard: &Shard,
-    direction: Direction,
-    request: impl Future<Output = Result<T>>,
-    fallback: impl Fn() -> F,
-) -> Result<T> {
-    let once_lost = async {
-        shard.until_lost_or_stuck(direction).await;
-        fallback().await
-    };
-    let outcome = tokio::select! {
-        biased;
-        Ok(answer) = once_lost => return Ok(answer),
-        outcome = request => outcome,
-    };
-    let error = match outcome {
-        Err(error) if matches!(error.kind, Corrupt | DiskFull | StoreUnavailable) => error,
-        outcome => return outcome,
-    };
-    let is_missing = error.kind == Corrupt;
-    fallback().await.map_err(|other| if is_missing && other.kind == StoreUnavailable { other } else { error })
+impl Shard {
+    /// Returns once another store should be asked. A second read costs little, so one failure is reason enough for it.
+    pub async fn until_away(&self, direction: Direction) {
+        tokio::select! {
+            () = self.until_excluded() => {}
+            () = self.until_lost_or_stuck(direction) => {}
+            () = self.contact.until_failure(), if matches!(direction, Direction::Read) => {}
+        }
+    }
 }

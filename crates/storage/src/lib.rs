@@ -17,6 +17,7 @@ mod failover;
 mod hedge;
 mod limiter;
 mod local;
+mod placement;
 mod presigned;
 mod progress;
 mod ranges;
@@ -36,20 +37,21 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 pub use conditional::{Sighting, Version};
+pub use copies::Copies;
 use crossdock_protocol::{Access, Error, ErrorKind, Result, Secret};
 pub use external::{AwsSigner, with_outage_patience};
 use futures::future::{BoxFuture, try_join_all};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 pub use limiter::Priority;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
+pub use placement::{MAX_PLACES, may_be_reused};
 use progress::Direction;
 use shard::Shard;
 use tokio::sync::Semaphore;
 pub use unfinished::UnfinishedUpload;
 pub use upload::Upload;
 pub use urls::{HISTORY_FOLDER, ListedFile, Listing, TABLES_FOLDER, canonical_url, split_url};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A cheap handle; clones share connections, which belong to the runtime that first used them.
 #[derive(Clone, Debug)]
@@ -62,6 +64,7 @@ pub struct Storage {
     /// Which URLs may be resolved. It does not restrict the calls that take paths.
     access: Access,
     external: Arc<external::ExternalStores>,
+    upkeep: Arc<copies::Upkeep>,
     secret: Secret,
 }
 
@@ -72,7 +75,7 @@ pub struct Object {
     pub bytes: u64,
     /// By the store's clock.
     pub modified: SystemTime,
-    /// That of the first store in [`Storage::holders_of`] that has it. Each copy has its own.
+    /// That of the first store in [`Storage::places_of`] that has it. Each copy has its own.
     pub e_tag: Option<String>,
 }
 
@@ -118,6 +121,7 @@ impl Storage {
             scattered_requests: Arc::new(Semaphore::new(ranges::MAX_SCATTERED_REQUESTS)),
             access: Access::default(),
             external: Arc::default(),
+            upkeep: Arc::default(),
             secret,
         }
     }
@@ -161,6 +165,11 @@ impl Storage {
         self
     }
 
+    /// A handle for the store at `position` alone.
+    pub fn store(&self, position: usize) -> Storage {
+        Self { shards: Arc::new([self.shards[position].clone()]), ..self.clone() }
+    }
+
     /// One handle for each store alone, in order, for what must be written to every one of them.
     pub fn each_store(&self) -> impl Iterator<Item = Storage> {
         (0..self.shards.len()).map(|position| self.store(position))
@@ -181,46 +190,53 @@ impl Storage {
         self.shards.iter().find_map(|shard| url.strip_prefix(&shard.root_url)?.strip_prefix('/'))
     }
 
-    /// The whole of an object that must exist. [`Self::get_versioned`] reads one that may not.
+    /// The whole of an object that must exist.
     pub async fn get(&self, path: &str) -> Result<Bytes> {
-        self.get_at_most(path, u64::MAX).await
+        self.get_decoded(path, u64::MAX, |bytes| async { Ok(bytes) }).await
     }
 
-    /// Refuses a larger object before it is read.
-    pub async fn get_at_most(&self, path: &str, most_bytes: u64) -> Result<Bytes> {
-        let location = parse(path)?;
-        for shard in self.shards_holding(path) {
-            let read = || async {
-                match shard.objects.get(&location).await {
+    /// What `decode` makes of an object that must exist. If it fails with `Corrupt`, it is given the next copy.
+    /// An object of more than `most_bytes` is refused before it is read.
+    pub async fn get_decoded<T: Send, F: Future<Output = Result<T>> + Send>(
+        &self,
+        path: &str,
+        most_bytes: u64,
+        decode: impl Fn(Bytes) -> F + Send + Sync,
+    ) -> Result<T> {
+        let location = &parse(path)?;
+        let decode = &decode;
+        let read = |position: usize| async move {
+            let shard = &self.shards[position];
+            let get = || async {
+                match shard.watch_read(shard.objects.get(location)).await {
                     Err(object_store::Error::NotFound { .. }) => Ok(None),
                     Ok(object) if object.meta.size > most_bytes => Ok(Some(Err(
                         ErrorKind::TooComplex.with(format!("{path} has more than {most_bytes} bytes"))
                     ))),
-                    found => Ok(Some(Ok(found?.bytes().await?))),
+                    found => Ok(Some(Ok(shard.watch_read(found?.bytes()).await?))),
                 }
             };
-            if let Some(found) = shard.retry(self.read(0), path, read).await? {
-                return found;
-            }
-        }
-        Err(missing(path))
+            let Some(bytes) = shard.retry(self.read(0), path, get).await? else { return Ok(None) };
+            decode(bytes?).await.map(Some)
+        };
+        self.read_any(path, read).await?.ok_or_else(|| missing(path))
     }
 
     /// `None` if there is no such object.
     pub async fn find(&self, path: &str) -> Result<Option<Object>> {
+        self.read_any(path, |position| self.find_in(position, path)).await
+    }
+
+    async fn find_in(&self, position: usize, path: &str) -> Result<Option<Object>> {
         let location = parse(path)?;
-        for shard in self.shards_holding(path) {
-            let head = || async {
-                match shard.objects.head(&location).await {
-                    Err(object_store::Error::NotFound { .. }) => Ok(None),
-                    found => found.map(Some),
-                }
-            };
-            if let Some(found) = shard.retry(self.read(0), path, head).await? {
-                return Ok(Some(Object { path: path.to_owned(), ..found.into() }));
+        let shard = &self.shards[position];
+        let head = || async {
+            match shard.watch_read(shard.objects.head(&location)).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                found => Ok(Some(Object { path: path.to_owned(), ..found?.into() })),
             }
-        }
-        Ok(None)
+        };
+        shard.retry(self.read(0), path, head).await
     }
 
     /// Readers see all of the object or none of it.
@@ -231,12 +247,10 @@ impl Storage {
     /// Like [`Self::put`] of the chunks joined together, without the copy.
     pub fn put_chunks<'a>(&'a self, path: &'a str, chunks: Vec<Bytes>) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
-            if self.holders_of(path).count() > 1 {
-                let writes = self.shards_holding(path).map(|shard| self.put_in(shard, path, &chunks));
-                return try_join_all(writes).await.map(drop);
-            }
-            let places = self.places_to_write(path);
-            failover::in_any(&places, Direction::Write, &|shard| self.put_in(shard, path, &chunks)).await
+            self.note_write(path);
+            let places = self.places_to_try(path, Direction::Write);
+            let put = |position: usize| self.put_in(&self.shards[position], path, &chunks);
+            self.write_to(path, places, self.copies_of(path), put).await
         })
     }
 
@@ -255,15 +269,14 @@ impl Storage {
     /// Every object under `prefix`, ordered by path.
     pub async fn list(&self, prefix: &str) -> Result<Vec<Object>> {
         let location = &parse(prefix)?;
-        let listings = self.shards.iter().map(|shard| {
-            shard.retry(self.read(0), prefix, move || {
-                shard.objects.list(Some(location)).try_collect::<Vec<_>>()
-            })
+        let listings = self.shards.iter().enumerate().map(|(position, shard)| {
+            let list = move || shard.objects.list(Some(location)).try_collect::<Vec<_>>();
+            self.unless_excluded(position, shard.retry(self.read(0), prefix, list))
         });
         let mut copies = Vec::new();
         for (position, listing) in try_join_all(listings).await?.into_iter().enumerate() {
             copies.extend(listing.into_iter().map(Object::from).map(|copy| {
-                let rank = self.holders_of(&copy.path).position(|holder| holder == position);
+                let rank = self.places_of(&copy.path).iter().position(|&place| place == position);
                 (rank.unwrap_or(usize::MAX), copy)
             }));
         }
@@ -282,12 +295,13 @@ impl Storage {
     /// The prefixes one part longer than `prefix` that hold any object, ordered, with no final `/`.
     pub async fn list_folders(&self, prefix: &str) -> Result<Vec<String>> {
         let location = &parse(prefix)?;
-        let listings = self.shards.iter().map(|shard| {
-            shard.retry(self.read(0), prefix, move || shard.objects.list_with_delimiter(Some(location)))
+        let listings = self.shards.iter().enumerate().map(|(position, shard)| async move {
+            let list =
+                || shard.objects.list_with_delimiter(Some(location)).map_ok(|found| found.common_prefixes);
+            self.unless_excluded(position, shard.retry(self.read(0), prefix, list)).await
         });
         let listings = try_join_all(listings).await?.into_iter();
-        let mut folders: Vec<_> =
-            listings.flat_map(|listing| listing.common_prefixes).map(String::from).collect();
+        let mut folders: Vec<_> = listings.flatten().map(String::from).collect();
         folders.sort_unstable();
         folders.dedup();
         Ok(folders)
@@ -296,8 +310,10 @@ impl Storage {
     /// Deleting what does not exist succeeds.
     pub async fn delete(&self, path: &str) -> Result<()> {
         let location = &parse(path)?;
-        let deletions = self.shards_holding(path).map(|shard| {
-            self.unless_lost(shard, shard.retry(self.write(0), path, || shard.objects.delete(location)))
+        let _turn = self.begin_deletion().await;
+        let deletions = self.places_of(path).into_iter().map(|position| {
+            let shard = &self.shards[position];
+            self.unless_lost(position, shard.retry(self.write(0), path, || shard.objects.delete(location)))
         });
         futures::future::join_all(deletions).await.into_iter().collect()
     }
@@ -305,12 +321,13 @@ impl Storage {
     /// Deletes what lies under `prefix` now. A store that is down does not hold up the others.
     pub async fn delete_prefix(&self, prefix: &str) -> Result<()> {
         let location = &parse(prefix)?;
-        let deletions = self.shards.iter().map(|shard| {
+        let _turn = self.begin_deletion().await;
+        let deletions = self.shards.iter().enumerate().map(|(position, shard)| {
             let deletion = shard.retry(self.write(0), prefix, move || {
                 let paths = shard.objects.list(Some(location)).map_ok(|entry| entry.location);
                 shard.objects.delete_stream(paths.boxed()).try_for_each(|_| async { Ok(()) })
             });
-            self.unless_lost(shard, deletion)
+            self.unless_lost(position, deletion)
         });
         futures::future::join_all(deletions).await.into_iter().collect()
     }
@@ -323,8 +340,9 @@ impl Storage {
         choose: impl Fn(Vec<String>) -> Choice,
     ) -> Result<()> {
         let choose = &choose;
-        let deletions = self.shards.iter().zip(self.each_store()).map(|(shard, alone)| {
-            self.unless_lost(shard, async move {
+        let deletions = self.shards.iter().enumerate().map(|(position, shard)| {
+            self.unless_lost(position, async move {
+                let alone = self.store(position);
                 let listed = alone.list(prefix).await?.into_iter().map(|object| object.path).collect();
                 let chosen =
                     choose(listed).await?.iter().map(|path| parse(path)).collect::<Result<Vec<_>>>()?;
@@ -342,9 +360,16 @@ impl Storage {
     }
 
     /// Gives up on one of several stores once it is lost, so that deletions from the others do not queue behind it.
-    async fn unless_lost<T>(&self, shard: &Shard, deletion: impl Future<Output = Result<T>>) -> Result<T> {
+    /// An excluded store is passed over, since it loses deleted files as it catches up.
+    async fn unless_lost<T: Default>(
+        &self,
+        position: usize,
+        deletion: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let shard = &self.shards[position];
         tokio::select! {
-            outcome = deletion => outcome,
+            biased;
+            outcome = self.unless_excluded(position, deletion) => outcome,
             () = shard.contact.until_lost(), if self.shards.len() > 1 => {
                 Err(ErrorKind::StoreUnavailable.with(format!("store {} cannot be reached", shard.url)))
             }
@@ -352,19 +377,7 @@ impl Storage {
     }
 
     fn shard_of(&self, path: &str) -> &Arc<Shard> {
-        &self.shards[self.shard_number(path)]
-    }
-
-    /// Names that differ only in a leading number, such as a load's files or a stage's segments, are
-    /// dealt to the stores in turn. By hash alone, the fullest of 100 stores would get 18 of 1,000
-    /// files, and a scan would wait for it.
-    fn shard_number(&self, path: &str) -> usize {
-        let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
-        let rest = name.trim_start_matches(|character: char| character.is_ascii_digit());
-        let (turn, rest) =
-            name[..name.len() - rest.len()].parse::<u32>().map_or((0, name), |turn| (turn, rest));
-        let first = xxh3_64_with_seed(rest.as_bytes(), xxh3_64(folder.as_bytes())) >> 1;
-        ((first + u64::from(turn)) % self.shards.len() as u64) as usize
+        &self.shards[self.home_of(path)]
     }
 
     fn locate(&self, path: &str) -> Result<(&Arc<Shard>, Path)> {

@@ -9,6 +9,7 @@ use object_store::path::Path;
 use object_store::signer::{SignedUrlOptions, Signer};
 
 use crate::Storage;
+use crate::progress::Direction;
 
 const LIFETIME: Duration = Duration::from_secs(30 * 60);
 
@@ -32,7 +33,8 @@ impl Presigner {
 impl Storage {
     /// A URL that asks the store whether `path` exists. `None` if the store takes no signed URLs.
     pub async fn presigned_probe(&self, path: &str) -> Result<Option<String>> {
-        let (shard, location) = self.locate(path)?;
+        let location = crate::parse(path)?;
+        let shard = &self.shards[self.places_to_try(path, Direction::Write)[0]];
         match &shard.presigner {
             Some(presigner) => {
                 presigner.url(Method::HEAD, &location, &SignedUrlOptions::new()).await.map(Some)

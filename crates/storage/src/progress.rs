@@ -78,6 +78,14 @@ impl Progress {
 }
 
 impl Shard {
+    /// Follows the progress of a read that goes over HTTP.
+    pub async fn watch_read<T>(&self, read: impl Future<Output = T>) -> T {
+        match &self.bulk {
+            Some(bulk) => bulk.progress(Direction::Read).watch(read).await,
+            None => read.await,
+        }
+    }
+
     pub fn is_stuck(&self, direction: Direction) -> bool {
         self.bulk.as_ref().is_some_and(|bulk| is_recent(&bulk.progress(direction).found_stuck.borrow()))
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::future::OptionFuture;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::GetOptions;
 use object_store::path::Path;
 use rand::seq::SliceRandom;
@@ -14,16 +14,20 @@ use tokio::time::{Instant, interval_at};
 
 use crate::bulk::Bulk;
 use crate::hedge::PROGRESS_INTERVAL;
+use crate::placement::is_spooled;
 use crate::progress::Direction;
 use crate::shard::Shard;
 use crate::wire::{MAX_READ_BYTES, MAX_READ_RANGES};
-use crate::{Storage, failover, parse};
+use crate::{Storage, missing, parse};
 
 /// How many requests one call may have under way.
 const CONCURRENT_REQUESTS: usize = 16;
 /// How many all calls together may have, of those that span several of our stores. Without it, each
 /// store of a large cluster would serve thousands at once, too slowly for TCP to keep any of them going.
 pub(crate) const MAX_SCATTERED_REQUESTS: usize = 32;
+
+/// Returns what is wanted of some bytes, or `Corrupt`.
+pub type Check<'a, T> = &'a (dyn Fn(Bytes) -> Result<T> + Sync);
 
 /// Some of a call's ranges, by their positions, that go to one store together.
 struct Request<'a> {
@@ -56,7 +60,7 @@ impl Storage {
         let (mut requests, mut latest) = (Vec::<Request>::new(), vec![usize::MAX; self.shards.len()]);
         for (position, (path, range)) in ranges.iter().enumerate().filter(|(_, (_, range))| !range.is_empty())
         {
-            let (number, bytes) = (self.shard_number(path), range.end - range.start);
+            let (number, bytes) = (self.home_of(path), range.end - range.start);
             let shard = &self.shards[number];
             let has_room = |request: &&mut Request| {
                 request.positions.len() < MAX_READ_RANGES
@@ -86,36 +90,57 @@ impl Storage {
     ) -> Result<Vec<(usize, Bytes)>> {
         let Request { shard, positions, .. } = request;
         let own: Vec<_> = positions.iter().map(|&position| ranges[position].clone()).collect();
-        let at_home = self.read_from(shard, &own, turns);
-        let may_have_moved = own.iter().any(|(path, _)| self.places_of(path).len() > 1);
-        let found = match may_have_moved {
-            true => {
-                failover::with_fallback(shard, Direction::Read, at_home, || self.read_one_by_one(&own))
-                    .await?
-            }
-            false => match at_home.await {
-                Err(error) if error.kind == ErrorKind::Corrupt => {
-                    self.read_second_copies(&own).await.ok_or(error)?
-                }
-                found => found?,
+        let found = match &own[..] {
+            _ if self.shards.len() == 1 => self.read_from(shard, &own, turns).await?,
+            [_] => self.read_one_by_one(&own, turns).await?,
+            _ => match self.read_at_home(shard, &own, turns).await? {
+                Some(found) => found,
+                None => self.read_one_by_one(&own, None).await?,
             },
         };
         Ok(positions.into_iter().zip(found).collect())
     }
 
-    /// For ranges that have one home, which lacks some of their files.
-    async fn read_second_copies(&self, ranges: &[(String, Range<u64>)]) -> Option<Vec<Bytes>> {
-        let second = self.shards_holding(&ranges.first()?.0).nth(1)?;
-        self.read_from(second, ranges, None).await.ok()
+    /// `None` if the store is away, or lacks some of the ranges.
+    async fn read_at_home(
+        &self,
+        home: &Shard,
+        ranges: &[(String, Range<u64>)],
+        turns: Option<&Semaphore>,
+    ) -> Result<Option<Vec<Bytes>>> {
+        tokio::select! {
+            biased;
+            () = home.until_excluded() => Ok(None),
+            () = home.until_lost_or_stuck(Direction::Read) => Ok(None),
+            outcome = self.read_from(home, ranges, turns) => match outcome {
+                Err(error) if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::StoreUnavailable) => Ok(None),
+                outcome => outcome.map(Some),
+            },
+        }
     }
 
     /// Looks for each range in every store that may hold it.
-    async fn read_one_by_one(&self, ranges: &[(String, Range<u64>)]) -> Result<Vec<Bytes>> {
-        let reads = ranges.chunks(1).map(|range| async move {
-            let places = self.places_of(&range[0].0);
-            failover::in_any(&places, Direction::Read, &|shard| self.read_from(shard, range, None)).await
-        });
-        stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_REQUESTS).try_concat().await
+    async fn read_one_by_one(
+        &self,
+        ranges: &[(String, Range<u64>)],
+        turns: Option<&Semaphore>,
+    ) -> Result<Vec<Bytes>> {
+        let reads: Vec<_> = ranges.iter().map(|range| self.read_checked(range, turns, &Ok)).collect();
+        stream::iter(reads).buffered(CONCURRENT_REQUESTS).try_collect().await
+    }
+
+    /// What `check` makes of a range of the first copy in which it finds no damage.
+    pub(crate) async fn read_checked<T: Send>(
+        &self,
+        range: &(String, Range<u64>),
+        turns: Option<&Semaphore>,
+        check: Check<'_, T>,
+    ) -> Result<T> {
+        let read = |position: usize| {
+            let found = self.read_from(&self.shards[position], std::slice::from_ref(range), turns);
+            found.and_then(move |mut found| async move { check(found.swap_remove(0)).map(Some) })
+        };
+        self.read_any(&range.0, read).await?.ok_or_else(|| missing(&range.0))
     }
 
     /// There are several `ranges` only if they fit one bulk request.
@@ -130,7 +155,7 @@ impl Storage {
             let explain = |error: Error| error.context(format_args!("store {} failed", shard.url));
             let progress = bulk.progress(Direction::Read);
             // The disk may only be slow. That is worth waiting for, unless the data can be made again on another store.
-            let can_move = ranges.iter().any(|(path, _)| self.places_of(path).len() > 1);
+            let can_move = ranges.iter().any(|(path, _)| is_spooled(path));
             let patience = demand.lost_store_patience.filter(|_| can_move);
             let stuck = patience.map(|patience| progress.until_stuck_for(patience));
             let outcome = tokio::select! {

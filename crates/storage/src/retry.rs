@@ -171,6 +171,7 @@ impl Shard {
                 }
                 Err(error) if error.kind == ErrorKind::StoreUnavailable => {
                     drop((place, permit));
+                    self.contact.note_failure();
                     let _waiting = self.contact.wait();
                     backoff.pause_after(error, self.outage_patience()).await?;
                 }

@@ -1,5 +1,6 @@
 //! One store: where it is and how we prove who we are.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,8 @@ use object_store::memory::InMemory;
 use object_store::multipart::MultipartStore;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
+use parking_lot::Mutex;
+use tokio::sync::watch;
 use url::Url;
 
 use crate::bulk::Bulk;
@@ -51,6 +54,10 @@ pub(crate) struct Shard {
     pub patience: Duration,
     /// If so, a refusal is reported as an outage, so that the task is sent out again with new credentials.
     pub has_expiring_credentials: bool,
+    /// See [`crate::placement`].
+    pub is_excluded: watch::Sender<bool>,
+    /// Hashes of the reusable names that have been written since the store was excluded.
+    pub superseded: Mutex<HashSet<u64>>,
 }
 
 pub fn transfer_window() -> Window {
@@ -116,12 +123,8 @@ impl Shard {
             presigner,
             contact,
             hedger,
-            reads: Limiter::new(),
-            downloads: transfer_window(),
-            background_uploads: transfer_window(),
-            writes: Limiter::new(),
             patience,
-            has_expiring_credentials: false,
+            ..Self::in_memory()
         })
     }
 
@@ -141,6 +144,8 @@ impl Shard {
             writes: Limiter::new(),
             patience: Duration::ZERO,
             has_expiring_credentials: false,
+            is_excluded: watch::Sender::new(false),
+            superseded: Mutex::default(),
         }
     }
 }

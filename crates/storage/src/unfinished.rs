@@ -62,7 +62,8 @@ impl Storage {
             let key_prefix = format!("{}{prefix}/", bucket.key_prefix);
             let mut page = Page { is_truncated: true, ..Page::default() };
             while page.is_truncated {
-                page = shard.persist(self.read(0), || bucket.page_after(shard, &key_prefix, &page)).await?;
+                let next = shard.persist(self.read(0), || bucket.page_after(shard, &key_prefix, &page));
+                page = self.unless_excluded(store, next).await?;
                 let ours = page.upload.iter().filter(|entry| entry.key.starts_with(&key_prefix));
                 uploads.extend(ours.map(|entry| UnfinishedUpload {
                     path: entry.key[bucket.key_prefix.len()..].to_owned(),

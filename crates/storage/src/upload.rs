@@ -1,23 +1,27 @@
 //! Writes an object of any size while holding only a part or two of it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
 use http::Method;
+use http::header::{IF_MATCH, IF_NONE_MATCH};
 use object_store::multipart::PartId;
 use object_store::path::Path;
 use object_store::signer::SignedUrlOptions;
-use object_store::{MultipartId, ObjectStoreExt, PutPayload};
+use object_store::{MultipartId, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 use tokio::runtime::Handle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::progress::Direction;
 use crate::retry::Demand;
 use crate::shard::Shard;
-use crate::{Priority, Storage};
+use crate::{Priority, Storage, may_be_reused};
 
 /// S3's least size of a part. It grows as the object does, since S3 also allows only 10,000 parts.
 const PART_BYTES: usize = 5 << 20;
@@ -34,14 +38,17 @@ const SMALL_WRITE: Demand =
 pub struct Upload {
     storage: Storage,
     path: String,
-    /// One for each store that must hold the object, its home first. They share their buffers.
+    /// One for each copy, but for a copy whose store has gone away. They share their buffers.
     transfers: Vec<Transfer>,
 }
 
 /// An upload to one store.
 struct Transfer {
+    position: usize,
     shard: Arc<Shard>,
     location: Path,
+    /// What the store must hold under that name for the upload to take its place.
+    condition: PutMode,
     /// That of a write of nothing.
     demand: Demand,
     pending: Vec<Bytes>,
@@ -62,9 +69,15 @@ struct Multipart {
 impl Storage {
     pub fn upload(&self, path: &str) -> Result<Upload> {
         let location = crate::parse(path)?;
-        let transfers = self.shards_holding(path).map(|shard| Transfer {
-            shard: shard.clone(),
+        let places: Vec<_> = match may_be_reused(path) {
+            true => self.holders_of(path).collect(),
+            false => self.places_to_try(path, Direction::Write),
+        };
+        let transfers = places.into_iter().take(self.copies_of(path)).map(|position| Transfer {
+            position,
+            shard: self.shards[position].clone(),
             location: location.clone(),
+            condition: PutMode::Overwrite,
             demand: self.write(0),
             pending: Vec::new(),
             pending_bytes: 0,
@@ -73,35 +86,107 @@ impl Storage {
         });
         Ok(Upload { storage: self.clone(), path: path.to_owned(), transfers: transfers.collect() })
     }
+
+    /// An upload to a single store that replaces only what is at `path` now. If that has been deleted or written by
+    /// the time that the upload is finished, it changes nothing.
+    pub async fn replacement(&self, path: &str) -> Result<Upload> {
+        assert_eq!(self.shards.len(), 1, "each copy has a tag of its own");
+        let mut upload = self.upload(path)?;
+        upload.transfers[0].condition = match self.find(path).await? {
+            Some(found) => PutMode::Update(UpdateVersion { e_tag: found.e_tag, version: None }),
+            None => PutMode::Create,
+        };
+        Ok(upload)
+    }
 }
 
 impl Upload {
     pub async fn write(&mut self, bytes: Bytes) -> Result<()> {
-        try_join_all(self.transfers.iter_mut().map(|transfer| transfer.write(bytes.clone()))).await.map(drop)
+        self.advance(|transfer| transfer.write(bytes.clone()).boxed()).await
     }
 
     /// Returns the object's size.
-    pub async fn finish(self) -> Result<u64> {
-        Ok(try_join_all(self.transfers.into_iter().map(Transfer::finish)).await?[0])
+    pub async fn finish(mut self) -> Result<u64> {
+        self.storage.note_write(&self.path);
+        self.advance(|transfer| transfer.finish().boxed()).await?;
+        self.make_second_copy().await?;
+        Ok(self.transfers[0].total_bytes)
+    }
+
+    /// Takes one `step` of each transfer. If the object has a third place, one transfer whose store is away is given up.
+    /// That store may hold an earlier file under a reusable name, so then it must be excluded first.
+    async fn advance(&mut self, step: impl Fn(&mut Transfer) -> BoxFuture<'_, Result<()>>) -> Result<()> {
+        let has_spare = &AtomicBool::new(self.transfers.len() == 2 && self.storage.store_count() > 2);
+        let is_unique = !may_be_reused(&self.path);
+        let mut steps = Vec::new();
+        for transfer in &mut self.transfers {
+            let position = transfer.position;
+            let shard = transfer.shard.clone();
+            let step = step(transfer);
+            steps.push(async move {
+                let take_spare = |()| has_spare.swap(false, Relaxed);
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = step => outcome,
+                    true = shard.until_excluded().map(take_spare) => return Ok(Some(position)),
+                    true = shard.until_away(Direction::Write).map(take_spare), if is_unique => return Ok(Some(position)),
+                };
+                match outcome {
+                    Err(error) if error.kind == ErrorKind::StoreUnavailable && is_unique && take_spare(()) => {
+                        Ok(Some(position))
+                    }
+                    outcome => outcome.map(|()| None),
+                }
+            });
+        }
+        let given_up = try_join_all(steps).await?;
+        self.transfers.retain(|transfer| !given_up.contains(&Some(transfer.position)));
+        Ok(())
+    }
+
+    /// If only one of two copies was uploaded, this makes the other from it.
+    async fn make_second_copy(&self) -> Result<()> {
+        let Self { storage, path, transfers } = self;
+        if transfers.len() == storage.copies_of(path) {
+            return Ok(());
+        }
+        let from = transfers[0].position;
+        let mut places = storage.places_to_try(path, Direction::Write);
+        places.retain(|&position| position != from);
+        storage.write_to(path, places, 1, |to| copy(storage, from, to, path)).await
     }
 
     /// A URL to which someone else may `PUT` the part with this index, instead of [`Self::write`].
     pub async fn presign_part(&mut self, index: usize) -> Result<String> {
-        self.transfers[0].presign_part(index).await
+        let shard = self.transfers[0].shard.clone();
+        while_included(&shard, self.transfers[0].presign_part(index)).await
     }
 
     /// Joins the parts that were sent to signed URLs, given the ETag that the store answered for each. Those URLs
-    /// can change nothing afterwards. They all lead to the object's home, so its second copy is made from there.
+    /// can change nothing afterwards. They all lead to one store, so the object's second copy is made from there.
     pub async fn finish_presigned(mut self, e_tags: Vec<String>, bytes: u64) -> Result<()> {
-        self.transfers.swap_remove(0).finish_presigned(e_tags, bytes).await?;
-        let Self { storage, path, .. } = &self;
-        if let [home, second] = storage.holders_of(path).collect::<Vec<_>>()[..] {
-            // The sender's word for the size is not taken.
-            let stored = storage.store(home).find(path).await?.ok_or_else(|| crate::missing(path))?;
-            storage.copy_between(home, second, path, stored.bytes).await?;
-        }
-        Ok(())
+        self.transfers.truncate(1);
+        let shard = self.transfers[0].shard.clone();
+        while_included(&shard, self.transfers[0].finish_presigned(e_tags, bytes)).await?;
+        while_included(&shard, self.make_second_copy()).await
     }
+}
+
+/// Fails once the store is excluded. Only their sender can take presigned parts to another store.
+async fn while_included<T>(shard: &Shard, request: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        () = shard.until_excluded() => Err(ErrorKind::StoreUnavailable.with(format!("store {} is away", shard.url))),
+        outcome = request => outcome,
+    }
+}
+
+/// The future is boxed because a copy is itself an upload.
+fn copy<'a>(storage: &'a Storage, from: usize, to: usize, path: &'a str) -> BoxFuture<'a, Result<()>> {
+    Box::pin(async move {
+        let was_there = storage.copy_between(from, to, path).await?;
+        was_there.then_some(()).ok_or_else(|| crate::missing(path))
+    })
 }
 
 impl Transfer {
@@ -121,7 +206,7 @@ impl Transfer {
         Ok(())
     }
 
-    async fn finish(mut self) -> Result<u64> {
+    async fn finish(&mut self) -> Result<()> {
         if self.multipart.is_some() {
             self.send_part().await?;
         }
@@ -141,25 +226,36 @@ impl Transfer {
         presigner.url(Method::PUT, &self.location, &options).await
     }
 
-    async fn finish_presigned(mut self, e_tags: Vec<String>, bytes: u64) -> Result<()> {
+    async fn finish_presigned(&mut self, e_tags: Vec<String>, bytes: u64) -> Result<()> {
         let multipart = self
             .multipart
             .as_mut()
             .ok_or_else(|| ErrorKind::InvalidArgument.with("no part has been sent"))?;
         multipart.parts = e_tags.into_iter().map(|content_id| PartId { content_id }).collect();
         self.total_bytes = bytes;
-        self.complete().await.map(drop)
+        self.complete().await
     }
 
-    async fn complete(mut self) -> Result<u64> {
+    async fn complete(&mut self) -> Result<()> {
         let demand = self.demand();
         let (objects, location, path) = (&self.shard.objects, &self.location, self.location.as_ref());
         let Some(multipart) = &mut self.multipart else {
-            let payload = PutPayload::from_iter(self.pending);
-            self.shard.retry(demand, path, || objects.put(location, payload.clone())).await?;
-            return Ok(self.total_bytes);
+            let payload = PutPayload::from_iter(self.pending.drain(..));
+            let put = || objects.put_opts(location, payload.clone(), self.condition.clone().into());
+            return match self.shard.retry(demand, path, put).await {
+                Err(error) if error.kind == ErrorKind::Conflict && self.condition != PutMode::Overwrite => {
+                    Ok(())
+                }
+                outcome => outcome.map(drop),
+            };
         };
         multipart.collect_part().await?;
+        if self.condition != PutMode::Overwrite {
+            return self
+                .shard
+                .persist(demand, || multipart.complete_if(&self.shard, location, &self.condition))
+                .await;
+        }
         let mut tries = 0;
         let complete = || {
             tries += 1;
@@ -175,7 +271,7 @@ impl Transfer {
             }
         }
         multipart.finished.cancel();
-        Ok(self.total_bytes)
+        Ok(())
     }
 
     /// That of sending what is pending.
@@ -215,6 +311,34 @@ impl Multipart {
             dropped.clone(),
         ));
         Ok(Self { id, parts: Vec::new(), sending: None, finished, _dropped: dropped.drop_guard() })
+    }
+
+    /// `object_store` cannot put a condition on this request. It has done its work once the condition no longer holds.
+    async fn complete_if(&self, shard: &Shard, location: &Path, condition: &PutMode) -> Result<()> {
+        let explain = |error| shard.explain(location.as_ref(), &error);
+        let bucket = shard.bucket.as_ref().expect("each of several stores speaks S3");
+        let expected = if let PutMode::Update(version) = condition { version.e_tag.clone() } else { None };
+        let (header, value) = expected.as_deref().map_or((IF_NONE_MATCH, "*"), |tag| (IF_MATCH, tag));
+        let parts = self.parts.iter().zip(1..).map(|(part, number)| {
+            let tag = quick_xml::escape::escape(&part.content_id);
+            format!("<Part><PartNumber>{number}</PartNumber><ETag>{tag}</ETag></Part>")
+        });
+        let body =
+            format!("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", parts.collect::<String>());
+        let request = http::Request::post("/").header(header, value).body(body.into());
+        let request = request.map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
+        let key = crate::parse(&format!("{}{location}", bucket.key_prefix))?;
+        bucket.send(shard, request, &key, vec![("uploadId", &self.id)]).await.map_err(explain)?;
+        let found = match shard.objects.head(location).await {
+            Err(object_store::Error::NotFound { .. }) => None,
+            found => found.map_err(explain)?.e_tag,
+        };
+        if found == expected {
+            return Err(
+                ErrorKind::Corrupt.with(format!("store {} has lost the upload of {location}", shard.url))
+            );
+        }
+        Ok(())
     }
 
     async fn collect_part(&mut self) -> Result<()> {

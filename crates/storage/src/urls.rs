@@ -15,6 +15,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectMeta, ObjectStoreExt};
 
 use crate::clock::Reading;
+use crate::ranges::Check;
 use crate::{Storage, local, parse};
 
 /// Every folder of the cluster's own tables is in this one, and nothing else is.
@@ -124,10 +125,23 @@ impl Storage {
 
     /// Exactly the bytes asked for, of exactly that version of the file, or an error.
     pub async fn read_file(&self, file: &FileId, range: Range<u64>) -> Result<Bytes> {
+        self.read_file_checked(file, range, &Ok).await
+    }
+
+    /// What `check` makes of those bytes. If it finds them damaged, it is given those of the file's other copy.
+    pub async fn read_file_checked<T: Send>(
+        &self,
+        file: &FileId,
+        range: Range<u64>,
+        check: Check<'_, T>,
+    ) -> Result<T> {
         let (store, path) = self.resolve(&file.url)?;
         match &file.version {
-            FileVersion::ETag { e_tag, .. } => store.get_range_if(path, range, e_tag).await,
-            FileVersion::Unique | FileVersion::OfTable(_) => store.get_range(path, range).await,
+            _ if range.is_empty() => check(Bytes::new()),
+            FileVersion::ETag { e_tag, .. } => check(store.get_range_if(path, range, e_tag).await?),
+            FileVersion::Unique | FileVersion::OfTable(_) => {
+                store.read_checked(&(path.to_owned(), range), None, check).await
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use futures::future::{join_all, select_ok, try_join_all};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Storage;
@@ -36,6 +36,7 @@ pub(crate) struct Contact {
     /// Asks for one check, though no request is waiting.
     is_doubted: AtomicBool,
     is_lost: watch::Sender<bool>,
+    has_failed: Notify,
     /// When a check last found it lost, after one that had not.
     lost_since: Mutex<Instant>,
     /// The store's clock, if its last answer had a date.
@@ -54,6 +55,7 @@ impl Contact {
             // A node that has no way to a store should learn so before it is given work.
             is_doubted: true.into(),
             is_lost: watch::Sender::new(false),
+            has_failed: Notify::new(),
             lost_since: Mutex::new(Instant::now()),
             clock: Mutex::default(),
         }
@@ -69,6 +71,17 @@ impl Contact {
 
     pub fn has_served(&self) -> bool {
         self.has_served.load(Relaxed)
+    }
+
+    /// The request may be served by another store, and then waits no longer. So the store is checked all the same.
+    pub fn note_failure(&self) {
+        self.is_doubted.store(true, Relaxed);
+        self.has_failed.notify_waiters();
+    }
+
+    /// Returns when the next request finds the store unavailable.
+    pub async fn until_failure(&self) {
+        self.has_failed.notified().await;
     }
 
     pub fn wait(&self) -> Waiting<'_> {
@@ -126,6 +139,11 @@ impl Storage {
     /// The positions of the stores that [`Self::watch`] cannot reach.
     pub fn unreachable_stores(&self) -> Vec<usize> {
         (0..self.shards.len()).filter(|&position| self.shards[position].contact.is_lost()).collect()
+    }
+
+    /// Returns once the store at `position` is among those.
+    pub async fn until_unreachable(&self, position: usize) {
+        self.shards[position].contact.until_lost().await;
     }
 
     /// Whether another node, which cannot reach the stores at these positions, is of no use for work. It is not if

@@ -153,6 +153,7 @@ impl Lease<'_> {
                 cpu: process_cpu(),
             },
             unreachable_stores: self.stores.unreachable(),
+            suspect_files: self.stores.clients().storage.take_suspects(),
             reaches_peers: self.worker.port.is_some() && self.stores.membership.peers.are_reachable(),
             draining,
             spooled_bytes: attempts.spooled_bytes(),
@@ -205,6 +206,7 @@ impl Lease<'_> {
             }
             ToWorker::Peers(changes) => self.stores.membership.peers.update(&changes),
             ToWorker::Discard { stages } => self.stores.membership.discard(&stages),
+            ToWorker::ExcludedStores(positions) => self.stores.exclude_only(&positions),
             ToWorker::Refused(error) => return Err(error),
             ToWorker::Welcome(_) => return Err(ErrorKind::Protocol.with("a second welcome")),
         }

@@ -54,6 +54,11 @@ impl Stores {
         self.clients.clone()
     }
 
+    pub(crate) fn exclude_only(&self, positions: &[usize]) {
+        let storage = &self.clients.storage;
+        (0..storage.store_count()).for_each(|store| storage.set_excluded(store, positions.contains(&store)));
+    }
+
     pub(crate) fn unreachable(&self) -> Vec<usize> {
         self.clients.storage.unreachable_stores()
     }

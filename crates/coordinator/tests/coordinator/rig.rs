@@ -306,6 +306,7 @@ pub fn heartbeat(spooled_bytes: Vec<(AttemptId, u64)>) -> ToCoordinator {
         number: 0,
         vitals: Default::default(),
         unreachable_stores: Vec::new(),
+        suspect_files: Vec::new(),
         reaches_peers: true,
         draining: false,
         spooled_bytes,

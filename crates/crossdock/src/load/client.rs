@@ -6,17 +6,18 @@ use anyhow::{Context, Result, anyhow};
 use crossdock_plan::TableColumn;
 use crossdock_resources::AbortOnDropHandle;
 use futures::{Stream, StreamExt};
-use reqwest::{Body, Client, Method, RequestBuilder, Response};
+use reqwest::{Body, Client, Method, RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
 use super::Login;
-use super::store::Store;
+use super::store::{NoDirectWay, Store};
 
 /// A file has at most 10,000 parts, so they grow after every thousand.
 const PART_BYTES: usize = 8 << 20;
 const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
+const STORE_CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_secs(3);
 
 /// The coordinator drops the load, and its files, when this is dropped or the process ends.
 pub struct Load<'a> {
@@ -108,10 +109,6 @@ impl<'a> Load<'a> {
         route: &str,
         chunks: impl Stream<Item = Vec<u8>> + Unpin,
     ) -> Result<()> {
-        #[derive(Deserialize)]
-        struct Signed {
-            url: String,
-        }
         let mut chunks = chunks.fuse();
         let mut e_tags = Vec::new();
         let mut bytes = 0;
@@ -126,12 +123,36 @@ impl<'a> Load<'a> {
                 break;
             }
             bytes += part.len();
-            let request = self.api.request(Method::POST, &format!("{route}/parts/{}", e_tags.len()));
-            let Signed { url } = self.api.send(request).await?.json().await?;
-            e_tags.push(store.put(&url, part.into()).await?);
+            let url = self.sign_part(route, e_tags.len()).await?;
+            let e_tag = tokio::select! {
+                sent = store.put(&url, part.into()) => sent?,
+                error = self.until_store_is_away(route, e_tags.len() + 1) => return Err(error),
+            };
+            e_tags.push(e_tag);
         }
         let parts = json!({"e_tags": e_tags, "bytes": bytes});
-        self.api.send(self.api.request(Method::POST, route).json(&parts)).await.map(drop)
+        self.api.send_for_direct_upload(self.api.request(Method::POST, route).json(&parts)).await.map(drop)
+    }
+
+    async fn sign_part(&self, route: &str, index: usize) -> Result<String> {
+        #[derive(Deserialize)]
+        struct Signed {
+            url: String,
+        }
+        let request = self.api.request(Method::POST, &format!("{route}/parts/{index}"));
+        Ok(self.api.send_for_direct_upload(request).await?.json::<Signed>().await?.url)
+    }
+
+    /// A paused store looks like a slow link from here. But the coordinator then refuses to sign the next part.
+    async fn until_store_is_away(&self, route: &str, next_index: usize) -> anyhow::Error {
+        loop {
+            tokio::time::sleep(STORE_CHECK_INTERVAL).await;
+            if let Err(error) = self.sign_part(route, next_index).await
+                && error.is::<NoDirectWay>()
+            {
+                return error;
+            }
+        }
     }
 
     /// Returns the number of rows added.
@@ -164,8 +185,20 @@ impl Api<'_> {
     }
 
     async fn send(&self, request: RequestBuilder) -> Result<Response> {
-        let response = request.send().await.map_err(reqwest::Error::without_url);
-        accepted(response.with_context(|| self.no_answer())?).await
+        accepted(self.answer_to(request).await?).await
+    }
+
+    /// If the file's store is unavailable, the coordinator may still be able to put the file on others.
+    async fn send_for_direct_upload(&self, request: RequestBuilder) -> Result<Response> {
+        let response = self.answer_to(request).await?;
+        match response.status() {
+            StatusCode::SERVICE_UNAVAILABLE => accepted(response).await.context(NoDirectWay),
+            _ => accepted(response).await,
+        }
+    }
+
+    async fn answer_to(&self, request: RequestBuilder) -> Result<Response> {
+        request.send().await.map_err(reqwest::Error::without_url).with_context(|| self.no_answer())
     }
 
     fn no_answer(&self) -> String {

@@ -181,6 +181,8 @@ fn too_fine(error: Error, column: &str) -> Error {
     error.context(format_args!("column \"{column}\"")).with_hint(hint)
 }
 
+pub(crate) const PAGE_CRC_MISMATCH: &str = "the file is damaged: a page fails its checksum";
+
 fn damaged(reason: impl Into<String>) -> Error {
     ErrorKind::Corrupt.with(reason)
 }

@@ -97,7 +97,7 @@ impl Stream {
         self.held.grow_to(self.stored_left())?;
         let stored = self.bytes.take(self.stored_left())?;
         if crc32fast::hash(&stored) != expected {
-            return Err(damaged("the file is damaged: a page fails its checksum"));
+            return Err(damaged(super::PAGE_CRC_MISMATCH));
         }
         self.checked = Some(stored);
         Ok(())

@@ -135,10 +135,11 @@ fn read_vector(
 ) -> impl Future<Output = Result<RoaringTreemap>> + use<> {
     let storage = source.reader.storage.clone();
     async move {
-        let blob = storage.read_file(&file, range).await?;
-        decode_vector(&blob)
-            .filter(|positions| positions.len() == rows)
-            .ok_or_else(|| ErrorKind::Corrupt.with(format!("a deletion vector in {file} is damaged")))
+        let damaged = || ErrorKind::Corrupt.with(format!("a deletion vector in {file} is damaged"));
+        let decode = |blob: bytes::Bytes| {
+            decode_vector(&blob).filter(|positions| positions.len() == rows).ok_or_else(damaged)
+        };
+        storage.read_file_checked(&file, range, &decode).await
     }
 }
 

@@ -16,4 +16,4 @@ mod origin;
 pub(crate) use blocks::{Block, Blocks};
 pub(crate) use chunk::{ChunkBytes, Fetcher, ReadAhead, past_the_end};
 pub(crate) use downloads::Downloads;
-pub(crate) use origin::{Origin, tail_of};
+pub(crate) use origin::{Origin, read_tail, tail_of};

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crossdock_protocol::{FileId, Result};
+use crossdock_protocol::{ErrorKind, FileId, Result};
 use crossdock_storage::Storage;
 
 use crate::Footer;
@@ -33,6 +33,19 @@ pub(crate) fn tail_of(file: &FileId) -> Range<u64> {
     start..file.bytes
 }
 
+/// Reads a `range` that reaches the end of the file. Of two copies, it takes one in which that range is whole. If there
+/// is none, the damage may still lie where no reader looks, so each part is checked again when it is used.
+pub(crate) async fn read_tail(storage: &Storage, file: &FileId, range: Range<u64>) -> Result<Bytes> {
+    if storage.store_count() > 1 {
+        let check = |tail: Bytes| BlockChecksums::verify_tail(&tail, file.bytes).map(|()| tail);
+        match storage.read_file_checked(file, range.clone(), &check).await {
+            Err(error) if error.kind == ErrorKind::Corrupt => {}
+            outcome => return outcome,
+        }
+    }
+    storage.read_file(file, range).await
+}
+
 impl Origin {
     pub fn file(&self) -> &FileId {
         match self {
@@ -51,7 +64,7 @@ impl Origin {
     pub async fn read(&self, storage: &Storage, range: Range<u64>) -> Result<Bytes> {
         match self {
             Self::Opened(footer) if range != tail_of(&footer.file) => footer.read_range(storage, range).await,
-            _ => storage.read_file(self.file(), range).await,
+            _ => read_tail(storage, self.file(), range).await,
         }
     }
 

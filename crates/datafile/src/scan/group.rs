@@ -20,9 +20,9 @@ use super::indexes::Narrowed;
 use super::summary::{Summary, SummaryBuilder};
 use super::{Job, TestKind};
 use crate::Footer;
-use crate::decode::{Column, FILLED_LEAF_BYTES, Rows, all_leaves, leaves, reopening};
+use crate::decode::{Column, FILLED_LEAF_BYTES, PAGE_CRC_MISMATCH, Rows, all_leaves, leaves, reopening};
 use crate::deletes::Deletes;
-use crate::fetch::{Fetcher, ReadAhead};
+use crate::fetch::{Blocks, Fetcher, ReadAhead};
 use crate::footer::range_of;
 use crate::memory::Held;
 
@@ -223,7 +223,8 @@ impl Group {
         if first == end {
             return Ok(None);
         }
-        if self.next_row == 0 {
+        let is_first_read = self.next_row == 0;
+        if is_first_read {
             // This comes after the group is opened, so that its data and its deletes arrive side by side.
             self.live =
                 deletes.live_rows(&self.selected.split, &self.selected.footer, self.selected.group)?;
@@ -236,8 +237,21 @@ impl Group {
         };
         let mut outcome = read(self);
         if outcome.as_ref().is_err_and(|error| job.needs_last_resort(error)) && !self.is_reopening() {
-            self.begin_reopening(job);
+            self.begin_reopening(job, &job.blocks);
             outcome = read(self);
+        }
+        // Damage that no checksum has found may have spoilt the group's earlier rows too.
+        let may_go_on = |error: &Error| {
+            error.kind == ErrorKind::Corrupt && (is_first_read || error.message.contains(PAGE_CRC_MISMATCH))
+        };
+        if outcome.as_ref().is_err_and(may_go_on) && !self.selected.footer.has_block_checksums() {
+            for copy in job.blocks.reader().each_copy(&self.selected.footer.file) {
+                self.begin_reopening(job, &Blocks::new(copy, job.resources.clone(), job.blocks.kind()));
+                outcome = read(self);
+                if !outcome.as_ref().is_err_and(may_go_on) {
+                    break;
+                }
+            }
         }
         match outcome {
             Ok(batch) => {
@@ -257,9 +271,9 @@ impl Group {
     }
 
     /// Closes every column's decoder. From here on only one is open at a time.
-    fn begin_reopening(&mut self, job: &Job) {
+    fn begin_reopening(&mut self, job: &Job, blocks: &Blocks) {
         let Selected { split, footer, group, .. } = &self.selected;
-        let fetcher = Fetcher::new(&job.blocks, &job.memory, footer, *group, self.ahead);
+        let fetcher = Fetcher::new(blocks, &job.memory, footer, *group, self.ahead);
         let run_bytes = job.resources.memory_bytes() / 4 / self.columns.len().max(1);
         let reopening = |(column, field): (usize, Option<usize>)| {
             let described = split.in_file(&job.columns[column]);

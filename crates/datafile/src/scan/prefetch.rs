@@ -229,7 +229,9 @@ fn load_footer(file: &FileId, tail: Option<PendingTail>, job: &Job) -> Result<He
     let footer = match cache.get(file) {
         Some(footer) => footer,
         None => {
-            let footer = read_footer(file, tail, job).map_err(|error| {
+            let from_any_copy =
+                |error| job.resources.wait(job.blocks.reader().footer_of_any_copy(file, error));
+            let footer = read_footer(file, tail, job).or_else(from_any_copy).map_err(|error| {
                 if error.kind != ErrorKind::OutOfMemory {
                     job.blocks.forget(file, std::iter::empty());
                 }

@@ -192,9 +192,11 @@ async fn join_parts(
     Json(parts): Json<Parts>,
 ) -> Result<(), HttpError> {
     let load = loads.find(id, &user)?;
-    let upload = load.direct.lock().remove(&number).ok_or_else(|| not_under_way(number))?;
+    let upload = load.direct.lock().get(&number).cloned().ok_or_else(|| not_under_way(number))?;
     let upload = upload.lock().await.take().ok_or_else(|| not_under_way(number))?;
     upload.finish_presigned(parts.e_tags, parts.bytes).await?;
+    // After a failure the entry stays, so that the client may send the file through us instead.
+    load.direct.lock().remove(&number).ok_or_else(|| not_under_way(number))?;
     let path = load.path_of(number);
     let found = database.coordinator().storage().find(&path).await?;
     let missing = || ErrorKind::Corrupt.with(format!("file {number} is missing from the store"));

@@ -148,7 +148,6 @@ async fn a_tables_file_is_read_from_whichever_of_its_two_stores_has_it() {
         storage.put(path, bytes.clone()).await.unwrap();
         store.delete(path).await.unwrap();
         assert_eq!(storage.get(path).await.unwrap(), bytes);
-        assert_eq!(storage.get_at_most(path, 100).await.unwrap(), bytes);
         assert_eq!(storage.get_range(path, 0..100).await.unwrap(), bytes);
         assert!(storage.find(path).await.unwrap().is_some());
     }

@@ -91,3 +91,35 @@ async fn an_upload_is_not_taken_for_abandoned_by_the_time_of_day() {
     upload.finish().await.unwrap();
     assert_eq!(store.storage().get("table/file").await.unwrap(), noise(THREE_PARTS));
 }
+
+#[tokio::test]
+async fn a_replacement_takes_the_place_of_only_the_object_that_it_saw() {
+    const PATH: &str = "table/file";
+    let store = TestStore::start().await;
+    let storage = store.storage();
+    let set = async |content: Option<&'static str>| match content {
+        Some(content) => storage.put(PATH, content.into()).await.unwrap(),
+        None => storage.delete(PATH).await.unwrap(),
+    };
+    for length in [100, THREE_PARTS] {
+        for seen in [None, Some("seen")] {
+            for meanwhile in [seen, None, Some("later")] {
+                set(seen).await;
+                let mut upload = storage.replacement(PATH).await.unwrap();
+                upload.write(noise(length)).await.unwrap();
+                if meanwhile != seen {
+                    set(meanwhile).await;
+                }
+                upload.finish().await.unwrap();
+                let expected =
+                    if meanwhile == seen { Some(noise(length)) } else { meanwhile.map(Into::into) };
+                assert!(
+                    storage.get(PATH).await.ok() == expected,
+                    "{length} bytes, {seen:?}, then {meanwhile:?}"
+                );
+            }
+        }
+    }
+    set(None).await;
+    eventually("the refused uploads are gone", || leftovers(&store).is_empty()).await;
+}

@@ -515,13 +515,7 @@ impl Digest {
 
 /// The request that wrote `file` may have failed after it had reached one of the two stores.
 async fn complete_copies(storage: Storage, file: Stored) -> Result<(), Error> {
-    let [home, second] = storage.holders_of(&file.path).collect::<Vec<_>>()[..] else { return Ok(()) };
-    for (from, to) in [(home, second), (second, home)] {
-        if storage.store(to).find(&file.path).await?.is_none() {
-            storage.copy_between(from, to, &file.path, file.bytes).await?;
-        }
-    }
-    Ok(())
+    storage.complete_copies(&file.path).await.map(drop)
 }
 
 async fn copy(chunks: impl Stream<Item = Result<bytes::Bytes, Error>>, upload: &mut Upload) -> S3Result<()> {

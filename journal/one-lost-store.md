@@ -1,0 +1,71 @@
+# One lost store of several
+
+## The problem
+
+Every table file had two copies, but the second served only to refill a lost disk. An outside review of a7173281 showed three needless stops:
+
+| Fault, with one store of several | Before | Now |
+|---|---|---|
+| It is down, and a table is scanned | No answer after 45 s | The answer. A refused connection costs nothing, and a silent store about 2.5 s, once for each node |
+| One bit is flipped in each of its files | XX001 | The answer, and the copies are repaired |
+| It is down, and holds a part of a result | 124 s of standstill | 22 s, and the time to compute that part |
+| It is down, holds no root, and rows are inserted | 58030 after 2 minutes | 2.0 s for the first `INSERT`, and no wait for later ones |
+
+The new figures are from the logs of `tests/test_lost_store.py` and `tests/test_spool_faults.py`, with debug builds on a busy machine.
+Only the chosen designs were built. The others were rejected by argument.
+
+## One rule of placement
+
+An object has three places: its home and the next two stores. It is written to the first of them that answer, two for a table's file and one for the spool.
+With all stores present that is where files already were, so nothing is migrated. The spool had this rule alone, in code of its own. Both now go through `storage/src/failover.rs`.
+
+| Option | Why not |
+|---|---|
+| Write one copy, and the second later | An acknowledged write would rest on one disk |
+| Record each file's stores in its manifest | Iceberg has no field for it, other tools' commits would lack it, and moving a file would take a commit |
+| Any store may stand in, not only the third | Finding that a file is absent, and deleting it, would take a request to every store |
+| Leave the stand-in where it is | Each read of such a file would miss first, for good, and two stores that are not neighbours would share files for good |
+
+A healthy read sends the same one request as before. What a healthy cluster of three or more stores does pay: a deletion, and the lookup of a file that
+does not exist, go to three stores instead of two. With two or more, a file's tail, up to about 128 KiB, gets one more CRC when it is fetched. Neither was timed.
+
+## Why a returning store needs a fence
+
+Our own files have unique names, so an old copy is never a wrong one. But another tool may delete `day-1.parquet` and write a new one while a store is away.
+That store then returns with a sound file of the right name and the wrong rows. It cannot know: a paused process does not notice its pause. Nor can a worker that was idle.
+
+So the coordinator decides. It *excludes* a store by recording the absence in the other stores' marks, and tells each worker before that worker's next task.
+A timeout decides only when that happens. Excluding a healthy store costs some copying, and nothing else.
+
+The record holds the sequence that the absent store's mark had reached. Without it, the store would look like one with an old disk. If a neighbour then lost its disk,
+the cluster would refuse to start, though every file still had a copy.
+
+Old and empty disks catch up through a restart of the coordinator. That would have been the smallest design here too, but then a pause of three seconds
+would fail every statement in flight, where before it only delayed them. Catching up while serving has one race: a copy can land after the sweeper has deleted its source.
+Only the coordinator deletes, so a lock in its memory is enough, held for 16 copies at a time.
+
+## Repair
+
+Checksums are verified above the storage layer, so readers now pass their check down, and storage tries each copy until one passes.
+A worker names the file in its next heartbeat, and the coordinator repairs it. Workers could have repaired a damaged copy by a conditional write, but not a missing one:
+only the coordinator can tell a lost copy from one that is being deleted. The source is verified in the same read that is copied, since a failing disk need not give the same bytes twice.
+
+Another tool's Parquet has at most CRCs of its pages, which prove nothing about headers or the footer, so it is never used to overwrite a copy.
+A scan goes on from the other copy after a page fails its CRC, or if it has taken nothing from the row group yet. After any other error in mid-group, the rows that it has passed on may be wrong, and the query fails.
+
+## A result on a lost store
+
+The two minutes were there because new rows might contradict those that the client had, and the old output was forgotten as soon as it was withdrawn.
+Now it is set aside instead. On a contradiction, the scheduler withdraws the new output, reinstates the old ones, and the query waits as it used to.
+The alternative was to give up early only where the plan proves that a second run is the same. That rules out every partial aggregate, although most come out the same in practice.
+
+## Wrong guesses
+
+- That going back ends the recomputation. Attempts that were already running reported later, contradicted again, and failed the query.
+  The simulation showed it at seed 218, once it no longer excused XX001 after a lost store. In 3,000 seeds it now has 27 contradicted results and about 600 outputs reinstated for a contradicted input.
+- That the task which waits for an absent store is harmless. It held the root during its wait, which pinned a dropped table, so its files stayed.
+- That a smaller worker would make a partly sent `DISTINCT` come out differently. It gave the same rows. The cluster test changes a file behind the cluster's back instead.
+
+## Not done
+
+A coordinator still starts only with every store. The names that were written during an absence are kept in memory, and the takeover reads every mark as a witness.
