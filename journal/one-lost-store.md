@@ -64,6 +64,7 @@ The alternative was to give up early only where the plan proves that a second ru
 - That going back ends the recomputation. Attempts that were already running reported later, contradicted again, and failed the query.
   The simulation showed it at seed 218, once it no longer excused XX001 after a lost store. In 3,000 seeds it now has 27 contradicted results and about 600 outputs reinstated for a contradicted input.
 - That the task which waits for an absent store is harmless. It held the root during its wait, which pinned a dropped table, so its files stayed.
+- That only deletions race with a copy. The sweeper also aborts uploads in the folders of finished writes, and once took the repair of a large file for one. It now takes the same lock.
 - That a smaller worker would make a partly sent `DISTINCT` come out differently. It gave the same rows. The cluster test changes a file behind the cluster's back instead.
 
 ## Not done

@@ -244,6 +244,8 @@ pub(crate) async fn run(shared: Arc<Shared>) {
 pub(crate) async fn abort_uploads_in(shared: &Shared, folders: &[&str]) {
     let storage = &shared.files.storage;
     let abort = async {
+        // Our own copies of committed files are uploads in these folders too, and must not be aborted.
+        let _turn = storage.begin_deletion().await;
         let mut uploads = storage.unfinished_uploads(TABLES_FOLDER).await?;
         uploads.retain(|upload| folders.iter().any(|folder| upload.path.starts_with(&format!("{folder}/"))));
         if !uploads.is_empty() {
