@@ -47,6 +47,7 @@ to divide two prices and sum the quotients, and 18 ns to trim and sum a stored p
 
 `tests/fuzz/digits.py` compares random queries with PostgreSQL 15, to the last zero. Its first 900 found one difference. I had taken the scale of a logarithm
 from its true size, but PostgreSQL estimates that from the operand's first eight digits at most, so `ln(exp(10.0))` had a place too few.
+Another 3,470 found one more, where PostgreSQL is off: it rounds `exp(-0.00000001)` up, though the 17th place is a 4. We keep the nearest value.
 
 Two differences are deliberate. PostgreSQL 15 gives 0 for `power(0.1, 20)`, and we keep its digits. And a value has at most 400 digits on each side of its point,
 which bounds the work on one row. An earlier difference is gone: a quotient beyond 10¹⁶ now loses its fraction, as it does there.
