@@ -70,3 +70,6 @@ The alternative was to give up early only where the plan proves that a second ru
 ## Not done
 
 A coordinator still starts only with every store. The names that were written during an absence are kept in memory, and the takeover reads every mark as a witness.
+
+Once, after three cut-offs under load, some file did not end with exactly two copies, though no statement had failed. The test did not say which file, and eight runs that looked for it found none.
+The guess is a request that TCP delivered after the store had caught up, which would leave a third copy, or one copy of a deleted file. That is not proved. The test now prints such files.

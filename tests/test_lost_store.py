@@ -73,7 +73,11 @@ def test_no_statement_fails_while_a_store_comes_and_goes_under_load(outage):
 
     clients.run_through(come_and_go, rounds=3)
     assert terms([cluster.coordinator]) == 1
-    wait_until(lambda: has_two_copies_of_each_file(cluster.stores), "two copies of each file")
+    try:
+        wait_until(lambda: has_two_copies_of_each_file(cluster.stores), "two copies of each file")
+    finally:
+        copies = Counter(file for store in cluster.stores for file in files_of(store))
+        print({file: count for file, count in copies.items() if count != 2})
     for store in cluster.stores:
         lose_disk(cluster, store)
     without_caches(cluster)
