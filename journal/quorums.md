@@ -52,6 +52,11 @@ A coordinator that cannot reach the first store cannot tell an outage from its o
 minutes, so that queries could be cancelled. Now nobody logs in until the epoch is confirmed. Connections and tokens from before
 still watch and cancel queries, and see no other user's SQL unless a check succeeds. A timeout there only hides more.
 
+A recorded run with 120 faults showed that this was too strict in two ways. Two logins failed after the 13 s that a client had to log in, so that
+time now stands still during an outage. And a `CANCEL QUERY` took 14 s, since it came on a new connection. So a user who has a query of their
+own in flight is let in without a check. They have a session there already, and a second can do no more. Their password is the one that this
+coordinator last knew, so whoever else has that can then list and cancel queries too, but read no table.
+
 The 1.5 s for which a check was trusted is gone too, and with it a successor's wait of 1.5 s before its first write. Describing a
 statement now needs a check of its own. On the PostgreSQL wire, that check also serves whatever had arrived before it began, so a
 statement that is described and run in one round trip still reads the root once. A Flight client that prepares pays one more read.

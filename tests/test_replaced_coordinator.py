@@ -239,12 +239,11 @@ def test_a_query_can_be_cancelled_while_the_store_and_every_worker_are_away(star
     query, pid = wait_for_state(cluster, sql, "running"), job.connection.info.backend_pid
     cluster.workers[0].kill()
     cluster.wait_for_workers(0)
-    token = http(f"{cluster.http_url}/api/login", ("admin", cluster.password), "")[1]["token"]
-    cluster.stay_logged_in().stores[0].pause()
+    cluster.stores[0].pause()
     if way == "the console":
-        assert http(f"{cluster.http_url}/api/queries/{query}/cancel", None, "", headers={"Authorization": f"Bearer {token}"})[1]["cancelled"]
+        assert http(f"{cluster.http_url}/api/queries/{query}/cancel", ("admin", cluster.password), "")[1]["cancelled"]
     else:
-        cluster.query(f"CANCEL QUERY '{query}'" if way == "CANCEL QUERY" else f"SELECT {way}({pid})")
+        cluster.connect(connect_timeout=5).execute(f"CANCEL QUERY '{query}'" if way == "CANCEL QUERY" else f"SELECT {way}({pid})")
     with pytest.raises(psycopg.errors.QueryCanceled):
         job.rows()
 
@@ -378,6 +377,7 @@ def test_one_that_is_cut_off_with_a_first_store_that_is_replaced_answers_nothing
     old, relay = cluster.coordinator, Relay(cluster.stores[1].host, cluster.store_port)
     old.options[1] = f"{cluster.store_urls[0]},http://{relay.address}"
     cluster.restore().query("CREATE VIEW v AS SELECT 1 AS n")
+    cluster.query(f"CREATE USER eve PASSWORD '{PASSWORD}' ROLE administer")
     session = cluster.connect()
     relay.cut()
     assert session.execute("SELECT n FROM v").fetchall() == [(1,)]
@@ -390,7 +390,19 @@ def test_one_that_is_cut_off_with_a_first_store_that_is_replaced_answers_nothing
         wait_until(lambda: "may not know that it has been replaced" in successor.log(), "the successor to wait")
         cluster.recover()
     run_at(successor, cluster, "DROP VIEW v")
-    assert not answers_given({"a read": asking(session, "SELECT n FROM v"), "a login": cluster.connect})
+    assert not answers_given({"a read": asking(session, "SELECT n FROM v"), "a login": lambda: cluster.connect("eve", PASSWORD)})
+
+
+def test_a_login_waits_out_an_outage_that_is_longer_than_the_time_to_log_in(start_cluster):
+    cluster = start_cluster(workers=0)
+    cluster.stores[0].pause()
+    with ThreadPoolExecutor(2) as pool:
+        logins = [pool.submit(cluster.connect), pool.submit(flight, cluster)]
+        done, _ = wait(logins, timeout=18)
+        cluster.stores[0].resume()
+        assert not done
+        for login in logins:
+            login.result().close()
 
 
 def test_losing_the_second_store_and_half_of_the_workers_stops_no_read_or_login(start_cluster):

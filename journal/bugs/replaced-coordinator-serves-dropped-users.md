@@ -13,7 +13,7 @@ At first they exited at once, but then a coordinator that was tried out on a cop
 Earlier fixes let a login go ahead after a second of silence, so that queries could be cancelled during an outage. They limited that by the number of workers, by time, and to users with a query to cancel.
 A coordinator that nobody could tell still let a dropped user in. See [quorums](../quorums.md).
 
-**Cost.** Nobody logs in while the first store is away. Connections and tokens from before can still watch and cancel queries, without other users' SQL.
+**Cost.** Logins wait while the first store is away, but for a user who has a query in flight there. Connections and tokens from before can still watch and cancel queries, without other users' SQL.
 
 **Test.** `tests/test_replaced_coordinator.py::test_a_replaced_coordinator_that_its_successor_cannot_tell_lets_in_no_dropped_user`, and the tests around it.
 

@@ -6,7 +6,7 @@ Hang. Fixed.
 
 **Cause.** [An earlier fix](late-worker-is-not-believed.md) waited without a limit for half of the workers that the root lists. That list keeps a worker for up to a minute after it has left, and only a commit shortens it, which the wait held up.
 
-**Fix.** A worker's departure is committed at once, and `crossdock recover` ends any wait ([quorums](../quorums.md)). Meanwhile `/ready` fails, and a PostgreSQL login is told why before its time is up.
+**Fix.** A worker's departure is committed at once, and `crossdock recover` ends any wait ([quorums](../quorums.md)). Meanwhile `/ready` fails, and the log says for whom it waits.
 The first fix ended the wait after 45 s, and so let old disks be served again.
 
 **Cost.** A backup lists no worker if they were all retired before the coordinator stopped. Each departure costs a commit.

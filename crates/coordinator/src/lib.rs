@@ -271,11 +271,6 @@ impl Coordinator {
         self.0.catalog.leadership().obstacle().is_some()
     }
 
-    /// What to tell a client that can wait no longer for the epoch to be confirmed.
-    pub fn why_unconfirmed(&self) -> Error {
-        self.0.tenure.why_unconfirmed()
-    }
-
     /// Whether one of several stores of our own fails to show, now, that it has all its files. Until it does, the loss
     /// of another's disk may lose tables.
     pub async fn may_lack_copies(&self) -> bool {

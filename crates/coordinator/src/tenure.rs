@@ -111,7 +111,7 @@ impl Tenure {
         self.is_in_doubt.load(SeqCst)
     }
 
-    pub(crate) fn why_unconfirmed(&self) -> Error {
+    fn why_unconfirmed(&self) -> Error {
         match self.catalog.leadership().obstacle() {
             None | Some(Obstacle::Predecessor(..)) => {
                 ErrorKind::StoreUnavailable.with("the store that holds the catalog does not answer")

@@ -9,6 +9,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_session::Database;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
@@ -25,8 +26,8 @@ use crate::presence::keep_asking;
 pub(crate) const UNSENT_BYTES: usize = 128 << 10;
 
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
-/// For a login's wait for the catalog. It ends early enough for the client to be told why.
-pub(crate) const CONFIRMATION_TIMEOUT: Duration = LOGIN_TIMEOUT.saturating_sub(Duration::from_secs(2));
+/// The part of that time which a login still has once the epoch is confirmed.
+const LOGIN_GRACE: Duration = Duration::from_secs(2);
 const BYTES_BEFORE_LOGIN: usize = 64 << 10;
 
 pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
@@ -39,6 +40,16 @@ pub(crate) type Socket = Box<dyn Duplex>;
 pub(crate) async fn too_late_to_log_in() -> Error {
     crossdock_resources::sleep_unpaused(LOGIN_TIMEOUT).await;
     ErrorKind::Protocol.with("the client did not log in")
+}
+
+/// The same for the login itself. That waits for a store as long as a statement would, which is not the client's fault.
+pub(crate) async fn login_is_overdue(database: &Database) -> Error {
+    let outage = async {
+        crossdock_resources::sleep_unpaused(LOGIN_TIMEOUT - LOGIN_GRACE).await;
+        database.coordinator().confirm_epoch_for_login().await.ok();
+        crossdock_resources::sleep_unpaused(LOGIN_GRACE).await;
+    };
+    tokio::join!(too_late_to_log_in(), outage).0
 }
 
 /// A connection of which only the start is read until it has logged in. HTTP/2 would buffer a megabyte of

@@ -98,8 +98,33 @@ impl Database {
     /// For protocols that send the password itself.
     pub async fn log_in(&self, name: &str, password: Secret, address: IpAddr) -> Result<User> {
         let proved = self.users().check_password(name, password).await?;
-        self.coordinator.confirm_epoch_for_login().await?;
+        self.confirm_login(proved.as_ref()).await?;
         self.users().conclude_login(name, proved, address).await
+    }
+
+    /// Call it before saying whether a password is right. `proved` is the user whose it is, if it is.
+    ///
+    /// A user with a query in flight is let in even if the epoch cannot be confirmed, so that they can cancel it. They
+    /// have a session here already, and a second one can do no more than the first.
+    pub async fn confirm_login(&self, proved: Option<&User>) -> Result<()> {
+        const POLL_INTERVAL: Duration = Duration::from_millis(200);
+        let coordinator = &self.coordinator;
+        let is_theirs = |query: &QueryStatus| {
+            query.state.is_in_flight() && proved.is_some_and(|user| user.id == query.user_id)
+        };
+        let for_a_cancel = async {
+            loop {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                if !coordinator.is_challenged() && coordinator.queries().iter().any(is_theirs) {
+                    return coordinator.confirm_epoch_or_doubt().await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = coordinator.confirm_epoch_for_login() => outcome,
+            outcome = for_a_cancel => outcome,
+        }
     }
 
     /// Call it before accepting or refusing a token. A good one is like an open connection: whatever it is used for

@@ -44,7 +44,7 @@ use crate::bodies;
 use crate::handover::Gate;
 use crate::http::{authenticate, bearer_token};
 use crate::relay;
-use crate::sockets::{Rationed, Socket, Tls, too_late_to_log_in};
+use crate::sockets::{Rationed, Socket, Tls, login_is_overdue};
 use crate::tunnel::{Accepted, Arrival};
 
 const MAX_REQUEST_BYTES: usize = 16 << 20;
@@ -163,11 +163,10 @@ impl Door {
 
     /// Resolves only if the time to log in passes and no call has done so.
     async fn stays_shut(&self) -> Error {
-        let error = too_late_to_log_in().await;
-        if self.login.is_cancelled() {
-            std::future::pending::<()>().await;
+        match self.login.run_until_cancelled(login_is_overdue(&self.database)).await {
+            Some(error) => error,
+            None => std::future::pending().await,
         }
-        error
     }
 }
 

@@ -17,7 +17,7 @@ use super::cancel::CancelKey;
 use super::latecomer::{Introduction, PassedOn};
 use super::options::settings_in;
 use super::wire::{Wire, malformed};
-use crate::sockets::{CONFIRMATION_TIMEOUT, Socket};
+use crate::sockets::Socket;
 use crate::tunnel::{Accepted, Arrival};
 
 /// Begins a startup parameter that asks for an extension of the protocol. We know none.
@@ -204,12 +204,7 @@ async fn authenticate(
     let proof = proof.into_sasl_response().map_err(malformed)?.data;
     let signature = scram.on_client_final_message(&proof).ok();
     let proved = user.filter(|_| signature.is_some());
-    crossdock_resources::timeout_unpaused(
-        CONFIRMATION_TIMEOUT,
-        server.database.coordinator().confirm_epoch_for_login(),
-    )
-    .await
-    .ok_or_else(|| server.database.coordinator().why_unconfirmed())??;
+    server.database.confirm_login(proved.as_ref()).await?;
     let user = server.database.users().conclude_login(name, proved, client).await?;
     wire.output.send(Authentication::SASLFinal(signature.unwrap_or_default().into()))?;
     wire.output.send(Authentication::Ok)?;

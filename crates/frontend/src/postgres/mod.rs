@@ -36,7 +36,7 @@ use self::latecomer::Latecomer;
 use self::login::Greeting;
 use crate::handover::{Admission, GRACE, Gate};
 use crate::presence::while_present;
-use crate::sockets::{Tls, too_late_to_log_in};
+use crate::sockets::{Tls, login_is_overdue};
 
 const MAX_SESSIONS: usize = 4096;
 
@@ -91,7 +91,7 @@ impl Server {
         };
         let (greeting, client) = tokio::select! {
             greeting = greeting => greeting?,
-            error = too_late_to_log_in() => return Err(error),
+            error = login_is_overdue(&self.database) => return Err(error),
         };
         let (mut wire, session, introduction) = match greeting {
             Greeting::Session(wire, session, introduction) => (wire, session, introduction),
