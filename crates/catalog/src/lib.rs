@@ -179,6 +179,9 @@ impl Catalog {
             rewrites: locks::TableLocks::default(),
             commit_dates: Default::default(),
         });
+        // Every check of the epoch needs this task, so it starts first.
+        let writer = shared.clone();
+        let commits = crossdock_resources::spawn(essential(async move { writer.ledger.run().await }));
         // No write that an earlier coordinator began can commit any more.
         sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;
         let background = join(sweep::run(shared.clone()), sources::staging::keep_cleaning(shared.clone()));
@@ -187,8 +190,6 @@ impl Catalog {
         let background = join(background, readmission::keep_readmitting(shared.clone()));
         let background = join(background, repair::keep_repairing(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
-        let writer = shared.clone();
-        let commits = crossdock_resources::spawn(essential(async move { writer.ledger.run().await }));
         let catalog = Self {
             shared,
             requester: None,
