@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use crossdock_protocol::{AttemptId, ErrorKind, QueryId, TaskId, UserId, WorkerId};
 use crossdock_scheduler::{AttemptState, Command, Event, LOST_STORE_PATIENCE, STORE_PATIENCE};
-use rand::Rng;
+use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
 
 use super::{FAULTS_END, Happening, Harm, World};
 use crate::simulation::queries::Flaw;
@@ -217,8 +218,11 @@ impl World {
     pub(super) fn reinstate(&mut self, attempt: AttemptId) {
         self.partial.set_aside.remove(&attempt);
         self.partial.reinstated.insert(attempt);
-        if self.random.random_ratio(1, 4) {
-            self.within(STORE_PATIENCE / 2, Happening::RegainSecondStore);
+        // These draws have a generator of their own, so that they do not shift the run's other draws.
+        let mut random =
+            StdRng::seed_from_u64(self.scenario.seed ^ (self.partial.reinstated.len() as u64) << 40);
+        if random.random_ratio(1, 4) {
+            self.after((STORE_PATIENCE / 2).mul_f64(random.random()), Happening::RegainSecondStore);
         }
     }
 
