@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, Schema};
-use crossdock_expression::{shown, zone_label};
+use crossdock_expression::zone_label;
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Query, Relation, Rows, Scan, SourceId, SqlType, WriteTarget};
 use crossdock_protocol::Result;
@@ -123,13 +123,10 @@ fn execute(query: Query) -> Result<RecordBatch> {
 }
 
 fn answer(batch: &RecordBatch, is_number: Vec<bool>) -> Result<Answer> {
-    let texts = batch.columns().iter().map(shown).collect::<Result<Vec<_>>>()?;
-    let row =
-        |row| texts.iter().map(|column| column.is_valid(row).then(|| column.value(row).to_owned())).collect();
     Ok(Answer {
         names: batch.schema_ref().fields().iter().map(|field| field.name().clone()).collect(),
         is_number,
-        rows: (0..batch.num_rows()).map(row).collect(),
+        rows: crossdock_logic_test::rows_of(batch)?,
     })
 }
 
