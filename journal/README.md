@@ -8,6 +8,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [The baseline](baseline.md): the first whole version, which every later one is measured against.
 - [Libraries](libraries.md): why the plan and the operators are ours, and not DataFusion's.
 - [The build's time](build-time.md): where an hour of CPU went, and how a quarter of it was saved.
+- [The test loop](the-test-loop.md): statements in one process, and what a full run waits for.
 
 **Moving rows between stages**
 
@@ -30,6 +31,8 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Stragglers and poison tasks](stragglers-and-poison-tasks.md): telling a bad task from bad luck.
 - [Clean-up](clean-up.md): a sweeper deletes whatever belongs to no live query.
 - [A standby coordinator](the-standby.md): a lease says when, and the epoch makes it safe.
+- [Quorums instead of deadlines](quorums.md): no timer decides whether a disk is current.
+- [One lost store](one-lost-store.md): reads and writes go on without it.
 - [Trusting nothing on a disk](checksums.md): checksums inside each file, older disks, and mixed builds.
 
 **Sharing a cluster**
@@ -45,6 +48,8 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [What we take from DataFusion](what-we-take-from-datafusion.md): why the binder and the optimiser are ours too.
 - [The parser](the-parser.md): our own grammar, which builds the library's tree.
 - [Types that Arrow lacks](types-that-arrow-lacks.md): JSON and UUIDs are structs of one member, and the session's zone is in the type.
+- [One SQL type](one-sql-type.md): lengths and digits travel with a type.
+- [A real `numeric`](a-real-numeric.md): a scale for each value, and one rule where there is only one.
 - [One registry of functions](one-registry-of-functions.md): our own signatures, and exact powers of decimals.
 - [ASOF JOIN](as-of-joins.md): a union and a window, and no new operator.
 - [Join order](join-order.md): dynamic programming over estimates, before the query starts.
@@ -71,10 +76,16 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 **Tables**
 
 - [The catalog's root](the-catalog-root.md): one small document fences every commit.
+- [Upgrading the catalog](upgrading-the-catalog.md): old definitions are converted once.
+- [Resolved views](resolved-views.md): a view remembers what its names meant.
+- [Dating commits](dating-commits.md): `AS OF` shows only what was visible.
 - [Transactions](transactions.md): a value that is applied to the current version, and commits that share a write.
 - [Changing rows](changing-rows.md): `UPDATE`, `DELETE` and `MERGE` rewrite files, and evaluate their query once.
 - [Table metadata](table-metadata.md): planning on 700,000 files.
 - [Data in place](data-in-place.md): folders, other parties' catalogs, and delete files.
+- [One reader of files](one-reader-of-files.md): loads and queries infer and parse alike.
+- [Trusting other programs](trusting-other-programs.md): which statistics, counts and answers are checked.
+- [One state of a folder](one-state-of-a-folder.md): a statement lists each prefix once.
 - [Sharing tables](sharing-tables.md): how other Iceberg tools reach the files.
 
 **Clients**
@@ -82,6 +93,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Client protocols](client-protocols.md): PostgreSQL's for every tool, and Flight SQL for large results.
 - [What tools ask of the catalog](what-tools-ask.md): views over a few true facts, and where that stops.
 - [Large results](large-results.md): compression, and ordered parts over several connections.
+- [Passing clients on](passing-clients-on.md): one tunnel to the successor.
 - [Locks on the doors](locks-on-the-doors.md): one secret for a cluster, and no cookies.
 - [Rights, and a record of their use](rights.md): checked by the transaction, lent by views, and written to plain files.
 - [What one user can do to the others](one-user-too-many.md): calls that would not stop, the coordinator's memory, and clients that vanish.

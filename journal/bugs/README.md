@@ -2,61 +2,39 @@
 
 One file for each: how it showed, its cause, its fix, its test and who found it. [The account](../mending-the-bugs.md) sums them up.
 
-| | Fixed | Partly fixed | Open |
-|---|---|---|---|
-| Lost data | 130 | 7 | 2 |
-| Security holes | 76 | 2 | 0 |
-| Wrong answers | 162 | 15 | 4 |
-| Crashes | 31 | 0 | 0 |
-| Hangs | 51 | 2 | 0 |
-| Other broken promises | 195 | 8 | 4 |
+| | Fixed | A stated limit | Partly fixed | Open |
+|---|---|---|---|---|
+| Lost data | 139 | 2 | 1 | 0 |
+| Security holes | 78 | 0 | 0 | 0 |
+| Wrong answers | 180 | 3 | 3 | 0 |
+| Crashes | 31 | 0 | 0 | 0 |
+| Hangs | 51 | 0 | 2 | 0 |
+| Other broken promises | 199 | 1 | 4 | 3 |
 
 ## Open, or only partly fixed
 
-- [Every store and the coordinator come back empty, and a new cluster is served for good](emptied-cluster-is-founded-anew.md): lost data, partly fixed
-- [Flight SQL's JDBC driver stores other values, and does not roll back](flight-jdbc-driver-stores-other-values.md): lost data, partly fixed
-- [An `INSERT` from a text file keeps only 15 digits of an amount](insert-from-a-text-file-keeps-15-digits.md): lost data, partly fixed
-- [Old disks are served while the only worker that remembers is late, and for good after a restart](late-worker-is-not-believed.md): lost data, partly fixed
-- [A `numeric` column that an earlier version made from a query still rounds](older-numeric-column-from-a-query-rounds.md): lost data, open
-- [A replaced coordinator believes a disk from before it was replaced](paused-coordinator-believes-a-disk-from-before-its-successor.md): lost data, partly fixed
-- [A coordinator that starts from a snapshot deletes an export that was acknowledged](restore-drill-deletes-an-export.md): lost data, partly fixed
-- [A table that is made from Parquet rounds to a scale that was only inferred](table-from-parquet-rounds-to-an-inferred-scale.md): lost data, open
 - [A UUID in a Parquet file, or inside an Iceberg column, is read as `bytea`](uuid-in-parquet-is-read-as-bytes.md): lost data, partly fixed
-- [A view of an earlier version misses the replacement of what it reads](old-view-misses-the-replacement-of-its-table.md): security hole, partly fixed
-- [A replaced coordinator serves users who have been dropped](replaced-coordinator-serves-dropped-users.md): security hole, partly fixed
-- [After a handover, the audit trail has the old coordinator's address for a client](audit-trail-has-the-old-coordinators-address.md): wrong answer, open
-- [A `varchar(n)`, `char(n)` or `smallint` column accepts more than its type](column-accepts-more-than-its-type.md): wrong answer, partly fixed
-- [A commit is dated before anyone can see it](commit-is-dated-before-it-can-be-seen.md): wrong answer, open
-- [A coordinator that is cut off with the first store answers for good, once that store is replaced](coordinator-cut-off-with-the-first-store-answers-for-good.md): wrong answer, partly fixed
-- [Durations and variants in Parquet are read as they are stored](durations-and-variants-in-parquet-are-read-as-stored.md): wrong answer, partly fixed
-- [Keys that first appear after the sample are cut from JSON objects](late-json-keys-are-cut-off.md): wrong answer, partly fixed
-- [A sum of over 292 years of hours counts them as days](long-sum-of-hours-becomes-days.md): wrong answer, partly fixed
-- [Views and defaults that an earlier version stored are still read in their reader's zone](old-stored-sql-has-no-time-zone.md): wrong answer, open
 - [`pg_catalog` gives false owners, memberships and privileges](pg-catalog-gives-false-owners-and-memberships.md): wrong answer, partly fixed
-- [The text of a plain `numeric` has zeros that nobody wrote](plain-numeric-text-has-added-zeros.md): wrong answer, partly fixed
-- [A product is rounded when it is compared with a plain `numeric`](product-is-rounded-beside-a-plain-numeric.md): wrong answer, partly fixed
-- [A query that names a folder or an attached table in two ways reads two states of it](query-reads-two-states-of-a-folder.md): wrong answer, partly fixed
 - [A quoted number that no `numeric` holds makes a float of a sum](quoted-huge-number-makes-a-float.md): wrong answer, partly fixed
-- [A recursion's numbers that differ only after 16 places are taken for one](recursion-merges-close-numbers.md): wrong answer, partly fixed
-- [After a restore that missed a store, a table mixes the backup's rows with rows that were given up](restore-that-missed-a-store-reads-later-files.md): wrong answer, partly fixed
 - [A few values have a neighbouring type, and so another text](some-types-of-postgresql-are-missing.md): wrong answer, partly fixed
-- [A product or a sum that is stored differs in its 16th place](stored-product-is-rounded.md): wrong answer, partly fixed
-- [A stored quotient minus the same quotient is not zero](stored-quotient-differs-from-the-same-quotient.md): wrong answer, partly fixed
-- [A text parameter loses its trailing spaces beside a `char(n)`](text-parameter-loses-its-spaces-beside-a-char.md): wrong answer, open
 - [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, partly fixed
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
-- [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
 - [After a commit by a coordinator whose clock was ahead, other tools cannot write to that table](clock-that-was-ahead-locks-other-tools-out.md): broken promise, partly fixed
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
 - [A coordinator that no worker reaches keeps its lease](coordinator-that-no-worker-reaches-keeps-its-lease.md): broken promise, open
 - [A file that reaches the store very late is never deleted](late-file-outlasts-the-watch.md): broken promise, partly fixed
 - [Other programs can see a part of an export to a folder](other-programs-see-part-of-an-export.md): broken promise, open
 - [An outage of a location's bucket fails new statements after 4 s](outage-of-a-location-fails-new-statements.md): broken promise, partly fixed
-- [A client that was passed on in a handover cannot cancel at the old address](passed-on-client-cannot-cancel-at-the-old-address.md): broken promise, partly fixed
-- [`REPEATABLE READ` sees an attached table or a folder as it is when first read, not at the first statement](repeatable-read-pins-other-parties-tables-late.md): broken promise, partly fixed
 - [A row past a `LIMIT` fails](row-past-a-correlated-limit-fails.md): broken promise, partly fixed
-- [One tiny quotient fails a query that does not need its digits](tiny-quotient-fails-where-its-digits-are-not-needed.md): broken promise, partly fixed
-- [A statement that waits for a handover ignores its time limits](waiting-for-a-handover-ignores-time-limits.md): broken promise, partly fixed
+
+## Limits that the manual states
+
+- [A `numeric` column that an earlier version made from a query still rounds](older-numeric-column-from-a-query-rounds.md): lost data
+- [A table that is made from Parquet rounds to a scale that was only inferred](table-from-parquet-rounds-to-an-inferred-scale.md): lost data
+- [Views and defaults that an earlier version stored are still read in their reader's zone](old-stored-sql-has-no-time-zone.md): wrong answer
+- [A product or a sum that is stored differs in its 16th place](stored-product-is-rounded.md): wrong answer
+- [A stored quotient minus the same quotient is not zero](stored-quotient-differs-from-the-same-quotient.md): wrong answer
+- [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise
 
 ## Fixed: lost data
 
@@ -103,15 +81,19 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`DROP TABLE t, t` dropped a temporary table, and then the table that it hid](drop-reached-the-table-behind-a-name.md)
 - [`DROP TABLE` drops a materialized view](drop-table-drops-a-materialized-view.md)
 - [A drop through the Iceberg catalog deletes the files at once, though no purge was asked for](drop-without-purge-deletes-files.md)
+- [Every store and the coordinator come back empty, and a new cluster is served for good](emptied-cluster-is-founded-anew.md)
 - [Over Flight SQL, an empty batch of parameters repeats the last ones](empty-batch-repeats-the-last-parameters.md)
+- [Over ADBC, `execute` with an empty batch runs the statement with the last parameters](empty-batch-runs-a-prepared-statement-again.md)
 - [Over ADBC, an empty `executemany` repeats the last `execute`](empty-executemany-repeats-the-last-execute.md)
 - [`CALL expire_versions` in a transaction expired another table](expiry-in-a-transaction-hit-another-table.md)
 - [An export that is partitioned by a column whose name begins with a dot cannot be read back](export-partitioned-by-a-dotted-name-is-hidden.md)
 - [An export with `APPEND` replaces the file that it was to add to](export-with-append-replaces-a-file.md)
 - [A failed `CREATE TABLE AS` drops a table that others have since filled](failed-creation-drops-a-table-in-use.md)
+- [A loaded file's false statistics make `DELETE` remove other rows](false-statistics-delete-rows.md)
 - [A file that changes during a load gives values that it never had](file-that-changes-during-a-load.md)
 - [The files of a commit that landed in another catalog are deleted](files-of-a-landed-commit-are-deleted.md)
 - [Flight SQL accepts `set_config` and forgets it](flight-forgets-set-config.md)
+- [Flight SQL's JDBC driver stores other values, and does not roll back](flight-jdbc-driver-stores-other-values.md)
 - [Flight SQL rewrites `?` inside strings](flight-rewrites-question-marks-in-strings.md)
 - [`FOR UPDATE` was ignored in a view and at the head of a pipeline, and did not exclude another](for-update-was-ignored.md)
 - [Tables of format version 1 lose their branches and tags](format-version-1-loses-branches-and-tags.md)
@@ -125,11 +107,13 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [An ingestion puts a struct's members in by position](ingestion-swaps-struct-members.md)
 - [An `INSERT` that meets `CREATE OR REPLACE` adds files of the old types](insert-adds-files-of-old-types.md)
 - [An `INSERT` into a table of format version 1 erases its manifests' counts](insert-erases-counts-of-format-version-1.md)
+- [An `INSERT` from a text file keeps only 15 digits of an amount](insert-from-a-text-file-keeps-15-digits.md)
 - [An `INSERT` lands twice if its answer is lost and its snapshot expires](insert-lands-twice-in-another-catalog.md)
 - [After `INSERT ... VALUES` in a transaction, later inserts used the table as it had been](inserts-after-gathered-rows-used-the-old-table.md)
 - [A single store goes back by a moment as its coordinator dies, and the standby serves it](last-commit-has-no-witness.md)
 - [On S3, a late delete takes an expired file that was restored under its old name](late-delete-takes-a-file-that-was-restored.md)
 - [A replaced coordinator's late delete takes a new file of the same name](late-delete-takes-a-new-file-of-the-same-name.md)
+- [Old disks are served while the only worker that remembers is late, and for good after a restart](late-worker-is-not-believed.md)
 - [During a handover, a timeout discards a `BEGIN`, and the rest of the transaction commits alone](latecomers-timeout-discards-its-begin.md)
 - [A file that a commit names by another spelling of its URL can be deleted while it is live](live-file-under-another-spelling-is-deleted.md)
 - [A load drops some of the columns and rows that folders hold](load-drops-what-folders-hold.md)
@@ -146,6 +130,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A second store with an old disk acknowledges writes before anyone has checked it](old-second-store-takes-writes.md)
 - [An open `UPDATE` brings back rows that a published branch deleted](open-update-undoes-a-published-branch.md)
 - [Parameters and binary `COPY` values are not checked](parameters-not-checked.md)
+- [A replaced coordinator believes a disk from before it was replaced](paused-coordinator-believes-a-disk-from-before-its-successor.md)
 - [Piped JSON that begins with four blanks is loaded as CSV](piped-json-after-blanks-is-loaded-as-csv.md)
 - [Rebuilding a table from itself dropped writes that were acknowledged meanwhile](rebuilding-a-table-dropped-concurrent-writes.md)
 - [Refilling a table from its copy removed rows that were inserted meanwhile](refilling-a-table-from-its-copy-removed-newer-rows.md)
@@ -153,6 +138,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A replaced coordinator believes an old disk without asking the workers that it saw leave](replaced-coordinator-asks-no-worker-that-it-saw-leave.md)
 - [Replacing a table destroys a materialized view of that name](replacing-a-table-destroys-a-materialized-view.md)
 - [Restoring a backup deletes files that were committed to another party's table](restore-deletes-files-of-another-party.md)
+- [A coordinator that starts from a snapshot deletes an export that was acknowledged](restore-drill-deletes-an-export.md)
 - [The refusal of an old second store offers an option that leaves tables unreadable](restore-hint-for-lost-files.md)
 - [`--restore-revision` that is left in place gives up writes a second time](restore-option-excuses-a-later-accident.md)
 - [A restore that missed a store, or was cut short on one, leaves files with one copy for good](restore-that-missed-a-store-leaves-one-copy.md)
@@ -173,6 +159,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A statement is changed if it is not UTF-8, and cut off at a zero byte](statement-bytes-replaced-or-cut.md)
 - [`ALTER VIEW` renames a table, and `ALTER TABLE` drops a materialized view's column](statement-ignores-the-kind-of-relation.md)
 - [What followed `COPY FROM STDIN` in one string ran before its rows arrived](statements-ran-before-the-rows-of-a-copy.md)
+- [An export takes any status 200 for a finished copy](status-200-is-taken-for-a-copy.md)
 - [With `CROSSDOCK_URL` set, a command for a home whose cluster is down opens another cluster](stopped-homes-commands-open-another-cluster.md)
 - [A coordinator that stops without a crash loses the end of the audit trail](stopping-loses-the-end-of-the-audit-trail.md)
 - [A store deletes the user's files under `incoming` and `uploads` in its folder](store-deletes-the-users-folders.md)
@@ -232,6 +219,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [The name of a struct's member runs as SQL in SHOW CREATE TABLE](name-of-a-member-runs-as-sql.md)
 - [A new cluster secret opens a closed location](new-secret-opens-a-closed-location.md)
 - [An `ALTER TABLE` makes an old view trust whoever replaced its table](old-view-comes-to-trust-an-intruder.md)
+- [A view of an earlier version misses the replacement of what it reads](old-view-misses-the-replacement-of-its-table.md)
 - [Going back one version erases every `REVOKE`](older-version-erases-revocations.md)
 - [The order of a join's rows tells the greatest value that a view masks](order-of-rows-tells-a-masked-value.md)
 - [A password in a query's text enters the history, the log and the audit trail](password-in-a-query-enters-the-history.md)
@@ -243,6 +231,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A refresh that cannot be bound names the columns of closed tables](refresh-that-cannot-be-bound-names-closed-columns.md)
 - [A writer renames a view that goes by `current_user` into the way of an administrator's job](renaming-a-view-that-goes-by-its-reader.md)
 - [`ALTER` is enough to point another's view at what it hides](renaming-opens-what-a-view-hides.md)
+- [A replaced coordinator serves users who have been dropped](replaced-coordinator-serves-dropped-users.md)
 - [A list of permitted rows can still be replaced by a detour](replacing-a-list-by-a-detour.md)
 - [Replacing a table opens the rows that another's view hides](replacing-a-table-opens-what-a-view-hides.md)
 - [A new password or `DROP USER` closes no session](revoked-login-keeps-its-sessions.md)
@@ -282,15 +271,20 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`ASOF` before `RIGHT JOIN` or `FULL JOIN` is taken for an alias](asof-is-taken-for-an-alias.md)
 - [An attached table that was dropped and made again gives the old one's rows](attached-table-made-again-gives-old-rows.md)
 - [`system.attached_tables` repeats tables, or leaves them out](attached-tables-listed-twice-or-not-at-all.md)
+- [After a handover, the audit trail has the old coordinator's address for a client](audit-trail-has-the-old-coordinators-address.md)
 - [The audit trail misses a failed implicit commit, and a failed `FETCH`](audit-trail-misses-a-failed-implicit-commit.md)
 - [The average of intervals rounds half a microsecond up](average-interval-rounds-a-half-up.md)
+- [Functions of other dialects have PostgreSQL's edge cases](borrowed-functions-have-postgresqls-edges.md)
 - [Calls over one window with `random()` in its keys each get another order](calls-over-a-random-window-disagree.md)
 - [`CASE` of a row does not match a row with the same nulls](case-of-a-row-misses-equal-nulls.md)
 - [Rewriting for the catalog changes what it should not](catalog-rewriting-reaches-too-far.md)
 - [A chain of unions converts each value straight to its last type](chain-of-unions-skips-a-type.md)
 - [A `char(n)` is plain text in an external table, and inside a materialized view's arrays](char-is-text-in-files-and-copies.md)
 - [After a clock has been ahead, `FOR TIMESTAMP AS OF` gives an old version](clock-jump-misdates-later-versions.md)
+- [A `varchar(n)`, `char(n)` or `smallint` column accepts more than its type](column-accepts-more-than-its-type.md)
 - [A column of `USING` is not grouped with what it stands for](column-of-using-is-not-its-expression.md)
+- [A commit is dated before anyone can see it](commit-is-dated-before-it-can-be-seen.md)
+- [A coordinator that is cut off with the first store answers for good, once that store is replaced](coordinator-cut-off-with-the-first-store-answers-for-good.md)
 - [`RANGE` offsets, `ntile` and percentiles differ from PostgreSQL in corners](corners-of-frames-and-percentiles.md)
 - [A correlated subquery does not always draw anew for each outer row](correlated-subquery-shares-draws.md)
 - [`count_if` of no rows is 0](count-if-of-no-rows-is-zero.md)
@@ -308,6 +302,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [The delimiter is guessed without the `quote` and `escape` that were given](delimiter-is-guessed-with-the-wrong-quote.md)
 - [A column is described with a scale that its values do not have](described-scale-is-not-that-of-the-values.md)
 - [`REPEATABLE READ` sees later changes outside the cluster if its second statement is described first](described-statement-escapes-repeatable-read.md)
+- [Durations and variants in Parquet are read as they are stored](durations-and-variants-in-parquet-are-read-as-stored.md)
 - [`FOR TIMESTAMP AS OF` misses changes of columns](earlier-time-misses-changes-of-columns.md)
 - [`FOR TIMESTAMP AS OF` shows half of a transaction](earlier-time-shows-half-of-a-transaction.md)
 - [An earlier version of a table is read with today's types](earlier-version-has-todays-types.md)
@@ -318,6 +313,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [Two equal window calls share their random numbers](equal-window-calls-share-their-draws.md)
 - [An expression is taken for a key of grouping sets that it only resembles](equivalent-expression-is-taken-for-a-key.md)
 - [An external table is listed as a materialized view, and shown as a view](external-table-is-listed-as-a-materialized-view.md)
+- [A false count of rows in a manifest shortens a result](false-count-of-rows-shortens-a-result.md)
 - [A `timestamptz` without an offset in a CSV or JSON file is read as UTC in any session](file-times-ignore-the-sessions-zone.md)
 - [Files that are read in place lose their nanoseconds](files-in-place-lose-nanoseconds.md)
 - [A filter skips a file outside the sample that contradicts its folder](filter-skips-a-file-that-contradicts-its-folder.md)
@@ -344,6 +340,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A JSON export changes values](json-export-changes-values.md)
 - [The shell's JSON repeats a key, so a parser loses a column](json-output-repeats-a-key.md)
 - [`jsonb` is grouped, partitioned and sorted inside arrays and rows as text](jsonb-is-compared-as-text.md)
+- [Keys that first appear after the sample are cut from JSON objects](late-json-keys-are-cut-off.md)
 - [The later parts of a large CSV file misread its header](later-parts-of-a-csv-file-misread-its-header.md)
 - [Listings take or leave the wrong files](listings-take-the-wrong-files.md)
 - [Beside a `date`, a function of timestamps cuts the time off a literal](literal-beside-a-date-loses-its-time.md)
@@ -353,7 +350,10 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [Other engines misread the Parquet files that were loaded](loaded-parquet-misread-by-other-engines.md)
 - [A local time in Parquet is read as UTC](local-time-in-parquet-is-read-as-utc.md)
 - [Two rewrites take local time to rise with real time](local-time-taken-to-rise-with-real-time.md)
+- [A setting in a login's options is cut short](login-options-are-cut-short.md)
+- [A sum of over 292 years of hours counts them as days](long-sum-of-hours-becomes-days.md)
 - [A load gives one field the name of another](made-up-name-takes-another-fields.md)
+- [A manifest's header is believed over its table's metadata](manifest-header-is-believed.md)
 - [A map is stored with a key twice](map-is-stored-with-a-key-twice.md)
 - [A clause of `MERGE` saw the side that has no row](merge-clause-saw-the-side-without-a-row.md)
 - [A file's name with brackets in it reads another file](name-with-brackets-reads-another-file.md)
@@ -375,7 +375,10 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`parse_ident` makes names out of any text](parse-ident-accepts-any-text.md)
 - [A percentile whose fraction differs from row to row gives an arbitrary number](percentile-whose-fraction-differs-by-row.md)
 - [A plain folder below `year=2024` makes that column null](plain-folder-hides-the-columns-above-it.md)
+- [The text of a plain `numeric` has zeros that nobody wrote](plain-numeric-text-has-added-zeros.md)
+- [A product is rounded when it is compared with a plain `numeric`](product-is-rounded-beside-a-plain-numeric.md)
 - [What follows `set_config` in one query sees the old value](query-misses-its-own-set-config.md)
+- [A query that names a folder or an attached table in two ways reads two states of it](query-reads-two-states-of-a-folder.md)
 - [A query that names a file in two ways can read two versions of it](query-reads-two-versions-of-a-file.md)
 - [Over Flight SQL, `?` beside `$1` is the same parameter](question-mark-repeats-a-numbered-parameter.md)
 - [`radians` of a tiny double is 0](radians-underflows-to-zero.md)
@@ -386,6 +389,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`read_json` rounds long integers](read-json-rounds-long-integers.md)
 - [Two readers of a sorted `WITH` disagree about its ties](readers-of-a-sorted-with-disagree-on-ties.md)
 - [Readers that go by position mix two runs of a shared relation](recomputed-shared-rows-change-order.md)
+- [A recursion's numbers that differ only after 16 places are taken for one](recursion-merges-close-numbers.md)
 - [`'t'::regclass` in a view names the reader's table](regclass-in-a-view-follows-the-readers-path.md)
 - [`'name'::regclass` gives null for a missing table, and for a name in capitals](regclass-misses-or-invents-a-relation.md)
 - [Classes in regular expressions are ASCII only, and some flags mean what they do in Perl](regular-expression-classes-are-ascii-only.md)
@@ -393,6 +397,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A set-returning function that repeats a key of `GROUP BY` multiplies the groups](repeated-set-returning-key-multiplies-groups.md)
 - [A coordinator that was replaced, and is cut off from the store, answers from its old catalog](replaced-coordinator-answers-from-its-old-catalog.md)
 - [A file that is replaced by another of the same name and size is answered from the caches](replaced-file-answered-from-the-caches.md)
+- [After a restore that missed a store, a table mixes the backup's rows with rows that were given up](restore-that-missed-a-store-reads-later-files.md)
 - [A result that goes on after a loss takes one row for another](resumed-result-takes-one-row-for-another.md)
 - [`EXISTS` with an inequality, and filters above a window, take a month for 30 days](rewrites-take-equal-values-for-the-same.md)
 - [The files that our catalog serves all have one ETag, so a reader's cache gives a deleted file's rows](served-files-all-have-one-etag.md)
@@ -413,11 +418,13 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A struct whose first member is called `c0` loses its names](struct-with-c0-is-taken-for-a-row.md)
 - [A correlated subquery gives the answer for another, equal value](subquery-answers-for-an-equal-value.md)
 - [A subquery reads a key that its grouping set lacks](subquery-reads-a-key-that-its-set-lacks.md)
+- [A Delta table is read as plain Parquet](table-format-is-read-as-a-folder.md)
 - [Templates, patterns and the text of floats differ from PostgreSQL on odd input](templates-and-patterns-differ-on-odd-input.md)
 - [A temporary table hides another although the search path puts `pg_temp` last](temporary-schema-always-comes-first.md)
 - [CSV of another dialect is read as other values, and rows vanish](text-after-a-closing-quote-is-accepted.md)
 - [A text parameter in `VALUES`, a set operation or an aggregate loses its zeros to a later cast](text-parameter-in-values-is-read-as-a-number.md)
 - [A parameter that is first used as text loses its zeros to a later cast](text-parameter-is-read-as-a-number.md)
+- [A text parameter loses its trailing spaces beside a `char(n)`](text-parameter-loses-its-spaces-beside-a-char.md)
 - [Values in CSV and JSON that do not fit their column are cut or rounded](text-values-cut-to-fit-their-column.md)
 - [A line of three zero bytes ends the scan of a CSV file](three-zero-bytes-end-a-csv-scan.md)
 - [A `timestamptz` in a folder's name is read as UTC](time-in-a-folders-name-is-read-as-utc.md)
@@ -639,6 +646,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A Parquet page's zstd window is reserved only after it has been filled](parquet-zstd-window-is-reserved-late.md)
 - [A table stops taking writes if its partition column is called `"Order Date"`](partition-name-stops-writes.md)
 - [A partly sent task fails its query if it is computed again with other memory](partly-sent-task-gets-other-memory.md)
+- [A client that was passed on in a handover cannot cancel at the old address](passed-on-client-cannot-cancel-at-the-old-address.md)
 - [During a store's outage, a second's pause of the workers fails every waiting query](pause-during-an-outage-fails-queries.md)
 - [The tests' `pause` returns before the node has stopped](pausing-a-node-returns-too-early.md)
 - [`pg_cancel_backend` says true and stops nothing](pg-cancel-backend-stops-nothing.md)
@@ -657,6 +665,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A name with blanks around its dot is no `regclass`](regclass-keeps-the-blanks-around-a-dot.md)
 - [`register_table` ignores `search_path`](register-table-ignores-search-path.md)
 - [A cursor or an old snapshot escapes a revocation by a rename](renaming-a-table-escapes-a-revocation.md)
+- [`REPEATABLE READ` sees an attached table or a folder as it is when first read, not at the first statement](repeatable-read-pins-other-parties-tables-late.md)
 - [A column that is selected many times, and a member's long name, are counted once](repeated-columns-and-names-are-counted-once.md)
 - [Another tool's upload fails if it has to ask twice for its completion](repeated-completion-of-an-upload-is-refused.md)
 - [A repeated key of a `RANGE` window, and the ordinality of a very wide series, fail](repeated-window-key-and-widest-series-fail.md)
@@ -702,6 +711,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A store that throttles writes again and again causes a failover](throttled-holder-loses-its-lease.md)
 - [A time of day cannot be added to a timestamp](time-cannot-be-added-to-a-timestamp.md)
 - [A time between a rollback and its undoing is refused](time-within-an-undone-rollback-is-refused.md)
+- [One tiny quotient fails a query that does not need its digits](tiny-quotient-fails-where-its-digits-are-not-needed.md)
 - [Another tool can delete the metadata that an open transaction needs](tool-deletes-metadata-of-an-open-transaction.md)
 - [Two S3 servers of the tests can share their data](two-s3-servers-of-the-tests-can-share-their-data.md)
 - [Two tests use one name in the shared cluster](two-tests-use-one-name-in-the-shared-cluster.md)
@@ -711,6 +721,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`MOVE`, `FETCH` without `FROM` and other valid statements are called syntax errors](valid-statement-is-called-a-syntax-error.md)
 - [With several stores, a disk that takes over 15 s to answer fails queries](very-slow-disk-fails-queries.md)
 - [A view of `system.history` cannot be shared](view-of-the-history-cannot-be-shared.md)
+- [A statement that waits for a handover ignores its time limits](waiting-for-a-handover-ignores-time-limits.md)
 - [Ten rows of a very wide file cannot be read on a small worker](wide-file-needs-a-page-of-every-column.md)
 - [One column of a wide table cannot be summed](wide-table-cannot-be-summed.md)
 - [A window or an `ASOF JOIN` that gives arrays restarts a worker](windows-over-arrays-restart-a-worker.md)
