@@ -28,13 +28,23 @@ It still gave wrong answers in recursions and for huge literals, and `sum(a / b)
 - **The type** carries the scale that a table or Flight gives it. With 16 places for all, `wei / 1e18` would have lost two that it had before.
 - **A plain `numeric` column** stays a decimal for as long as it is only compared, grouped or sorted. Its files are skipped as before.
 
-The type also says how exact its values are. Two states were planned, exact and inexact, and each of three more prevents a known failure:
+The type also says how exact its values are. Two states were planned, exact and inexact, and each of four more prevents a known failure:
 
 | State | Without it |
 |---|---|
 | Stored: exact, but its products with fractions are not | The ninth `SET balance = balance * 1.05` fails |
-| Residual: a difference of inexact values may be rounded to zero | `100 - sum(percentage)` is "too small to hold" |
+| Residual: a sum or difference of inexact values may be rounded to zero | `100 - sum(percentage)`, or a balanced ledger's `sum(amount / rate)`, is "too small to hold" |
 | Mixed: inexact, beside given digits past the 16th | `1.000000000000000001 UNION ALL 1 / 3.0` stores a 1 |
+| Floating: a variance, whose column is a double | The variance of times in milliseconds over 20 years overflows 22 digits |
+
+Residual has a price: a sum of quotients that are all tiny is rounded to zero too. The error is still at most half of the last place.
+
+Mixed goes by types, so it cannot see that a row of `text::numeric` has 18 places, and `coalesce(text::numeric, a / b)` rounds that row. The old pass refused it.
+To call the expression exact would refuse ordinary quotients, which have 20 places. Likewise `wide + a / 3` stays inexact, because as Mixed it would be refused
+even where `wide` is 2. Only a mark on each value could tell those rows apart, and every kernel, key and encoding would have to keep it. The manual states the rule instead.
+
+An exact product first had up to 28 places whatever its factors. But the 16 of a number from text are only nominal, so a price times a quantity from JSON
+overflowed at 10¹⁰. Now only two declared scales get more than 20, and only if that holds all their places.
 
 A constant zero takes the scale of the decimal beside it, so it shows as `0.00` where PostgreSQL shows `0`. Otherwise every
 `sum(CASE .. ELSE 0 END)`, the main job's too, would leave the decimal kernels for a difference in trailing zeros.

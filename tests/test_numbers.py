@@ -151,6 +151,42 @@ def test_an_exact_value_that_does_not_fit_is_refused(lake, table, query):
         lake.query(f"INSERT INTO {table} {query}")
 
 
+@pytest.mark.parametrize("value, stored", [("coalesce(given::numeric, {})", 1), ("given::numeric(38, 18) + {}", Decimal("1.5"))])
+def test_an_expression_is_inexact_as_a_whole_unless_its_quotient_is_rounded(lake, table, value, stored):
+    lake.query(f"CREATE TABLE {table} (given text, v numeric); INSERT INTO {table} VALUES ('1.000000000000000001', 1)")
+    with pytest.raises(NumericValueOutOfRange, match="cannot hold all"):
+        lake.query(f"UPDATE {table} SET v = " + value.format("round(v / 2, 16)"))
+    lake.query(f"UPDATE {table} SET v = " + value.format("v / 2"))
+    assert lake.value(f"SELECT v FROM {table}") == stored
+
+
+@pytest.mark.parametrize("zeros", [17, 40])
+def test_a_long_constant_beside_a_quotient_is_refused(lake, table, zeros):
+    given = Decimal(f"1.{'0' * zeros}1")
+    lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (1)")
+    for constant, parameters in (given, None), ("%s", [given]):
+        with pytest.raises(NumericValueOutOfRange, match="cannot hold all"):
+            lake.query(f"UPDATE {table} SET v = coalesce({constant}, v / 3)", parameters)
+
+
+@pytest.mark.parametrize("value, rows, expected", [
+    ("x::numeric * y::numeric", "('250000.50', '100000')", Decimal(25000050000)),
+    ("sum(x::numeric * y::numeric(20, 10)) / 100", "('250000.50', 1e9)", Decimal(2500005000000)),
+    ("x::numeric(38, 18) * y::numeric(38, 18)", "(2e10, 1.5)", Decimal("3e10")),
+    ("x::numeric(38, 18) * y::numeric(20, 8)", "(1e-18, 1e-8)", Decimal("1e-26")),
+    ("sum(x / y)", "(1.0, 3), (1.0, 3), (-2.0, 3)", Decimal(0)), ("avg(x / y)", "(1.0, 3), (1.0, 3), (-2.0, 3)", Decimal(0)),
+    ("x / 3 + x / 3 + y / 3", "(1.0, -2.0)", Decimal(0)),
+    ("variance(x)", "(1000000000000, 0), (0, 0)", 5e23), ("var_pop(x) / avg(y)", "(2e-10, 1), (0, 1)", 1e-20),
+    ("variance(x)::numeric", "(1, 0), (2, 0), (4, 0)", Decimal("2.3333333333333333"))])
+def test_large_products_cancelling_sums_and_variances_reach_tables_and_arrow_clients(lake, table, value, rows, expected):
+    query = f"SELECT {value} AS v FROM (VALUES {rows}) AS t(x, y)"
+    lake.query(f"CREATE TABLE {table} AS {query}")
+    with flight(lake) as connection, connection.cursor() as cursor:
+        for statement in query, f"TABLE {table}":
+            cursor.execute(statement)
+            assert [(type(sent), sent) for sent, in cursor.fetchall()] == [(type(expected), expected)]
+
+
 @pytest.mark.parametrize("is_loaded", [True, False], ids=["load", "query"])
 def test_a_table_from_parquet_has_the_files_scale_as_if_it_were_declared(lake, table, tmp_path, is_loaded):
     file = write(tmp_path / "a.parquet", {"v": [Decimal("10.5")]})

@@ -1,16 +1,16 @@
 # A quoted number that no `numeric` holds makes a float of a sum
 
-Wrong answer. Partly fixed.
+Wrong answer. Fixed.
 
 **How it showed.** `1.5 + '1e38' - '1e38'` was 0, a double. PostgreSQL gives 1.5.
 
-**Cause.** Such a literal is read as a double. Arithmetic refused that only if it had no quotes.
+**Cause.** Such a literal was read as a double. Arithmetic refused that only if it had no quotes.
 
-**Fix.** It refuses both, with 22003.
+**Fix.** The literal is [a `numeric` with all its digits](../a-real-numeric.md), quoted or not.
 
-**What is left.** In `IN`, `CASE`, `coalesce`, `least` and `UNION`, such a literal still makes doubles of the numbers beside it, which shows in those of over 15 digits. A tester found that.
-We refused the quoted ones wherever types are unified, and undid it: `amount < '1e100'` and `BETWEEN '0' AND '1e100'` then failed too, and those answers are right.
+The first fix refused both forms in arithmetic. A tester then found that `IN`, `CASE`, `coalesce`, `least` and `UNION` still made doubles of the numbers beside one.
+We refused the quoted ones there too, and undid it: `amount < '1e100'` then failed, and that answer was right.
 
-**Test.** `crates/sql/tests/logic/numbers.slt`. What is left is in `tests/known_issues/test_values.py`.
+**Test.** `crates/sql/tests/logic/numbers.slt`, and `tests/test_numbers.py::test_a_huge_literal_takes_no_digits_from_the_number_beside_it`.
 
 **Found by** a developer, comparing with PostgreSQL.

@@ -26,18 +26,21 @@ pub enum Exactness {
     Stored,
     /// It is rounded, unless that would leave too few digits.
     Inexact,
-    /// It is a difference of inexact values. That may be only their rounding errors, so it is rounded even to zero.
+    /// It is a sum of inexact terms. They may cancel and leave only rounding errors, so it is rounded even to zero.
     Residual,
     /// Some rows are inexact, and others exact with over 16 places. It is rounded only to its own type's scale.
     Mixed,
+    /// It comes from a variance, whose squares span more digits than any one scale holds. Its column is a double.
+    Floating,
 }
 
-const LABELS: [(Exactness, &str); 5] = [
+const LABELS: [(Exactness, &str); 6] = [
     (Exactness::Exact, "exact"),
     (Exactness::Stored, "stored"),
     (Exactness::Inexact, "inexact"),
     (Exactness::Residual, "residual"),
     (Exactness::Mixed, "mixed"),
+    (Exactness::Floating, "floating"),
 ];
 
 impl Numeric {
@@ -60,20 +63,20 @@ impl Numeric {
         }
     }
 
-    /// The type of a sum.
-    pub fn plus(self, other: Self) -> Self {
+    /// The type that inherits from both.
+    pub fn merged(self, other: Self) -> Self {
         Self::new(self.scale.max(other.scale), self.exactness.max(other.exactness))
     }
 
-    /// The type of a difference or a remainder.
-    pub fn minus(self, other: Self) -> Self {
-        let sum = self.plus(other);
+    /// The type of a sum, a difference or a remainder.
+    pub fn plus(self, other: Self) -> Self {
+        let sum = self.merged(other);
         if sum.exactness == Exactness::Inexact { Self::new(sum.scale, Exactness::Residual) } else { sum }
     }
 
     /// The type of a quotient, an average, a power or a logarithm of such operands.
     pub fn inexact<'a>(operands: impl IntoIterator<Item = &'a DataType>) -> Self {
-        let all = operands.into_iter().map(Self::of_operand).fold(Self::INEXACT, Self::plus);
+        let all = operands.into_iter().map(Self::of_operand).fold(Self::INEXACT, Self::merged);
         if all.exactness == Exactness::Mixed { Self::new(all.scale, Exactness::Inexact) } else { all }
     }
 
@@ -82,7 +85,10 @@ impl Numeric {
     }
 
     pub fn fixed_type(self) -> DataType {
-        DataType::Decimal128(DECIMAL128_MAX_PRECISION, self.scale)
+        match self.exactness {
+            Exactness::Floating => DataType::Float64,
+            _ => DataType::Decimal128(DECIMAL128_MAX_PRECISION, self.scale),
+        }
     }
 
     pub(crate) fn label(self) -> String {
@@ -105,7 +111,7 @@ pub fn is_number(data_type: &DataType) -> bool {
     data_type.is_numeric() || Numeric::of(data_type).is_some()
 }
 
-/// The same type, with a decimal for each [`Numeric`] in it.
+/// The same type, with the [`Numeric::fixed_type`] of each [`Numeric`] in it.
 pub fn with_fixed_scales(data_type: &DataType) -> DataType {
     with_parts_replaced(data_type, &|part| Numeric::of(part).map(Numeric::fixed_type))
 }

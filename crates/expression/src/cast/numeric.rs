@@ -116,7 +116,7 @@ pub(super) fn first_cut_number(
         };
         let may_round = match numeric.exactness {
             Exactness::Exact | Exactness::Stored => false,
-            Exactness::Inexact | Exactness::Residual => scale >= PLAIN_SCALE.into(),
+            Exactness::Inexact | Exactness::Residual | Exactness::Floating => scale >= PLAIN_SCALE.into(),
             Exactness::Mixed => scale >= numeric.scale.into(),
         };
         let is_tiny = units.unsigned_abs() < MIN_ROUNDED_UNITS && numeric.exactness != Exactness::Residual;
@@ -142,6 +142,7 @@ pub fn parse_numeric(text: &str) -> Result<ScalarValue> {
     {
         return Ok(ScalarValue::Decimal128(Some(units), precision as u8, scale as i8));
     }
-    let numeric = Numeric::new(number.scale.min(PLAIN_SCALE as u32) as i8, Exactness::Exact);
+    // No column holds this number. One place more than a plain `numeric` has keeps it from being rounded into one.
+    let numeric = Numeric::new(number.scale.min(PLAIN_SCALE as u32 + 1) as i8, Exactness::Exact);
     crate::only_value(collect([Ok(Some(number))].into_iter(), numeric)?)
 }

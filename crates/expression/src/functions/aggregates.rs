@@ -2,7 +2,7 @@
 //! second by the window operator.
 
 use arrow::datatypes::DataType::{self, Decimal128, Float64, Int64, List, UInt64, Utf8View};
-use crossdock_plan::is_number;
+use crossdock_plan::{Exactness, Numeric, PLAIN_SCALE, is_number};
 use datafusion_common::ScalarValue;
 
 use super::signature::Parameter::{self, *};
@@ -49,7 +49,7 @@ pub(super) fn aggregates() -> impl Iterator<Item = Function> {
         declare("string_agg", &[(&[Text, Text], Returns::Always(Utf8View))]),
         declare(
             "var variance var_samp, var_pop, stddev stddev_samp, stddev_pop",
-            &[(&[Number], Returns::Computed(average_type))],
+            &[(&[Number], Returns::Computed(variance_type))],
         ),
         declare(PAIRED, &[(&[Float, Float], DOUBLE)]),
         declare("regr_count", &[(&[Float, Float], BIGINT)]),
@@ -85,13 +85,17 @@ fn sum_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
         Int64 | UInt64 => Decimal128(38, 0),
         Decimal128(_, scale) => Decimal128(38, *scale),
         integer if integer.is_integer() => Int64,
-        numeric if crossdock_plan::Numeric::of(numeric).is_some() => numeric.clone(),
+        other if let Some(term) = Numeric::of(other) => term.plus(term).data_type(),
         _ => Float64,
     }
 }
 
-fn average_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
-    if types[0].is_floating() { Float64 } else { crossdock_plan::Numeric::inexact(types).data_type() }
+fn average_type(types: &[DataType], constants: &[Option<&ScalarValue>]) -> DataType {
+    if types[0].is_floating() { Float64 } else { Numeric::inexact([&sum_type(types, constants)]).data_type() }
+}
+
+fn variance_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
+    if types[0].is_floating() { Float64 } else { Numeric::new(PLAIN_SCALE, Exactness::Floating).data_type() }
 }
 
 /// A list of fractions gives a list of values.

@@ -377,9 +377,9 @@ fn outside_domain() -> Error {
 fn remainder_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
     let [left, right] = [0, 1].map(|index| crossdock_plan::Numeric::of_operand(&types[index]));
     if types.iter().all(DataType::is_decimal) {
-        left.minus(right).fixed_type()
+        left.plus(right).fixed_type()
     } else {
-        left.minus(right).data_type()
+        left.plus(right).data_type()
     }
 }
 

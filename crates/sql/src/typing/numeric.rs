@@ -4,8 +4,8 @@
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_expression::{EXACT_CAST, FROM_STORED_NUMERIC};
-use crossdock_plan::BinaryOperator::{self, Add, Divide, Multiply};
-use crossdock_plan::Exactness::{Exact, Inexact, Mixed, Stored};
+use crossdock_plan::BinaryOperator::{self, Divide, Multiply};
+use crossdock_plan::Exactness::{Exact, Floating, Inexact, Mixed, Stored};
 use crossdock_plan::{Expression, ExpressionKind, NUMERIC, Numeric, PLAIN_SCALE, with_parts_replaced};
 
 use super::literals::magnitude;
@@ -15,7 +15,7 @@ use crate::tree::scalar;
 const MAX_DIGITS: i8 = DECIMAL128_MAX_PRECISION as i8;
 /// With this scale or less, a decimal has room for any everyday number before its point.
 const ROOMY_SCALE: i8 = 20;
-/// An exact product cannot be rounded, so it gets up to this scale. That leaves ten digits before its point.
+/// A product of declared scales keeps all its places if they are at most these. That leaves ten digits before its point.
 const MAX_EXACT_SCALE: i8 = 28;
 
 pub fn is_exact(data_type: &DataType) -> bool {
@@ -36,14 +36,14 @@ pub fn common_type(left: &DataType, right: &DataType) -> DataType {
         return decimal(whole_digits(left).max(whole_digits(right)), left.1);
     }
     let sides = [left, right].map(Numeric::of_operand);
-    keeping_given_places(sides[0].plus(sides[1]), sides).data_type()
+    keeping_given_places(sides[0].merged(sides[1]), sides).data_type()
 }
 
 /// Keeps an inexact `result` from being rounded to fewer places than somebody gave one of its `sources`.
 fn keeping_given_places(result: Numeric, sources: [Numeric; 2]) -> Numeric {
     let is_long = |source: &Numeric| source.exactness < Inexact && source.scale > PLAIN_SCALE;
     if result.exactness >= Inexact && sources.iter().any(is_long) {
-        Numeric::new(result.scale, Mixed)
+        Numeric::new(result.scale, result.exactness.max(Mixed))
     } else {
         result
     }
@@ -112,29 +112,33 @@ fn decimal_result(left: &Expression, operator: BinaryOperator, right: &Expressio
 fn varying_result(left: &Expression, operator: BinaryOperator, right: &Expression) -> Numeric {
     let types = [&left.data_type, &right.data_type];
     let [ours, theirs] = types.map(Numeric::of_operand);
-    let sum = ours.plus(theirs);
     match operator {
         Divide => {
             // A large constant divisor, as in `wei / 1e18`, frees digits before the point, which go after it.
             let shift = magnitude(right).map(|size| size.log10().ceil() as i8).filter(|&shift| shift >= 8);
-            let shifted =
-                shift.map_or(0, |shift| sum.scale.saturating_add(shift).min(ROOMY_SCALE).max(shift));
-            Numeric::inexact(types).plus(Numeric::new(shifted.min(MAX_DIGITS), Exact))
+            let shifted = shift.map_or(0, |shift| {
+                ours.merged(theirs).scale.saturating_add(shift).min(ROOMY_SCALE).max(shift)
+            });
+            Numeric::inexact(types).merged(Numeric::new(shifted.min(MAX_DIGITS), Exact))
         }
-        Multiply => {
-            let scale = ours.scale + theirs.scale;
-            let adds_places = scale > sum.scale;
-            match sum.exactness {
-                _ if !adds_places => sum,
-                Exact => Numeric::new(scale.min(MAX_EXACT_SCALE).max(sum.scale), Exact),
-                inherited => {
-                    let scale = if scale <= ROOMY_SCALE { scale } else { sum.scale };
-                    keeping_given_places(Numeric::new(scale, inherited.max(Inexact)), [ours, theirs])
-                }
-            }
+        Multiply => product_type(types),
+        _ => ours.plus(theirs),
+    }
+}
+
+fn product_type(types: [&DataType; 2]) -> Numeric {
+    let [ours, theirs] = types.map(Numeric::of_operand);
+    let wider = ours.merged(theirs);
+    let scale = ours.scale + theirs.scale;
+    let are_declared = types.into_iter().all(DataType::is_decimal);
+    match wider.exactness {
+        _ if scale <= wider.scale => wider,
+        Exact if are_declared && scale <= MAX_EXACT_SCALE => Numeric::new(scale, Exact),
+        Exact => Numeric::new(scale.min(ROOMY_SCALE).max(wider.scale), Exact),
+        inherited => {
+            let scale = if scale <= ROOMY_SCALE { scale } else { wider.scale };
+            keeping_given_places(Numeric::new(scale, inherited.max(Inexact)), [ours, theirs])
         }
-        Add => sum,
-        _ => ours.minus(theirs),
     }
 }
 
@@ -143,7 +147,8 @@ pub fn plain_type(stored: &DataType, value: &Expression) -> DataType {
     let given = super::arrays::innermost(&value.data_type);
     let is_inexact = |part: &DataType| part.is_floating() || Numeric::of_operand(part).exactness >= Inexact;
     let least = if crossdock_plan::has_part(given, &is_inexact) { Numeric::INEXACT } else { Numeric::EXACT };
-    with_plain_parts_as(stored, least.plus(Numeric::of_operand(given)))
+    let own = Numeric::of_operand(given);
+    with_plain_parts_as(stored, if own.exactness == Floating { least } else { least.merged(own) })
 }
 
 fn with_plain_parts_as(stored: &DataType, numeric: Numeric) -> DataType {
