@@ -35,18 +35,27 @@ checked that a date exists, or followed a member through a query.
 Each file's layout depends only on the options and its own first 32 records. Letting the names of other files help was rejected: the sample knows fewer of them than the scan, so the two could disagree about one file.
 
 Always taking the first line for a header loses a row. Refusing every file without the option would break most programs. So the first line is compared with those below it, and doubt is an error.
-Doubt arises for one year above other numbers, for `0,1,2`, for a word that repeats in its column, and for declared columns of text that the line does not name.
 **No reader can tell whether a file of only words has a header.** Undeclared, its first line stays the header, and the result's names show that.
 
-Only lines of one field are passed over as a title. `Exported,2024-01-01` above a blank line looks just like a first table, so that is an error which gives the number for `skip`.
+**Our first rules guessed too readily.** They called any numbers above numbers a row, let one word outvote that, and passed over any line of one field.
+Some 150 small files, read beside the previous release, showed pandas' `,0` and most pivots gaining a row, and files of one column losing up to four of five.
+Now each guess needs evidence that the other reading lacks:
+
+- A run of sorted labels is never a row. It is a header with two signs, one of them from the first two: a name in the corner that is unlike those below, labels such as years, even steps, values below of another size.
+  One sign is not enough, since `Rent,2000` has a year and `Ann,1,2` has even steps. The price is that `Ann,5` above `Bob,6` needs the option.
+- A title must be two fields shorter than the header, or be set off. `name,` above `Ann,absent` and `Bob,5` has the very form of `Report,` above `Name,Age` and `Bob,5`, so both are errors.
+- `header` turns the search for a title off, since an option that is then second-guessed settles nothing.
+
+A line of words that cannot be a row of the declared types stays a header, because a declaration may rename columns.
 
 ## Types
 
-- **Long fractions are `numeric`,** so the binder no longer traces guessed doubles into a table. But pandas prints `0.30000000000000004`, whose 17 places no plain `numeric` column holds.
-  Such a value counts as a float, as an exponent does. Otherwise the most ordinary files could not be loaded.
-- **Versions.** Making text of every `1.10` would do the same to prices. Making text of any column with both `9.5` and `10.50` would sort typed prices wrongly. So a column is text only if it counts like versions:
-  `1.9` beside `1.10`, and nothing like `2.05` or `2.50`. `22.04` and `22.10` cannot be told from prices. A folder's name is a label, so there any lost zero makes text.
-- **Other notations stay text:** `01/02/2024`, `9,5`, `1,234.5`, a row of units or totals. Nothing is lost, the type shows it, and arithmetic on it fails. An error would refuse columns that really are text.
+- **Long fractions.** We first made every fraction of over 15 digits `numeric`, to spare the binder from tracing doubles. But pandas prints such digits, and 11 of 20 files of its random floats then failed on a smaller value after the sample.
+  So only amounts, and numbers that a double would change, are `numeric`. A column that mixes amounts and floats still lost digits when it was inserted, so one pass over the bound tree now finds the doubles that were only copied.
+- **Versions.** Making text of every `1.10` would do the same to prices, and so did our first rule, which took `9.5` beside `9.20` for versions. Now a column is text only if two values would become one, as `1.1` and `1.10` would,
+  and it has nothing like `2.05` or `2.50`. A scan checks each batch together with the sample. Programs write folders' names, so there a spare zero makes text unless all have the same places.
+- **A column that is empty in the sample** has no type to go by. Reading on until it has one could take the whole file at planning, so later numbers or dates are an error.
+- **Other notations stay text:** `01/02/2024`, `9,5`, `1,234.5`, a row of totals. Nothing is lost, the type shows it, and arithmetic on it fails. An error would refuse columns that really are text.
 - **`bigint` beside a double** has no type that holds all values of both. It becomes a double, each integer is checked, and that file's bounds are not used.
 - **`""` is an empty string,** as in PostgreSQL and our exports. The load's null was given up, since only this reading brings an export back whole. For the same reason `,,,` stays a row of nulls.
 

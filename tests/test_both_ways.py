@@ -36,7 +36,7 @@ READ = {
     "padded_title.csv": ('"Depots, 2024",,,\nby price,,,\n,,,\n' + CSV, *USUAL),
     "title_and_semicolons.csv": ("Depots, 2024\n\n" + delimited(";"), *USUAL),
     "title_above_words.csv": ("Staff\n\nname,city\nAnn,Kiel\n", "name text, city text", [("Ann", "Kiel")]),
-    "two_layouts.csv": (["id,v\n1,a\n", "Late\nV;id\nb;2\n"], "id int8, v text", [(1, "a"), (2, "b")]),
+    "two_layouts.csv": (["id,v\n1,a\n", "# Late\nV;id\nb;2\n"], "id int8, v text", [(1, "a"), (2, "b")]),
     "no_header.csv": (["1,Kiel\n2,Oslo\n", "3,Kiel\n"], "column1 int8, column2 text", [(1, "Kiel"), (2, "Oslo"), (3, "Kiel")]),
     "no_header_codes.csv": ("00501;1,5\n10115;2\n", "column1 text, column2 text", [("00501", "1,5"), ("10115", "2")]),
     "no_header_na.csv": ("1,NA\n2,5\n", "column1 int8, column2 text", [(1, "NA"), (2, "5")]),
@@ -46,12 +46,16 @@ READ = {
     "names.csv": (",a ,a\n0,1,2\n", "column1 int8, a int8, a_3 int8", [(0, 1, 2)]),
     "one_column.csv": ("tags\na|b\nc|d\n", "tags text", [("a|b",), ("c|d",)]),
     "nulls.csv": ('id,s,n\n1,"",""\n2,, \n3, x , 4 \n', "id int8, s text, n int8", [(1, "", None), (2, None, None), (3, " x ", 4)]),
-    "lookalikes.csv": ("zip,version,hash,day,local\n00501,1.9,12e3,2024-13-45,01/02/2024\n10115,1.10,4567,2024-01-01,03/04/2024\n",
+    "lookalikes.csv": ("zip,version,hash,day,local\n00501,1.1,12e3,2024-13-45,01/02/2024\n10115,1.10,4567,2024-01-01,03/04/2024\n",
                        "zip text, version text, hash text, day text, local text",
-                       [("00501", "1.9", "12e3", "2024-13-45", "01/02/2024"), ("10115", "1.10", "4567", "2024-01-01", "03/04/2024")]),
+                       [("00501", "1.1", "12e3", "2024-13-45", "01/02/2024"), ("10115", "1.10", "4567", "2024-01-01", "03/04/2024")]),
     "infinity.csv": ("v\n10.50\n9.5\n-inf\n", "v float8", [(float("-inf"),), (9.5,), (10.5,)]),
     "long.csv": ("amount,ratio\n12345678901234.56,0.30000000000000004\n", "amount numeric, ratio float8", [(Decimal("12345678901234.56"), 0.1 + 0.2)]),
     "wider_later.csv": (["v\n1\n", "v\n2.5\n"], "v float8", [(1,), (2.5,)]),
+    "prices.csv": (["p\n9.5\n9.20\n", "p\n9.10\n10.25\n"], "p float8", [(9.1,), (9.2,), (9.5,), (10.25,)]),
+    "floats.csv": ("v\n3.3333333333333335\n", "v float8", [(10 / 3,)]),
+    "quotients.csv": ("v\n9.5\n0.33333333333333333333\n", "v numeric(38,20)", [(Decimal("0.33333333333333333333"),), (Decimal("9.5"),)]),
+    "only_nulls.parquet": ([{"v": pa.nulls(1, pa.float64())}, {"v": ["a"]}, {"v": pa.nulls(1, pa.float64())}], "v text", [("a",), (None,), (None,)]),
     "lines.jsonl": (LINES, *USUAL),
     "utf16.json": (LINES.replace("\n", "\r\n").encode("utf-16"), *USUAL),
     "concatenated.json": (LINES.replace("\n", ""), *USUAL),
@@ -74,10 +78,38 @@ DOUBTFUL = {
     "unmarked.csv": (CSV.encode("utf-16-le"), "UTF-16", "encoding => 'utf-16'", "--encoding=utf16", 2),
     "details.csv": ("Exported,2024-01-01\nBy,Ann\n\n" + CSV, "line 4 looks like the header", "skip => 3", "--skip=3", 2),
     "title_or_header.csv": ("Staff,\nname,city\nAnn,Kiel\n", "line 2 looks like the header", "skip => 1", "--skip=1", 1),
-    "year_or_number.csv": ("land,2023\nDE,5\n", "line 1 could be a header or a row", "header => true", "--header", 1),
-    "numbered.csv": ("name,1,2,3\nAnn,5,0,7\n", "line 1 could be a header or a row", "header => true", "--header", 1),
+    "year_or_number.csv": ("Rent,2000\nFood,300\n", "line 1 could be a header or a row", "header => true", "--header", 1),
+    "numbered.csv": ("Name,1,2,3\nAnn,5,0,7\n", "line 1 could be a header or a row", "header => true", "--header", 1),
     "repeated_word.csv": ("Kiel,DE\nBonn,DE\n", "line 1 could be a header or a row", "header => false", "--no-header", 2),
 }
+
+# Each has the names that it is read with, and its number of rows.
+LAYOUTS = [
+    (",0\n0,1.5\n1,2.5\n", "column1,0", 2), (",0\n0,a\n1,b\n", "column1,0", 2), (",0\nv,26\ncl,6\n", "column1,0", 2),
+    (",0,1\n0,1.5,2\n1,3.0,4\n", "column1,0,1", 2), ("0,1\n0.5,1.5\n", "0,1", 1), ("shop,0\na,2\nb,2\n", "shop,0", 2),
+    ("Shop,202401,202402\nKiel,5,6\nOslo,7,8\n", "Shop,202401,202402", 2), ("shop,1,2\na,1,1\nb,1,1\n", "shop,1,2", 2),
+    ("shop,0.25,0.5\na,5.25,5.5\n", "shop,0.25,0.5", 1), ("shop,8,9,10\nKiel,5,6,7\n", "shop,8,9,10", 1),
+    ("Row Labels,1,2,Grand Total\nKiel,1,3,4\n", "Row Labels,1,2,Grand Total", 1), ("country,2023\nDE,83\n", "country,2023", 1),
+    ("Country,2010,2020\nSpain,46,47\n", "Country,2010,2020", 1), ("Region,0-17,18-64\nNorth,5,9\n", "Region,0-17,18-64", 1),
+    ("Region,2024-01,2024-02\nNorth,12%,15%\n", "Region,2024-01,2024-02", 1), ("Item,1/31/2024\nRent,$500\n", "Item,1/31/2024", 1),
+    ("Name,2024-01-01\nAnn,08:00\n", "Name,2024-01-01", 1), ("Name,2024-01-01,2024-01-02\nAnn,early,late\n", "Name,2024-01-01,2024-01-02", 1),
+    ("name,team,2024-01-01\nAnn,red,\n", "name,team,2024-01-01", 1), (",2022,2023\nMunich,1950,2050\n", "column1,2022,2023", 1),
+    ("City,2022,2023\nKiel,900,950\nMunich,1950,2050\n", "City,2022,2023", 2),
+    ("note\nfirst\nsecond\n\ncall; later\nmail; today\n", "note", 5), ("tags\nred\nblue\ngreen\nsize|large\nsize|42\n", None, 5),
+    ("size\nS|M\n38|40\n42|44\n", None, 3), ("code\n\nabc\n1\n2\n", "code", 4),
+    ("name,score\nAnn,absent\nBob,5\n", "name,score", 2), ("name,score\nAnn,5\n,\nBob,absent\nCy,7\n", "name,score", 4),
+    ("2024-01-01,,\n2024-01-02,,\n2024-01-03,closed,0\n2024-01-04,5,6\n", "column1,column2,column3", 4),
+    ("2024-01-01,,\n2024-01-02,closed,closed\n2024-01-03,5,6\n", "column1,column2,column3", 3),
+    ("Report,,,\nid,name,v,\n1,a,9.5,check\n2,b,10.5,\n", "id,name,v,column4", 2), ("Sales,,\n,,\nshop,2010,2020\na,5,6\n", "shop,2010,2020", 1),
+    # These are in doubt. Their rows are counted with the first line as the header.
+    ("0\n15\n25\n", None, 2), ("Ann,0\nBob,2\n", None, 1), ("Ann,2019,2020\nBob,2015,2018\n", None, 1),
+    ("name,\nAnn,absent\nBob,5\nCy,7\n", None, 3), ("Sales,,\nNorth,closed,closed\nSouth,5,6\n", None, 2), ("address\nMain St; rear\nElm St; 5\n", None, 2),
+    ("1,2024-01-01,A12\n2,2024-01-02,345\n", None, 1), ("3,,A12\n4,y,347\n", None, 1), ("Ann,ann@x.org,2024-01-01,SW1A 1AA\nBob,bob@x.org,2024-01-02,10115\n", None, 1),
+    ("Sales report,,Page 1\nid,name,amount\n1,a,9.5\n", None, 2), (",,Confidential\nid,name,v\n1,a,9.5\n", None, 2),
+    ("Account:,12345\nDate,Amount\n2024-01-01,9.5\n", None, 2), ("# made by x, today\nid,v\n1,2\n", None, 2),
+    ("Sales report,2024-01-31\nshop,amount\na,9.5\nb,1\n", None, 3), ("Report,,\n,,\nid,name,v\n", None, 2),
+    ("Title,\nid,s\n" + f"1,{'x' * 300_000}\n" * 5, None, 6),
+]
 
 
 def result(lake, source):
@@ -111,7 +143,91 @@ def test_a_doubtful_file_is_refused_both_ways_until_an_option_decides(lake, tabl
     assert lake.value(f"SELECT count(*) FROM {table}") == count
 
 
-@pytest.mark.parametrize("names, kind", [(["1.1", "1.10"], "text"), (["2.10"], "text"), (["1", "1.0"], "text"), (["01", "2"], "text"),
+@pytest.mark.parametrize("text, names, count", LAYOUTS, ids=[text[:40] for text, _, _ in LAYOUTS])
+def test_a_line_is_taken_for_a_title_a_header_or_a_row_only_on_strong_evidence(lake, table, tmp_path, text, names, count):
+    file = write(tmp_path / "a.csv", text)
+    if not names:
+        with pytest.raises(psycopg.errors.BadCopyFileFormat, match="Give (skip|header) =>"):
+            result(lake, f"'{file}'")
+        assert "header" in lake.command("load", "--server", lake.http_url, table, file).stderr
+    lake.load(table, *[] if names else ["--header"], file)
+    columns, rows = result(lake, f"'{file}'" if names else f"read_csv('{file}', header => true)")
+    assert result(lake, table) == (columns, rows) and len(rows) == count
+    assert not names or [column.rsplit(" ", 1)[0] for column in columns.split(", ")] == names.split(",")
+
+
+def test_an_unnamed_column_does_not_make_a_file_without_a_header_one_of_the_others(lake, table, tmp_path):
+    write(tmp_path / "a.csv", ",v\n0,5\n1,6\n")
+    write(tmp_path / "b.csv", "2,7\n3,8\n")
+    assert answer(lake, f"SELECT * FROM '{tmp_path}'") == REFUSED and not is_loaded(lake, table, tmp_path)
+
+
+def test_a_table_that_floats_made_takes_any_later_float(lake, table, tmp_path):
+    values = [10 / 3, 0.1 + 0.2, 1.2345e-20, float("inf")]
+    for value in values:
+        lake.load(table, write(tmp_path / "a.csv", f"v\n{value}\n"))
+    assert lake.query(f"SELECT v FROM {table} ORDER BY v") == [(value,) for value in sorted(values)]
+
+
+@pytest.mark.parametrize("usual, late", [(2.5, 1.1 + 2.2), (10 / 3, 0.035176644880285934), (10 / 3, 1e-20), ("", "word")])
+def test_a_late_value_that_leaves_the_type_as_it_is_is_read(lake, tmp_path, usual, late):
+    file = write(tmp_path / "a.csv", "id,v\n" + f"1,{usual}\n" * 200_000 + f"2,{late}\n")
+    assert lake.value(f"SELECT v FROM '{file}' WHERE id = 2") == late
+
+
+@pytest.mark.parametrize("name, usual, late", [("a.csv", "1,", "2,9.5"), ("a.csv", "1,NaN", "2,9.5"), ("a.json", '{"id":1,"v":[]}', '{"id":2,"v":[9.5]}'),
+                                               ("a.json", '{"id":1,"v":null}', '{"id":2,"v":"2024-01-01T08:00:00"}')])
+def test_a_column_that_is_empty_in_the_sample_is_not_compared_as_text(lake, tmp_path, name, usual, late):
+    file = write(tmp_path / name, "id,v\n" * (name == "a.csv") + f"{usual}\n" * 200_000 + late)
+    assert lake.value(f"SELECT max(id) FROM '{file}'") == 2
+    with pytest.raises(psycopg.Error, match='(?s)column "v".*calls for another type.*columns =>'):
+        lake.query(f"SELECT count(v) FROM '{file}'")
+
+
+def test_a_version_after_the_sample_is_not_taken_for_another(lake, tmp_path):
+    file = write(tmp_path / "a.csv", "v\n1.1\n" + "1.9\n" * 200_000 + "1.10\n")
+    with pytest.raises(psycopg.Error, match="line 200003.*another type: 1.10"):
+        lake.query(f"SELECT DISTINCT v FROM '{file}'")
+
+
+@pytest.mark.parametrize("statement", ["INSERT INTO {0} SELECT * FROM {1}", "INSERT INTO {0} SELECT v FROM {1} UNION SELECT coalesce(v, 0) FROM {1}",
+                                       "INSERT INTO {0} WITH c AS MATERIALIZED (SELECT v FROM {1}) SELECT a.v FROM c a JOIN c b USING (v)",
+                                       "MERGE INTO {0} t USING {1} s ON s.v = t.v WHEN NOT MATCHED THEN INSERT VALUES (s.v)"])
+def test_a_column_that_was_inferred_as_doubles_is_stored_with_all_its_digits(lake, table, tmp_path, statement):
+    numbers = ["1e-05", "0.12345678901234568", "0.30000000000000004", "12345678901234.56", "1234567890123456"]
+    file = write(tmp_path / "a.csv", "\n".join(["v", *numbers]))
+    lake.query(f"CREATE TABLE {table} (v numeric(38, 18)); " + statement.format(table, repr(str(file))))
+    assert result(lake, table)[1] == [(Decimal(number),) for number in numbers]
+
+
+def test_prices_in_folders_names_are_numbers_and_may_be_a_tables_first_column(lake, table, tmp_path):
+    for price in "9.50", "10.25":
+        write(tmp_path / f"p={price}/a.csv", "1,2\n")
+    lake.query(f"CREATE TABLE {table} (p float8, a int, b int)")
+    lake.load(table, tmp_path)
+    assert result(lake, table)[1] == lake.query(f"SELECT p, column1, column2 FROM '{tmp_path}' ORDER BY p") == [(9.5, 1, 2), (10.25, 1, 2)]
+
+
+def test_an_object_whose_member_has_the_path_of_another_key_is_loaded_as_text(lake, table, tmp_path):
+    lake.load(table, write(tmp_path / "a.json", '{"log.level":"info","log":{"level":"x"},"a":[1],"a.element":2}'))
+    assert lake.query(f"TABLE {table}") == [("info", '{"level":"x"}', "[1]", 2)]
+
+
+def test_names_that_only_resemble_those_of_a_table_format_are_read(lake, table, tmp_path):
+    write(tmp_path / "metadata/2024-01.metadata.json", "{}")
+    lake.load(table, file := write(tmp_path / "base_1234567/a.csv", CSV))
+    assert result(lake, table) == result(lake, f"'{file}'") == USUAL
+
+
+def test_a_stray_text_file_beside_parquet_is_named(lake, table, tmp_path):
+    write(tmp_path / "a.parquet", {"a": [1]})
+    write(tmp_path / "README.txt", "Data of 2024\n")
+    with pytest.raises(psycopg.Error, match="README.txt"):
+        result(lake, f"'{tmp_path}'")
+    assert "README.txt" in lake.command("load", "--server", lake.http_url, table, tmp_path).stderr
+
+
+@pytest.mark.parametrize("names, kind", [(["1.1", "1.10"], "text"), (["3.9", "3.10"], "text"), (["1", "1.0"], "text"), (["01", "2"], "text"),
                                          (["2024-02-30"], "text"), (["1.5", "2.5"], "float8"), (["2024-02-29"], "date")])
 def test_folders_names_keep_their_values_both_ways(lake, table, tmp_path, names, kind):
     for number, name in enumerate(names):
@@ -143,6 +259,8 @@ def test_a_json_array_that_is_too_large_for_one_part_is_read_whole(lake, table, 
     ("Ann,Kiel\nBob,Oslo\n", "name text, depot text", None), ("1,soon\n2,2024-01-01\n", "id int, day date", None),
     ("Ann,\nBob,none yet\nCy,5\n", "name text, score text", None),
     ("1,error\n2,fine\n", "id int, error text", None), ("Ann,555-1234\nBob,12345\n", "name text, phone text", None),
+    ("Ann,SW1A 1AA\nBob,10115\n", "name text, zip text", None), ("Ann,card\nBob,cash\n", "name text, card text", None),
+    ("Ann,unknown\nBob,5\n", "name text, age int", None),
 ])
 def test_declared_columns_lose_no_first_row(lake, table, tmp_path, text, declared, count):
     file = write(tmp_path / "a.csv", text)

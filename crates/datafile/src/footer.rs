@@ -191,6 +191,15 @@ impl Footer {
         })
     }
 
+    /// Whether the statistics say so of a plain column. pandas gives such a one the type double, whatever it stands for.
+    pub fn has_only_nulls(&self, field: usize) -> bool {
+        let mut chunks = (0..self.row_groups().len()).flat_map(|group| self.chunks(group, field));
+        let nulls = |chunk: &ColumnChunkMetaData| chunk.statistics()?.null_count_opt();
+        !self.fields()[field].data_type().is_nested()
+            && self.rows() > 0
+            && chunks.all(|chunk| nulls(chunk) == Some(chunk.num_values() as u64))
+    }
+
     /// Loaded files mostly have none.
     pub fn field_id(&self, field: usize) -> Option<i32> {
         let info = self.arrow.parquet_schema().root_schema().get_fields()[field].get_basic_info();

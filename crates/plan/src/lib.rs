@@ -46,8 +46,8 @@ pub use relation::{
 };
 pub use sql_type::{SqlType, TypeModifier, innermost, with_innermost};
 pub use table::{
-    AsOf, DeleteFile, FileSet, FileSplit, KeyFilter, Origin, PartitionKey, Scan, ScanOptions, TableColumn,
-    TableFiles, TableRef, Transform, WriteTarget,
+    AsOf, DeleteFile, FileSet, FileSplit, KeyFilter, Origin, PartitionKey, SampledValues, Scan, ScanOptions,
+    TableColumn, TableFiles, TableRef, Transform, WriteTarget,
 };
 pub use task::{KeyRange, Partitioning, Source, Task};
 pub use time_tz::TimeTz;

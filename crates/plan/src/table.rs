@@ -106,14 +106,22 @@ pub struct ScanOptions {
     pub ignores_case: bool,
     /// Whether its type is our guess from a sample of files, which a later value may prove wrong.
     pub is_inferred: bool,
-    /// Whether the sample of a text file had exponents or NaN here, so that a long fraction is a double too.
-    pub has_floats: bool,
+    /// What the sample of a text file had here, if a later value could call for another type.
+    pub sampled: Option<Box<SampledValues>>,
     /// Whether the query looks only at members that it names, and so would not miss others.
     pub is_narrowed: bool,
     /// Whether files are skipped by what their folders' names say of it. See [`TableColumn::folder_value`].
     pub is_pruned_by_folders: bool,
     /// The zone of those times that a Parquet file stores without one, where this column has a `timestamptz`. `None` stands for UTC.
     pub zone_of_local_times: Option<String>,
+}
+
+/// Sets of bits that sum up the values of a column of text. The reader of text files says what they mean.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SampledValues {
+    pub traits: u16,
+    pub with_one_place: u128,
+    pub with_round_ten: u128,
 }
 
 /// The fields that a column of this type has [children](TableColumn::children) for.

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
+use arrow::datatypes::DataType;
 use clap::Args;
 use crossdock_catalog::hive::{self, Key, PathColumn};
 use crossdock_catalog::{is_hidden, refuse_table_formats};
@@ -194,14 +195,44 @@ fn infer_columns(
     for (part, found) in parts.iter().zip(by_part) {
         inference.add(found).with_context(|| part.file.input.blame())?;
     }
-    let mut columns =
-        if parts.is_empty() { parquet::infer_columns(parquet_files)? } else { inference.columns() };
+    let mut columns = if parts.is_empty() {
+        parquet::infer_columns(parquet_files)?
+    } else {
+        without_clashing_paths(inference.columns())
+    };
+    if let (Some(part), [parquet, ..]) = (parts.first(), parquet_files) {
+        let own = parquet::infer_columns(&parquet_files[..1])?;
+        if !own.iter().any(|own| columns.iter().any(|column| column.name.eq_ignore_ascii_case(&own.name))) {
+            bail!("{}: it has none of the columns of {}", part.file.input.blame(), parquet.path.display());
+        }
+    }
     for column in from_folders {
         if !columns.iter().any(|known| known.name.eq_ignore_ascii_case(&column.name)) {
             columns.push(TableColumn::new(0, &column.name, column.inferred_type()));
         }
     }
     Ok(columns)
+}
+
+/// Iceberg cannot tell a column "log.level" from the member "level" of a column "log". The latter is then kept as JSON text.
+fn without_clashing_paths(mut columns: Vec<TableColumn>) -> Vec<TableColumn> {
+    fn paths(name: &str, column: &TableColumn) -> Vec<String> {
+        let is_list = matches!(column.data_type, DataType::List(_));
+        let below = |child: &TableColumn| {
+            paths(&format!("{name}.{}", if is_list { "element" } else { &child.name }), child)
+        };
+        column.children.iter().flat_map(below).chain([name.to_owned()]).collect()
+    }
+    let mut counts = BTreeMap::new();
+    for path in columns.iter().flat_map(|column| paths(&column.name, column)) {
+        *counts.entry(path).or_insert(0) += 1;
+    }
+    for column in columns.iter_mut().filter(|column| !column.children.is_empty()) {
+        if paths(&column.name, column).iter().any(|path| counts[path] > 1) {
+            *column = TableColumn::new(column.field_id, &column.name, DataType::Utf8View);
+        }
+    }
+    columns
 }
 
 /// Applies `work` to each item, on all cores. The results, or the first error, come in the items' order.

@@ -8,7 +8,7 @@ use std::io::{BufReader, Seek, Write};
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, anyhow, bail};
-use arrow::array::{ArrayRef, UInt32Array};
+use arrow::array::{ArrayRef, UInt32Array, new_null_array};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use crossdock_catalog::{ParquetSchema, table_type};
@@ -37,21 +37,21 @@ pub struct ParquetFile {
 
 /// The columns of a new table: those of the first file, with types that hold the values of all.
 pub fn infer_columns(inputs: &[Input]) -> Result<Vec<TableColumn>> {
-    let fields_of = |input: &Input| {
+    let schema_of = |input: &Input| {
         let footer = open(input)?.footer;
         let fields = footer.meant_fields();
         for (place, field) in fields.iter().enumerate() {
             footer.refuse_unsupported_type(place, &own_column(field)?.inferred())?;
         }
-        anyhow::Ok(fields)
+        anyhow::Ok(ParquetSchema::of(&footer))
     };
     // To open a pipe could take for ever. It is refused when its turn comes.
     let files: Vec<_> =
         inputs[..1].iter().chain(inputs[1..].iter().filter(|input| !input.is_pipe())).collect();
-    let fields = in_parallel(&files, |input| fields_of(input).with_context(|| input.blame()))?;
+    let schemas = in_parallel(&files, |input| schema_of(input).with_context(|| input.blame()))?;
     let mut schema = ParquetSchema::default();
-    fields.iter().try_for_each(|fields| schema.add(fields))?;
-    let columns = schema.columns().into_iter().take(fields[0].len());
+    schemas.iter().try_for_each(|own| schema.add(own))?;
+    let columns = schema.columns().into_iter().take(schemas[0].columns().len());
     Ok((1..).zip(columns).map(|(field_id, column)| TableColumn { field_id, ..column }).collect())
 }
 
@@ -66,7 +66,7 @@ impl ParquetFile {
     ) -> Result<Self> {
         let local = open(input)?;
         let mut is_widened = false;
-        let target = |(field, meant): (&FieldRef, &FieldRef)| {
+        let target = |(place, (field, meant)): (usize, (&FieldRef, &FieldRef))| {
             let own = own_column(meant)?;
             let stored_type = own_column(field)?.data_type;
             let is_named =
@@ -80,6 +80,7 @@ impl ParquetFile {
                 [&own.data_type, &stored_type].contains(&&column.data_type)
                     || may_hold(column, meant.data_type())
                     || is_converted(&own, column)
+                    || local.footer.has_only_nulls(place)
             });
             is_widened |= fitting.is_some_and(|column| column.input_type() != own.input_type());
             Ok(fitting.map_or(own, without_ids))
@@ -89,6 +90,7 @@ impl ParquetFile {
             .fields()
             .iter()
             .zip(&local.footer.meant_fields())
+            .enumerate()
             .map(target)
             .collect::<Result<Vec<_>>>()?;
         let mut added = Vec::new();
@@ -151,14 +153,18 @@ impl ParquetFile {
 
     /// Gives each batch of the file's own columns as the table stores them, and its number of rows.
     fn read(&self, mut visit: impl FnMut(Vec<ArrayRef>, usize) -> Result<()>) -> Result<()> {
-        let as_read = self.local.footer.fields().iter().zip(&self.own).map(|(field, column)| {
-            own_column(field).map(|own| if is_converted(&own, column) { own } else { column.clone() })
+        let footer = &self.local.footer;
+        let as_read = footer.fields().iter().zip(&self.own).enumerate().map(|(place, (field, column))| {
+            let own = own_column(field)?;
+            Ok(if is_converted(&own, column) || footer.has_only_nulls(place) { own } else { column.clone() })
         });
         let as_read = as_read.collect::<Result<Vec<_>>>()?;
         let outcome = self.local.read(&as_read, self.drops_nanoseconds, |values, rows| {
             let stored = values.iter().zip(&self.own).map(|(values, column)| {
                 let data_type = column.input_type();
-                let typed = if data_type == NUMERIC {
+                let typed = if values.null_count() == rows {
+                    Ok(new_null_array(&data_type, rows))
+                } else if data_type == NUMERIC {
                     cast_exactly(values, &data_type, false)
                 } else {
                     cast(values, &data_type)

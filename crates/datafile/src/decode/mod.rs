@@ -84,6 +84,9 @@ impl Column {
         if fits(stored, column) {
             return Self::open_stored(fetcher, field, column, piece_rows);
         }
+        if column.field_id < 0 && fetcher.footer.has_only_nulls(field) {
+            return Ok(Self::Missing(TableColumn { initial_default: None, ..column.clone() }));
+        }
         let [found, wanted] = [stored, &column.data_type].map(crossdock_plan::type_name);
         let mismatch = format!(
             "column \"{}\" is {found} in {}, and {wanted} in the table",

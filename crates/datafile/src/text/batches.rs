@@ -56,7 +56,9 @@ impl BatchReader {
         let mut names = Vec::new();
         if let Source::Csv { layout, .. } = &rows.source {
             names.clone_from(&layout.names);
-            for (name, column) in names.iter_mut().zip(&columns).filter(|_| !layout.has_header) {
+            let has_all = names.len() >= columns.len();
+            let in_file = columns.iter().filter(|column| has_all || column.initial_default.is_none());
+            for (name, column) in names.iter_mut().zip(in_file).filter(|_| !layout.has_header) {
                 name.clone_from(&column.name);
             }
             // A header's names are trimmed, but a table's need not be.

@@ -58,17 +58,14 @@ impl Conversion<'_> {
         column: &TableColumn,
         see: impl Fn(&mut Scalars, &str),
     ) -> Result<()> {
-        if self != Self::Inferred || column.data_type == DataType::Utf8View {
-            return Ok(());
+        let (Self::Inferred, Some(summary)) = (self, &column.scan.sampled) else { return Ok(()) };
+        let mut seen = Scalars::default();
+        let last = texts.flatten().inspect(|text| see(&mut seen, text)).last();
+        // The caller finds the value at fault by trying each alone.
+        match last {
+            Some(text) if !seen.fit(summary, &column.data_type) => Err(unlike_sample(text, column)),
+            _ => Ok(()),
         }
-        for text in texts.flatten() {
-            let mut seen = Scalars::default();
-            see(&mut seen, text);
-            if !seen.fit(column) {
-                return Err(misfit(text, &column.data_type));
-            }
-        }
-        Ok(())
     }
 
     /// `texts` are valid JSON.
@@ -105,6 +102,13 @@ impl Conversion<'_> {
                 Arc::new(MapArray::try_new(field.clone(), offsets, entries, nulls(), *sorted)?)
             }
             _ => {
+                let is_nested = |value: &&&str| matches!(Kind::of(value), Kind::Array | Kind::Object);
+                if self == Self::Inferred
+                    && is_empty_in_sample(column)
+                    && let Some(nested) = values.iter().flatten().find(is_nested)
+                {
+                    return Err(unlike_sample(nested, column));
+                }
                 self.check_guess(values.iter().copied(), column, Scalars::see_json)?;
                 let texts =
                     values.iter().map(|value| value.map(|value| self.text_of(value, target)).transpose());
@@ -154,6 +158,19 @@ impl Conversion<'_> {
         };
         json::as_text(value).filter(|_| fits).ok_or_else(|| misfit(value, target))
     }
+}
+
+fn is_empty_in_sample(column: &TableColumn) -> bool {
+    column.scan.sampled.as_ref().is_some_and(|sampled| sampled.traits == 0)
+}
+
+fn unlike_sample(text: &str, column: &TableColumn) -> Error {
+    let sample = match is_empty_in_sample(column) {
+        true => "are all empty".to_owned(),
+        false => format!("gave it the type {}", type_name(&column.data_type)),
+    };
+    ErrorKind::InvalidText
+        .with(format!("its first rows {sample}, but this value calls for another type: {text:.200}"))
 }
 
 fn misfit(text: &str, target: &DataType) -> Error {

@@ -74,7 +74,8 @@ impl Fault {
             Self::TooManyFields => error("has too many fields"),
             Self::FieldCount { found, expected } => {
                 let title = "To pass over lines above the header, give skip => 1, or --skip 1 for a load.";
-                error(&format!("has {found} fields, not {expected}")).with_hint(format!("{title} {multiline}"))
+                let hint = if expected == 1 { title } else { multiline };
+                error(&format!("has {found} fields, not {expected}")).with_hint(hint)
             }
             Self::OpenBracket => error("has a JSON object or array that does not end").with_hint(multiline),
             Self::NoObject(text) => error(&format!("is not JSON with an object for each row: {text}")),

@@ -1,7 +1,7 @@
-//! Tells a CSV file's title, header and rows apart.
+//! Tells whether the first line of a table in CSV is its header or a row.
 //!
-//! A header's field is of another kind than all those below it, as `price` is above numbers. A row's is of the same
-//! kind. A mistake either way would lose or add a row without a word, so a line that could be either is an error.
+//! A header's field is of another kind than those below it, as `price` is above numbers. A row's is of the same kind,
+//! but so are the labels of a pivot table. A mistake would lose or add a row in silence, so doubt is an error.
 
 use std::sync::Arc;
 
@@ -23,27 +23,22 @@ pub(super) struct Line {
 }
 
 impl Line {
-    fn filled(&self) -> impl Iterator<Item = &str> {
+    pub fn filled(&self) -> impl Iterator<Item = &str> {
         self.record.fields().map(str::trim).filter(|field| !field.is_empty())
     }
 
-    fn may_be_title(&self) -> bool {
-        self.filled().count() <= 1 && self.filled().all(|field| Kind::of(field) != Kind::Number)
-    }
-
-    /// The number of its fields, without the empty ones that a spreadsheet adds at the end.
-    fn width(&self) -> usize {
-        self.record.fields().rposition(|field| !field.trim().is_empty()).map_or(0, |last| last + 1)
+    pub fn has_only_words(&self) -> bool {
+        self.filled().all(|field| Kind::of(field) == Kind::Word)
     }
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Verdict {
+pub(super) enum Verdict {
     Header,
     Row,
     /// Something suggests a row, but a header could look the same.
     Doubtful,
-    /// The line and those below it have only words.
+    /// The line has only words, and nothing sets them apart from those below.
     NoEvidence,
 }
 
@@ -52,8 +47,8 @@ enum Kind {
     Word,
     Boolean,
     Number,
-    /// A date in any notation, a telephone number, a UUID, an email address or the like.
-    Code,
+    /// A date in any notation, a percentage, a UUID, an email address or the like, with the sign that marks it.
+    Code(char),
 }
 
 impl Kind {
@@ -61,22 +56,80 @@ impl Kind {
         let has_only = |is_allowed: fn(char) -> bool| {
             field.contains(|it: char| it.is_ascii_digit()) && field.chars().all(is_allowed)
         };
+        let sign = field.trim_start_matches('-').chars().find(|it| !matches!(it, '0'..='9' | '.' | ','));
         match type_of_all([field]) {
             DataType::Boolean => Self::Boolean,
+            DataType::Timestamp(..) => Self::Code('-'),
             _ if field.parse::<f64>().is_ok() => Self::Number,
-            _ if has_only(|it| it.is_ascii_digit() || matches!(it, '.' | ',' | '-'))
-                && field.rfind('-').is_none_or(|sign| sign == 0) =>
-            {
-                Self::Number
-            }
-            DataType::Timestamp(..) => Self::Code,
-            _ if has_only(|it| !it.is_alphabetic()) => Self::Code,
-            _ if field.len() >= 32 && has_only(|it| it.is_ascii_hexdigit() || it == '-') => Self::Code,
+            _ if has_only(|it| !it.is_alphabetic()) => sign.map_or(Self::Number, Self::Code),
+            _ if field.len() >= 32 && has_only(|it| it.is_ascii_hexdigit() || it == '-') => Self::Code('x'),
             _ if field.split_once('@').is_some_and(|(user, host)| !user.is_empty() && host.contains('.')) => {
-                Self::Code
+                Self::Code('@')
             }
             _ => Self::Word,
         }
+    }
+}
+
+/// A field of the first line that is not null, and the fields below it that are not.
+struct Column<'a> {
+    place: usize,
+    first: &'a str,
+    kind: Kind,
+    below: Vec<(&'a str, Kind)>,
+    /// Whether the field is a word that does not belong among the column's values.
+    is_name: bool,
+    /// Whether it is more than a word, and does belong among them.
+    is_value: bool,
+}
+
+impl<'a> Column<'a> {
+    fn all_of(lines: &'a [Line], dialect: &CsvDialect) -> Vec<Self> {
+        (0..lines[0].record.field_count()).filter_map(|place| Self::of(lines, place, dialect)).collect()
+    }
+
+    fn of(lines: &'a [Line], place: usize, dialect: &CsvDialect) -> Option<Self> {
+        let is_present = |field: &&str| *field != dialect.null && !stands_for_null(field);
+        let mut fields = lines.iter().map(|line| {
+            (place < line.record.field_count()).then(|| line.record.field(place).trim()).filter(is_present)
+        });
+        let first = fields.next()??;
+        let kind = Kind::of(first);
+        let below: Vec<_> = fields.flatten().map(|field| (field, Kind::of(field))).collect();
+        let alike = below.iter().filter(|(_, other)| *other == kind).count();
+        let mut is_name = kind == Kind::Word && 2 * alike < below.len();
+        let mut is_value = kind != Kind::Word && (alike > 0 || lines.len() == 1);
+        if dialect.declared.len() == lines[0].record.field_count() {
+            match &dialect.declared[place].1 {
+                DataType::Utf8View | DataType::BinaryView => is_name &= is_declared(first, dialect),
+                declared => {
+                    let text: ArrayRef = Arc::new(StringViewArray::from_iter_values([first]));
+                    is_value = cast(&text, declared).is_ok();
+                    is_name = kind == Kind::Word && !is_value;
+                }
+            }
+        }
+        Some(Self { place, first, kind, below, is_name, is_value })
+    }
+
+    /// Whether the field is written as a name is, and all below it in one other way, as `land` is above `DE` and `FR`.
+    fn has_own_style(&self) -> bool {
+        let style = |field: &str| {
+            let is_plain =
+                field.len() > 1 && field.contains(char::is_lowercase) && !field.contains(char::is_numeric);
+            is_plain.then(|| field.starts_with(char::is_uppercase))
+        };
+        let own = style(self.first);
+        own.is_some() && !self.below.is_empty() && self.below.iter().all(|(field, _)| style(field) != own)
+    }
+
+    /// Whether all that is below the field is of another kind, or a number of quite another size.
+    fn is_apart(&self) -> bool {
+        let is_far = |field: &str| match (self.first.parse::<f64>(), field.parse::<f64>()) {
+            (Ok(own), Ok(other)) => own.abs().max(other.abs()) > 3.0 * own.abs().min(other.abs()),
+            _ => is_period(self.first) && !is_period(field),
+        };
+        !self.below.is_empty() && self.below.iter().all(|&(field, kind)| kind != self.kind || is_far(field))
     }
 }
 
@@ -90,7 +143,7 @@ pub(super) fn has_header(lines: &[Line], dialect: &CsvDialect) -> Result<bool> {
         Verdict::Row => return Ok(false),
         // The names of the result show such a guess. Declared names would hide it.
         Verdict::NoEvidence if dialect.declared.is_empty() => return Ok(true),
-        Verdict::NoEvidence => "names none of the table's columns, and ",
+        Verdict::NoEvidence => "does not name the table's columns, and ",
         Verdict::Doubtful => "",
     };
     let Record { position, .. } = lines[0].record;
@@ -100,129 +153,91 @@ pub(super) fn has_header(lines: &[Line], dialect: &CsvDialect) -> Result<bool> {
     Err(error.with_hint("Give header => true or false, or --header or --no-header for a load."))
 }
 
-fn verdict(lines: &[Line], dialect: &CsvDialect) -> Verdict {
-    if lines[0].width() > 0 && lines[0].filled().all(|field| is_declared(field, dialect)) {
+pub(super) fn verdict(lines: &[Line], dialect: &CsvDialect) -> Verdict {
+    let declared = lines[0].filled().filter(|field| is_declared(field, dialect)).count();
+    if 2 * declared > lines[0].filled().count() {
         return Verdict::Header;
     }
-    let verdicts: Vec<_> =
-        (0..lines[0].record.field_count()).map(|place| verdict_of_column(lines, place, dialect)).collect();
-    match [Verdict::Header, Verdict::Row, Verdict::Doubtful].map(|verdict| verdicts.contains(&verdict)) {
-        // It may be a row with one bad value.
-        [true, true, _] if !dialect.declared.is_empty() => Verdict::Doubtful,
-        [true, ..] => Verdict::Header,
-        [_, true, _] => verdict_of_numbers(lines),
-        [_, _, true] => Verdict::Doubtful,
-        _ => Verdict::NoEvidence,
+    let columns = Column::all_of(lines, dialect);
+    let names = columns.iter().filter(|column| column.is_name).count();
+    let values = columns.iter().filter(|column| column.is_value).count();
+    let begins_with_value = columns.first().is_some_and(|column| column.place == 0 && column.is_value);
+    if names > 2 * values && !begins_with_value {
+        return Verdict::Header;
+    }
+    let is_unique_word = |column: &Column| {
+        column.kind == Kind::Word && column.below.iter().all(|(field, _)| *field != column.first)
+    };
+    match verdict_as_pivot(&columns) {
+        Some(verdict) => verdict,
+        None if values > 0 && names + declared == 0 => Verdict::Row,
+        None if values == 0 && columns.iter().all(is_unique_word) => Verdict::NoEvidence,
+        None => Verdict::Doubtful,
     }
 }
 
-fn is_declared(field: &str, dialect: &CsvDialect) -> bool {
+/// How many words of the first line do not belong among the values below them.
+pub(super) fn count_names(lines: &[Line], dialect: &CsvDialect) -> usize {
+    Column::all_of(lines, dialect).iter().filter(|column| column.is_name).count()
+}
+
+/// A pivot table's header has a run of labels: sorted numbers, or codes above something else. A row may have such a run
+/// by chance, so it takes two more signs to make a header. Returns `None` if the line has no such run.
+fn verdict_as_pivot(columns: &[Column]) -> Option<Verdict> {
+    let labels: Vec<_> = columns.iter().filter(|column| column.kind != Kind::Word).collect();
+    let (first, last) = (labels.first()?, labels.last()?);
+    let numbers: Option<Vec<f64>> = labels.iter().map(|label| label.first.parse().ok()).collect();
+    let numbers = numbers.unwrap_or_default();
+    let steps: Vec<_> = numbers.windows(2).map(|pair| pair[1] - pair[0]).collect();
+    let is_sorted = !numbers.is_empty() && steps.iter().all(|step| step * steps[0] > 0.0);
+    let are_codes = numbers.is_empty() && labels.iter().all(|label| !label.is_value || label.is_apart());
+    if last.place - first.place >= labels.len() || !is_sorted && !are_codes {
+        return None;
+    }
+    let is_several = labels.len() > 1;
+    let mut below = labels.iter().flat_map(|label| &label.below);
+    let is_above_periods = !first.below.is_empty() && below.clone().all(|(field, _)| is_period(field));
+    let are_periods = labels.iter().all(|label| is_period(label.first)) && !is_above_periods;
+    // pandas gives these numbers to columns that have no name.
+    let counts_from_zero = numbers.first() == Some(&0.0) && steps.iter().all(|&step| step == 1.0);
+    let is_regular = counts_from_zero
+        || matches!(steps[..], [1.0 | -1.0])
+        || steps.len() > 1 && steps.iter().all(|&step| step == steps[0]);
+    // One value alone may be an outlier.
+    let are_apart = labels.iter().all(|label| label.is_apart())
+        && (is_several || are_codes && below.clone().all(|(_, kind)| *kind != Kind::Word));
+    let has_corner = first.place > 0;
+    let is_whole_line =
+        labels.len() == columns.len() && (counts_from_zero || steps.len() > 1 && is_regular && are_apart);
+    if !(has_corner || is_whole_line || are_periods && is_several) {
+        return None;
+    }
+    let corner = &columns[0];
+    let has_name =
+        has_corner && (corner.place > 0 || corner.has_own_style() || columns.iter().any(|it| it.is_name));
+    let is_above_fractions = !first.below.is_empty() && below.all(|(field, _)| field.contains('.'));
+    let are_typical = are_periods
+        || is_several && (are_codes || first.first == "0" && counts_from_zero && is_above_fractions);
+    let is_header = has_name && are_typical || (has_name || are_typical) && (is_regular || are_apart);
+    Some(if is_header { Verdict::Header } else { Verdict::Doubtful })
+}
+
+/// Whether `field` may be a year, a month or a day, in any notation of digits.
+fn is_period(field: &str) -> bool {
+    let is_year =
+        |digits: &str| matches!(digits.len(), 4 | 6 | 8) && matches!(digits[..4].parse(), Ok(1900..=2100));
+    let is_fraction = field.contains('.') && field.parse::<f64>().is_ok() || field.contains(',');
+    !is_fraction
+        && field.starts_with(char::is_numeric)
+        && field.split(|it: char| !it.is_ascii_digit()).any(is_year)
+}
+
+pub(super) fn is_declared(field: &str, dialect: &CsvDialect) -> bool {
     dialect.declared.iter().any(|(name, _)| name.trim().eq_ignore_ascii_case(field))
 }
 
-fn verdict_of_column(lines: &[Line], place: usize, dialect: &CsvDialect) -> Verdict {
-    let is_value = |field: &&str| !field.is_empty() && *field != dialect.null && !is_word_for_null(field);
-    let mut column = lines.iter().map(|line| {
-        (place < line.record.field_count()).then(|| line.record.field(place).trim()).filter(is_value)
-    });
-    let Some(first) = column.next().flatten() else { return Verdict::NoEvidence };
-    if is_declared(first, dialect) {
-        return Verdict::Header;
-    }
-    if let Some((_, declared)) = dialect.declared.get(place).filter(|(_, declared)| !holds_any_text(declared))
-    {
-        let text: ArrayRef = Arc::new(StringViewArray::from_iter_values([first]));
-        match cast(&text, declared) {
-            Err(_) if Kind::of(first) == Kind::Word => return Verdict::Header,
-            Err(_) => {}
-            Ok(_) => return Verdict::Row,
-        }
-    }
-    let kind = Kind::of(first);
-    let below: Vec<_> = column.clone().flatten().map(Kind::of).collect();
-    let count_below = |wanted| below.iter().filter(|&&other| other == wanted).count();
-    match kind {
-        Kind::Word if 2 * count_below(Kind::Word) < below.len() => Verdict::Header,
-        Kind::Word if column.any(|field| field == Some(first)) => Verdict::Doubtful,
-        Kind::Word => Verdict::NoEvidence,
-        _ if below.is_empty() || below.contains(&kind) => Verdict::Row,
-        // A pivot table has months or ranges above its numbers.
-        _ if count_below(Kind::Number) == below.len() && dialect.declared.is_empty() => Verdict::Header,
-        _ => Verdict::Doubtful,
-    }
-}
-
 /// Such a word stays text, but it is no sign of a header.
-fn is_word_for_null(field: &str) -> bool {
-    ["NA", "N/A", "n/a", "#N/A", "NULL", "null", "None", "\\N", "-", "?"].contains(&field)
-}
-
-fn holds_any_text(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Utf8View | DataType::BinaryView)
-}
-
-/// A line of numbers above numbers is a row, unless they may be the years of a pivot table or the numbers of columns.
-fn verdict_of_numbers(lines: &[Line]) -> Verdict {
-    let numbers_of = |line: &Line| -> Vec<Option<i64>> {
-        line.filled().filter(|field| Kind::of(field) != Kind::Word).map(|field| field.parse().ok()).collect()
-    };
-    let are_years = |numbers: &[Option<i64>]| {
-        !numbers.is_empty() && numbers.iter().all(|number| matches!(number, Some(1900..=2100)))
-    };
-    let numbers = numbers_of(&lines[0]);
-    if are_years(&numbers) && lines.len() > 1 && !lines[1..].iter().any(|line| are_years(&numbers_of(line))) {
-        let steps: Vec<_> = numbers.windows(2).filter_map(|pair| Some(pair[1]? - pair[0]?)).collect();
-        let is_series =
-            matches!(steps[..], [-1 | 1]) || steps.len() > 1 && steps.iter().all(|step| step * steps[0] > 0);
-        return if is_series { Verdict::Header } else { Verdict::Doubtful };
-    }
-    let counts_from = |first| numbers.iter().zip(first..).all(|(&number, place)| number == Some(place));
-    let has_label = numbers.len() < lines[0].width();
-    let counts_columns =
-        numbers.len() > 1 && counts_from(0) || numbers.len() > 2 && has_label && counts_from(1);
-    if counts_columns { Verdict::Doubtful } else { Verdict::Row }
-}
-
-/// How many of `lines` lie above the header. Only lines of one field are passed over, since others may be rows.
-/// Without `has_likeliest_delimiter`, the lines may be those of a file of one column.
-pub(super) fn title_length(
-    lines: &[Line],
-    dialect: &CsvDialect,
-    has_likeliest_delimiter: bool,
-) -> Result<usize> {
-    if dialect.has_header == Some(false) {
-        return Ok(0);
-    }
-    for place in 1..lines.len() {
-        let (above, table) = lines.split_at(place);
-        let header = &table[0];
-        let is_wider = above.iter().all(|line| line.width() < header.width());
-        let follows_blank = header.follows_blank || above[place - 1].width() == 0;
-        let is_table = table.len() > 1
-            && table[1].record.field_count() == header.record.field_count()
-            && table.iter().all(|line| line.width() <= header.width());
-        if !is_table || !is_wider && !follows_blank {
-            continue;
-        }
-        let is_named =
-            dialect.declared.is_empty() || header.filled().any(|field| is_declared(field, dialect));
-        let is_title = is_wider && is_named && above.iter().all(Line::may_be_title);
-        let has_only_words = header.filled().all(|field| Kind::of(field) == Kind::Word);
-        let is_suspect = match verdict(table, dialect) {
-            Verdict::Header if is_title => return Ok(place),
-            Verdict::NoEvidence if is_title && follows_blank => return Ok(place),
-            Verdict::Header => has_only_words && (is_wider || header.width() > 1 || place == 1),
-            Verdict::NoEvidence => has_likeliest_delimiter && is_wider && (is_title || follows_blank),
-            Verdict::Row | Verdict::Doubtful => false,
-        };
-        if is_suspect {
-            let position = header.record.position;
-            let count = position.lines.unwrap_or_default();
-            let message =
-                format!("{position} looks like the header, but the lines above it may be a title or rows");
-            let hint = format!("Give skip => {count}, or --skip {count} for a load. To keep them, give 0.");
-            return Err(ErrorKind::BadFile.with(message).with_hint(hint));
-        }
-    }
-    Ok(0)
+fn stands_for_null(field: &str) -> bool {
+    let words = ["", "NA", "N/A", "#N/A", "null", "none", "unknown", "\\N", "-", "?"];
+    words.iter().any(|word| word.eq_ignore_ascii_case(field))
 }

@@ -114,7 +114,7 @@ impl Inference {
     pub fn columns(&self) -> Vec<TableColumn> {
         let column = |(place, (name, values)): (usize, &(String, Self))| {
             let mut column = TableColumn::by_name(place, name, &values.data_type()).inferred();
-            values.mark_floats(&mut column);
+            values.summarize(&mut column);
             column
         };
         self.parts.iter().enumerate().map(column).collect()
@@ -132,21 +132,33 @@ impl Inference {
         }
     }
 
-    fn mark_floats(&self, column: &mut TableColumn) {
-        column.scan.has_floats = self.scalars.has_floats();
-        self.parts.iter().zip(&mut column.children).for_each(|((_, part), child)| part.mark_floats(child));
+    fn summarize(&self, column: &mut TableColumn) {
+        let is_plain = matches!(self.shape, Shape::Unknown | Shape::Scalar);
+        column.scan.sampled = self.scalars.summary().filter(|_| is_plain);
+        // Arrays that were all empty have shown nothing of their elements.
+        let unknown = Self::default();
+        for (place, child) in column.children.iter_mut().enumerate() {
+            self.parts.get(place).map_or(&unknown, |(_, part)| part).summarize(child);
+        }
     }
 }
 
 /// A file in another format, or the only one without a header, would otherwise give rows of nulls.
 pub(super) fn check_names(names: &[String], known: &[String]) -> Result<()> {
-    let is_known = |name: &String| known.iter().any(|known| known.eq_ignore_ascii_case(name));
-    if names.is_empty() || known.is_empty() || names.iter().any(is_known) {
+    // A name that only tells a field's place is no sign that two files belong together.
+    fn given(names: &[String]) -> Vec<&String> {
+        let numbered = names.iter().zip(1..);
+        numbered.filter(|(name, number)| **name != format!("column{number}")).map(|(name, _)| name).collect()
+    }
+    let (own, others) = (given(names), given(known));
+    let is_shared = own.iter().any(|name| others.iter().any(|other| other.eq_ignore_ascii_case(name)));
+    if names.is_empty() || known.is_empty() || is_shared || own.is_empty() && others.is_empty() {
         return Ok(());
     }
     let message = format!(
         "its first line names none of the columns of the other files: \"{:.100}\" here, and \"{:.100}\" there",
-        names[0], known[0]
+        own.first().unwrap_or(&&names[0]),
+        others.first().unwrap_or(&&known[0])
     );
     let hint = "If the files have no header, give header => false, or --no-header for a load.";
     Err(ErrorKind::BadFile.with(message).with_hint(hint))

@@ -9,9 +9,10 @@ use crossdock_plan::CsvDialect;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::faults::{ENCODING_HINT, Fault, Position};
-use super::header::{Line, has_header, title_length};
+use super::header::{Line, has_header};
 use super::input::{BUFFER_BYTES, BYTE_ORDER_MARK, Text};
 use super::records::{Record, RecordReader, Syntax};
+use super::title::title_length;
 
 const USUAL_DELIMITERS: &[u8] = b",;\t|";
 const HEAD_RECORDS: usize = 32;
@@ -78,13 +79,14 @@ impl Layout {
         };
         let mut heads: Vec<_> = delimiters.into_iter().map(read).collect();
         heads.sort_by_key(|head| std::cmp::Reverse(head.plausibility(dialect)));
-        let lacks_records = heads[0].lines.len() < if bytes.len() < 1 << 20 { 2 } else { 1 };
+        let lacks_records = heads[0].lines.len() < if bytes.len() < 1 << 20 { 6 } else { 1 };
         if !is_whole && lacks_records && heads[0].fault.is_none() {
             return Ok(None);
         }
         let mut title = 0;
+        let may_have_title = dialect.skipped_lines.is_none() && dialect.has_header.is_none();
         // A title need not have the table's delimiter.
-        for place in (0..heads.len()).filter(|_| dialect.skipped_lines.is_none()) {
+        for place in (0..heads.len()).filter(|_| may_have_title) {
             title = title_length(&heads[place].lines, dialect, place == 0)?;
             if title > 0 {
                 heads.swap(0, place);

@@ -21,6 +21,7 @@ mod rows;
 mod sample;
 mod scalars;
 mod scan;
+mod title;
 mod write;
 
 pub use batches::BatchReader;

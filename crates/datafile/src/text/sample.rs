@@ -18,7 +18,7 @@ const LONG_LINE_BYTES: u64 = 4 << 20;
 
 pub struct Sample {
     /// Whole lines, unless the first is too long.
-    text: Vec<u8>,
+    text: Bytes,
     is_whole_file: bool,
     is_as_stored: bool,
     /// Roughly what those lines take in the file.
@@ -65,11 +65,12 @@ impl Sample {
             text.truncate(last.map_or(0, |last| last + 1));
         }
         let stored_bytes = (stored.len() - unread.0.lock().len()) as u64;
-        Ok(Self { text, is_whole_file, is_as_stored, stored_bytes })
+        Ok(Self { text: text.into(), is_whole_file, is_as_stored, stored_bytes })
     }
 
-    pub fn survey(self, format: &TextFormat) -> Result<Survey> {
-        let survey = Rows::open(Text::new(Cursor::new(self.text)), format)?.survey(self.is_whole_file)?;
+    pub fn survey(&self, format: &TextFormat) -> Result<Survey> {
+        let survey =
+            Rows::open(Text::new(Cursor::new(self.text.clone())), format)?.survey(self.is_whole_file)?;
         Ok(Survey { is_splittable: survey.is_splittable && self.is_as_stored, ..survey })
     }
 }

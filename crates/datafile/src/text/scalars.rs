@@ -1,15 +1,15 @@
 //! Chooses the type of a column of plain values, of which only the text is known.
 //!
 //! Each value has some traits, and each type allows some. A column gets the first type that allows the traits of all
-//! its values. A value after the sample must have only traits that its column's type allows.
+//! its values. A value after the sample must leave that choice as it is.
 
 use std::sync::LazyLock;
 
 use arrow::compute::kernels::cast_utils::Parser;
-use arrow::datatypes::{DataType, Date32Type, TimeUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Date32Type, TimeUnit};
 use crossdock_expression::json::{self, Kind};
 use crossdock_expression::{has_digits, has_nanoseconds};
-use crossdock_plan::{NUMERIC, PLAIN_SCALE, TableColumn};
+use crossdock_plan::{NUMERIC, PLAIN_SCALE, SampledValues};
 
 type Traits = u16;
 
@@ -20,44 +20,50 @@ const LOCAL_TIME: Traits = 1 << 3;
 const INSTANT: Traits = 1 << 4;
 const INTEGER: Traits = 1 << 5;
 const FRACTION: Traits = 1 << 6;
-/// It has more digits than the 15 that a double keeps through every conversion.
+/// It has few places, as an amount has, but more digits than the 15 that a double keeps through every conversion.
 const LONG: Traits = 1 << 7;
 /// A double would not even print it again.
 const NO_DOUBLE: Traits = 1 << 8;
-/// It is written as only a float is: with an exponent, as NaN, or with more places than a `numeric` column has.
+/// It is written as only a float is: with an exponent, or as NaN.
 const FLOAT: Traits = 1 << 9;
 /// It may be a code, as `12e3` and `7.` may. It is a number only beside fractions.
 const MAYBE_CODE: Traits = 1 << 10;
 /// It is a number that could not be a version such as 1.10.
 const NO_VERSION: Traits = 1 << 11;
+/// It has more places than an amount has, as the result of a division does.
+const MANY_PLACES: Traits = 1 << 12;
 
 const SHORT_NUMBER: Traits = INTEGER | FRACTION | MAYBE_CODE | NO_VERSION;
 
-static TYPES: LazyLock<[(DataType, Traits); 8]> = LazyLock::new(|| {
+static TYPES: LazyLock<[(DataType, Traits); 9]> = LazyLock::new(|| {
     [
         (DataType::Boolean, BOOLEAN),
         (DataType::Date32, DATE),
         (DataType::Timestamp(TimeUnit::Microsecond, None), DATE | LOCAL_TIME),
         (DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())), INSTANT),
         (DataType::Int64, INTEGER | NO_VERSION | LONG | NO_DOUBLE),
-        (DataType::Float64, SHORT_NUMBER | FLOAT),
-        (NUMERIC, SHORT_NUMBER | LONG | NO_DOUBLE),
-        (DataType::Float64, SHORT_NUMBER | FLOAT | LONG),
+        (DataType::Float64, SHORT_NUMBER),
+        (NUMERIC, SHORT_NUMBER | LONG),
+        (DataType::Float64, SHORT_NUMBER | LONG | MANY_PLACES | FLOAT),
+        (NUMERIC, SHORT_NUMBER | LONG | MANY_PLACES | NO_DOUBLE),
     ]
 });
 
 /// No double needs more digits than this to be told from its neighbours.
 const MAX_DOUBLE_DIGITS: usize = 17;
-const MAX_WHOLE_DIGITS: usize = 38 - PLAIN_SCALE as usize;
+const MAX_AMOUNT_PLACES: usize = 9;
 
 /// What the values of a column have shown so far.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Scalars {
     traits: Traits,
-    /// One bit for each whole part that has come with one place, as in 1.9, and with a round ten, as in 1.10. No
-    /// program writes numbers in both ways, so a column that has both holds versions.
-    with_one_place: u64,
-    with_round_ten: u64,
+    /// The most digits that a number has had before its point, and after it.
+    whole_digits: usize,
+    places: usize,
+    /// One bit for each small number that has come with one place, as 1.1, and with a zero after that, as 1.10. A column
+    /// that has the same in both ways holds versions, unless another value could be none.
+    with_one_place: u128,
+    with_round_ten: u128,
 }
 
 impl Scalars {
@@ -91,30 +97,48 @@ impl Scalars {
 
     pub fn merge(&mut self, other: Self) {
         self.traits |= other.traits;
+        self.whole_digits = self.whole_digits.max(other.whole_digits);
+        self.places = self.places.max(other.places);
         self.with_one_place |= other.with_one_place;
         self.with_round_ten |= other.with_round_ten;
     }
 
     pub fn data_type(self) -> DataType {
         let has = |traits| self.traits & traits != 0;
-        let has_versions = self.with_one_place & self.with_round_ten != 0 && !has(NO_VERSION);
         let has_only_words = has(FLOAT) && !has(INTEGER | FRACTION);
-        if self.traits == 0 || has_versions || has_only_words || has(MAYBE_CODE) && !has(FRACTION) {
+        if self.traits == 0 || self.has_versions() || has_only_words || has(MAYBE_CODE) && !has(FRACTION) {
             return DataType::Utf8View;
         }
-        let found = TYPES.iter().find(|(_, allowed)| !has(!allowed));
-        found.map_or(DataType::Utf8View, |(data_type, _)| data_type.clone())
+        let scale = self.places.max(PLAIN_SCALE as usize);
+        match TYPES.iter().find(|(_, allowed)| !has(!allowed)) {
+            Some((data_type, _)) if *data_type != NUMERIC => data_type.clone(),
+            Some(_) if self.whole_digits + scale <= DECIMAL128_MAX_PRECISION.into() => {
+                DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale as i8)
+            }
+            _ => DataType::Utf8View,
+        }
     }
 
-    pub fn has_floats(self) -> bool {
-        self.traits & FLOAT != 0
+    fn has_versions(self) -> bool {
+        self.with_one_place & self.with_round_ten != 0 && self.traits & NO_VERSION == 0
     }
 
-    /// Whether an inferred column would have kept its type, had these values been in the sample too.
-    pub fn fit(self, column: &TableColumn) -> bool {
-        let extra = if column.scan.has_floats { LONG } else { 0 };
-        let found = TYPES.iter().find(|(data_type, _)| *data_type == column.data_type);
-        found.is_some_and(|(_, allowed)| self.traits & !(allowed | extra) == 0)
+    /// What a scan must know of a sample to check later values. It is `None` if they cannot change the type.
+    pub fn summary(self) -> Option<Box<SampledValues>> {
+        let may_become_number = self.traits & !(FLOAT | MAYBE_CODE | INTEGER | NO_VERSION) == 0;
+        let Self { traits, with_one_place, with_round_ten, .. } = self;
+        (may_become_number || self.data_type() != DataType::Utf8View)
+            .then(|| Box::new(SampledValues { traits, with_one_place, with_round_ten }))
+    }
+
+    /// Whether a column would still be `inferred`, had these values been in the sample of which this is the `summary`.
+    pub fn fit(mut self, summary: &SampledValues, inferred: &DataType) -> bool {
+        self.traits |= summary.traits;
+        self.with_one_place |= summary.with_one_place;
+        self.with_round_ten |= summary.with_round_ten;
+        let data_type = self.data_type();
+        // The conversion to a decimal checks each number's digits.
+        data_type == *inferred || inferred.is_decimal() && data_type.is_numeric()
     }
 
     /// A number with leading zeros, or an integer that is too long for `bigint`, is a code.
@@ -135,6 +159,7 @@ impl Scalars {
             _ if rest.contains(['.', '+', '-']) => FLOAT | NO_VERSION | FRACTION,
             _ => FLOAT | NO_VERSION | MAYBE_CODE,
         };
+        self.whole_digits = self.whole_digits.max(whole.len());
         if whole.len() + places.len() <= f64::DIGITS as usize && exponent.is_empty() {
             return Some(traits);
         }
@@ -143,8 +168,9 @@ impl Scalars {
             "" | "0" => places.trim_start_matches('0').len(),
             _ => whole.len() + places.len(),
         };
-        if places.len() > PLAIN_SCALE as usize || whole.len() > MAX_WHOLE_DIGITS {
-            traits |= FLOAT;
+        self.places = self.places.max(places.len());
+        if places.len() > MAX_AMOUNT_PLACES {
+            traits |= MANY_PLACES;
         } else if digits > f64::DIGITS as usize && exponent.is_empty() {
             traits |= LONG;
         }
@@ -155,12 +181,15 @@ impl Scalars {
     }
 
     fn version_traits(&mut self, major: &str, minor: &str) -> Traits {
-        let bit = || major.parse().map_or(0, |major: u64| 1 << (major % 64));
-        match minor.as_bytes() {
+        let bit = |tens: u8| match major.parse::<u8>() {
+            Ok(major @ ..32) => 1 << (4 * major + (tens - b'1')),
+            _ => 0,
+        };
+        match *minor.as_bytes() {
             _ if self.traits & NO_VERSION != 0 => {}
-            [_] => self.with_one_place |= bit(),
-            [b'1'..=b'4', b'0'] => self.with_round_ten |= bit(),
-            [b'1'..=b'4', _] => {}
+            [tens @ b'1'..=b'4'] => self.with_one_place |= bit(tens),
+            [tens @ b'1'..=b'4', b'0'] => self.with_round_ten |= bit(tens),
+            [_] | [b'1'..=b'4', _] => {}
             _ => return NO_VERSION,
         }
         0
@@ -227,15 +256,23 @@ mod tests {
                 "9.5|10.50, 1.10|2.20, 1.1|1.10|2.99, 1|NaN, -inf|.5, 1e-05, 1e5|2.5, 1.5E10",
             ),
             (DataType::Float64, "0.30000000000000004|1.2345678901234567, 1.2345678901234567|NaN"),
+            (
+                DataType::Float64,
+                "9.5|9.20|10.25, 9.9|9.10, 3.3333333333333335, 12345678901234.56|0.3333333333333333",
+            ),
+            (DataType::Decimal128(38, 20), "9.5|0.33333333333333333333"),
             (NUMERIC, "12345678901234.56|1, 9007199254740993|0.5, 1234567890123456789012.5"),
             (DataType::Date32, "2024-02-29"),
             (TYPES[2].0.clone(), "2024-01-01|2024-01-01T10:00, 2024-01-01 10:00:00.123456000"),
             (TYPES[3].0.clone(), "2024-01-01T10:00:00Z|2024-01-01 10:00+0530|2024-01-01 10:00-05"),
             (
                 DataType::Utf8View,
-                "007|1, +4930123, 1.9|1.10, 3.1|3.10|3.11|4, 12e3|45, 1.|2., Nan|Inf, -, ., 1e999",
+                "007|1, +4930123, 1.1|1.10, 3.1|3.10|3.11|4, 12e3|45, 1.|2., Nan|Inf, -, ., 1e999",
             ),
-            (DataType::Utf8View, "18446744073709551615, 9007199254740993|NaN, 0.1234567890123456789, 1.2.3"),
+            (
+                DataType::Utf8View,
+                "18446744073709551615, 9007199254740993|NaN, 12345678901234567890.1234567890123456789, 1.2.3",
+            ),
             (
                 DataType::Utf8View,
                 "2024-13-45, 2023-02-29, 0000-00-00, 01/02/2024, 2024-01-01 25:00, 1234-56-7é",

@@ -9,6 +9,7 @@ mod casts;
 mod column_names;
 mod from;
 mod grouping;
+mod guessed_doubles;
 mod hypothetical;
 mod joins;
 mod limit;
@@ -198,9 +199,13 @@ impl<'a> Binder<'a> {
             }
         }
         let Named { output, names, .. } = result;
+        let guessed = wanted.map(|_| guessed_doubles::find(&self.tree, &output)).unwrap_or_default();
         let values = (0..names.len()).map(|position| {
             let value = self.tree.columns.value(output.columns[position]);
             match wanted.and_then(|types| types.get(position)) {
+                Some(column) if guessed.contains(&output.columns[position]) => {
+                    guessed_doubles::assign(value, column)
+                }
                 Some(column) => {
                     parameters::assign(literal_behind(&output, position).unwrap_or(value), column)
                 }

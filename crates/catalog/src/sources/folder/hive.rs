@@ -52,7 +52,8 @@ impl PathColumn {
         columns
     }
 
-    /// The type is inferred as for CSV. But a folder's name is a label: two names are two values, and 1.10 is not 1.1.
+    /// The type is inferred as for CSV. But a folder's name is a label: two names are two values. And a program
+    /// writes all numbers with the same places, or none with a zero to spare, so 3.9 beside 3.10 are versions.
     pub fn inferred_type(&self) -> DataType {
         let texts = self.keys.iter().flatten().filter_map(|key| key.value.as_deref());
         let texts: HashSet<_> = texts.filter(|text| !text.is_empty()).collect();
@@ -62,7 +63,9 @@ impl PathColumn {
         let shown = values.and_then(|values| cast(&values, &DataType::Utf8View));
         let are_distinct = shown
             .is_ok_and(|shown| shown.as_string_view().iter().collect::<HashSet<_>>().len() == texts.len());
-        let has_versions = data_type.is_numeric() && texts.iter().any(loses_zero);
+        let places: HashSet<_> =
+            texts.iter().map(|text| text.split_once('.').map(|(_, it)| it.len())).collect();
+        let has_versions = data_type.is_numeric() && places.len() > 1 && texts.iter().any(loses_zero);
         if are_distinct && !has_versions { data_type } else { DataType::Utf8View }
     }
 }

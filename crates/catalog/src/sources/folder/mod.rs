@@ -332,7 +332,7 @@ fn declared_column(name: &str, sql_type: &SqlType, shape: &Shape) -> TableColumn
 
 /// All the files are read as the first one's name suggests.
 fn check_one_format(listed: &[ListedFile]) -> Result<()> {
-    let mut named = listed.iter().filter_map(|file| Some((&file.id, options::format_of_name(&file.id.url)?)));
+    let mut named = listed.iter().filter_map(|file| Some((&file.id, format_to_read(&file.id.url)?)));
     let Some((first, format)) = named.next() else { return Ok(()) };
     match named.find(|(_, other)| *other != format) {
         Some((other, _)) => {

@@ -7,30 +7,45 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef};
 use crossdock_datafile::text::places_among;
-use crossdock_datafile::{check_column_count, may_be_exported_uuid, may_convert, widens};
+use crossdock_datafile::{Footer, check_column_count, may_be_exported_uuid, may_convert, widens};
 use crossdock_plan::{TableColumn, is_marked_as_uuid, marked_as_uuid};
 use crossdock_protocol::Result;
 
 use crate::types::table_type;
 
 #[derive(Default)]
-pub struct ParquetSchema(Vec<FieldRef>);
+pub struct ParquetSchema {
+    fields: Vec<FieldRef>,
+    /// The same, but a file that has only nulls in a column has no say in its type.
+    with_values: Vec<FieldRef>,
+}
 
 impl ParquetSchema {
-    /// Takes in one more file's [fields](crossdock_datafile::Footer::meant_fields).
-    pub fn add(&mut self, fields: &[FieldRef]) -> Result<()> {
-        merge_fields(&mut self.0, fields)
+    pub fn of(footer: &Footer) -> Self {
+        let fields = footer.meant_fields().to_vec();
+        let with_values =
+            fields.iter().enumerate().map(|(place, field)| match footer.has_only_nulls(place) {
+                true => Arc::new(Field::new(field.name(), DataType::Null, true)),
+                false => field.clone(),
+            });
+        Self { with_values: with_values.collect(), fields }
+    }
+
+    pub fn add(&mut self, other: &Self) -> Result<()> {
+        merge_fields(&mut self.fields, &other.fields)?;
+        merge_fields(&mut self.with_values, &other.with_values)
     }
 
     /// A column of a type that no table has counts as text, so that only its own readers fail.
     pub fn columns(&self) -> Vec<TableColumn> {
-        let column = |(place, field): (usize, &FieldRef)| {
+        let column = |(place, (any, with_values)): (usize, (&FieldRef, &FieldRef))| {
+            let field = if with_values.data_type().is_null() { any } else { with_values };
             let data_type = table_type(field.data_type()).unwrap_or(DataType::Utf8View);
             let mut column = TableColumn::by_name(place, field.name(), &data_type);
             column.take_uuids_from(field);
             column
         };
-        self.0.iter().enumerate().map(column).collect()
+        self.fields.iter().zip(&self.with_values).enumerate().map(column).collect()
     }
 }
 

@@ -67,7 +67,7 @@ impl Shape {
         let reads = sampled.iter().map(|&file| async move {
             let footer = files.reader.footer(&file.id).await.map_err(in_file(file))?;
             let is_kept = read_bytes.fetch_add(footer.memory_bytes(), Relaxed) < MAX_KEPT_FOOTER_BYTES;
-            Ok::<_, Error>((file, footer.meant_fields(), footer.rows(), is_kept.then_some(footer)))
+            Ok::<_, Error>((file, ParquetSchema::of(&footer), footer.rows(), is_kept.then_some(footer)))
         });
         let mut reads = stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_SAMPLES);
         let mut schema = ParquetSchema::default();
@@ -99,12 +99,13 @@ impl Shape {
         given: &Given,
         has_declared_columns: bool,
     ) -> Result<Self> {
-        let mut sampled_format = format.clone();
-        // With declared columns, the sample only shows which of them are in the files, and which in folders' names.
-        if let Some(dialect) = sampled_format.csv.as_mut().filter(|_| has_declared_columns) {
+        // With declared columns, the sample only shows which of them are in the files, and which in folders' names. So
+        // a first line that is in doubt may count as a header.
+        let mut with_header = format.clone();
+        if let Some(dialect) = &mut with_header.csv {
             dialect.has_header.get_or_insert(true);
         }
-        let sampled_format = &sampled_format;
+        let sampled_format = &format.clone();
         let reads = sampled.iter().map(|&file| async move {
             let sample = Sample::read(&files.storage, &file.id, sampled_format).await;
             Ok::<_, Error>((file, sample.map_err(in_file(file))?))
@@ -119,7 +120,10 @@ impl Shape {
         let mut bytes = 0;
         while let Some((file, sample)) = reads.try_next().await? {
             bytes += sample.stored_bytes;
-            let survey = sample.survey(sampled_format);
+            let survey = match sample.survey(sampled_format) {
+                Err(_) if has_declared_columns => sample.survey(&with_header),
+                survey => survey,
+            };
             is_multiline |= !survey.as_ref().is_ok_and(|survey| survey.is_splittable);
             rows += survey.as_ref().map_or(0, |survey| survey.rows);
             let added = survey.and_then(|survey| inference.add(survey.inference));

@@ -30,7 +30,9 @@ static LOGS: LazyLock<[(&str, &str, Regex); 5]> = LazyLock::new(|| {
         (
             ICEBERG,
             "metadata",
-            regex(r"/((v?\d|[0-9a-f]{32})[^/]*\.metadata\.json(\.gz)?|(snap-\d[^/]*|[^/]*-m\d+)\.avro)$"),
+            regex(
+                r"/((v\d+(\.gz)?|(0\d{4}|[^/]*[0-9a-f-]{32})[^/]*)\.metadata\.json(\.gz)?|(snap-\d[^/]*|[^/]*-m\d+)\.avro)$",
+            ),
         ),
         (PAIMON, "snapshot", regex(r"/snapshot/snapshot-\d+$")),
     ]
@@ -39,7 +41,10 @@ static LOGS: LazyLock<[(&str, &str, Regex); 5]> = LazyLock::new(|| {
 /// Each has a format, and the paths of its data files.
 static DATA_FILES: LazyLock<[(&str, Regex); 4]> = LazyLock::new(|| {
     [
-        ("a transactional table of Hive", regex(r"/(base|(delete_)?delta_\d{7})_\d{7}(_v?\d+)*/")),
+        (
+            "a transactional table of Hive",
+            regex(r"/(base_0\d{6}|base_\d{7}_v\d+|(delete_)?delta_\d{7}_\d{7})(_v?\d+)*/"),
+        ),
         ("a DuckLake table", regex(r"/ducklake-[0-9a-f-]{36}(-delete)?\.parquet$")),
         (HUDI, regex(r"/[0-9a-f-]{36}-\d+_\d+-\d+-\d+_\d{14,17}\.parquet$")),
         (PAIMON, regex(r"/bucket-\d+/data-[0-9a-f-]{36}-\d+\.parquet$")),
