@@ -97,17 +97,43 @@ def test_flight_finds_a_char_by_its_padded_value(cluster, table):
 def test_a_timetz_keeps_its_offset_in_a_table_and_on_the_wire(cluster, table, binary):
     def at(hour, offset):
         return datetime.time(hour, 0, 1, 5, datetime.timezone(datetime.timedelta(hours=offset)))
+    value = "%b" if binary else "%t"
     times = [at(1, 5.5), at(12, 9), at(12, 2), at(10, 0), at(23, -8)]
     with cluster.connect(options="-c TimeZone=Asia/Tokyo") as connection:
-        connection.execute(f"CREATE TABLE {table} (clock timetz, clocks timetz[])")
+        connection.execute(f"CREATE TABLE {table} (clock timetz, clocks text[])")
         for time in reversed(times[:1] + times[2:]):
-            connection.execute(f"INSERT INTO {table} VALUES (%b, %b)" if binary else f"INSERT INTO {table} VALUES (%t, %t)", [time, [time]])
+            connection.execute(f"INSERT INTO {table} VALUES ({value}, {value}::timetz[]::text[])", [time, [time]])
         with connection.cursor().copy(f"COPY {table} FROM STDIN") as copy:
             copy.write("12:00:01.000005\t{12:00:01.000005}\n")
-        connection.execute(f"UPDATE {table} SET clock = clocks[1] WHERE clock = '10:00:01.000005+00'")
-        rows = connection.execute(f"SELECT DISTINCT * FROM {table} ORDER BY clock", binary=binary).fetchall()
+        connection.execute(f"UPDATE {table} SET clock = clocks[1]::timetz WHERE clock = '10:00:01.000005+00'")
+        rows = connection.execute(f"SELECT DISTINCT clock, clocks::timetz[] FROM {table} ORDER BY clock", binary=binary).fetchall()
         assert [(str(clock), str(listed)) for clock, [listed] in rows] == [(str(time), str(time)) for time in times]
         assert connection.execute("SELECT current_time::text").fetchone()[0].endswith("+09")
     with flight(cluster) as connection, connection.cursor() as cursor:
         cursor.execute(f"SELECT min(clock) FROM {table}")
         assert cursor.fetchall() == [("01:00:01.000005+05:30",)]
+
+
+@pytest.mark.parametrize("value", ["ARRAY[clock]", "ROW(1, ARRAY[clock])", "map(ARRAY['at'], ARRAY[clock])"])
+def test_a_timetz_inside_another_value_is_stored_as_text_or_not_at_all(cluster, lake, tmp_path, table, value):
+    query = f"SELECT {value} AS v FROM (VALUES (timetz '10:00+02')) AS t(clock)"
+    for sql in f"CREATE TABLE {table} AS {query}", f"COPY ({query}) TO '{tmp_path}/{table}.parquet'":
+        with pytest.raises(FeatureNotSupported, match='"v": a timetz cannot be stored inside'):
+            cluster.query(sql)
+    for ending in "csv", "json":
+        cluster.query(f"COPY ({query}) TO '{tmp_path}/{table}.{ending}'")
+        assert "10:00:00+02" in cluster.value(f"SELECT v::text FROM '{tmp_path}/{table}.{ending}'")
+
+
+def test_no_column_is_declared_as_an_array_of_timetz(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (texts text[])")
+    for sql in "CREATE TABLE {}_2 (v timetz[])", "ALTER TABLE {} ADD COLUMN v timetz[]", "ALTER TABLE {} ALTER texts TYPE timetz[]":
+        with pytest.raises(FeatureNotSupported):
+            cluster.query(sql.format(table))
+
+
+def test_a_range_over_a_timetz_takes_no_offset(cluster):
+    sql = "SELECT count(*) OVER (ORDER BY t RANGE {} PRECEDING) FROM (VALUES (timetz '10:00+02'), ('09:00+00')) AS v(t) ORDER BY t"
+    assert cluster.query(sql.format("UNBOUNDED")) == [(1,), (2,)]
+    with pytest.raises(FeatureNotSupported, match="over a timetz"):
+        cluster.query(sql.format("interval '1 hour'"))

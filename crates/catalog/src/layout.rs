@@ -22,7 +22,7 @@ use crate::KEEP_VERSIONS;
 use crate::column_types::{self, NUMBERED_STRUCT};
 use crate::files::refused;
 use crate::history::{milliseconds_of, now_ms};
-use crate::types::{from_iceberg, from_literal, to_iceberg};
+use crate::types::{from_iceberg, from_literal, refuse_nested_time_tz, to_iceberg};
 
 /// The property that gives field ids to the columns of files that have none.
 pub(crate) const NAME_MAPPING: &str = "schema.name-mapping.default";
@@ -57,6 +57,7 @@ impl NewColumn {
 
     /// Fields inside it get ids after `last_id`.
     pub(crate) fn to_field(&self, id: i32, last_id: &mut i32) -> Result<NestedFieldRef> {
+        refuse_nested_time_tz(&self.name, &self.sql_type.stored())?;
         let stored = match Extension::of(&self.sql_type.data_type) {
             Some(Extension::Uuid) => Ok(Type::Primitive(PrimitiveType::Uuid)),
             _ => to_iceberg(&self.sql_type.stored(), last_id),

@@ -10,7 +10,7 @@ use arrow::datatypes::{
     Int64Type, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use crossdock_expression::{canonical_type, cast, shown};
-use crossdock_plan::{Extension, TableColumn, is_marked_as_uuid};
+use crossdock_plan::{Extension, TableColumn, has_part, is_marked_as_uuid};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use iceberg::spec::{
@@ -69,6 +69,15 @@ pub(crate) fn to_iceberg(data_type: &DataType, last_id: &mut i32) -> Result<Type
         },
         _ => return Err(unsupported()),
     }))
+}
+
+/// A `timetz` is stored as text, and only a whole column is converted. Other engines would misread its packed form.
+pub(crate) fn refuse_nested_time_tz(name: &str, stored: &DataType) -> Result<()> {
+    if !has_part(stored, &|part| Extension::of(part) == Some(Extension::TimeTz)) {
+        return Ok(());
+    }
+    let message = format!("column \"{name}\": a timetz cannot be stored inside an array, a struct or a map");
+    Err(ErrorKind::Unsupported.with(message).with_hint("Cast it to text, or give it a column of its own."))
 }
 
 /// The type that a table would give to values that a file stores so.

@@ -26,6 +26,7 @@ use super::staging::{Leftovers, Staging};
 use super::{in_doubt, lease};
 use crate::foreign_snapshots::is_in;
 use crate::root::Root;
+use crate::types::refuse_nested_time_tz;
 use crate::version::CONCURRENT_READS;
 use crate::{Catalog, Transaction};
 
@@ -62,6 +63,8 @@ impl Catalog {
         if let FileFormat::Text(text) = &mut format {
             text.codec = Some(text.codec_of(&destination));
             text.csv.iter().try_for_each(check_unambiguous)?;
+        } else {
+            columns.iter().try_for_each(|column| refuse_nested_time_tz(&column.name, &column.data_type))?;
         }
         let partitioning = partition_keys(given.text("partition_by"), &columns)?;
         if !partitioning.is_empty() && (is_one_file || format != FileFormat::Parquet) {

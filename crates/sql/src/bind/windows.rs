@@ -125,7 +125,11 @@ impl Binder<'_> {
         let exclusion = exclusion_of(specification);
         let mut order = Vec::new();
         for key in &specification.order_by {
-            let key = (sortable(self.value(&key.expr)?), Direction::of(key));
+            let value = self.value(&key.expr)?;
+            // A `timetz` sorts as a packed number, to which no interval can be added.
+            let is_packed = typing::time_tz::is_time_tz(&value.data_type);
+            refuse([(is_packed && has_range_offset(specification), "RANGE with an offset over a timetz")])?;
+            let key = (sortable(value), Direction::of(key));
             if !order.contains(&key) {
                 order.push(key);
             }
@@ -337,6 +341,14 @@ fn fetch_before_subqueries(
         scalar::when(is_found, scalar::cast(value, data_type), otherwise),
     );
     Some(fetches)
+}
+
+fn has_range_offset(specification: &ast::WindowSpec) -> bool {
+    use WindowFrameBound::{Following, Preceding};
+    let frames =
+        specification.window_frame.iter().filter(|frame| frame.units == ast::WindowFrameUnits::Range);
+    let mut bounds = frames.flat_map(|frame| frame.end_bound.iter().chain([&frame.start_bound]));
+    bounds.any(|bound| matches!(bound, Preceding(Some(_)) | Following(Some(_))))
 }
 
 fn is_negative_or_nan(offset: &ScalarValue, key: &DataType) -> bool {
