@@ -34,4 +34,7 @@ request gets the same answer in both. The right results differ. So a reader is w
 A table that is renamed into place is the same case, since a rename writes no file. So is a local file that is deleted from a folder to which the transaction has itself exported, since that
 export overwrites the folder's date. A bucket with versioning does date its deletions. Reading those needs a further right, `s3:ListBucketVersions`, and a second listing, and was not built.
 
-The manual says this once, with the remedy: name everything in the first query.
+S3 dates a multipart object by when its upload began, not by when it appeared. So one that is begun before the first statement and completed after it passes as earlier,
+and a later statement that is the first to list its folder reads it. This is known of AWS, and was not staged.
+
+The deleted object keeps an expected failure in `tests/known_issues/test_lake.py`. The manual says all this once, with the remedy: name everything in the first query.

@@ -1,5 +1,6 @@
 """Known issues of other parties' catalogs and buckets."""
 import threading
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -11,6 +12,18 @@ from test_attached_faults import lake, wait_for_cleaning  # noqa: F401
 from test_clocks import with_a_table_dated_tomorrow
 from test_exports import EXPORT, is_copy_to, outage, place  # noqa: F401
 from test_spark import spark  # noqa: F401
+
+
+@pytest.mark.xfail(strict=True, reason="REPEATABLE READ cannot tell that an object on S3 was deleted before it first listed the folder")
+def test_repeatable_read_notices_a_file_that_was_deleted_after_the_first_statement(place):
+    for name in "ab":
+        place.put(f"events/{name}.csv", b"n\n1\n")
+    later_read = f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SELECT count(*) FROM '{place.url}/events'; COMMIT"
+    wait_until(lambda: error_of(place.cluster, later_read) is None, "the files' dates to prove them earlier than a new transaction")
+    with place.cluster.connect() as connection, suppress(psycopg.errors.SerializationFailure):
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        place.client.delete_object(Bucket=place.bucket, Key="events/b.csv")
+        assert connection.execute(f"SELECT count(*) FROM '{place.url}/events'").fetchall() == [(2,)]
 
 
 @pytest.mark.xfail(strict=True, reason="a commit to another catalog that stays in doubt leaves its files, even if it did not land")
