@@ -27,6 +27,26 @@ The timeout decides only who waits. Whether the date holds is decided by one cel
 
 A read of a table that is being written waits for the rest of one commit.
 
-One wait has no limit. If the second store goes away between the root's write to the first store and its copy, the commit has probably landed, with its date, but may not be shown yet.
-A read of its tables can then wait, make that date false, or see rows that one disk's loss would undo. It waits. Reads of every table wait already once such a commit's client has left or has been told that it is in doubt.
-To end both waits, the coordinator would have to take the commit back on the first store.
+## The second store is lost between the root's two writes
+
+The first store then has the commit, with its date, and the second may or may not. At first, reads of its tables waited until that store was back, and all reads did once its client had left.
+Under a steady load of writes that moment is easy to hit, and losing the second store alone must stop no read.
+
+| Option | Outcome |
+|---|---|
+| Reads see the commit | Not built. The loss of one disk would undo rows that had been shown |
+| Reads pass it over, and its date is corrected when it lands | Not built. A successor would not know that it must. And a client that left, looked and repeated its write would have it twice |
+| Withdraw it on the first store alone | Not built. The second may have it, and would bring it back if the first were emptied |
+| Withdraw it there, and have half of the workers remember that | Chosen |
+
+After 2 s the coordinator writes the previous root to the first store as a later revision. Once the workers that could stand in for the second store in a check remember that revision, reads go on without the commit.
+Its date can be revoked again, and it waits for the second store like any other commit. The timeout doubles with each withdrawal in a row, so commits still land on a slow store.
+
+The price is paid after two faults. If the first store loses its disk before the second has been given the withdrawal, nodes remember a revision that neither store has. The coordinator then starts only with `--restore-revision`.
+That loses no acknowledged write, and may bring the withdrawn commit back, as may any restore of a backup that was taken before the withdrawal.
+
+Two cases still hold up reads until the second store works: the first store fails the withdrawal too, or the second refuses the copy outright, just after it took the commit's other writes.
+`tests/test_commit_dates.py` cuts the link before and after the copy is stored.
+
+The first version took a withdrawal as final. One of 60,000 simulated runs showed otherwise: a successor with a replaced first store had already taken the commit from the second, and the client would have got a plain error for a write that was saved.
+So the commit is made again only once both stores have the withdrawal, and an error before that says that it may have been saved. In that case the commit keeps its date, though the old coordinator's last reads missed it.

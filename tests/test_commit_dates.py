@@ -1,10 +1,12 @@
 """`FOR TIMESTAMP AS OF` the time of a read gives what that read saw, even if a commit was under way."""
+import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import wait_until
+from harness import Relay, wait_until
 from harness.tap import cluster_behind_a_tap
+from psycopg.errors import QueryCanceled
 
 
 def count_as_of(cluster, moment):
@@ -93,3 +95,81 @@ def test_reads_among_commits_are_repeated_by_their_times(start_cluster):
         writing.result()
     # A read may also see a commit that was dated just after it began.
     assert len({rows for _, rows in seen}) > 1 and all(count_as_of(cluster, moment) <= rows for moment, rows in seen)
+
+
+def has_marker(cluster, position):
+    return "marker" in json.loads((cluster.stores[position].dir / "objects/catalog" / ("root.json", "root-copy.json")[position]).read_bytes())["schemas"]
+
+
+def cluster_that_loses_the_second_store(start_cluster, position):
+    """The coordinator loses it as soon as the store at `position` has the commit that creates the schema `marker`."""
+    cluster = start_cluster(workers=2, stores=2, start=False)
+    relay = Relay(cluster.stores[1].host, cluster.store_port)
+    cluster.coordinator.options[1] = f"{cluster.store_urls[0]},http://{relay.address}"
+    cluster.restore().query("CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE other AS SELECT 1 AS n")
+    relay.cut_when(lambda: has_marker(cluster, position))
+    return cluster, relay
+
+
+def leave_in_the_middle_of_a_commit(cluster, relay):
+    leaver = cluster.connect()
+    leaver.pgconn.send_query(b"INSERT INTO t VALUES (2); CREATE SCHEMA marker")
+    wait_until(relay.is_cut, "the commit to reach the store")
+    leaver.close()
+
+
+@pytest.mark.parametrize("position", [0, 1])
+def test_losing_the_second_store_between_the_roots_two_writes_stops_no_read(start_cluster, position):
+    cluster, relay = cluster_that_loses_the_second_store(start_cluster, position)
+    timeouts = []
+
+    def keep_trying(sql):
+        with cluster.connect(options="-c statement_timeout=1s") as connection:
+            while relay.is_cut():
+                try:
+                    connection.execute(sql)
+                except QueryCanceled:
+                    timeouts.append(sql)
+
+    with cluster.connect(options="-c statement_timeout=30s") as reader, ThreadPoolExecutor() as threads:
+        commit = threads.submit(cluster.query, "INSERT INTO t VALUES (2); CREATE SCHEMA marker")
+        wait_until(relay.is_cut, "the commit to reach the store")
+        writers = [threads.submit(keep_trying, sql) for sql in ("UPDATE t SET n = 0 WHERE n = 1", "ALTER TABLE other ADD COLUMN IF NOT EXISTS m int")]
+        seen = []
+        try:
+            while len(seen) < 5 or len(set(timeouts)) < len(writers) and not any(writer.done() for writer in writers):
+                seen.append(reader.execute("SELECT now(), count(*) FROM t, other").fetchone())
+            reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t; COMMIT")
+            assert not commit.done() and [has_marker(cluster, store) for store in (0, 1)] == [False, position == 1]
+        finally:
+            relay.heal()
+        for write in commit, *writers:
+            write.result()
+    assert {(rows, count_as_of(cluster, moment)) for moment, rows in seen} == {(1, 1)}
+    assert cluster.value("SELECT count(*) FROM t") == 2 and has_marker(cluster, 0) and has_marker(cluster, 1)
+
+
+@pytest.mark.parametrize("position", [0, 1])
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_a_commit_whose_client_left_without_the_second_store_stops_no_read_and_stays_undone(start_cluster, position, has_crashed):
+    cluster, relay = cluster_that_loses_the_second_store(start_cluster, position)
+    leave_in_the_middle_of_a_commit(cluster, relay)
+    with cluster.connect(options="-c statement_timeout=30s") as reader:
+        assert reader.execute("SELECT count(*) FROM t, other").fetchall() == [(1,)]
+    if has_crashed:
+        cluster.coordinator.kill(wipe_disk=True)
+    relay.heal()
+    cluster.restore().query("INSERT INTO t VALUES (3); CREATE SCHEMA marker")
+    assert cluster.query("SELECT n FROM t ORDER BY n") == [(1,), (3,)]
+
+
+def test_a_withdrawn_commit_is_not_served_from_the_second_store_when_the_first_is_lost_too(start_cluster):
+    cluster, relay = cluster_that_loses_the_second_store(start_cluster, 1)
+    leave_in_the_middle_of_a_commit(cluster, relay)
+    assert cluster.value("SELECT count(*) FROM t") == 1
+    cluster.coordinator.kill()
+    cluster.stores[0].kill(wipe_disk=True)
+    cluster.stores[0].start()
+    relay.heal()
+    assert has_marker(cluster, 1)
+    assert cluster.coordinator.start().wait() != 0 and "gone back to an older copy" in cluster.coordinator.log()

@@ -140,7 +140,7 @@ impl Catalog {
         tables.iter().flat_map(|table| &table.writers).for_each(|writer| writer.leave_to_root());
         let new_files: Vec<_> = tables.iter().flat_map(|table| table.new_files.iter().cloned()).collect();
         let commit = turn.commit(&new_files, |root| {
-            date.fix()?;
+            let fixed = date.fix()?;
             note_sent();
             // It is judged by the root as it was, but a conflict is the better explanation.
             let permission = self.check_requester(root);
@@ -149,9 +149,9 @@ impl Catalog {
             changes.apply_to(root, &tables)?;
             root.apply_acls(&changes.acls)?;
             root.apply_vacancies(&changes.vacancies);
-            permission
+            permission.map(|()| fixed)
         });
-        let outcome = commit.await;
+        let outcome = commit.await.map(drop);
         for table in tables {
             if outcome.is_ok() {
                 self.shared.writers.forget_metadata(&table.folder, table.applied.unlisted_metadata);

@@ -2,17 +2,17 @@
 //!
 //! The date is part of a table's metadata, so it is chosen before the commit lands. A read that begins in between
 //! waits for the commit. If the commit is stuck, as on a store that the read does not need, the read revokes the date
-//! and goes on, and the commit later writes its metadata again with a new one. A date can no longer be revoked once the
+//! and goes on, and the commit later writes its metadata again with a new one. A date cannot be revoked while the
 //! root is being written. So the timeout only decides who waits, and never what an earlier time shows.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::history::now_ms;
@@ -42,13 +42,36 @@ pub(crate) struct CommitDates {
 struct Pending {
     tables: BTreeSet<TableKey>,
     revocable_from: Instant,
-    /// Whoever sets it first decides: the commit or a read.
-    fate: OnceLock<Fate>,
+    /// Whoever finds it open decides: the commit or a read.
+    fate: watch::Sender<Fate>,
     ended: SetOnce<()>,
+}
+
+impl Pending {
+    /// Returns whether the date now has that `fate`.
+    fn decide(&self, fate: Fate) -> bool {
+        self.change(Fate::Open, fate);
+        *self.fate.borrow() == fate
+    }
+
+    fn change(&self, from: Fate, to: Fate) {
+        self.fate.send_if_modified(|fate| *fate == from && std::mem::replace(fate, to) != to);
+    }
+}
+
+/// No read can revoke the date until this is dropped.
+#[must_use]
+pub(crate) struct FixedDate(Arc<Pending>);
+
+impl Drop for FixedDate {
+    fn drop(&mut self) {
+        self.0.change(Fate::Fixed, Fate::Open);
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Fate {
+    Open,
     Fixed,
     Revoked,
 }
@@ -90,8 +113,12 @@ impl CommitDates {
 
     fn take(&self, tables: BTreeSet<TableKey>, timeout: Duration) -> (CommitDate, Registration<'_>) {
         let revocable_from = Instant::now() + timeout;
-        let pending =
-            Arc::new(Pending { tables, revocable_from, fate: OnceLock::new(), ended: SetOnce::new() });
+        let pending = Arc::new(Pending {
+            tables,
+            revocable_from,
+            fate: watch::Sender::new(Fate::Open),
+            ended: SetOnce::new(),
+        });
         self.pending.lock().push(pending.clone());
         // A read that did not find this commit may have begun in the present millisecond.
         let date = CommitDate { milliseconds: now_ms() + 1, pending: pending.clone() };
@@ -108,25 +135,25 @@ impl CommitDates {
         commits.retain(|commit| commit.tables.iter().any(&is_read));
         for commit in commits {
             let has_ended = timeout_at(commit.revocable_from, commit.ended.wait()).await.is_ok();
-            if !has_ended && *commit.fate.get_or_init(|| Fate::Revoked) == Fate::Fixed {
-                commit.ended.wait().await;
+            while !has_ended && !commit.decide(Fate::Revoked) {
+                commit.fate.subscribe().wait_for(|fate| *fate != Fate::Fixed).await.ok();
             }
         }
     }
 }
 
 impl CommitDate {
-    /// Call it as the change is applied to the root. It fails if a read has revoked the date.
-    pub fn fix(&self) -> Result<()> {
-        match self.pending.fate.get_or_init(|| Fate::Fixed) {
-            Fate::Fixed => Ok(()),
-            Fate::Revoked => Err(ErrorKind::Conflict.with("a read has overtaken the commit")),
+    /// Call it as the change is applied to the root, and make it the change's result. It fails if a read has revoked the date.
+    pub fn fix(&self) -> Result<FixedDate> {
+        match self.pending.decide(Fate::Fixed) {
+            true => Ok(FixedDate(self.pending.clone())),
+            false => Err(ErrorKind::Conflict.with("a read has overtaken the commit")),
         }
     }
 
     /// Whether a commit failed only for its date, and will be tried again.
     pub fn is_to_blame_for<T>(&self, outcome: &Result<T>) -> bool {
-        self.pending.fate.get() == Some(&Fate::Revoked)
+        *self.pending.fate.borrow() == Fate::Revoked
             && outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict)
     }
 }
@@ -153,7 +180,7 @@ mod tests {
         let dates = CommitDates::default();
         let (date, _registration) = overdue(&dates);
         dates.wait_for(|_| false).await;
-        assert!(date.pending.fate.get().is_none());
+        assert!(*date.pending.fate.borrow() == Fate::Open);
         dates.wait_for(|_| true).await;
         assert!(date.is_to_blame_for(&date.fix()));
         let read_at = now_ms();
@@ -165,10 +192,10 @@ mod tests {
     async fn a_read_waits_for_a_commit_that_may_land_however_late_that_is() {
         let dates = CommitDates::default();
         let (date, registration) = overdue(&dates);
-        date.fix().unwrap();
+        let fixed = date.fix().unwrap();
         let mut read = Box::pin(dates.wait_for(|_| true));
         assert!(tokio::time::timeout(Duration::from_millis(20), &mut read).await.is_err());
-        drop(registration);
+        drop((fixed, registration));
         assert!(read.now_or_never().is_some() && dates.is_empty());
     }
 }

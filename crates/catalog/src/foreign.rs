@@ -297,16 +297,18 @@ impl Catalog {
             updates.push(update);
         }
         turn.commit(&paths, |root| {
-            date.fix()?;
+            let fixed = date.fix()?;
             for view in &changed_views {
                 root.acls.set(
                     view,
                     root.acls.get(view).with_placers(self.foreign_placer().map(|(_, placer)| placer)),
                 );
             }
-            updates.iter().try_for_each(|update| update.apply(self, root, FOREIGN_GRACE))
+            updates.iter().try_for_each(|update| update.apply(self, root, FOREIGN_GRACE))?;
+            Ok(fixed)
         })
-        .await?;
+        .await
+        .map(drop)?;
         Ok(updates.into_iter().map(|update| self.foreign_table(&update.path, update.json)).collect())
     }
 

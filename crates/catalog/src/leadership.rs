@@ -30,7 +30,7 @@ const MAX_QUEUED_REQUESTS: usize = 64;
 
 type Machine = Leader<Root, Version>;
 /// The root that has become durable, if any, and the proposal's outcome.
-type Finished = (Option<Arc<Root>>, Result<Landing>);
+pub(crate) type Finished = (Option<Arc<Root>>, Result<Landing>);
 
 pub struct Leadership {
     machine: Mutex<Machine>,
@@ -129,6 +129,19 @@ impl Leadership {
         *self.proposer.lock() = Some(proposer);
         self.handle(self.machine.lock(), Event::Propose { root: Arc::new(root), is_visible });
         finished.await.expect("every proposal finishes")
+    }
+
+    /// Withdraws the proposal if it is waiting for the second store. `durable` is the root that it was to replace.
+    pub(crate) async fn withdraw(&self, durable: &Root) {
+        let is_waiting = self.machine.lock().withdrawal_head().is_some();
+        // A coordinator that has been replaced must not give workers a revision to remember.
+        if !is_waiting || self.confirm().await.is_err() {
+            return;
+        }
+        let machine = self.machine.lock();
+        if let Some(head) = machine.withdrawal_head() {
+            self.handle(machine, Event::Withdraw(Arc::new(durable.with_head(head))));
+        }
     }
 
     pub(crate) fn machine(&self) -> MutexGuard<'_, Machine> {

@@ -17,7 +17,7 @@ use crossdock_storage::Storage;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
-use crate::leadership::Leadership;
+use crate::leadership::{Finished, Leadership};
 use crate::locks::{TableLock, TableLocks};
 use crate::root::{Pointer, Root};
 use crate::stores::{Sequence, Stores};
@@ -25,6 +25,9 @@ use crate::stores::{Sequence, Stores};
 /// A swap loses only to a late write of our own, or because the store has restarted.
 const TRIES: usize = 8;
 const REFRESH_PAUSE: Duration = Duration::from_secs(1);
+/// How long a commit that waits for the second store can hold up reads. It doubles with each withdrawal in a row, so
+/// commits still land on a slow store.
+const FIRST_COPY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// This coordinator's hold on the root: the copy that reads see, and the way to commit a change.
 pub(crate) struct Ledger {
@@ -202,34 +205,58 @@ impl Ledger {
     }
 
     /// For a change that no client can see, and that a predecessor's answers therefore cannot contradict.
-    pub async fn commit_at_once<T>(&self, change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
+    pub async fn commit_at_once<T>(&self, mut change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
         self.leadership.roots.wait_for_second_store().await?;
         for _ in 0..TRIES {
-            let mut queue = self.queue.lock().await;
-            let mut root = queue.as_ref().map_or_else(|| self.next_root(), |group| group.root.clone());
-            let result = match (change(&mut root), &*queue) {
-                (Ok(result), _) => result,
-                (Err(refusal), group) => {
-                    let outcome = group.as_ref().map(|group| group.outcome.clone());
-                    drop(queue);
-                    // A refusal must rest on a root that is stored. It is an answer too, and a successor may know better.
-                    match outcome {
-                        Some(outcome) if !matches!(outcome.wait().await, Ok(Landing::Landed)) => continue,
-                        _ => return self.confirm_current().await.and(Err(refusal)),
-                    }
-                }
-            };
-            let is_visible = !root.looks_like(&self.root());
-            let outcome = queue.take().map_or_else(Outcome::default, |group| group.outcome);
-            *queue = Some(Group { root, outcome: outcome.clone() });
-            let _waiter = is_visible.then(|| Waiter { ledger: self, outcome: outcome.clone() });
-            self.has_group.notify_one();
-            drop(queue);
-            if outcome.wait().await.clone()? == Landing::Landed {
-                return Ok(result);
+            match self.try_commit(&mut change).await? {
+                Ok(result) => return Ok(result),
+                Err(Landing::Withdrawn) => self.complete_withdrawal().await.map_err(landed_unsafely)?,
+                Err(_) => {}
             }
         }
-        Err(ErrorKind::Conflict.with("the catalog keeps changing"))
+        Err(keeps_changing())
+    }
+
+    /// Once this returns, the second store too has a root without the changes that were withdrawn.
+    async fn complete_withdrawal(&self) -> Result<()> {
+        for _ in 0..TRIES {
+            self.leadership.roots.wait_until_second_store_writes().await?;
+            if self.try_commit(|_| Ok(())).await?.is_ok() {
+                return Ok(());
+            }
+        }
+        Err(keeps_changing())
+    }
+
+    /// Gives the result of `change`, or the reason why it is to be made again.
+    async fn try_commit<T>(
+        &self,
+        change: impl FnOnce(&mut Root) -> Result<T>,
+    ) -> Result<std::result::Result<T, Landing>> {
+        let mut queue = self.queue.lock().await;
+        let mut root = queue.as_ref().map_or_else(|| self.next_root(), |group| group.root.clone());
+        let result = match (change(&mut root), &*queue) {
+            (Ok(result), _) => result,
+            (Err(refusal), group) => {
+                let outcome = group.as_ref().map(|group| group.outcome.clone());
+                drop(queue);
+                // A refusal must rest on a root that is stored. It is an answer too, and a successor may know better.
+                match outcome {
+                    Some(outcome) if !matches!(outcome.wait().await, Ok(Landing::Landed)) => {
+                        return Ok(Err(Landing::Overtaken));
+                    }
+                    _ => return self.confirm_current().await.and(Err(refusal)),
+                }
+            }
+        };
+        let is_visible = !root.looks_like(&self.root());
+        let outcome = queue.take().map_or_else(Outcome::default, |group| group.outcome);
+        *queue = Some(Group { root, outcome: outcome.clone() });
+        let _waiter = is_visible.then(|| Waiter { ledger: self, outcome: outcome.clone() });
+        self.has_group.notify_one();
+        drop(queue);
+        let landing = outcome.wait().await.clone()?;
+        Ok(if landing == Landing::Landed { Ok(result) } else { Err(landing) })
     }
 
     /// What a new group starts from.
@@ -246,19 +273,41 @@ impl Ledger {
     }
 
     async fn write_groups(&self) {
+        let mut copy_timeout = FIRST_COPY_TIMEOUT;
         loop {
             self.has_group.notified().await;
             // Everyone who is waiting for the queue joins the group first.
             let mut queue = self.queue.lock().await;
             let Some(group) = queue.take() else { continue };
             let is_visible = !group.root.looks_like(&self.root());
-            let (durable, outcome) = self.leadership.propose(group.root, is_visible).await;
+            let (durable, outcome) = self.propose(group.root, is_visible, copy_timeout).await;
+            match outcome {
+                Ok(Landing::Landed) if is_visible => copy_timeout = FIRST_COPY_TIMEOUT,
+                Ok(Landing::Overtaken | Landing::Withdrawn) if durable.is_some() => {
+                    copy_timeout = copy_timeout.saturating_mul(2)
+                }
+                _ => {}
+            }
             if let Some(root) = durable {
                 self.leadership.remember(root.checkpoint()).await;
                 self.install(root);
             }
             self.is_in_doubt.store(self.leadership.machine().is_in_doubt(), Ordering::SeqCst);
             group.outcome.set(outcome).ok();
+        }
+    }
+
+    async fn propose(&self, root: Root, is_visible: bool, copy_timeout: Duration) -> Finished {
+        let withdrawal = async {
+            loop {
+                tokio::time::sleep(copy_timeout).await;
+                self.leadership.withdraw(&self.root()).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            finished = self.leadership.propose(root, is_visible) => finished,
+            never = withdrawal => never,
         }
     }
 
@@ -324,6 +373,10 @@ impl Ledger {
             self.has_new_values.notify_one();
         }
     }
+}
+
+fn keeps_changing() -> Error {
+    ErrorKind::Conflict.with("the catalog keeps changing")
 }
 
 /// The error to give in place of `error`, once a `check` has looked for its cause. The change stays in doubt if it was.

@@ -149,9 +149,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         if let Some(error) = self.deposed.clone() {
             return self.finish_check(Err(error));
         }
-        let has_quorum =
-            |round| !self.checks.is_challenged && self.rosters().all(|roster| self.is_quorum(roster, round));
-        if !self.is_proved_by_stores() && !check.round.is_some_and(has_quorum) {
+        if !self.is_proved_by_stores() && !check.round.is_some_and(|round| self.has_quorum(round)) {
             return;
         }
         if check.found[0].as_ref().is_some_and(|first| first.version.as_ref() == Some(&self.version)) {
@@ -191,6 +189,10 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         let has_every_answer = self.layout != Layout::Mirrored || check.found[1].is_some();
         let is_recovered = recovered.is_some() && seen[0] == *recovered;
         has_every_answer && (seen[0] == trusted[0] || is_recovered || check.has_continuous_copy())
+    }
+
+    pub(super) fn has_quorum(&self, round: u64) -> bool {
+        !self.checks.is_challenged && self.rosters().all(|roster| self.is_quorum(roster, round))
     }
 
     /// A successor fences us by the list in the root that it took over, which may be one that we only proposed.

@@ -17,6 +17,9 @@ pub enum Event<R, V> {
         root: Arc<R>,
         is_visible: bool,
     },
+    /// Takes back a proposal that waits for the second store. This is the durable root with the head that
+    /// [`crate::Leader::withdrawal_head`] has just given.
+    Withdraw(Arc<R>),
     Read(Read, Result<Stored<R, V>>),
     Written(Slot, Result<V>),
     /// The timer of the check with this number has run out.
@@ -112,4 +115,7 @@ pub enum Landing {
     Landed,
     /// The write did not land and never can, so its changes are to be made again.
     Overtaken,
+    /// Reads go on without the write. But until a later one lands, the second store may hold it, and a successor whose
+    /// first store was replaced may find it there.
+    Withdrawn,
 }

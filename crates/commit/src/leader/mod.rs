@@ -17,7 +17,7 @@ use crate::errors::{self, Obstacle};
 use crate::fence::Fence;
 use crate::head::{Head, Predecessor};
 use crate::members::Members;
-use crate::stored::Layout;
+use crate::stored::{Layout, Slot};
 
 /// `R` is a root, and `V` is a store's name for one write of it.
 pub struct Leader<R, V> {
@@ -30,6 +30,8 @@ pub struct Leader<R, V> {
     /// The revision of the latest proposal, whether or not it landed.
     last_revision: u64,
     write: Option<Write<R, V>>,
+    /// Whether the second store has yet to answer a request for a root that was withdrawn. The next one waits for that.
+    is_copy_overdue: bool,
     doubt: Doubt,
     checks: Checks<R, V>,
     members: Members,
@@ -51,6 +53,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             incarnation: head.incarnation,
             last_revision: head.revision,
             write: None,
+            is_copy_overdue: false,
             doubt: Doubt::default(),
             checks: Checks::new([head.incarnation, second_incarnation]),
             members: Members::new(head.workers.clone()),
@@ -68,6 +71,10 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             Event::Confirm { ticket } => self.ask_for_check(ticket),
             Event::Propose { root, is_visible } => self.propose(root, is_visible),
             Event::Read(Read { slot, check: Some(check) }, found) => self.note_read(slot, check, found),
+            Event::Withdraw(root) => self.withdraw(root),
+            Event::Read(..) | Event::Written(Slot::Second, _) if self.is_copy_overdue => {
+                self.resume_copying()
+            }
             Event::Read(Read { check: None, .. }, found) => self.write_copy(found),
             Event::Written(slot, outcome) => self.note_written(slot, outcome),
             Event::Timer { check } => self.retry_check(check),

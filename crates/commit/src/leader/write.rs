@@ -2,6 +2,9 @@
 //!
 //! A write that fails may have landed all the same, or may land later. A check then reads what the first store holds.
 //! If that is a proposal of ours, this one or an earlier one, it is made durable and becomes the known root.
+//!
+//! A proposal that waits for the second store can be withdrawn: the first gets the known root again, as a later revision.
+//! The second may hold the proposal all the same, so a quorum of the workers must remember that revision in its place.
 
 use std::sync::Arc;
 
@@ -24,6 +27,16 @@ pub(super) struct Write<R, V> {
     /// Why the proposal's own compare-and-swap failed.
     failure: Option<Error>,
     stage: Stage,
+    withdrawal: Option<Withdrawal>,
+}
+
+#[derive(Clone, Copy)]
+enum Withdrawal {
+    Begun,
+    /// The first store has it, and the workers were told in this round.
+    Announced {
+        round: u64,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,12 +96,49 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             incarnation: self.incarnation,
             failure: None,
             stage: Stage::WritingFirst,
+            withdrawal: None,
         });
+    }
+
+    /// The head for [`super::Event::Withdraw`], if a proposal that holds up reads is waiting for the second store.
+    pub fn withdrawal_head(&self) -> Option<Head> {
+        let write = self.write.as_ref().filter(|write| matches!(write.stage, Stage::Copying { .. }))?;
+        let holds_up_reads = write.is_visible || self.doubt.is_visible;
+        (holds_up_reads && write.withdrawal.is_none()).then(|| Head {
+            revision: self.last_revision + 1,
+            incarnation: write.incarnation,
+            ..self.head().clone()
+        })
+    }
+
+    pub(super) fn withdraw(&mut self, root: Arc<R>) {
+        let write = self.write.take().expect("only a proposal is withdrawn");
+        self.last_revision = R::as_ref(&root).revision;
+        self.is_copy_overdue = true;
+        // If the withdrawal fails, this leaves the proposal in doubt.
+        let failure = Some(ErrorKind::StoreUnavailable.with("the second store does not answer"));
+        self.write_first(Write { root, failure, withdrawal: Some(Withdrawal::Begun), ..write });
+    }
+
+    /// The overdue request has ended.
+    pub(super) fn resume_copying(&mut self) {
+        self.is_copy_overdue = false;
+        match self.write.take_if(|write| matches!(write.stage, Stage::Copying { .. })) {
+            Some(write) => self.read_copy(write, 1),
+            None => self.commands.push(Command::Refresh),
+        }
     }
 
     pub(super) fn note_written(&mut self, slot: Slot, outcome: Result<V>) {
         let write = self.write.take().expect("only a proposal writes");
         match (slot, outcome, write.stage) {
+            (Slot::First, Ok(version), _) if write.withdrawal.is_some() => {
+                let round = self.notify(R::as_ref(&write.root).checkpoint(), true);
+                self.read_copy(
+                    Write { version, withdrawal: Some(Withdrawal::Announced { round }), ..write },
+                    1,
+                );
+            }
             (Slot::First, Ok(version), _) => self.read_copy(Write { version, ..write }, 1),
             (Slot::First, Err(failure), _) if write.failure.is_none() => {
                 self.write = Some(Write { failure: Some(failure), stage: Stage::Checking, ..write });
@@ -155,6 +205,20 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         if let Some(write) = self.write.take_if(is_witnessed) {
             self.finish(write);
         }
+        self.advance_withdrawal();
+    }
+
+    fn advance_withdrawal(&mut self) {
+        let Some(Write { withdrawal: Some(Withdrawal::Announced { round }), .. }) = self.write else {
+            return;
+        };
+        let is_remembered = self.has_quorum(round);
+        let Some(write) = self.write.take_if(|_| is_remembered) else { return };
+        // A successor may still find the withdrawn list of workers on the second store.
+        let rosters = std::mem::take(&mut self.doubt.rosters);
+        self.finish_as(Landing::Withdrawn, write);
+        self.doubt.rosters = rosters;
+        self.is_copy_overdue = true;
     }
 
     fn write_first(&mut self, write: Write<R, V>) {
@@ -172,7 +236,9 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         if self.layout != Layout::Mirrored {
             return self.tell_workers(write);
         }
-        self.commands.push(Command::Read(Read { slot: Slot::Second, check: None }));
+        if !self.is_copy_overdue {
+            self.commands.push(Command::Read(Read { slot: Slot::Second, check: None }));
+        }
         self.write = Some(write);
     }
 
@@ -189,6 +255,10 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
 
     fn finish(&mut self, write: Write<R, V>) {
         let landing = if write.has_landed() { Landing::Landed } else { Landing::Overtaken };
+        self.finish_as(landing, write);
+    }
+
+    fn finish_as(&mut self, landing: Landing, write: Write<R, V>) {
         let is_new = R::as_ref(&write.root).revision > self.head().revision;
         if write.version != self.version {
             self.doubt = Doubt::default();

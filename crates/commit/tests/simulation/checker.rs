@@ -1,5 +1,7 @@
 //! Judges what clients were told. It sees only the numbers of their writes.
 
+use crossdock_protocol::Checkpoint;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Violation {
     StaleRead,
@@ -13,6 +15,10 @@ pub enum Violation {
 pub struct Checker {
     pub acknowledged: Vec<u64>,
     pub failed: Vec<u64>,
+    /// These writes count as failed for as long as each coordinator's first store has the commit that withdrew them.
+    pub withdrawn: Vec<(u64, Checkpoint)>,
+    /// These count as failed until an operator restores a backup, which may be from before their withdrawal.
+    pub withdrawn_from_both: Vec<u64>,
     pub reads: usize,
     /// The first that was found.
     pub violation: Option<Violation>,
@@ -43,7 +49,8 @@ impl Checker {
         if !self.acknowledged[..began.0].iter().all(is_shown) {
             self.violation.get_or_insert(if_stale);
         }
-        if self.failed.iter().any(is_shown) {
+        let withdrawn = self.withdrawn.iter().map(|(write, _)| write).chain(&self.withdrawn_from_both);
+        if self.failed.iter().chain(withdrawn).any(is_shown) {
             self.violation.get_or_insert(Violation::FailedWriteShows);
         }
     }

@@ -49,6 +49,7 @@ pub struct Term {
     /// The proposal that is under way, with the client's write that it carries.
     pub proposal: Option<(Option<u64>, Moment)>,
     needs_refresh: bool,
+    has_withdrawn: bool,
 }
 
 pub fn address(machine: usize) -> String {
@@ -146,7 +147,10 @@ impl World {
         }
         match candidate.decide(&survey, Uuid::from_u128(self.fresh_number().into())) {
             Decision::Claim(claim) => {
-                self.marks.extend(claim.is_restore.then_some("a restore"));
+                if claim.is_restore {
+                    self.marks.insert("a restore");
+                    self.checker.withdrawn_from_both.clear();
+                }
                 let root = survey.latest().unwrap().child(claim.head, None);
                 return Role::Starting(candidate, Stage::WriteFirst(root, Box::new(survey)));
             }
@@ -179,6 +183,7 @@ impl World {
             reads: Vec::new(),
             proposal: None,
             needs_refresh: false,
+            has_withdrawn: false,
         }))
     }
 
@@ -200,11 +205,16 @@ impl World {
             }
         }
         let skips_fencing = self.defect == Some(Defect::NoFencing);
+        let withdraws = self.withdraws && choice == 2;
         let Some(term) = self.term(life) else { return };
         let is_fenced = skips_fencing || term.leader.unfenced_predecessors().is_empty();
         if choice == 0 {
             term.reads.push((number, now));
             self.tell_leader(life, Event::Confirm { ticket: number });
+        } else if withdraws && let Some(head) = term.leader.withdrawal_head() {
+            term.has_withdrawn = true;
+            let root = term.shown.child(head, None);
+            self.tell_leader(life, Event::Withdraw(root));
         } else if choice == 1 && !is_fenced {
             self.marks.insert("a wait for a predecessor");
         } else if term.proposal.is_none() && (choice == 1 || term.needs_refresh) {
@@ -267,12 +277,18 @@ impl World {
         }
         let term = self.term(life).unwrap();
         let shown = term.shown.clone();
+        let is_withdrawn = std::mem::take(&mut term.has_withdrawn);
         let (Some(write), began) = term.proposal.take().unwrap() else { return };
         self.trace(format_args!("write {write} ends with {outcome:?} at {shown:?}"));
         match outcome {
             Ok(Landing::Landed) => self.checker.acknowledge(began, write, &shown.writes),
             Err(error) if may_have_landed(&error) => _ = self.marks.insert("a commit in doubt"),
             Err(_) => self.checker.failed.push(write),
+            Ok(Landing::Withdrawn) => {
+                self.marks.insert("a withdrawal");
+                self.checker.withdrawn.push((write, shown.head.checkpoint()));
+            }
+            Ok(Landing::Overtaken) if is_withdrawn => self.checker.withdrawn_from_both.push(write),
             Ok(Landing::Overtaken) => {
                 self.marks.insert("a commit that was overtaken");
                 self.checker.failed.push(write);

@@ -21,16 +21,20 @@ fn seeds(usual_count: u64) -> Range<u64> {
     number("SEED").map_or(0..number("SEEDS").unwrap_or(usual_count), |seed| seed..seed + 1)
 }
 
+fn run_every_phase(world: &mut World) {
+    world.storm();
+    world.calm_down();
+    world.lose_half_of_the_workers();
+    world.scale_down_and_start_from_the_stores();
+}
+
 #[test]
 fn no_answer_lacks_an_acknowledged_write_and_calm_brings_progress() {
     let mut reached = BTreeMap::<_, u64>::new();
     let mut violations = Vec::new();
     for seed in seeds(2000) {
         let mut world = World::new(seed, None);
-        world.storm();
-        world.calm_down();
-        world.lose_half_of_the_workers();
-        world.scale_down_and_start_from_the_stores();
+        run_every_phase(&mut world);
         violations.extend(world.checker.violation.map(|violation| (seed, violation)));
         for mark in world.marks {
             *reached.entry(mark).or_default() += 1;
@@ -51,6 +55,21 @@ fn no_answer_lacks_an_acknowledged_write_and_calm_brings_progress() {
         "a wait for listed workers",
     ];
     assert!(seeds(2000).count() < 2000 || reached.keys().eq(&expected), "some faults never happened");
+}
+
+#[test]
+fn withdrawing_commits_loses_no_acknowledged_write_and_calm_brings_progress() {
+    let mut has_withdrawn = false;
+    let mut violations = Vec::new();
+    for seed in seeds(2000) {
+        let mut world = World::new(seed, None);
+        world.withdraws = true;
+        run_every_phase(&mut world);
+        violations.extend(world.checker.violation.map(|violation| (seed, violation)));
+        has_withdrawn |= world.marks.contains("a withdrawal");
+    }
+    assert_eq!(violations, []);
+    assert!(has_withdrawn || seeds(2000).count() < 2000);
 }
 
 #[test]

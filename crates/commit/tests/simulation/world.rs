@@ -59,6 +59,8 @@ pub enum Message {
 pub struct World {
     pub rng: StdRng,
     pub defect: Option<Defect>,
+    /// Whether leaders withdraw proposals that wait for the second store.
+    pub withdraws: bool,
     pub layout: Layout,
     /// The second store is always at position 1.
     pub stores: Vec<Store>,
@@ -90,6 +92,7 @@ impl World {
         let root = Root { ancestry: vec![head.checkpoint()], head, writes: Vec::new() };
         let mut world = Self {
             defect,
+            withdraws: false,
             layout: if rng.random() { Layout::OneStore } else { Layout::Mirrored },
             stores: vec![Store::start(Some(Arc::new(root)), 1), Store::start(None, 2)],
             first_store: 0,
@@ -133,6 +136,10 @@ impl World {
         for _ in 0..steps {
             if self.checker.violation.is_some() {
                 return;
+            }
+            for coordinator in &self.coordinators {
+                let first = self.stores[coordinator.first_store].disk.as_ref();
+                self.checker.withdrawn.retain(|(_, by)| first.is_some_and(|root| root.ancestry.contains(by)));
             }
             let machine = self.rng.random_range(0..COORDINATORS);
             let worker = self.rng.random_range(0..self.workers.len());
