@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use crossdock_protocol::Result;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::expiry::unless_gone;
@@ -85,14 +85,17 @@ impl FileSet {
         let metadata = files.metadata(metadata_path).await?;
         let mut live = Self(HashSet::new());
         live.insert(&files.storage.url_of(metadata_path));
-        let mut lists = Vec::new();
-        for snapshot in metadata.snapshots() {
-            live.insert(snapshot.manifest_list());
-            lists.push(files.manifest_list(snapshot));
-        }
-        let mut lists = stream::iter(lists).buffer_unordered(CONCURRENT_READS);
-        while let Some(list) = lists.try_next().await? {
-            for listed in list {
+        let snapshots: Vec<_> = metadata.snapshots().collect();
+        // Each group is read to its end before any manifest. A read that was set aside would keep its place in the
+        // store's queue, and every later one would wait behind it.
+        for group in snapshots.chunks(CONCURRENT_READS) {
+            let mut lists = Vec::new();
+            for snapshot in group {
+                live.insert(snapshot.manifest_list());
+                lists.push(files.manifest_list(snapshot));
+            }
+            let manifests: Vec<_> = try_join_all(lists).await?.into_iter().flatten().collect();
+            for listed in manifests {
                 if live.insert(&listed.manifest_path) {
                     let manifest = files.manifest(&listed).await?;
                     manifest.files.iter().for_each(|file| _ = live.insert(&file.url));

@@ -7,6 +7,7 @@
 //! Requests that are under way share the link equally. So while a request of a higher [`Priority`] is under way,
 //! lower ones start only if few of their bytes are in flight. Every priority may always have one request, so none starves.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -47,6 +48,8 @@ pub(crate) struct Limiter {
     state: Mutex<State>,
     /// The requests of each priority queue for its lock, which is fair. The first in line holds it.
     queues: [tokio::sync::Mutex<()>; PRIORITIES],
+    /// How many requests are in each queue.
+    waiting: [AtomicUsize; PRIORITIES],
     released: Notify,
 }
 
@@ -73,26 +76,58 @@ pub(crate) struct Permit<'a> {
 impl Limiter {
     pub fn new() -> Self {
         let state = State { window: MAX_WINDOW, last_decrease: None, in_flight: Default::default() };
-        Self { state: Mutex::new(state), queues: Default::default(), released: Notify::new() }
+        Self {
+            state: Mutex::new(state),
+            queues: Default::default(),
+            waiting: Default::default(),
+            released: Notify::new(),
+        }
     }
 
     /// Waits until a request that moves `bytes` may be sent.
     pub async fn admit(&self, priority: Priority, bytes: u64) -> Permit<'_> {
-        let first_in_line = self.queues[priority as usize].lock().await;
-        let pause = loop {
-            let released = self.released.notified();
-            let started = self.state.lock().try_start(priority, bytes);
-            match started {
-                Some(pause) => break pause,
-                None => released.await,
-            }
+        // A request takes no place in the queue unless it must wait. Otherwise two that merely arrive together would
+        // queue, and if the second were then not polled for a while, it would hold up every later one.
+        let is_first = self.waiting[priority as usize].load(Relaxed) == 0;
+        let started = is_first.then(|| self.state.lock().try_start(priority, bytes)).flatten();
+        let pause = match started {
+            Some(pause) => pause,
+            None => self.wait_in_line(priority, bytes).await,
         };
-        drop(first_in_line);
         let permit = Permit { limiter: self, priority, bytes, admitted: Instant::now() };
         if !pause.is_zero() {
             sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
         }
         permit
+    }
+
+    async fn wait_in_line(&self, priority: Priority, bytes: u64) -> Duration {
+        let _waiter = Waiter::count_in(&self.waiting[priority as usize]);
+        let _first_in_line = self.queues[priority as usize].lock().await;
+        loop {
+            let released = self.released.notified();
+            let started = self.state.lock().try_start(priority, bytes);
+            match started {
+                Some(pause) => return pause,
+                None => released.await,
+            }
+        }
+    }
+}
+
+/// Counts a request as waiting until it is dropped.
+struct Waiter<'a>(&'a AtomicUsize);
+
+impl<'a> Waiter<'a> {
+    fn count_in(waiting: &'a AtomicUsize) -> Self {
+        waiting.fetch_add(1, Relaxed);
+        Self(waiting)
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
     }
 }
 
@@ -164,6 +199,17 @@ mod tests {
     fn fill(limiter: &Limiter, priority: Priority, bytes: u64) -> Vec<Permit<'_>> {
         let admit = || tokio::task::unconstrained(limiter.admit(priority, bytes)).now_or_never();
         std::iter::from_fn(admit).collect()
+    }
+
+    #[test]
+    fn requests_that_arrive_together_do_not_queue_while_there_is_room() {
+        let limiter = Limiter::new();
+        let is_admitted_at_once = |_| limiter.admit(Priority::Interactive, 0).now_or_never().is_some();
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| assert!((0..100_000).all(is_admitted_at_once)));
+            }
+        });
     }
 
     #[tokio::test]
