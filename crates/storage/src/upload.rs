@@ -102,22 +102,28 @@ impl Storage {
 
 impl Upload {
     pub async fn write(&mut self, bytes: Bytes) -> Result<()> {
-        self.advance(|transfer| transfer.write(bytes.clone()).boxed()).await
+        self.advance(false, |transfer| transfer.write(bytes.clone()).boxed()).await
     }
 
     /// Returns the object's size.
     pub async fn finish(mut self) -> Result<u64> {
         self.storage.note_write(&self.path);
-        self.advance(|transfer| transfer.finish().boxed()).await?;
+        self.advance(true, |transfer| transfer.finish().boxed()).await?;
         self.make_second_copy().await?;
         Ok(self.transfers[0].total_bytes)
     }
 
     /// Takes one `step` of each transfer. If the object has a third place, one transfer whose store is away is given up.
     /// That store may hold an earlier file under a reusable name, so then it must be excluded first.
-    async fn advance(&mut self, step: impl Fn(&mut Transfer) -> BoxFuture<'_, Result<()>>) -> Result<()> {
+    /// The step that `is_last` makes the object visible.
+    async fn advance(
+        &mut self,
+        is_last: bool,
+        step: impl Fn(&mut Transfer) -> BoxFuture<'_, Result<()>>,
+    ) -> Result<()> {
         let has_spare = &AtomicBool::new(self.transfers.len() == 2 && self.storage.store_count() > 2);
         let is_unique = !may_be_reused(&self.path);
+        let note_write = &|| self.storage.note_write(&self.path);
         let mut steps = Vec::new();
         for transfer in &mut self.transfers {
             let position = transfer.position;
@@ -128,7 +134,13 @@ impl Upload {
                 let outcome = tokio::select! {
                     biased;
                     outcome = step => outcome,
-                    true = shard.until_excluded().map(take_spare) => return Ok(Some(position)),
+                    true = shard.until_excluded().map(take_spare) => {
+                        // The store may hold an earlier file of this name, and now misses its replacement.
+                        if is_last {
+                            note_write();
+                        }
+                        return Ok(Some(position));
+                    }
                     true = shard.until_away(Direction::Write).map(take_spare), if is_unique => return Ok(Some(position)),
                 };
                 match outcome {

@@ -437,8 +437,17 @@ impl Bucket {
     async fn join_parts(&self, key: &str, folder: &str, parts: &[CompletedPart]) -> S3Result<Upload> {
         let mut upload = self.storage.upload(key).map_err(failure)?;
         for part in parts {
-            let part = self.find(&format!("{folder}/{}", part.part_number.unwrap_or_default())).await?;
-            copy(self.read(part.path, 0..part.bytes), &mut upload).await?;
+            let number = part.part_number.unwrap_or_default();
+            let stored = self.find(&format!("{folder}/{number}")).await?;
+            let mut digest = Digest::default();
+            let chunks = self.read(stored.path, 0..stored.bytes);
+            copy(chunks.inspect_ok(|chunk| digest.add(chunk)), &mut upload).await?;
+            if part.e_tag.as_ref().is_some_and(|tag| *tag != digest.tag()) {
+                return Err(s3_error!(
+                    InvalidPart,
+                    "part {number} has another ETag than the one given. Send it again"
+                ));
+            }
         }
         Ok(upload)
     }
