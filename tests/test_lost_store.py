@@ -15,6 +15,7 @@ from harness.network import shell
 from lake.files import catalog_of
 from test_catching_up import SEED, Clients, files_of, lose_disk, terms, without_caches
 from test_damage import flip
+from test_iceberg_commits import begin_upload, bucket_of
 from test_partial_faults import start_with_a_disk_that_can_hang
 
 NO_CACHE = {"worker_options": ["--cache-limit", "0"]}
@@ -179,25 +180,34 @@ def test_the_loss_of_both_stores_that_stood_in_for_another_is_noticed(start_clus
     assert cluster.coordinator.start().wait() != 0 and "it came back empty" in cluster.coordinator.log()
 
 
+def add_files_holding(cluster, number):
+    """Another tool adds twelve files, under the same names each time."""
+    table = catalog_of(cluster).load_table("public.t")
+    urls = [f"{table.location()}/data/{day}-day.parquet" for day in range(12)]
+    for url in urls:
+        with table.io.new_output(url).create() as file:
+            pyarrow.parquet.write_table(pyarrow.table({"n": [0, number]}), file)
+    table.add_files(urls)
+
+
+def added_files_of(store):
+    return {file for file in files_of(store) if file.name.endswith("-day.parquet")}
+
+
+def delete_added_files(cluster, stores):
+    cluster.query("TRUNCATE t")
+    cluster.query("CALL expire_versions(t, 1)")
+    wait_until(lambda: not any(map(added_files_of, stores)), "the files to go")
+
+
 def test_a_store_that_returns_never_answers_with_an_earlier_file_of_the_same_name(start_cluster):
     cluster = start_cluster(workers=1, stores=3, **NO_CACHE)
     store = cluster.stores[2]
-
-    def add_files_holding(number):
-        table = catalog_of(cluster).load_table("public.t")
-        urls = [f"{table.location()}/data/{day}-day.parquet" for day in range(12)]
-        for url in urls:
-            with table.io.new_output(url).create() as file:
-                pyarrow.parquet.write_table(pyarrow.table({"n": [0, number]}), file)
-        table.add_files(urls)
-
     cluster.query("CREATE TABLE t (n bigint)")
-    add_files_holding(1)
+    add_files_holding(cluster, 1)
     store.pause()
-    cluster.query("TRUNCATE t")
-    cluster.query("CALL expire_versions(t, 1)")
-    wait_until(lambda: not any(list(node.dir.glob("objects/tables/*/data/*")) for node in cluster.stores[:2]), "the files to go")
-    add_files_holding(2)
+    delete_added_files(cluster, cluster.stores[:2])
+    add_files_holding(cluster, 2)
     assert list(store.dir.glob("objects/tables/*/data/*"))
     with ThreadPoolExecutor(1) as thread:
         returning = thread.submit(readmit, cluster, store.resume)
@@ -207,6 +217,114 @@ def test_a_store_that_returns_never_answers_with_an_earlier_file_of_the_same_nam
     for node in cluster.stores[:2]:
         lose_disk(cluster, node)
     assert without_caches(cluster).value(SQUARES) == 48
+
+
+@pytest.mark.parametrize("stores", [3, 4])
+def test_an_old_disks_stand_ins_never_replace_later_files_of_the_same_names(start_cluster, tmp_path, stores):
+    cluster = start_cluster(workers=1, stores=stores, **NO_CACHE)
+    absent, third = cluster.stores[2], cluster.stores[3 % stores]
+    cluster.query("CREATE TABLE t (n bigint)")
+    exclude(cluster, absent.kill)
+    add_files_holding(cluster, 1)
+    backup, held = third.copy_disk(tmp_path / "backup"), added_files_of(third)
+    readmit(cluster, absent.start)
+    assert added_files_of(third) < held
+    delete_added_files(cluster, cluster.stores)
+    add_files_holding(cluster, 2)
+    lose_disk(cluster, third, backup)
+    assert added_files_of(third) < held
+    for store in cluster.stores[1:3]:
+        lose_disk(cluster, store)
+    assert without_caches(cluster).value(SQUARES) == 48
+
+
+@pytest.mark.parametrize("old", [None, 0, 1])
+@pytest.mark.parametrize("replaced", ["before", "during"])
+def test_a_takeover_keeps_the_later_files_of_an_absence_and_an_old_disk(start_cluster, tmp_path, replaced, old):
+    cluster = start_cluster(workers=1, stores=3, **NO_CACHE)
+    cluster.query("CREATE TABLE t (n bigint)")
+    add_files_holding(cluster, 1)
+    backup = cluster.stores[old or 0].copy_disk(tmp_path / "backup")
+    if replaced == "during":
+        exclude(cluster, cluster.stores[2].kill)
+    delete_added_files(cluster, cluster.stores[:2])
+    add_files_holding(cluster, 2)
+    if replaced == "before":
+        exclude(cluster, cluster.stores[2].kill)
+    cluster.coordinator.kill()
+    if old is not None:
+        cluster.stores[old].swap_disk(backup)
+    assert without_caches(cluster).value(SQUARES) == 48
+    copies = [store.dir / "objects" / file for store in cluster.stores for file in added_files_of(store)]
+    assert [pyarrow.parquet.read_table(path)["n"].to_pylist() for path in copies] == [[0, 2]] * 24
+
+
+def test_a_takeover_does_not_overwrite_an_absent_stores_sound_copy(start_cluster):
+    cluster = start_cluster(workers=1, stores=3, **NO_CACHE)
+    _, neighbour, store = cluster.stores
+    cluster.query("CREATE TABLE t (n bigint)")
+    add_files_holding(cluster, 1)
+    DAMAGES["zeros"](neighbour.dir / "objects" / min(added_files_of(neighbour) & added_files_of(store)))
+    exclude(cluster, store.kill)
+    assert without_caches(cluster).value(SQUARES) == 12
+
+
+def test_an_absent_store_brings_no_deleted_file_to_a_neighbour_that_lost_its_disk(start_cluster):
+    cluster = start_cluster(workers=1, stores=3, **NO_CACHE)
+    cluster.query(CREATE.replace("TABLE t", "TABLE kept"))
+    kept = [files_of(store) for store in cluster.stores]
+    cluster.query("CREATE TABLE t (n bigint)")
+    add_files_holding(cluster, 1)
+    exclude(cluster, cluster.stores[2].kill)
+    delete_added_files(cluster, cluster.stores[:2])
+    root = cluster.stores[0].dir / "objects/catalog/root.json"
+    wait_until(lambda: b'"expired"' not in root.read_bytes(), "the expiry to be finished")
+    cluster.coordinator.kill()
+    cluster.stores[1].restart(wipe_disk=True)
+    assert added_files_of(cluster.stores[2])
+    cluster.restore()
+    assert not any(map(added_files_of, cluster.stores))
+    assert all(files <= files_of(store) for files, store in zip(kept, cluster.stores, strict=True))
+    add_files_holding(cluster, 2)
+    assert cluster.value(SQUARES) == 48
+
+
+@pytest.mark.parametrize("late_request", ["write", "deletion"])
+def test_a_file_has_two_copies_again_after_a_request_that_arrives_once_a_store_has_caught_up(start_cluster, late_request):
+    """The test does to the store's folder what such a request does."""
+    cluster = start_cluster(workers=1, stores=3)
+    first, _, store = cluster.stores
+    cluster.query(CREATE)
+    files = [files_of(node) for node in cluster.stores]
+    exclude(cluster, store.pause)
+    readmit(cluster, store.resume)
+    # The second round is later than the comparison that mended the first.
+    for _ in range(2):
+        if late_request == "write":
+            file = min(files[0] - files[2])
+            (store.dir / "objects" / file).parent.mkdir(parents=True, exist_ok=True)
+            os.link(first.dir / "objects" / file, store.dir / "objects" / file)
+        else:
+            (store.dir / "objects" / min(files[2])).unlink()
+        wait_until(lambda: [files_of(node) for node in cluster.stores] == files, "each file to be on its two holders")
+
+
+def test_a_part_that_is_sent_again_as_a_store_goes_replaces_the_earlier_one(start_cluster):
+    cluster = start_cluster(workers=1, stores=3)
+    store = cluster.stores[2]
+    cluster.query("CREATE TABLE t (n bigint)")
+    client, folder = bucket_of(catalog_of(cluster).load_table("public.t"))
+    uploads = [begin_upload(client, f"{folder}/data/{number}.bin", b"old") for number in range(24)]
+    old_parts = [upload.pop("MultipartUpload") for upload in uploads]
+    store.kill()
+    with ThreadPoolExecutor(len(uploads)) as threads:
+        tags = list(threads.map(lambda upload: client.upload_part(**upload, PartNumber=1, Body=b"new")["ETag"], uploads))
+    readmit(cluster, store.start)
+    with pytest.raises(client.exceptions.ClientError, match="InvalidPart"):
+        client.complete_multipart_upload(**uploads[0], MultipartUpload=old_parts[0])
+    for upload, tag in zip(uploads, tags, strict=True):
+        client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": tag}]})
+        assert client.get_object(Bucket="crossdock", Key=upload["Key"])["Body"].read() == b"new"
 
 
 def contents(stores):

@@ -12,10 +12,12 @@ use std::sync::Arc;
 
 use crossdock_datafile::Reader;
 use crossdock_protocol::{Epoch, ErrorKind, Result};
-use crossdock_storage::{HISTORY_FOLDER, Storage, TABLES_FOLDER};
+use crossdock_storage::{HISTORY_FOLDER, MAX_PLACES, Storage, TABLES_FOLDER};
 
+use crate::copies::Freshness::{self, Current, GoneBack, WasAbsent};
 use crate::copies::{
-    Listing, MissingCopy, copy_all, copy_if_there_is_room, delete_stand_ins, list_each, missing_copies,
+    COPIED_FOLDERS, Listing, MissingCopy, copy_all, copy_if_there_is_room, delete_stand_ins, list_each,
+    missing_copies,
 };
 use crate::expiry::unless_gone;
 use crate::files::{Files, METADATA_SUFFIX};
@@ -29,13 +31,14 @@ use crate::{Catalog, Shared, outline, reused_names};
 /// Returns the sequence that every mark has then reached.
 pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
     let marks = Marks::read(storage).await?;
-    let is_behind = stores_behind(&marks, root)?;
-    let count = is_behind.len();
+    let freshness = freshness_of_stores(&marks, root)?;
+    let is_behind = |position: usize| freshness[position] != Current;
+    let count = freshness.len();
     let doubts_all =
-        marks.in_doubt().iter().zip(&is_behind).any(|(&is_in_doubt, &is_behind)| is_in_doubt && !is_behind);
+        marks.in_doubt().iter().zip(&freshness).any(|(&is_in_doubt, &store)| is_in_doubt && store == Current);
     let had_absences = !marks.absences().is_empty();
     let mut pending = Vec::new();
-    for position in (0..count).filter(|&position| is_behind[position] || doubts_all || had_absences) {
+    for position in (0..count).filter(|&position| is_behind(position) || doubts_all || had_absences) {
         let version = match &marks.0[position] {
             Some((_, version)) => version.clone(),
             None => {
@@ -53,37 +56,53 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
         let check_unchanged = async || {
             let now = Marks::read(storage).await?;
             let is_same =
-                stores_behind(&now, root)? == is_behind && now.incarnations() == before.incarnations();
+                freshness_of_stores(&now, root)? == freshness && now.incarnations() == before.incarnations();
             is_same
                 .then_some(())
                 .ok_or_else(|| ErrorKind::Conflict.with("a store has changed while it was read"))
         };
         let listings = list_each(storage, TABLES_FOLDER).await?;
         check_unchanged().await?;
-        let missing = missing_copies(storage, &listings, |position| is_behind[position]);
-        let (needed, mut others): (Vec<_>, Vec<_>) = missing.into_iter().partition(|copy| is_behind[copy.to]);
-        let unmatched = others.iter().filter(|copy| is_behind[copy.from]).map(|copy| (copy.from, copy.path));
+        let missing = missing_copies(storage, &listings, |position| freshness[position]);
+        let (needed, mut others): (Vec<_>, Vec<_>) = missing.into_iter().partition(|copy| is_behind(copy.to));
+        let unmatched = others.iter().filter(|copy| is_behind(copy.from)).map(|copy| (copy.from, copy.path));
         delete_waste(storage, root, unmatched.collect(), confirm()).await?;
-        others.retain(|copy| doubts_all || is_behind[copy.from]);
+        others.retain(|copy| doubts_all || is_behind(copy.from));
+        // No current store vouches for a file that is on only one of an absent store and its lost neighbour. It is
+        // judged last, since the metadata that decides it must not be read from an outdated copy.
+        let (unvouched, needed): (Vec<_>, Vec<_>) = needed.into_iter().partition(|copy| {
+            is_behind(copy.from)
+                && freshness[copy.from] != freshness[copy.to]
+                && !listings[copy.to].contains_key(copy.path)
+        });
         copy_all(storage, &needed).await?;
+        let unmatched = unvouched.iter().map(|copy| (copy.from, copy.path)).collect();
+        delete_waste(storage, root, unmatched, confirm()).await?;
+        copy_all(storage, &unvouched).await?;
+        if count >= MAX_PLACES {
+            // An old disk's stand-ins may be of earlier files, so they must go before its mark vouches for them.
+            delete_stand_ins(storage, COPIED_FOLDERS, is_behind, confirm()).await?;
+        }
         if !copy_if_there_is_room(storage, &others).await? {
-            pending.retain(|&(position, _)| is_behind[position]);
+            pending.retain(|&(position, _)| is_behind(position));
         }
         check_unchanged().await?;
     }
     let caught_up = Sequence::first_of(root.epoch);
+    // The first new mark forgets the absences. If the run ended there, an absent store would seem to have an old disk.
+    pending.sort_by_key(|&(position, _)| freshness[position] != WasAbsent);
     for (position, version) in pending {
         let mark = Mark::new(position, count, Some(caught_up), root.checkpoint()).compared(&version);
         mark.write(&storage.store(position), Some(&version)).await?;
     }
     if had_absences {
-        delete_stand_ins(storage, confirm()).await?;
+        delete_stand_ins(storage, COPIED_FOLDERS, |_| true, confirm()).await?;
     }
     Ok(root.sequence.unwrap_or(caught_up))
 }
 
-/// Says of each store whether it may lack files of `root`. Fails if some file may be on no store at all.
-pub(crate) fn stores_behind(marks: &Marks, root: &Root) -> Result<Vec<bool>> {
+/// Says of each store how far it is behind `root`. Fails if some file may be on no store at all.
+pub(crate) fn freshness_of_stores(marks: &Marks, root: &Root) -> Result<Vec<Freshness>> {
     marks.check_places(root.cluster)?;
     let absences = marks.absences();
     let marks: Vec<_> = marks.0.iter().map(|found| found.as_ref().map(|(mark, _)| mark)).collect();
@@ -104,12 +123,17 @@ pub(crate) fn stores_behind(marks: &Marks, root: &Root) -> Result<Vec<bool>> {
         // An earlier version kept one copy of each file.
         None => marks[position].is_none_or(|mark| position > 0 && mark.revision < root.marked_revision),
     };
+    let freshness = |position| match (has_gone_back(position), was_absent(position)) {
+        (true, _) => GoneBack,
+        (false, true) => WasAbsent,
+        (false, false) => Current,
+    };
     match (0..count).find(has_lost_the_only_copy) {
         Some(position) if marks[position].is_none() => {
             Err(crossdock_commit::errors::lost(position, root.cluster))
         }
         Some(position) => Err(stores::gone_back(position)),
-        None => Ok((0..count).map(|position| has_gone_back(position) || was_absent(position)).collect()),
+        None => Ok((0..count).map(freshness).collect()),
     }
 }
 
@@ -130,7 +154,7 @@ impl Catalog {
             return Ok(());
         }
         let listings = list_each(storage, TABLES_FOLDER).await?;
-        for missing in missing_copies(storage, &listings, |_| false) {
+        for missing in missing_copies(storage, &listings, |_| Current) {
             if moved.contains_key(&missing.to) && self.is_still_missed(&missing).await? {
                 return Err(stores::gone_back(missing.to));
             }
@@ -174,7 +198,7 @@ pub(crate) async fn copy_history(storage: &Storage) -> Result<()> {
         return Ok(());
     }
     let listings = list_each(storage, HISTORY_FOLDER).await?;
-    let copies = missing_copies(storage, &listings, |_| false);
+    let copies = missing_copies(storage, &listings, |_| Current);
     copy_if_there_is_room(storage, &copies).await.map(drop)
 }
 
@@ -182,7 +206,7 @@ pub(crate) async fn copy_history(storage: &Storage) -> Result<()> {
 /// copies are made before that. If they do not fit, they are taken back, with those of any try that was cut short.
 pub(crate) async fn make_second_copies(storage: &Storage) -> Result<()> {
     let listings = list_each(storage, TABLES_FOLDER).await?;
-    let mut copies = missing_copies(storage, &listings, |_| false);
+    let mut copies = missing_copies(storage, &listings, |_| Current);
     copies.retain(|copy| !listings[copy.to].contains_key(copy.path));
     match copy_all(storage, &copies).await {
         Err(error) if error.kind == ErrorKind::DiskFull => {
@@ -254,6 +278,11 @@ async fn kept_files(files: &Files, root: &Root, folder: &str) -> Result<Option<V
     if let Some(pointer) = root.pointer_in(folder) {
         let Some(live) = read(&pointer.metadata).await? else { return Ok(None) };
         kept.push(live);
+        let metadata = files.metadata(&pointer.metadata).await?;
+        let earlier = metadata.metadata_log().iter().map(|entry| &entry.metadata_file);
+        let statistics = metadata.statistics_iter().map(|file| &file.statistics_path);
+        let of_partitions = metadata.partition_statistics_iter().map(|file| &file.statistics_path);
+        kept.push(Arc::new(FileSet::of(earlier.chain(statistics).chain(of_partitions).map(String::as_str))));
     }
     // The sweeper has yet to finish these expiries. If it has begun, the earlier versions cannot be read.
     for (before, chore) in &root.chores {

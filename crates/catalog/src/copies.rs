@@ -12,11 +12,23 @@ use tokio::time::sleep;
 use crate::expiry::unless_gone;
 use crate::reused_names;
 
+/// The folders whose files have two copies.
+pub(crate) const COPIED_FOLDERS: &[&str] = &[TABLES_FOLDER, HISTORY_FOLDER];
 /// Each holds up to about 15 MiB.
 const CONCURRENT_COPIES: usize = 16;
 
 /// The size of each file in a folder of one store, by path.
 pub(crate) type Listing = HashMap<String, u64>;
+
+/// How far a store's files can be trusted, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Freshness {
+    /// The store has an old or empty disk, so it may have missed any write or deletion.
+    GoneBack,
+    /// The store was excluded, and has its own disk. Each write that it missed left a stand-in on another store.
+    WasAbsent,
+    Current,
+}
 
 /// A file that the store at `to` should hold, as the one at `from` has it.
 pub(crate) struct MissingCopy<'a> {
@@ -53,24 +65,32 @@ pub(crate) async fn list_each(storage: &Storage, folder: &str) -> Result<Vec<Lis
     Ok(listings)
 }
 
-/// A store that `is_behind` may hold an earlier file under a reusable name, so it is the last choice as a source.
+/// A store that is behind may hold an earlier file under a reusable name, so the source is the freshest store that has it.
 pub(crate) fn missing_copies<'a>(
     storage: &Storage,
     listings: &'a [Listing],
-    is_behind: impl Fn(usize) -> bool,
+    freshness: impl Fn(usize) -> Freshness,
 ) -> Vec<MissingCopy<'a>> {
     let paths: HashSet<_> = listings.iter().flat_map(Listing::keys).collect();
+    let has_gone_back = |position| freshness(position) == Freshness::GoneBack;
     let mut copies = Vec::new();
     for path in paths {
-        let sources =
-            storage.places_of(path).into_iter().filter_map(|from| Some((from, *listings[from].get(path)?)));
-        // Of equals this takes the last. So a stand-in is copied before it is deleted, in case it is the only sound copy.
-        let Some((from, bytes)) = sources.max_by_key(|&(from, bytes)| (!is_behind(from), bytes)) else {
-            continue;
+        let places = storage.places_of(path);
+        let third = places.get(2).copied();
+        // A stand-in goes to the store that it stood in for, in case it is the only sound copy. But a lost disk is
+        // refilled from the other holder, since a stand-in that was left over may be of an earlier file.
+        let is_refill = may_be_reused(path) && storage.holders_of(path).any(has_gone_back);
+        let rank = |&(from, bytes): &(usize, u64)| {
+            let is_stand_in = Some(from) == third;
+            (freshness(from), !(is_stand_in && is_refill), bytes, is_stand_in)
         };
+        let sources = places.into_iter().filter_map(|from| Some((from, *listings[from].get(path)?)));
+        let Some((from, bytes)) = sources.max_by_key(rank) else { continue };
+        let may_have_stood_in = |third: usize| listings[third].contains_key(path) || has_gone_back(third);
+        let may_be_outdated = |to| has_gone_back(to) || third.is_some_and(may_have_stood_in);
         let is_needed_by = |&to: &usize| match listings[to].get(path) {
             None => true,
-            Some(_) if may_be_reused(path) => is_behind(to) && !is_behind(from),
+            Some(_) if may_be_reused(path) => freshness(to) < freshness(from) && may_be_outdated(to),
             // Our own files never change, so the shorter was cut short when its folder was copied.
             Some(&held_bytes) => held_bytes < bytes,
         };
@@ -80,28 +100,38 @@ pub(crate) fn missing_copies<'a>(
     copies
 }
 
-/// Deletes each copy that lies on its file's third place, if both holders have the file.
+/// The store and the path of each copy that lies on its file's third place, although both holders have the file.
+pub(crate) fn spare_copies<'a>(storage: &Storage, listings: &'a [Listing]) -> Vec<(usize, &'a str)> {
+    let mut spares = Vec::new();
+    for (position, listing) in listings.iter().enumerate() {
+        let is_spare = |path: &&String| match storage.places_of(path)[..] {
+            [home, second, third] => {
+                third == position
+                    && listings[home].contains_key(*path)
+                    && listings[second].contains_key(*path)
+            }
+            _ => false,
+        };
+        spares.extend(listing.keys().filter(is_spare).map(|path| (position, path.as_str())));
+    }
+    spares
+}
+
+/// Deletes the [spare copies](spare_copies) in `folders` from each store that `is_chosen`.
 /// `confirm` must fail if we have been replaced.
 pub(crate) async fn delete_stand_ins(
     storage: &Storage,
+    folders: &[&str],
+    is_chosen: impl Fn(usize) -> bool,
     confirm: impl Future<Output = Result<()>>,
 ) -> Result<()> {
     let _pause = storage.pause_deletions().await;
     let mut stand_ins = Vec::new();
-    for folder in [TABLES_FOLDER, HISTORY_FOLDER] {
+    for folder in folders {
         let listings = list_each(storage, folder).await?;
-        for (position, listing) in listings.iter().enumerate() {
-            let is_spare = |path: &&String| match storage.places_of(path)[..] {
-                [home, second, third] => {
-                    third == position
-                        && listings[home].contains_key(*path)
-                        && listings[second].contains_key(*path)
-                }
-                _ => false,
-            };
-            stand_ins
-                .extend(listing.keys().filter(is_spare).map(|path| (storage.store(position), path.clone())));
-        }
+        let spares =
+            spare_copies(storage, &listings).into_iter().filter(|&(position, _)| is_chosen(position));
+        stand_ins.extend(spares.map(|(position, path)| (storage.store(position), path.to_owned())));
     }
     reused_names::delete(stand_ins, confirm).await.map(drop)
 }

@@ -13,6 +13,7 @@
 //! `catch_up` refills one that has lost files. `sources` reads the tables that are defined elsewhere, in the same way.
 
 mod alter;
+mod anti_entropy;
 mod append;
 mod avro;
 mod bootstrap;
@@ -188,6 +189,7 @@ impl Catalog {
         let background = join(background, late_files::keep_deleting(shared.clone()));
         let background = join(background, catch_up::keep_history_copied(shared.clone()));
         let background = join(background, readmission::keep_readmitting(shared.clone()));
+        let background = join(background, anti_entropy::keep_comparing(shared.clone()));
         let background = join(background, repair::keep_repairing(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
         let catalog = Self {

@@ -4,6 +4,7 @@
 //! 2. It is then used again. It answers with the right bytes or with none, and readers find the rest elsewhere.
 //! 3. It is given the files that were written without it, and only then do the marks forget its absence.
 //! 4. The copies that stood in for its own are deleted.
+//! 5. What requests from before its return still change is put right by [`crate::anti_entropy`].
 //!
 //! A store that returns with another disk is left to the next takeover, as is one whose readmission is cut short.
 
@@ -16,7 +17,7 @@ use crossdock_storage::TABLES_FOLDER;
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use crate::copies::{copy_all, delete_stand_ins, list_each, missing_copies};
+use crate::copies::{COPIED_FOLDERS, Freshness, copy_all, delete_stand_ins, list_each, missing_copies};
 use crate::sweep::TICK;
 use crate::{Shared, catch_up, reused_names};
 
@@ -68,14 +69,15 @@ async fn readmit(shared: &Shared, position: usize) -> Result<()> {
         storage.set_excluded(position, false);
     }
     let listings = list_each(storage, TABLES_FOLDER).await?;
-    let mut missing = missing_copies(storage, &listings, |_| false);
+    let mut missing = missing_copies(storage, &listings, |_| Freshness::Current);
     missing.retain(|copy| copy.to == position || copy.from == position);
     copy_all(storage, &missing).await?;
     catch_up::copy_history(storage).await?;
     ledger.stores.end_absence(position, ledger.root().checkpoint()).await?;
     // From this commit on, a disk that lacks the new copies counts as behind.
     ledger.commit_deletions(|_| Ok(())).await?;
-    delete_stand_ins(storage, ledger.confirm_current()).await?;
+    ledger.stores.has_readmitted.notify_one();
+    delete_stand_ins(storage, COPIED_FOLDERS, |_| true, ledger.confirm_current()).await?;
     tracing::info!(store = position + 1, "a store has caught up");
     Ok(())
 }

@@ -235,6 +235,8 @@ pub(crate) struct Stores {
     incarnations: Mutex<BTreeMap<usize, Option<u64>>>,
     /// Told when those change, and at the first check.
     pub has_restarted: Notify,
+    /// Told when a store that was absent has caught up.
+    pub has_readmitted: Notify,
     /// The stores that have been given another folder, whose files are yet to be checked: their incarnations, by position.
     pub moved: Mutex<BTreeMap<usize, Option<u64>>>,
 }
@@ -250,6 +252,7 @@ impl Stores {
             raising: Default::default(),
             incarnations: Mutex::default(),
             has_restarted: Notify::new(),
+            has_readmitted: Notify::new(),
             moved: Mutex::default(),
         }
     }

@@ -334,7 +334,14 @@ impl Sweeper {
             });
             (is_in(path, table_folder) && !expiry_needs_it).then(|| path.to_owned())
         });
-        files.delete(waste.collect::<Vec<_>>()).await
+        let outcome = files.delete(waste.collect::<Vec<_>>()).await;
+        if outcome.is_err() {
+            // Some files may have lost only one of their copies, so a later pass deletes them all again.
+            for (table_folder, url) in unlisted {
+                writers.forget_metadata(&table_folder, vec![url]);
+            }
+        }
+        outcome
     }
 
     /// Settles appends whose writer has gone. Once this commit has landed, theirs cannot.

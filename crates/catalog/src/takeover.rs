@@ -163,8 +163,8 @@ impl Campaign<'_> {
         let location = storage.store(0).url_of("");
         check_location(storage, last, &location).await?;
         // A start that is bound to fail must not depose anyone. A predecessor may have raised the marks since they were read.
-        if catch_up::stores_behind(marks, last).is_err() {
-            catch_up::stores_behind(&Marks::read(storage).await?, last)?;
+        if catch_up::freshness_of_stores(marks, last).is_err() {
+            catch_up::freshness_of_stores(&Marks::read(storage).await?, last)?;
         }
         if last.sequence.is_none()
             && last.epoch > Epoch(0)
