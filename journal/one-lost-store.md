@@ -44,6 +44,30 @@ Old and empty disks catch up through a restart of the coordinator. That would ha
 would fail every statement in flight, where before it only delayed them. Catching up while serving has one race: a copy can land after the sweeper has deleted its source.
 Only the coordinator deletes, so a lock in its memory is enough, held for 16 copies at a time.
 
+## Which copy a takeover believes
+
+At first a takeover treated an absent store like one with an old disk. A tester lost data in three ways with that, all with other tools' files, whose names can be used again.
+
+| What happened | Rule now |
+|---|---|
+| An absent store had the later file, and its neighbour's old disk the earlier. Both were behind, so neither replaced the other | Stores rank as current, absent or gone back, and the freshest is the source |
+| After a mere outage, a neighbour's damaged copy replaced the absent store's sound one | That copy is replaced only if the third place has a stand-in, or has gone back itself. Every write that it missed left one |
+| An old disk kept its stand-ins of earlier files, and a later refill preferred them | They go before its mark is raised, and a refill prefers the other holder |
+| Files that were deleted during an absence were copied to a neighbour's empty disk | They are checked against their table first. A file that was uploaded but not yet committed looks the same, so it goes too, and its commit is refused |
+
+## Requests that outlive an absence
+
+Once, after three cut-offs under load, some file did not end with exactly two copies. The test did not say which, so its cause is not proved. Reading the code gave three ways:
+
+1. A write or a deletion that was given up still reaches the store after it has caught up. The kernel goes on sending what a closed socket holds.
+2. The sweeper deletes unlisted metadata in batches. If a store was lost meanwhile, it dropped the batch's other requests halfway, and never tried again.
+3. A writer finds a store slow and asks the third place too, and all three take the file. The commit looks only at the two holders.
+
+The sweeper now repeats a failed batch. For the rest, `anti_entropy.rs` compares the listings at doubling intervals after a readmission, and hourly.
+Resetting abandoned connections would stop the kernel, but not a store that was paused with the request in hand. A fence in each request would not work on S3, nor for the third way.
+The price is a listing of each table on each store, twelve times in the hour after a readmission and once an hour otherwise. It was not timed.
+A late write of a file that has been deleted is given a second copy like any other, since a listing cannot tell it from a new file.
+
 ## Repair
 
 Checksums are verified above the storage layer, so readers now pass their check down, and storage tries each copy until one passes.
@@ -65,11 +89,10 @@ The alternative was to give up early only where the plan proves that a second ru
   The simulation showed it at seed 218, once it no longer excused XX001 after a lost store. In 3,000 seeds it now has 27 contradicted results and about 600 outputs reinstated for a contradicted input.
 - That the task which waits for an absent store is harmless. It held the root during its wait, which pinned a dropped table, so its files stayed.
 - That only deletions race with a copy. The sweeper also aborts uploads in the folders of finished writes, and once took the repair of a large file for one. It now takes the same lock.
+- That listing a table's live files cannot hang. It left reads of manifest lists unpolled while it read a manifest. The limiter's lock is fair, so it can be handed to such a read,
+  and then every read of that store waits for good. One of 19 readmissions under load stood still for five minutes, with all commits, and the log fits this. The limiter now queues only requests that must wait.
 - That a smaller worker would make a partly sent `DISTINCT` come out differently. It gave the same rows. The cluster test changes a file behind the cluster's back instead.
 
 ## Not done
 
 A coordinator still starts only with every store. The names that were written during an absence are kept in memory, and the takeover reads every mark as a witness.
-
-Once, after three cut-offs under load, some file did not end with exactly two copies, though no statement had failed. The test did not say which file, and eight runs that looked for it found none.
-The guess is a request that TCP delivered after the store had caught up, which would leave a third copy, or one copy of a deleted file. That is not proved. The test now prints such files.
