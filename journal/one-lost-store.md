@@ -61,7 +61,9 @@ Once, after three cut-offs under load, some file did not end with exactly two co
 
 1. A write or a deletion that was given up still reaches the store after it has caught up. The kernel goes on sending what a closed socket holds.
 2. The sweeper deletes unlisted metadata in batches. If a store was lost meanwhile, it dropped the batch's other requests halfway, and never tried again.
-3. A writer finds a store slow and asks the third place too, and all three take the file. The commit looks only at the two holders.
+3. A worker reaches the store later than the coordinator does, and still writes to the third place. A repair, or its own first request, then gives the store its copy. The commit looks only at the two holders, so the stand-in stays.
+
+The third was staged, and gave the same failure. The first was the original guess, but holding back closed connections until after the catch-up left no odd file in 15 rounds.
 
 The sweeper now repeats a failed batch. For the rest, `anti_entropy.rs` compares the listings at doubling intervals after a readmission, and hourly.
 Resetting abandoned connections would stop the kernel, but not a store that was paused with the request in hand. A fence in each request would not work on S3, nor for the third way.
@@ -90,7 +92,8 @@ The alternative was to give up early only where the plan proves that a second ru
 - That the task which waits for an absent store is harmless. It held the root during its wait, which pinned a dropped table, so its files stayed.
 - That only deletions race with a copy. The sweeper also aborts uploads in the folders of finished writes, and once took the repair of a large file for one. It now takes the same lock.
 - That listing a table's live files cannot hang. It left reads of manifest lists unpolled while it read a manifest. The limiter's lock is fair, so it can be handed to such a read,
-  and then every read of that store waits for good. One of 19 readmissions under load stood still for five minutes, with all commits, and the log fits this. The limiter now queues only requests that must wait.
+  and then every read of that store waits for good. Two of 35 readmissions under load stood still for over four minutes, with all commits, and the logs fit this.
+  The lists are now read in groups, and the limiter queues only requests that must wait. None of 42 has hung since.
 - That a smaller worker would make a partly sent `DISTINCT` come out differently. It gave the same rows. The cluster test changes a file behind the cluster's back instead.
 
 ## Not done

@@ -309,6 +309,32 @@ def test_a_file_has_two_copies_again_after_a_request_that_arrives_once_a_store_h
         wait_until(lambda: [files_of(node) for node in cluster.stores] == files, "each file to be on its two holders")
 
 
+def test_the_stand_ins_of_a_worker_that_reaches_a_store_later_than_the_coordinator_are_deleted(start_cluster, network):
+    """A repair gives the store its copies before the commit looks, so the commit finds nothing to move."""
+    cluster = start_cluster(workers=1, stores=3, network=network, **NO_CACHE)
+    store, [worker] = cluster.stores[2], cluster.workers
+    cluster.query(CREATE)
+    exclude(cluster, store.pause)
+    readmit(cluster, store.resume)
+    with cluster.connect() as connection:
+        network.cut(store, {worker.host})
+        with ThreadPoolExecutor(1) as thread:
+            writing = thread.submit(connection.execute, f"BEGIN; {INSERT}; SAVEPOINT the_rows_are_written_out")
+            try:
+                wait_until(writing.done, "the worker to write without the store")
+            finally:
+                shell("nft flush ruleset", store.launcher)
+        writing.result()
+
+        def has_a_third_copy():
+            assert connection.execute(SQUARES).fetchone() == (1300,)
+            return set.intersection(*map(files_of, cluster.stores))
+
+        wait_until(lambda: has_a_third_copy() or count_in_log(cluster, "copying files"), "the store to be given a copy")
+        connection.execute("COMMIT")
+    wait_until(lambda: has_two_copies_of_each_file(cluster.stores), "two copies of each file")
+
+
 def test_a_part_that_is_sent_again_as_a_store_goes_replaces_the_earlier_one(start_cluster):
     cluster = start_cluster(workers=1, stores=3)
     store = cluster.stores[2]
