@@ -30,10 +30,12 @@ The stand-in is a relation of one row, not a null literal, since constant foldin
 table's name, so `ROW(t.*)` silently had one member fewer. Four of the old tests caught that.
 
 **A replaced table** has another UUID, so its columns are matched by name. A user who may only alter it could then add a column that a view
-lacks, and its nulls could show hidden rows. Such a column now gets a table property, and matching by name passes over it. That needs no search of the views, and
-has no race.
+lacks, and its nulls could show hidden rows. Such a column now gets a table property, and matching by name passes over it. That has no race. But a copy of the table
+loses the property, so `ADD COLUMN` also refuses such a user a name that any view is recorded to read.
 
-**A changed type.** `n < '10'` is true of the number 9 and false of the text. So a table's column is followed only among numbers, or among strings. Columns of files
+**A reused name.** A view first followed a renamed column even after another took its name. A copy of the table then switched it to the other in silence, so now it fails at once.
+
+**A changed type.** `n < '10'` is true of the number 9 and false of the text. So a column of a table or a view, like a struct's member, is followed only among numbers, or among strings. Columns of files
 are followed to any type, since theirs is inferred from a sample, and a view would otherwise fail whenever the sample changed.
 
 ## What stayed

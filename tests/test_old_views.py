@@ -132,7 +132,8 @@ def test_a_view_that_an_earlier_version_stored_reads_no_column_that_takes_the_na
     cluster.query("ALTER TABLE t ADD COLUMN note text")
     assert cluster.query("SELECT * FROM old") == [(1,)]
     cluster.query("ALTER TABLE t RENAME net TO old_net; ALTER TABLE t RENAME gross TO net")
-    assert cluster.query("SELECT net FROM old") == [(1,)]
+    with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+        cluster.query("TABLE old")
 
 
 def test_a_view_that_an_earlier_version_stored_compares_neither_more_nor_fewer_columns(start_cluster):
@@ -153,7 +154,8 @@ def test_a_view_of_an_earlier_version_reads_no_column_that_another_tool_has_rena
     store_as_an_earlier_version_did(cluster, "old", "SELECT net FROM t")
     for old, new in ("net", "old_net"), ("gross", "net"):
         catalog_of(cluster).load_table("public.t").update_schema().rename_column(old, new).commit()
-    assert cluster.query("SELECT net FROM old") == [(1,)]
+    with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+        cluster.query("TABLE old")
 
 
 def test_a_materialized_view_of_an_earlier_version_reads_no_column_that_takes_the_name_of_another(start_cluster):
@@ -168,7 +170,8 @@ def test_a_materialized_view_of_an_earlier_version_reads_no_column_that_takes_th
     cluster.restore().query("BEGIN; ALTER TABLE t ADD COLUMN undone text; ROLLBACK")
     cluster.query("ALTER TABLE t ADD COLUMN note text; UPDATE t SET net = 3; REFRESH MATERIALIZED VIEW old")
     cluster.query("ALTER TABLE t RENAME net TO old_net; ALTER TABLE t RENAME gross TO net")
-    cluster.query("REFRESH MATERIALIZED VIEW old")
+    with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+        cluster.query("REFRESH MATERIALIZED VIEW old")
     assert cluster.query("SELECT * FROM old") == [(3,)]
 
 

@@ -147,8 +147,12 @@ def test_an_external_table_is_listed_and_shown_as_a_table(run, tmp_path):
 
 def test_a_view_follows_a_column_that_is_renamed_and_a_table_that_is_replaced(run):
     run("CREATE TABLE t AS SELECT 1 AS net, 2 AS gross", "CREATE VIEW v AS SELECT net FROM t", "CREATE MATERIALIZED VIEW m AS SELECT net FROM t")
-    run("ALTER TABLE t RENAME net TO old_net", "ALTER TABLE t RENAME gross TO net", "REFRESH MATERIALIZED VIEW m")
+    run("ALTER TABLE t RENAME net TO old_net", "REFRESH MATERIALIZED VIEW m")
     assert run("SELECT net FROM v") == run("SELECT net FROM m") == [(1,)]
+    run("ALTER TABLE t RENAME gross TO net")
+    for sql in "TABLE v", "REFRESH MATERIALIZED VIEW m":
+        with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+            run(sql)
     with pytest.raises(psycopg.errors.DependentObjectsStillExist):
         run("ALTER TABLE t DROP COLUMN old_net RESTRICT")
     run("ALTER TABLE t DROP COLUMN net RESTRICT")
@@ -233,7 +237,6 @@ def test_a_star_and_a_whole_row_in_a_view_keep_their_columns(run, change):
     ("SELECT price::text FROM t AS price", "ALTER TABLE t RENAME price TO cost"),
     ("SELECT id FROM t WHERE (id, price) IN (SELECT * FROM u)", "CREATE OR REPLACE TABLE u AS SELECT size, id FROM u"),
     ("SELECT * FROM t EXCEPT SELECT * FROM u", "CREATE OR REPLACE TABLE u AS SELECT size, id FROM u"),
-    ("SELECT * FROM t", "ALTER TABLE t RENAME id TO x; ALTER TABLE t RENAME price TO id; ALTER TABLE t RENAME x TO price"),
 ])
 def test_a_view_takes_no_name_or_position_for_another_column(run, query, change):
     run("CREATE TABLE t AS SELECT * FROM (VALUES (1, 10), (2, 20)) AS x(id, price)", "CREATE TABLE u AS SELECT 1 AS id, 10 AS size")

@@ -81,6 +81,11 @@ def test_changing_the_columns_of_a_list_that_was_made_again_shows_no_hidden_row(
     scene.admin(create, "CREATE VIEW {s}.v AS SELECT note FROM {t} WHERE NOT EXISTS (SELECT FROM {s}.closed WHERE closed.n = t.n)", create,
                 "GRANT SELECT ON {s}.v TO {user}", "GRANT SELECT, ALTER ON {s}.closed TO {user}")
     assert scene.sql("TABLE {s}.v") == [("1",)]
+    if "ADD COLUMN" in change:
+        with pytest.raises(errors.InsufficientPrivilege, match="a view reads"):
+            scene.sql("ALTER TABLE {s}.closed " + change)
+        assert scene.sql("TABLE {s}.v") == [("1",)]
+        change = "DROP COLUMN n, ADD COLUMN fresh int, RENAME fresh TO n"
     scene.sql("ALTER TABLE {s}.closed " + change)
     with pytest.raises(errors.InsufficientPrivilege, match="has been replaced"):
         scene.sql("TABLE {s}.v")
@@ -327,8 +332,10 @@ def test_a_view_that_names_its_columns_stays_open_when_a_table_that_was_made_aga
 ])
 def test_only_those_who_choose_a_tables_rows_can_give_a_view_the_column_that_it_lacks(scene, query):
     make_again_below_a_view(scene, query)
-    scene.sql("ALTER TABLE {s}.f ADD COLUMN z int")
+    with pytest.raises(errors.InsufficientPrivilege, match="a view reads"):
+        scene.sql("ALTER TABLE {s}.f ADD COLUMN z int")
+    scene.admin("CREATE OR REPLACE TABLE {s}.f AS TABLE {s}.f")
     with pytest.raises(errors.UndefinedColumn, match="replaced by another"):
         scene.sql("TABLE {s}.v")
-    scene.admin("ALTER TABLE {s}.f DROP COLUMN z, ADD COLUMN z int")
+    scene.admin("ALTER TABLE {s}.f ADD COLUMN z int")
     assert scene.sql("TABLE {s}.v") == scene.admin(query)

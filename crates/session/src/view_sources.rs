@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 
 use arrow::datatypes::DataType;
-use crossdock_catalog::{QueryEnvironment, SourceColumn, Table, Unresolved, ViewSource};
+use crossdock_catalog::{QueryEnvironment, SourceColumn, Table, Unresolved, View, ViewSource};
 use crossdock_coordinator::{Pinned, planning};
 use crossdock_plan::{AsOf, Origin, Relation, TableColumn, TableRef, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_sql::{Context, ResolvedColumn};
+use crossdock_sql::{Context, ResolvedColumn, compares_like};
 use serde_json::json;
 
 use crate::tables::declarations::quoted;
@@ -177,25 +177,27 @@ fn find_in<'a>(table: &'a Table, source: &ViewSource, column: &SourceColumn) -> 
         let has_moved =
             |(path, id): (String, i32)| column.member_ids.get(&path).is_some_and(|&then| then != id);
         let found = present.find(|present| Some(present.field_id) == column.field_id);
-        found.filter(|found| !member_ids(found).into_iter().any(has_moved))
+        // If another column has taken the name, a copy of the table would silently switch the view to that one.
+        let is_name_taken = table
+            .columns()
+            .iter()
+            .any(|other| other.name == column.name && Some(other.field_id) != column.field_id);
+        found.filter(|found| !is_name_taken && !member_ids(found).into_iter().any(has_moved))
     } else {
         // If the name has passed from one column to another, the view may have been reading either.
         let found =
             present.find(|present| present.name == column.name && !table.is_former_name(&column.name));
         found.filter(|found| !table.properties().contains_key(&untrusted_column_property(found.field_id)))
     };
-    found.filter(|found| category(&type_name(&found.input_type())) == category(&column.type_name))
+    found.filter(|found| compares_like(&found.input_type(), &column.type_name))
 }
 
-/// Types of one category compare and compute alike, so a view follows a column from one to another. The flag is
-/// true of arrays.
-fn category(type_name: &str) -> (&str, bool) {
-    let category = match type_name.split(['(', '[']).next().unwrap_or_default() {
-        "smallint" | "integer" | "bigint" | "real" | "double precision" => "numeric",
-        "character" | "character varying" | "varchar" | "bpchar" => "text",
-        other => other,
-    };
-    (category, type_name.ends_with("[]"))
+/// Whether `view` reads a column called `column` of the relation `name`.
+pub(crate) fn looks_for_column(view: &View, name: &TableRef, column: &str) -> bool {
+    view.environment
+        .sources
+        .get(&key_of(name, &[]))
+        .is_some_and(|source| source.columns.iter().any(|read| read.is_read && read.name == column))
 }
 
 /// Marks a column that was added by a user who may not choose the table's rows. A view that was written for an

@@ -36,6 +36,7 @@ pub use syntax::{
     without_comments,
 };
 pub use syntax::{default_placeholder, position_of_default, written_text};
+pub use typing::likeness::compares_like;
 pub use typing::names::{data_type, sql_type};
 pub use typing::zone::in_zone;
 

@@ -19,7 +19,7 @@ use super::kinds::wrong_kind;
 use super::rescale::needs_rescaling;
 use super::{missing, simple_name, unsupported};
 use crate::statement::PrivateTable;
-use crate::view_sources::untrusted_column_property;
+use crate::view_sources::{looks_for_column, untrusted_column_property};
 use crate::{Session, Statement};
 
 /// The key of the catalog's value that holds a schema's comment. An empty one is none.
@@ -80,7 +80,30 @@ impl Session {
         if marks.is_empty() || self.catalog.controls_rows_of(&Object::relation(name)) {
             return Ok(());
         }
+        self.check_no_view_looks_for(name, &after.columns()[before.columns().len()..]).await?;
         self.catalog.alter_table(name, marks).await
+    }
+
+    /// A copy of the table has no marks, so a view would then read the nulls of an added column as its own.
+    /// The views that the user may not see count too, so the error names none.
+    async fn check_no_view_looks_for(&self, name: &TableRef, added: &[TableColumn]) -> Result<()> {
+        let users = self.database.users();
+        let mut catalog = self.catalog.clone();
+        catalog.read_as(users.requester(&users.any_administrator()?).principal);
+        let mut views: Vec<_> = catalog.views().iter().filter_map(|view| catalog.view(view)).collect();
+        for other in catalog.tables() {
+            if catalog.acl(&Object::relation(&other)).is_materialized_view
+                && let Some(table) = catalog.pin(&other).await?
+            {
+                views.extend(View::materialized(table.properties())?.map(Arc::new));
+            }
+        }
+        let is_wanted =
+            |column: &&TableColumn| views.iter().any(|view| looks_for_column(view, name, &column.name));
+        let Some(column) = added.iter().find(is_wanted) else { return Ok(()) };
+        Err(ErrorKind::Forbidden
+            .with(format!("permission denied: a view reads a column of {name} as \"{}\"", column.name))
+            .with_hint("To add a column of that name needs SELECT, INSERT and DELETE on the table."))
     }
 
     /// If `operation` shortens a column, updates the values that are too long. They have been found to be so only

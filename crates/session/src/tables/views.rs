@@ -9,7 +9,7 @@ use crossdock_catalog::{
     ColumnChange, NewColumn, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA, Table,
     TableChange, TableDefinition, View,
 };
-use crossdock_plan::{Extension, TableRef, is_row, with_strings_as};
+use crossdock_plan::{Assignment, Extension, TableColumn, TableRef, is_row, with_strings_as};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 
@@ -124,8 +124,13 @@ impl Session {
             let bind = async {
                 let result = reader.table_for(&source).await?;
                 check_result_fits(name, &table, &result)?;
+                let types = table
+                    .columns()
+                    .iter()
+                    .zip(&result.columns)
+                    .map(|(kept, new)| assignment_to(kept, new))
+                    .collect();
                 widenings = wider_modifiers(&table, result);
-                let types = table.columns().iter().map(|column| column.assignment()).collect();
                 reader.bind(&handle, &source, Vec::new(), Some(types)).await
             };
             let (bound, pinned) = match bind.await {
@@ -185,7 +190,14 @@ fn wider_modifiers(table: &Table, result: TableDefinition) -> Vec<TableChange> {
         .collect()
 }
 
-/// A number that is too large is an error when it is written, so only digits after the point can be lost.
+/// A number of another type than the column's is never rounded to fit it.
+fn assignment_to(kept: &TableColumn, new: &NewColumn) -> Assignment {
+    let mut assignment = kept.assignment();
+    assignment.may_round &= kept.input_type() == new.sql_type.lowered();
+    assignment
+}
+
+/// A number that is too large is an error when it is written, and so is one with more places than a decimal column has.
 fn is_kept_exactly(from: &DataType, to: &DataType) -> bool {
     let scale = |number: &DataType| match number {
         DataType::Decimal128(_, scale) => Some(*scale),
@@ -208,6 +220,8 @@ fn is_kept_exactly(from: &DataType, to: &DataType) -> bool {
         || with_strings_as(from, &|_| DataType::Utf8View) == *to
         // Its `current_time` was a `time`.
         || Extension::of(from) == Some(Extension::TimeTz) && matches!(to, DataType::Time64(_))
+        // It gave some of today's numerics fewer places, and made doubles of others.
+        || from.is_decimal() && (to.is_decimal() || *to == DataType::Float64)
         || matches!((from, to), (DataType::Float32, DataType::Float64))
         || scale(from).zip(scale(to)).is_some_and(|(from, to)| from <= to)
 }

@@ -14,7 +14,7 @@ use sqlparser::ast::{Expr, SelectItem};
 use super::Binder;
 use super::scope::{Field, FromItem};
 use crate::tree::{Operator, Output, Source, Tree};
-use crate::{ResolvedColumn, typing};
+use crate::{ResolvedColumn, Table, compares_like, typing};
 
 /// The key of the metadata that marks a stand-in. Its value is the error's message.
 const LOST: &str = "crossdock.lost-column";
@@ -26,11 +26,14 @@ impl Binder<'_> {
             return Ok(item);
         };
         let present: HashMap<_, _> = item.fields.iter().map(|field| (&field.name, field)).collect();
+        // The types of a view's columns are known only now. The caller has checked those of a table's.
+        let is_view = matches!(self.context.tables.get(source), Some(Table::View(_)));
         let mut node = item.node;
         let mut fields = Vec::new();
         for column in columns {
             let name = column.name.clone();
-            match column.present_name.as_ref().and_then(|name| present.get(name)) {
+            let found = column.present_name.as_ref().and_then(|name| present.get(name));
+            match found.filter(|field| !is_view || has_like_type(field, column)) {
                 Some(&field) => fields.push(Field { name, ..field.clone() }),
                 None => {
                     let stand_in = self.stand_in_for(column, source)?;
@@ -55,6 +58,12 @@ impl Binder<'_> {
         let row = RecordBatch::try_new(schema.into(), vec![new_null_array(&data_type, 1)])?;
         Ok(self.tree.columns.read(Source::Rows(row), [data_type]))
     }
+}
+
+/// A bare `NULL` has no type, and so is like any.
+fn has_like_type(field: &Field, column: &ResolvedColumn) -> bool {
+    let now = typing::strings::plain_type(&field.value.data_type);
+    now == DataType::Null || column.type_name == "unknown" || compares_like(&now, &column.type_name)
 }
 
 /// `None` for a type that no cast can name, such as `record`.

@@ -6,6 +6,7 @@ pub mod arrays;
 pub mod calls;
 pub mod dialects;
 pub mod extensions;
+pub mod likeness;
 pub mod literals;
 mod missing;
 pub mod names;
