@@ -9,6 +9,7 @@ from http.client import HTTPConnection
 import botocore.config
 import botocore.session
 import psycopg
+import pyarrow.flight
 import pyarrow.parquet
 import pytest
 from pyiceberg.exceptions import BadRequestError
@@ -230,6 +231,33 @@ def test_one_that_is_cut_off_stops_showing_other_users_statements(start_cluster)
     assert "the salaries" in shown()
     replace_and_run("DROP USER boss")
     assert "the salaries" not in shown() + str(boss.execute("SELECT query FROM pg_stat_activity").fetchall())
+
+
+def test_a_dropped_administrator_gets_no_token_and_cancels_only_their_own_queries_at_one_that_is_cut_off(start_cluster):
+    cluster, replace_and_run = behind_a_relay(start_cluster)
+    cluster.query(f"CREATE USER boss PASSWORD '{PASSWORD}' ROLE administer")
+    login, api = ("boss", PASSWORD), f"{cluster.http_url}/api"
+    bearer = {"Authorization": f"Bearer {http(f'{api}/login', login, '')[1]['token']}"}
+    boss, own, other = cluster.connect(*login), cluster.connect(*login), cluster.connect()
+    replace_and_run("DROP USER boss")
+    for connection in own, other:
+        connection.pgconn.send_query(b"SELECT * FROM system.users")
+    in_flight = lambda: {query["user"]: query["id"] for query in http(f"{api}/queries", headers=bearer)[1]["in_flight"]}
+    wait_until(lambda: len(in_flight()) == 2, "both statements to wait")
+    queries, pid = in_flight(), other.info.backend_pid
+
+    for sql in f"CANCEL QUERY '{queries['admin']}'", f"SELECT pg_cancel_backend({pid})", f"SELECT pg_terminate_backend({pid})":
+        with pytest.raises(psycopg.errors.IoError, match="another user's query"):
+            boss.execute(sql)
+    assert "another user's query" in str(http(f"{api}/queries/{queries['admin']}/cancel", body="", headers=bearer)[1])
+    handshake = pyarrow.flight.connect(f"grpc://{cluster.host}:{cluster.flight_port}").authenticate_basic_token
+    assert not answers_given({
+        "a token for a token": lambda: http(f"{api}/login", body="", headers=bearer),
+        "a token for a password": lambda: http(f"{api}/login", login, ""),
+        "a token over Flight": lambda: handshake(*login),
+        "a key": lambda: http(f"{cluster.http_url}/iceberg/v1/namespaces/public/tables/t", headers=bearer)})
+    assert http(f"{api}/queries/{queries['boss']}/cancel", body="", headers=bearer)[1]["cancelled"]
+    wait_until(lambda: list(in_flight()) == ["admin"], "only their own statement to end")
 
 
 @pytest.mark.parametrize("way", ["CANCEL QUERY", "pg_cancel_backend", "the console"])

@@ -89,23 +89,14 @@ impl Backends {
         backends
     }
 
-    /// Returns whether there is such a session.
-    pub fn signal(&self, user: &User, pid: i64, signal: Signal) -> Result<bool> {
+    /// The session with that number, if any. It fails if `user` may not stop it.
+    pub fn stoppable_by(&self, user: &User, pid: i64) -> Result<Option<Arc<Backend>>> {
         let backend = i32::try_from(pid).ok().and_then(|pid| self.0.lock().get(&pid)?.upgrade());
-        let Some(backend) = backend else { return Ok(false) };
+        let Some(backend) = backend else { return Ok(None) };
         if !backend.is_visible_to(user) {
             return Err(ErrorKind::Forbidden.with("only an administrator may stop another user's session"));
         }
-        let reason =
-            ErrorKind::Cancelled.with(format!("canceling statement at the request of {}", user.name));
-        backend.canceller.cancel_request(reason.clone());
-        // Its rows may still be on their way, when the statement has done executing.
-        let query = backend.status.lock().query.clone();
-        query.inspect(|query| query.cancel(reason));
-        if signal == Signal::Terminate {
-            backend.termination.notify_one();
-        }
-        Ok(true)
+        Ok(Some(backend))
     }
 }
 
@@ -133,6 +124,18 @@ impl Backend {
     /// Resolves when the session is to take no more requests.
     pub async fn revoked(&self) -> Error {
         self.revocation.wait().await.clone()
+    }
+
+    pub(crate) fn signal(&self, sender: &User, signal: Signal) {
+        let reason =
+            ErrorKind::Cancelled.with(format!("canceling statement at the request of {}", sender.name));
+        self.canceller.cancel_request(reason.clone());
+        // Its rows may still be on their way, when the statement has done executing.
+        let query = self.status.lock().query.clone();
+        query.inspect(|query| query.cancel(reason));
+        if signal == Signal::Terminate {
+            self.termination.notify_one();
+        }
     }
 
     pub(crate) fn latest_login(&self) -> User {

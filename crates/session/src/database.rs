@@ -9,7 +9,7 @@ use crossdock_coordinator::{Allowance, Coordinator, QueryDetail, QueryStatus};
 use crossdock_protocol::{ErrorKind, QueryId, Result, Secret};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
 
-use crate::activity::Backends;
+use crate::activity::{Backends, Signal};
 use crate::revocation::Revoker;
 use crate::{Audit, Role, Session, User, Users};
 
@@ -136,6 +136,12 @@ impl Database {
         self.coordinator.confirm_epoch_for_login().await
     }
 
+    /// Waits for the epoch, which [`Self::confirm_login`] and [`Self::confirm_token`] may have left unconfirmed.
+    pub async fn issue_token(&self, user: &User) -> Result<String> {
+        self.coordinator.confirm_epoch_for_login().await?;
+        Ok(self.users.issue_token(user))
+    }
+
     /// Oldest first.
     pub fn queries(&self, user: &User) -> Vec<QueryStatus> {
         let is_doubted = self.coordinator.may_have_been_replaced();
@@ -166,10 +172,33 @@ impl Database {
     }
 
     /// Returns whether the query was still in flight.
-    pub fn cancel(&self, user: &User, id: QueryId) -> Result<bool> {
-        self.query(user, id)?;
+    pub async fn cancel(&self, user: &User, id: QueryId) -> Result<bool> {
+        if self.query(user, id)?.status.user_id != user.id {
+            self.confirm_right_to_stop_others().await?;
+        }
         let reason = format!("canceling statement at the request of {}", user.name);
         Ok(self.coordinator.cancel(id, ErrorKind::Cancelled.with(reason)))
+    }
+
+    /// Returns whether there is such a session.
+    pub(crate) async fn signal(&self, user: &User, pid: i64, signal: Signal) -> Result<bool> {
+        let Some(backend) = self.backends.stoppable_by(user, pid)? else { return Ok(false) };
+        if backend.user.id != user.id {
+            self.confirm_right_to_stop_others().await?;
+        }
+        backend.signal(user, signal);
+        Ok(true)
+    }
+
+    /// A successor may have dropped the administrator. This does not wait long, since a late signal could hit another statement.
+    async fn confirm_right_to_stop_others(&self) -> Result<()> {
+        self.coordinator.confirm_epoch_or_doubt().await?;
+        if self.coordinator.may_have_been_replaced() {
+            let message = "another user's query cannot be cancelled while the catalog cannot be read";
+            let hint = "Its own user can cancel it. Or try again once the store answers.";
+            return Err(ErrorKind::StoreUnavailable.with(message).with_hint(hint));
+        }
+        Ok(())
     }
 
     pub(crate) fn revoker(&self) -> &Revoker {

@@ -269,7 +269,7 @@ impl Session {
             _ if statement.changes_tables() => self.change(statement, parameters).await,
             StatementKind::Sql(syntax) => self.execute_standard(statement, syntax, parameters).await,
             StatementKind::CancelQuery(id) => {
-                if !self.database.cancel(&self.user, id.parse()?)? {
+                if !self.database.cancel(&self.user, id.parse()?).await? {
                     self.warnings.push(format!("query {id} had already ended"));
                 }
                 Outcome::done("CANCEL QUERY")

@@ -107,7 +107,8 @@ impl FlightSqlService for Service {
         &self,
         request: Request<Streaming<HandshakeRequest>>,
     ) -> Reply<BoxStream<'static, Result<HandshakeResponse, Status>>> {
-        let bearer = format!("Bearer {}", self.database.users().issue_token(user(&request)?));
+        let user = user(&request)?.clone();
+        let bearer = format!("Bearer {}", self.database.issue_token(&user).await.map_err(status)?);
         let mut response = Response::new(futures::stream::iter([Ok(HandshakeResponse::default())]).boxed());
         let header = bearer.parse().map_err(|_| Status::internal("a token is not fit for a header"))?;
         response.metadata_mut().insert("authorization", header);

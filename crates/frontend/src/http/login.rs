@@ -108,8 +108,11 @@ pub(crate) async fn authenticate(headers: &HeaderMap, peer: IpAddr, database: &D
     user.inspect_err(|error| tracing::warn!(%peer, error = ?error.message, "refused a login"))
 }
 
-pub(super) async fn issue_token(State(database): State<Database>, LoggedIn(user): LoggedIn) -> Json<Value> {
-    Json(json!({"token": database.users().issue_token(&user), "user": user.name, "role": user.role}))
+pub(super) async fn issue_token(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+) -> Result<Json<Value>, HttpError> {
+    Ok(Json(json!({"token": database.issue_token(&user).await?, "user": user.name, "role": user.role})))
 }
 
 pub(crate) fn bearer_token(headers: &HeaderMap) -> Option<&str> {

@@ -48,7 +48,7 @@ pub(super) async fn cancel(
     LoggedIn(user): LoggedIn,
     Path(id): Path<String>,
 ) -> Answer {
-    Ok(Json(json!({"cancelled": database.cancel(&user, id.parse()?)?})))
+    Ok(Json(json!({"cancelled": database.cancel(&user, id.parse()?).await?})))
 }
 
 pub(super) async fn load(State(database): State<Database>, _: LoggedIn) -> Json<crossdock_coordinator::Load> {

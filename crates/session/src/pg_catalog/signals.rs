@@ -11,11 +11,11 @@ use arrow::datatypes::{DataType, Int64Type};
 use crossdock_plan::{batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, Expr, SelectItem};
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 
 use super::dialect::{arguments, column_name, local_name};
 use crate::activity::Signal;
-use crate::{Column, Rows, Session};
+use crate::{Column, Database, Rows, Session, User};
 
 /// The columns of a result that send a signal, by their positions.
 #[derive(Clone, Default)]
@@ -84,18 +84,31 @@ impl Signals {
         }
         self.describe(&mut rows.columns);
         let (signals, database, user) = (self.0.clone(), session.database.clone(), session.user.clone());
-        let send = move |batch: RecordBatch| {
-            // A client can put off asking for the rows until after it has been demoted.
-            let (user, backends) = (database.users().refresh(&user)?, database.backends());
-            let mut columns = batch.columns().to_vec();
-            for &(position, signal) in &signals {
-                let pids = columns[position].as_primitive::<Int64Type>().iter();
-                let sent = pids.map(|pid| pid.map(|pid| backends.signal(&user, pid, signal)).transpose());
-                columns[position] = Arc::new(sent.collect::<Result<BooleanArray>>()?);
-            }
-            let schema = schema_of(columns.iter().map(|column| column.data_type().clone()));
-            batch_of(&schema, columns, batch.num_rows())
-        };
-        Rows { batches: rows.batches.map(move |batch| send(batch?)).boxed(), ..rows }
+        let send = move |batch| send(signals.clone(), database.clone(), user.clone(), batch);
+        Rows { batches: rows.batches.and_then(send).boxed(), ..rows }
     }
+}
+
+/// Replaces each session's number in `batch` by whether there was such a session.
+async fn send(
+    signals: Vec<(usize, Signal)>,
+    database: Database,
+    user: User,
+    batch: RecordBatch,
+) -> Result<RecordBatch> {
+    // A client can put off asking for the rows until after it has been demoted.
+    let user = database.users().refresh(&user)?;
+    let mut columns = batch.columns().to_vec();
+    for (position, signal) in signals {
+        let mut sent = Vec::new();
+        for pid in batch.column(position).as_primitive::<Int64Type>() {
+            sent.push(match pid {
+                Some(pid) => Some(database.signal(&user, pid, signal).await?),
+                None => None,
+            });
+        }
+        columns[position] = Arc::new(BooleanArray::from(sent));
+    }
+    let schema = schema_of(columns.iter().map(|column| column.data_type().clone()));
+    batch_of(&schema, columns, batch.num_rows())
 }
