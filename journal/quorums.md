@@ -57,6 +57,10 @@ time now stands still during an outage. And a `CANCEL QUERY` took 14 s, since it
 own in flight is let in without a check. They have a session there already, and a second can do no more. Their password is the one that this
 coordinator last knew, so whoever else has that can then list and cancel queries too, but read no table.
 
+A check of the promises then found that a dropped user's token bought a new one there, and that a dropped administrator could cancel anybody's
+query. Both now need a confirmed epoch. The price is that during an outage an administrator cannot cancel another user's query, and a new console or
+Flight connection waits for its token. Such a cancel fails after a second instead of waiting, since a late `pg_cancel_backend` could hit a later statement.
+
 The 1.5 s for which a check was trusted is gone too, and with it a successor's wait of 1.5 s before its first write. Describing a
 statement now needs a check of its own. On the PostgreSQL wire, that check also serves whatever had arrived before it began, so a
 statement that is described and run in one round trip still reads the root once. A Flight client that prepares pays one more read.

@@ -41,3 +41,18 @@ def test_a_query_waits_for_an_excluded_store_that_has_the_last_copy_of_a_file(st
         connection.execute("SET statement_timeout = '5s'")
         with pytest.raises(psycopg.errors.QueryCanceled):
             connection.execute(SQUARES)
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.QueryCanceled, reason="new workers cannot be listed without the second store")
+def test_reads_go_on_without_the_second_store_after_most_workers_are_replaced(start_cluster):
+    cluster = start_cluster(workers=3, stores=2)
+    cluster.query("CREATE VIEW v AS SELECT 1 AS n")
+    cluster.stay_logged_in().stores[1].kill()
+    assert cluster.value("SELECT n FROM v") == 1
+    for worker in cluster.workers[:2]:
+        cluster.add_worker().start()
+        cluster.wait_for_workers(4)
+        worker.kill()
+        cluster.wait_for_workers(3)
+    cluster.query("SET statement_timeout = '10s'")
+    assert cluster.value("SELECT n FROM v") == 1
