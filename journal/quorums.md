@@ -33,16 +33,27 @@ is silent, since the first may have been replaced. These options were weighed, a
 |---|---|
 | It needs every worker, as at a start | One rule, and no fencing. But queries would not finish on half of the workers |
 | It needs both stores | Losing the second store would stop every read |
-| It needs half, and a successor needs more than half to join it before it writes | Safe. But a standby could not write after losing half of the workers, nor could a coordinator whose workers know only the old address |
+| It needs half, and a successor needs more than half to join it before it writes | Safe. But a coordinator whose workers know only the old address could not write, even with the old one there to be told |
 | **It needs half, and a successor calls the old coordinator and its workers itself** | Each worker listens on one more port |
 
-The successor writes once the old coordinator has answered or has ended, or more than half of its workers have. A restart at the
-same address needs nothing. What is left to wait for is a silent coordinator together with half of the workers, as when one of two
-machines loses power. The other side of a partition looks the same, so there one command is needed before writes go on.
+The successor writes once the old coordinator has answered, or more than half of its workers have. A restart at the same address
+needs nothing, and neither does a coordinator that stopped in good order, since its last root says so. What is left to wait for is a
+coordinator that goes silent together with half of the workers, as when one of two machines loses power. The other side of a partition
+looks the same, so there one command is needed before writes go on.
 
-A refused connection counts as proof that a process has ended. A firewall that rejects packets can fake that, but it does harm only
-if the stores also go back. Where the first store was replaced, it would do harm by itself, so there only answers count, unless no
-worker is listed.
+At first a refused connection counted as proof that a process had ended, which spared that command after `kill -9`. A review staged
+a firewall's refusals together with a store that went back, and lost an acknowledged write. Counting only answers mends that, but
+a standby would then need the command whenever the coordinator is killed with half of the workers. So a refusal now only breaks a tie:
+exactly half must have answered, and the first store must be the same. [That case stays open](bugs/a-firewall-between-two-halves.md).
+
+A restore drill once fenced the live cluster, by calling the workers' addresses in the copied root. A successor now calls no worker whose name
+it heard before its claim, and a start from copies hears every name.
+
+`recover` gives up only the predecessors that the root names. If it also gave up the root's writer, a word given while that one
+serves would spare a much later successor its fencing. So on stores that have not restarted, it must follow the successor's start.
+
+The list cannot change while the second store is away. So if more than half of the workers are replaced in that time, reads wait for
+that store. Letting new workers count would let both sides of a partition serve.
 
 Half means half of the listed *processes*. A worker that has restarted may have lost its memory of the successor.
 

@@ -50,6 +50,20 @@ def wait_until_it_waits_for(coordinator, workers):
     wait_until(lambda: words in this_life_of(coordinator), "the coordinator to say whom it waits for")
 
 
+def prepare_a_jump(coordinator, tmp_path):
+    """Returns a function that moves every clock of the coordinator's next life by two minutes, and sees that it still waits."""
+    marker = tmp_path / "asleep"
+    marker.write_bytes(bytes(121_000))
+    coordinator.environment |= preloading(tmp_path, STOPPED_CLOCKS) | {"MILLISECONDS_ASLEEP": str(marker)}
+
+    def jump():
+        reminders = coordinator.log().count("run: crossdock")
+        marker.unlink()
+        wait_until(lambda: coordinator.log().count("run: crossdock") > reminders, "the wait to go on")
+
+    return jump
+
+
 def with_a_backup(start_cluster, tmp_path, stores):
     """Ten rows and the user eve are in the backup. Twenty more rows, and her dismissal, are not."""
     cluster = start_cluster(workers=1, stores=stores)
@@ -153,8 +167,9 @@ def test_a_store_that_has_restarted_is_not_served_before_its_witnesses_are_heard
     assert "coordinating" not in this_life_of(cluster.coordinator)
 
 
-@pytest.mark.parametrize("workers", [1, 2, 3])
-def test_old_snapshots_are_not_served_however_late_the_last_worker_is(start_cluster, tmp_path, workers):
+@pytest.mark.parametrize("workers, put_in", [(1, Node.restore_snapshot), (2, Node.restore_snapshot), (3, Node.restore_snapshot),
+                                             (1, Node.swap_disk), (2, Node.swap_disk)])
+def test_old_snapshots_are_not_served_however_late_the_last_worker_is(start_cluster, tmp_path, workers, put_in):
     cluster = start_cluster(workers=workers)
     *put_back, witness = cluster.nodes
     set_version(cluster, 1)
@@ -163,16 +178,11 @@ def test_old_snapshots_are_not_served_however_late_the_last_worker_is(start_clus
     wait_until_it_knows(witness, cluster)
     for node in cluster.nodes:
         node.kill()
-    marker = tmp_path / "asleep"
-    marker.write_bytes(bytes(121_000))
-    cluster.coordinator.environment |= preloading(tmp_path, STOPPED_CLOCKS) | {"MILLISECONDS_ASLEEP": str(marker)}
+    jump = prepare_a_jump(cluster.coordinator, tmp_path)
     for node, backup in zip(put_back, backups):
-        node.restore_snapshot(backup).start()
+        put_in(node, backup).start()
     wait_until_it_waits_for(cluster.coordinator, [witness])
-    # Every clock of the coordinator jumps by two minutes.
-    reminders = cluster.coordinator.log().count(WAITING)
-    marker.unlink()
-    wait_until(lambda: cluster.coordinator.log().count(WAITING) > reminders, "the wait to go on")
+    jump()
     witness.start()
     refusal(cluster.coordinator)
     assert "coordinating" not in this_life_of(cluster.coordinator)
@@ -363,9 +373,11 @@ def test_a_backup_of_every_node_is_not_served_though_all_its_workers_are_heard(s
     wait_until_it_knows(witness, cluster)
     for node in cluster.nodes:
         node.kill()
+    jump = prepare_a_jump(cluster.coordinator, tmp_path)
     for node, backup in backups.items():
         node.swap_disk(backup).start()
     wait_until(lambda: re.search("every folder is a copy.*crossdock recover", this_life_of(cluster.coordinator)), "the first to be heard")
+    jump()
     witness.start()
     refusal(cluster.coordinator)
     assert "coordinating" not in this_life_of(cluster.coordinator)
@@ -546,12 +558,16 @@ def test_emptied_stores_are_not_served_however_late_the_only_witness_is(start_cl
     *emptied, witness = cluster.nodes
     for node in cluster.nodes:
         node.kill()
+    jump = prepare_a_jump(cluster.coordinator, tmp_path)
     for node in emptied:
         node.dir.rename(tmp_path / node.name)
         node.log_path.unlink()
         node.start()
     advice = f"crossdock init --store {','.join(cluster.store_urls)}"
     wait_until(lambda: advice in this_life_of(cluster.coordinator), "the coordinator to say what it waits for")
+    jump()
+    witness.start()
+    assert cluster.coordinator.wait() != 0 and "came back empty" in cluster.coordinator.log()
     assert not any(list((store.dir / "objects").iterdir()) for store in cluster.stores)
     for node in emptied:
         node.swap_disk(tmp_path / node.name)

@@ -1,4 +1,5 @@
 """A coordinator has been replaced, and has not yet found out. It gives nothing stale, and blames nothing else."""
+import subprocess
 import threading
 import time
 import uuid
@@ -18,6 +19,7 @@ from harness import Relay, Running, wait_until
 from harness.clients import flight, http, silent_query, wait_for_state
 from harness.cluster import preloading
 from harness.tap import Tap, cluster_behind_a_tap
+from harness.waiting import require
 from lake.daily_file import DailyFile
 
 PASSWORD = "a-long-phrase"
@@ -29,6 +31,26 @@ def start_successor(cluster, **environment):
     successor = cluster.add_silent_successor()
     successor.environment |= environment
     return successor.start()
+
+
+FIREWALL = """
+#include <arpa/inet.h>
+#include <errno.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int connect(int socket, const struct sockaddr *to, socklen_t length) {
+    in_addr_t host = to->sa_family == AF_INET ? ((struct sockaddr_in *)to)->sin_addr.s_addr : 0;
+    if (%s) return errno = ECONNREFUSED, -1;
+    return syscall(SYS_connect, socket, to, length);
+}
+"""
+
+
+def start_behind_a_firewall(cluster, nodes):
+    """Starts a successor whose connections to `nodes` are refused, though they run."""
+    is_rejected = " || ".join(f'host == inet_addr("{node.host}")' for node in nodes)
+    (folder := cluster.dir / "firewall").mkdir()
+    return start_successor(cluster, **preloading(folder, FIREWALL % is_rejected))
 
 
 def swept_before_a_footer_is_read(cluster, tap, seaweedfs, write):
@@ -94,6 +116,14 @@ def run_at(node, cluster, sql):
             return link.execute(sql)
 
     wait_until(runs, f"{node.name} to run {sql}", interval_s=0.1)
+
+
+def replace_unheard(cluster):
+    """Returns a successor that can tell neither the old coordinator nor its workers, and so has needed the operator's word."""
+    successor = start_successor(cluster, REJECTS_WORKERS="1")
+    wait_until(lambda: "may not know that it has been replaced" in successor.log(), "the successor to wait")
+    cluster.recover()
+    return successor
 
 
 def answers_given(questions, within_s=3):
@@ -180,16 +210,15 @@ def test_a_commit_that_is_found_in_the_successors_root_is_not_followed_by_a_stal
 
 
 def behind_a_relay(start_cluster):
-    """The coordinator reaches the first of two stores through a relay. Returns it, and a way to cut that and replace it.
-    It has no workers, since the successor would tell those, and they would stop it."""
-    cluster = start_cluster(workers=0, stores=2, start=False)
+    """The coordinator reaches the first of two stores through a relay. Returns it, and a way to cut that and replace it."""
+    cluster = start_cluster(workers=1, stores=2, start=False)
     relay, direct = Relay(cluster.stores[0].host, cluster.store_port), list(cluster.coordinator.options)
     cluster.coordinator.options[1] = f"http://{relay.address},{cluster.store_urls[1]}"
 
     def replace_and_run(sql):
         relay.cut()
         cluster.coordinator.options = direct
-        run_at(start_successor(cluster), cluster, sql)
+        run_at(replace_unheard(cluster), cluster, sql)
 
     return cluster.restore(), replace_and_run
 
@@ -197,7 +226,7 @@ def behind_a_relay(start_cluster):
 def test_one_that_is_cut_off_answers_nothing_from_its_catalog(start_cluster):
     cluster, replace_and_run = behind_a_relay(start_cluster)
     cluster.query(f"CREATE USER ana PASSWORD '{PASSWORD}' ROLE none; CREATE USER eve PASSWORD '{PASSWORD}'")
-    cluster.query("CREATE VIEW opened AS SELECT 1 AS n; CREATE TABLE t (n int); INSERT INTO t VALUES (1)")
+    cluster.query("CREATE VIEW opened AS SELECT 1 AS n; CREATE TABLE t AS SELECT 1 AS n")
     statements = ["SELECT * FROM system.grants", "SELECT * FROM system.users", "SELECT * FROM system.roles", "ANALYZE later",
                   "CALL expire_versions(later, 1)", "SHOW CREATE TABLE later", "ALTER USER bob ROLE write", "SELECT current_schema",
                   "SELECT current_schemas(true)"]
@@ -282,10 +311,13 @@ def test_a_replaced_coordinator_that_its_successor_cannot_tell_lets_in_no_droppe
     relay, direct = Relay(cluster.stores[0].host, cluster.store_port), list(cluster.coordinator.options)
     cluster.coordinator.options[1] = f"http://{relay.address}"
     cluster.restore().query(f"CREATE USER eve PASSWORD '{PASSWORD}'")
+    token = http(f"{cluster.http_url}/api/login", ("eve", PASSWORD), "")[1]["token"]
     relay.cut()
     cluster.coordinator.options = direct
-    run_at(start_successor(cluster), cluster, "DROP USER eve")
-    assert not answers_given({"a login": lambda: cluster.connect("eve", PASSWORD)})
+    run_at(replace_unheard(cluster) if workers else start_successor(cluster), cluster, "DROP USER eve")
+    assert not answers_given({"a login": lambda: cluster.connect("eve", PASSWORD),
+                              "a new token": lambda: http(f"{cluster.http_url}/api/login", None, "", headers={"Authorization": f"Bearer {token}"})})
+    assert cluster.coordinator.is_running()
 
 
 @pytest.mark.parametrize("remedy", ["they wake", "they end", "recover"])
@@ -300,6 +332,34 @@ def test_a_successor_takes_no_write_while_its_predecessor_could_find_half_of_its
     with pytest.raises(psycopg.errors.QueryCanceled):
         cluster.connect(options="-c statement_timeout=1s").execute("DROP VIEW v")
     {"they wake": cluster.workers[0].resume, "they end": cluster.workers[0].kill, "recover": cluster.recover}[remedy]()
+    cluster.query("DROP VIEW v")
+
+
+@pytest.mark.parametrize("workers", [1, 2, 4])
+def test_a_standby_takes_writes_after_the_coordinator_is_killed_with_up_to_half_of_the_workers(start_cluster, workers):
+    cluster = start_cluster(workers=workers, coordinator_options=["--standby"])
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
+    cluster.query("CREATE SCHEMA earlier")
+    for node in cluster.coordinator, *cluster.workers[:workers // 2]:
+        node.kill()
+    run_at(standby, cluster, "SET statement_timeout = '10s'; CREATE SCHEMA later")
+
+
+@pytest.mark.parametrize("workers, has_new_first_store", [(0, True), (1, False), (3, False)])
+def test_a_successor_takes_no_write_on_refused_connections_alone(start_cluster, workers, has_new_first_store):
+    cluster = start_cluster(workers=workers, stores=2)
+    cluster.query("CREATE VIEW v AS SELECT 1 AS n")
+    cluster.coordinator.pause()
+    if has_new_first_store:
+        cluster.store_urls[0] = f"http://{cluster.add_node('store', ['--port', cluster.store_port]).start().host}:{cluster.store_port}"
+        cluster.coordinator.options[1] = ",".join(cluster.store_urls)
+    successor = start_behind_a_firewall(cluster, [cluster.coordinator, *cluster.workers])
+    run_at(successor, cluster, "SELECT n FROM v")
+    cluster.host = successor.host
+    wait_until(lambda: "may not know that it has been replaced" in successor.log(), "the successor to wait")
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        cluster.connect(options="-c statement_timeout=1s").execute("DROP VIEW v")
+    cluster.recover()
     cluster.query("DROP VIEW v")
 
 
@@ -340,6 +400,26 @@ def test_a_coordinator_on_a_copy_of_the_store_does_not_depose_the_original(start
     cluster.query("CREATE SCHEMA still_serving")
     cluster.stay_logged_in().stores[0].pause()
     cluster.query("SELECT * FROM system.queries")
+
+
+def test_a_drill_whose_worker_has_the_name_of_the_originals_leaves_the_original_alone(start_cluster):
+    require(subprocess.run(["unshare", "-rm", "true"], check=False).returncode == 0, "a mount namespace")
+    cluster, trial = start_cluster(workers=1, start=False), start_cluster(workers=1, start=False)
+    [worker], [twin] = cluster.workers, trial.workers
+    twin.host = worker.host
+    cluster.restore().query("CREATE SCHEMA copied")
+    # The original commits nothing after the copy, so the drill's root includes all that its worker remembers.
+    cluster.coordinator.kill()
+    cluster.stores[0].copy_disk(trial.stores[0].dir)
+    twin.dir.mkdir(exist_ok=True)
+    twin.launcher = ["unshare", "-rm", "sh", "-c", f'mount --bind "{twin.dir}" "{worker.dir}" && exec "$@"', "-"]
+    twin.dir = worker.dir
+    trial.password = cluster.password
+    for node in trial.nodes:
+        node.environment["CROSSDOCK_SECRET"] = cluster.secret
+        node.start()
+    run_at(trial.coordinator, trial, "CREATE SCHEMA drill")
+    cluster.restore().query("CREATE SCHEMA drill")
 
 
 def test_a_token_is_not_accepted_by_one_that_has_slept_through_its_replacement(start_cluster):
@@ -419,6 +499,14 @@ def test_one_that_is_cut_off_with_a_first_store_that_is_replaced_answers_nothing
         cluster.recover()
     run_at(successor, cluster, "DROP VIEW v")
     assert not answers_given({"a read": asking(session, "SELECT n FROM v"), "a login": lambda: cluster.connect("eve", PASSWORD)})
+
+
+def test_a_successor_to_one_that_stopped_in_good_order_takes_writes_without_its_workers(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.coordinator.terminate()
+    cluster.coordinator.wait()
+    cluster.workers[0].kill()
+    run_at(start_successor(cluster), cluster, "SET statement_timeout = '10s'; CREATE SCHEMA moved")
 
 
 def test_a_login_waits_out_an_outage_that_is_longer_than_the_time_to_log_in(start_cluster):

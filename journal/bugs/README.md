@@ -4,7 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 
 | | Fixed | A stated limit | Partly fixed | Open |
 |---|---|---|---|---|
-| Lost data | 139 | 2 | 1 | 0 |
+| Lost data | 139 | 2 | 1 | 1 |
 | Security holes | 78 | 0 | 0 | 0 |
 | Wrong answers | 180 | 3 | 3 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
@@ -13,6 +13,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 
 ## Open, or only partly fixed
 
+- [A firewall between two halves, and an old disk, lose a write](a-firewall-between-two-halves.md): lost data, open
 - [A UUID in a Parquet file, or inside an Iceberg column, is read as `bytea`](uuid-in-parquet-is-read-as-bytes.md): lost data, partly fixed
 - [`pg_catalog` gives false owners, memberships and privileges](pg-catalog-gives-false-owners-and-memberships.md): wrong answer, partly fixed
 - [A quoted number that no `numeric` holds makes a float of a sum](quoted-huge-number-makes-a-float.md): wrong answer, partly fixed

@@ -49,6 +49,9 @@ UNREACHABLE_PORT = """
 int connect(int socket, const struct sockaddr *to, socklen_t length) {
     if (to->sa_family == AF_INET && ntohs(((struct sockaddr_in *)to)->sin_port) == atoi(getenv("UNREACHABLE_PORT")))
         return errno = EHOSTUNREACH, -1;
+    int port = to->sa_family == AF_INET ? ntohs(((struct sockaddr_in *)to)->sin_port) : 0;
+    if (getenv("REJECTS_WORKERS") && port > 7464 && port <= 7528)
+        return errno = ECONNREFUSED, -1;
     return syscall(SYS_connect, socket, to, length);
 }
 """

@@ -221,8 +221,8 @@ impl Catalog {
         &self.shared.ledger.leadership
     }
 
-    /// Returns once the stored root lists the workers as they are now.
-    pub async fn commit_worker_list(&self) -> Result<()> {
+    /// Returns once the stored root has all that [`Self::leadership`] has been told.
+    pub async fn commit_head(&self) -> Result<()> {
         self.shared.ledger.commit_at_once(|_| Ok(())).await
     }
 

@@ -210,7 +210,12 @@ impl Candidate {
         id: Uuid,
         restore: Option<Restore>,
     ) -> Decision {
-        let mut head = Head { coordinator: id, incarnation: survey.first.incarnation, ..last.clone() };
+        let mut head = Head {
+            coordinator: id,
+            has_resigned: false,
+            incarnation: survey.first.incarnation,
+            ..last.clone()
+        };
         let lineage = head.lineage.get_or_insert_with(|| Lineage::starting_at(last.revision).into());
         Arc::make_mut(lineage).end_term(last.checkpoint());
         if let Some(restore) = restore {
@@ -223,6 +228,13 @@ impl Candidate {
         head.revision += 1;
 
         head.predecessors.extend(self.predecessor(survey, last));
+        for predecessor in &mut head.predecessors {
+            // A worker that calls us need not be called. If the root is a copy, its address is the original's worker's.
+            let callers = Arc::make_mut(&mut predecessor.workers)
+                .iter_mut()
+                .filter(|(name, _)| self.workers.contains_key(*name));
+            callers.for_each(|(_, member)| member.address = None);
+        }
         if restore.is_some() || survey.is_recovered() {
             head.predecessors.clear();
             Arc::make_mut(&mut head.workers).retain(|name, _| self.workers.contains_key(name));
@@ -243,7 +255,7 @@ impl Candidate {
     /// The writer of the `last` root, unless the compare-and-swap is all the fencing that it can be given.
     fn predecessor<R: AsRef<Head>, V>(&self, survey: &Survey<R, V>, last: &Head) -> Option<Predecessor> {
         let has_own_store = survey.is_first_behind() || survey.first.is_moved;
-        if self.layout == Layout::Bucket || last.workers.is_empty() && !has_own_store {
+        if self.layout == Layout::Bucket || last.has_resigned || last.workers.is_empty() && !has_own_store {
             return None;
         }
         let address = last.addresses.last()?.clone();

@@ -1,10 +1,13 @@
 //! Makes sure that no predecessor can find a quorum again, before a leader commits what clients can see.
 //!
-//! A predecessor needs half of the worker processes that it listed. So it is fenced once more than half of them have
-//! learnt of this leader or have ended, or once it has done either itself. A process has ended if its machine refuses
-//! connections to its port. A firewall can fake that, which does harm only if the stores go back too. But a predecessor
-//! whose first store was replaced needs no such accident, so for that one only answers count.
+//! A predecessor needs half of the workers that it listed. So it is fenced once more than half of them have learnt of
+//! this leader, or once it has itself.
+//!
+//! A refused connection may be a firewall's, so it only breaks a tie, which lets a failover go on with half of the
+//! workers. A false one does harm only if the stores go back too. A predecessor whose first store was replaced needs no
+//! such accident, so for that one only answers count.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use uuid::Uuid;
@@ -59,23 +62,22 @@ impl Fence {
     }
 
     fn is_fenced(&self, predecessor: &Predecessor) -> bool {
-        self.has_ended(predecessor, &predecessor.address)
-            || 2 * self.supporters(predecessor).count() < predecessor.workers.len()
+        match (2 * self.supporters(predecessor).count()).cmp(&predecessor.workers.len()) {
+            Ordering::Less => true,
+            Ordering::Equal => !predecessor.has_own_store && self.has_refusal(predecessor),
+            Ordering::Greater => false,
+        }
     }
 
     /// The workers that might still confirm the predecessor's epoch.
     fn supporters<'a>(&self, predecessor: &'a Predecessor) -> impl Iterator<Item = &'a String> {
-        let workers = predecessor.workers.iter().filter(move |(name, member)| {
-            let has_ended =
-                member.address.as_ref().is_some_and(|address| self.has_ended(predecessor, address));
-            !has_ended && !self.informed.contains(*name)
-        });
-        workers.map(|(name, _)| name)
+        predecessor.workers.keys().filter(|name| !self.informed.contains(*name))
     }
 
-    fn has_ended(&self, predecessor: &Predecessor, address: &str) -> bool {
-        // Without workers, a refusal is the only evidence that a predecessor which has ended can leave.
-        let trusts_refusals = !predecessor.has_own_store || predecessor.workers.is_empty();
-        trusts_refusals && self.refusing.contains(address)
+    /// Whether the predecessor, or one of its supporters, seems to have ended.
+    fn has_refusal(&self, predecessor: &Predecessor) -> bool {
+        let workers =
+            self.supporters(predecessor).filter_map(|name| predecessor.workers[name].address.as_ref());
+        workers.chain([&predecessor.address]).any(|address| self.refusing.contains(address))
     }
 }

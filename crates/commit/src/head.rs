@@ -32,6 +32,9 @@ pub struct Head {
     /// The earlier coordinators that have yet to be fenced.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub predecessors: Vec<Predecessor>,
+    /// Whether this root's writer was stopping, and so needs no fencing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_resigned: bool,
 }
 
 /// The listed workers, by name. A name stands for a machine and a folder, and so outlasts a process.
@@ -79,6 +82,7 @@ impl Head {
             workers: Arc::default(),
             addresses: Vec::new(),
             predecessors: Vec::new(),
+            has_resigned: false,
         }
     }
 

@@ -55,6 +55,13 @@ impl Members {
         self.unlist_gone();
     }
 
+    /// Takes every worker that is not connected off the list, even the last.
+    pub fn give_up_absent(&mut self) {
+        self.unlist_absent();
+        let gone = std::mem::take(&mut self.gone);
+        Arc::make_mut(&mut self.roster).retain(|name, _| !gone.contains(name));
+    }
+
     /// Returns the worker's name.
     pub fn note_answer(&mut self, worker: WorkerId, round: u64) -> Option<&str> {
         let connection = self.connected.get_mut(&worker)?;

@@ -321,7 +321,7 @@ impl Host {
     /// A worker should be off the root's list before it exits, or a restart of the stores would wait for it.
     async fn retire(&self, worker: WorkerId) {
         self.catalog.leadership().note(PeerEvent::WorkerLeft { worker, is_retiring: true });
-        timeout(RETIREMENT_TIMEOUT, self.catalog.commit_worker_list()).await.ok();
+        timeout(RETIREMENT_TIMEOUT, self.catalog.commit_head()).await.ok();
     }
 
     /// `receipts` gets one for each part of a task that the worker has received.

@@ -398,7 +398,10 @@ impl Coordinator {
     /// Fails the queries in flight, and deletes what they spooled.
     pub async fn shut_down(&self) {
         self.0.control.close(ErrorKind::Superseded.with("the coordinator is shutting down"));
-        let swept = tokio::time::timeout(LAST_SWEEP, self.0.janitor.sweep()).await;
+        self.0.catalog.leadership().note(crossdock_commit::PeerEvent::Resigned);
+        // If this commit fails, a successor fences us as it would after a crash.
+        let resign = tokio::time::timeout(LAST_SWEEP, self.0.catalog.commit_head());
+        let (swept, _) = tokio::join!(tokio::time::timeout(LAST_SWEEP, self.0.janitor.sweep()), resign);
         if !matches!(swept, Ok(Ok(()))) {
             tracing::warn!("leaving spooled data for the next coordinator to delete");
         }

@@ -31,7 +31,7 @@ pub fn recover(stores: Stores) -> Result<()> {
         head.cluster, head.revision
     );
     for worker in head.workers.keys() {
-        println!("It does not wait for the worker {worker}.");
+        println!("If the worker {worker} is absent, what it remembers is given up.");
     }
     for predecessor in &head.predecessors {
         println!("It does not wait for the coordinator at {}.", predecessor.address);

@@ -182,17 +182,23 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         Some(if lacks_second { Obstacle::SecondStore(absent) } else { Obstacle::Restart(absent) })
     }
 
+    /// Whether an operator has vouched for the first store's present life.
+    pub(super) fn is_recovered(&self) -> bool {
+        self.checks.recovered.is_some() && self.checks.seen[0] == self.checks.recovered
+    }
+
     fn is_proved_by_stores(&self) -> bool {
-        let Checks { current: Some(check), seen, trusted, recovered, .. } = &self.checks else {
+        let Checks { current: Some(check), seen, trusted, .. } = &self.checks else {
             return false;
         };
         let has_every_answer = self.layout != Layout::Mirrored || check.found[1].is_some();
-        let is_recovered = recovered.is_some() && seen[0] == *recovered;
-        has_every_answer && (seen[0] == trusted[0] || is_recovered || check.has_continuous_copy())
+        has_every_answer && (seen[0] == trusted[0] || self.is_recovered() || check.has_continuous_copy())
     }
 
     pub(super) fn has_quorum(&self, round: u64) -> bool {
-        !self.checks.is_challenged && self.rosters().all(|roster| self.is_quorum(roster, round))
+        !self.checks.is_challenged
+            && !self.has_resigned
+            && self.rosters().all(|roster| self.is_quorum(roster, round))
     }
 
     /// A successor fences us by the list in the root that it took over, which may be one that we only proposed.

@@ -38,6 +38,7 @@ pub struct Leader<R, V> {
     fence: Fence,
     /// The latest notice to the workers.
     notice: Notice,
+    has_resigned: bool,
     /// Why this leader must not serve again.
     deposed: Option<Error>,
     commands: Vec<Command<R, V>>,
@@ -59,6 +60,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             members: Members::new(head.workers.clone()),
             fence: Fence::new(head.predecessors.clone()),
             notice: Notice { checkpoint: head.checkpoint(), round: 0, is_urgent: false },
+            has_resigned: false,
             deposed: None,
             commands: Vec::new(),
             known: root,
@@ -81,7 +83,11 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             Event::Peer(event) => self.note_peer(event),
             Event::Recovered(recovery) => {
                 self.fence.note_stopped(&recovery.stopped);
-                self.checks.recovered = recovery.incarnation;
+                if std::mem::replace(&mut self.checks.recovered, recovery.incarnation) != recovery.incarnation
+                    && self.is_recovered()
+                {
+                    self.change_members(Members::give_up_absent);
+                }
             }
         }
         if self.fence.open.len() < open_fences {
@@ -99,6 +105,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             incarnation: self.incarnation,
             workers: self.members.roster.clone(),
             predecessors: self.fence.open.clone(),
+            has_resigned: self.has_resigned,
             ..self.head().clone()
         }
     }
@@ -162,6 +169,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             PeerEvent::WorkerInformed { name } => self.fence.note_informed_worker(&name),
             PeerEvent::CoordinatorInformed { address } => self.fence.note_informed_coordinator(&address),
             PeerEvent::Refused { address } => self.fence.note_refusal(address),
+            PeerEvent::Resigned => self.has_resigned = true,
             PeerEvent::Challenged => self.challenge(),
         }
     }

@@ -15,7 +15,8 @@ use crate::world::{COORDINATORS, Peer, World};
 /// It is given a coordinator's machine and a worker, both drawn at random.
 type Fault = fn(&mut World, usize, usize);
 
-const FAULTS: [Fault; 16] = [
+const FAULTS: [Fault; 17] = [
+    |world, machine, _| world.tell_leader(world.life(machine), Event::Peer(PeerEvent::Resigned)),
     |world, machine, _| world.start_coordinator(machine),
     |world, machine, _| world.stop_coordinator(machine),
     |world, machine, _| world.wipe_coordinator(machine),
@@ -223,7 +224,8 @@ impl World {
         self.start_workers();
         self.run(1000);
         (1..COORDINATORS).for_each(|machine| self.stop_coordinator(machine));
-        if self.coordinators[0].first_store != self.first_store {
+        let has_resigned = self.term(self.life(0)).is_some_and(|term| term.leader.next_head().has_resigned);
+        if has_resigned || self.coordinators[0].first_store != self.first_store {
             self.stop_coordinator(0);
         }
         self.expect_writes("after the storm", Self::operate);
@@ -242,7 +244,12 @@ impl World {
         } else if let Some(given_up) = refused_revision {
             self.restore = Some(Restore { given_up, fresh_revision: self.fresh_number() });
         }
-        if self.workers.iter().any(|worker| worker.is_gone_for_good) {
+        // A predecessor whose first store was replaced, and that listed no worker, can be fenced only by its own answer.
+        let term = self.term(self.life(0));
+        let lacks_workers = term.is_some_and(|term| {
+            term.leader.unfenced_predecessors().iter().any(|earlier| earlier.workers.is_empty())
+        });
+        if lacks_workers || self.workers.iter().any(|worker| worker.is_gone_for_good) {
             self.marks.insert("a recovery");
             self.recovery = self.survey().accepted();
             self.tell_leader(self.life(0), Event::Recovered(self.recovery.clone().unwrap()));
