@@ -5,7 +5,7 @@
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_expression::{EXACT_CAST, FROM_STORED_NUMERIC};
 use crossdock_plan::BinaryOperator::{self, Divide, Multiply};
-use crossdock_plan::Exactness::{Exact, Floating, Inexact, Mixed, Stored};
+use crossdock_plan::Exactness::{Exact, Floating, Inexact, Mixed, Residual, Stored};
 use crossdock_plan::{Expression, ExpressionKind, NUMERIC, Numeric, PLAIN_SCALE, with_parts_replaced};
 
 use super::literals::magnitude;
@@ -36,7 +36,13 @@ pub fn common_type(left: &DataType, right: &DataType) -> DataType {
         return decimal(whole_digits(left).max(whole_digits(right)), left.1);
     }
     let sides = [left, right].map(Numeric::of_operand);
-    keeping_given_places(sides[0].merged(sides[1]), sides).data_type()
+    let mut common = sides[0].merged(sides[1]);
+    // A tiny number that somebody gave is no rounding error, so it must not be rounded to zero like the sum beside it.
+    let may_be_tiny = |side: &Numeric| side.exactness == Exact && side.scale >= PLAIN_SCALE;
+    if common.exactness == Residual && sides.iter().any(may_be_tiny) {
+        common.exactness = Inexact;
+    }
+    keeping_given_places(common, sides).data_type()
 }
 
 /// Keeps an inexact `result` from being rounded to fewer places than somebody gave one of its `sources`.
