@@ -4,38 +4,44 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 
 | | Fixed | A stated limit | Partly fixed | Open |
 |---|---|---|---|---|
-| Lost data | 139 | 2 | 1 | 1 |
+| Lost data | 139 | 2 | 1 | 0 |
 | Security holes | 78 | 0 | 0 | 0 |
-| Wrong answers | 180 | 3 | 3 | 0 |
+| Wrong answers | 181 | 4 | 2 | 1 |
 | Crashes | 31 | 0 | 0 | 0 |
 | Hangs | 51 | 0 | 2 | 0 |
-| Other broken promises | 199 | 1 | 4 | 3 |
+| Other broken promises | 199 | 0 | 5 | 9 |
 
 ## Open, or only partly fixed
 
-- [A firewall between two halves, and an old disk, lose a write](a-firewall-between-two-halves.md): lost data, open
 - [A UUID in a Parquet file, or inside an Iceberg column, is read as `bytea`](uuid-in-parquet-is-read-as-bytes.md): lost data, partly fixed
+- [Versions that first differ after the sample are read as one number](late-versions-are-merged.md): wrong answer, open
 - [`pg_catalog` gives false owners, memberships and privileges](pg-catalog-gives-false-owners-and-memberships.md): wrong answer, partly fixed
-- [A quoted number that no `numeric` holds makes a float of a sum](quoted-huge-number-makes-a-float.md): wrong answer, partly fixed
-- [A few values have a neighbouring type, and so another text](some-types-of-postgresql-are-missing.md): wrong answer, partly fixed
+- [A view of a replaced table reads a column that took another's name](view-of-a-replaced-table-goes-by-names.md): wrong answer, partly fixed
 - [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, partly fixed
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
+- [A firewall between two halves, and an old disk, lose a write](a-firewall-between-two-halves.md): **open, open
+- [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
 - [After a commit by a coordinator whose clock was ahead, other tools cannot write to that table](clock-that-was-ahead-locks-other-tools-out.md): broken promise, partly fixed
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
 - [A coordinator that no worker reaches keeps its lease](coordinator-that-no-worker-reaches-keeps-its-lease.md): broken promise, open
+- [A file whose last copy is on an excluded store counts as missing](last-copy-on-an-excluded-store-counts-as-missing.md): needless failure, open
 - [A file that reaches the store very late is never deleted](late-file-outlasts-the-watch.md): broken promise, partly fixed
+- [While the second store is away, replacing most workers stops reads](new-workers-do-not-count-without-the-second-store.md): a broken promise, open
+- [A materialized view of an earlier version cannot be refreshed](old-materialized-view-has-too-few-places.md): broken promise, partly fixed
 - [Other programs can see a part of an export to a folder](other-programs-see-part-of-an-export.md): broken promise, open
 - [An outage of a location's bucket fails new statements after 4 s](outage-of-a-location-fails-new-statements.md): broken promise, partly fixed
+- [Overlapping outages of two stores wait for both](overlapping-outages-wait-for-both-stores.md): needless failure, open
 - [A row past a `LIMIT` fails](row-past-a-correlated-limit-fails.md): broken promise, partly fixed
+- [The upgrade fails a view whose table was replaced by one of the same shape](upgrade-takes-field-ids-for-positions.md): broken promise, open
 
 ## Limits that the manual states
 
 - [A `numeric` column that an earlier version made from a query still rounds](older-numeric-column-from-a-query-rounds.md): lost data
 - [A table that is made from Parquet rounds to a scale that was only inferred](table-from-parquet-rounds-to-an-inferred-scale.md): lost data
 - [Views and defaults that an earlier version stored are still read in their reader's zone](old-stored-sql-has-no-time-zone.md): wrong answer
+- [A few values have a neighbouring type, and so another text](some-types-of-postgresql-are-missing.md): wrong answer
 - [A product or a sum that is stored differs in its 16th place](stored-product-is-rounded.md): wrong answer
 - [A stored quotient minus the same quotient is not zero](stored-quotient-differs-from-the-same-quotient.md): wrong answer
-- [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise
 
 ## Fixed: lost data
 
@@ -382,6 +388,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A query that names a folder or an attached table in two ways reads two states of it](query-reads-two-states-of-a-folder.md)
 - [A query that names a file in two ways can read two versions of it](query-reads-two-versions-of-a-file.md)
 - [Over Flight SQL, `?` beside `$1` is the same parameter](question-mark-repeats-a-numbered-parameter.md)
+- [A quoted number that no `numeric` holds makes a float of a sum](quoted-huge-number-makes-a-float.md)
 - [`radians` of a tiny double is 0](radians-underflows-to-zero.md)
 - [`LEFT JOIN .. ON random() BETWEEN ..` draws once for each left row](random-join-condition-is-drawn-for-each-left-row.md)
 - [A random value that is both shown and sorted by is drawn twice](random-key-is-drawn-twice.md)
