@@ -81,3 +81,24 @@ A file does not say whether its writer inferred the scale. [To refuse rounding](
 Ours is the exact sum, rounded once. Retries need that, and a cast to `real` gives the narrower type.
 
 **`round(integer)` is a `numeric`.** PostgreSQL makes a double of it, and so rounds 9007199254740993 to another number. Ours is the integer itself.
+
+## On release builds
+
+`benchmarks/arithmetic.py` ran on a quiet machine, three times for each commit, in turns. The figures are nanoseconds of CPU a row, with the scan, to the nearest 5.
+
+| | a7173281 | f366a2ff |
+|---|---|---|
+| `sum(a / b)` | 595 to 745 | 40 to 45 |
+| `avg(a / b)` | 600 to 675 | 40 to 50 |
+| `max(a / b)` | 765 to 940 | 145 to 170 |
+| `count(DISTINCT floor(a / b))` | 785 to 875 | 125 to 130 |
+| `sum(a * b)` | 10 | 10 to 15 |
+| `sum(plain * b)` | 55 to 65 | 60 to 65 |
+| `max(plain)` | 20 to 25 | 20 to 25 |
+| `sum(round(a / b, 2))` | 30 to 45 | **55 to 65** |
+| `count(*) FILTER (WHERE a / b > 100)` | 20 to 25 | **45 to 55** |
+| `sum(plain)` | 30 to 35 | **50 to 55** |
+| `stddev(a)` | 5 to 10 | **20** |
+
+The last four became dearer. None has been profiled. The main job did not change: on cold S3 it took 8.92, 8.90 and 9.22 s before, and 8.90, 8.83 and 9.05 s after.
+With a worker killed it took 9.61, 10.06 and 9.83 s, and then 9.74, 9.80 and 9.85 s.

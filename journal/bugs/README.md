@@ -4,22 +4,22 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 
 | | Fixed | A stated limit | Partly fixed | Open |
 |---|---|---|---|---|
-| Lost data | 139 | 2 | 1 | 0 |
+| Lost data | 139 | 2 | 1 | 1 |
 | Security holes | 78 | 0 | 0 | 0 |
 | Wrong answers | 181 | 4 | 2 | 1 |
 | Crashes | 31 | 0 | 0 | 0 |
 | Hangs | 51 | 0 | 2 | 0 |
-| Other broken promises | 199 | 0 | 5 | 9 |
+| Other broken promises | 199 | 0 | 5 | 8 |
 
 ## Open, or only partly fixed
 
+- [A firewall between two halves, and an old disk, lose a write](a-firewall-between-two-halves.md): lost data, open
 - [A UUID in a Parquet file, or inside an Iceberg column, is read as `bytea`](uuid-in-parquet-is-read-as-bytes.md): lost data, partly fixed
 - [Versions that first differ after the sample are read as one number](late-versions-are-merged.md): wrong answer, open
 - [`pg_catalog` gives false owners, memberships and privileges](pg-catalog-gives-false-owners-and-memberships.md): wrong answer, partly fixed
 - [A view of a replaced table reads a column that took another's name](view-of-a-replaced-table-goes-by-names.md): wrong answer, partly fixed
 - [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, partly fixed
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
-- [A firewall between two halves, and an old disk, lose a write](a-firewall-between-two-halves.md): **open, open
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
 - [After a commit by a coordinator whose clock was ahead, other tools cannot write to that table](clock-that-was-ahead-locks-other-tools-out.md): broken promise, partly fixed
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open

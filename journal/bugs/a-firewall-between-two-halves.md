@@ -1,6 +1,8 @@
 # A firewall between two halves, and an old disk, lose a write
 
-**Open.** A successor that has told exactly half of the listed workers takes a refused connection as the end of a process on the
+Lost data. Open.
+
+A successor that has told exactly half of the listed workers takes a refused connection as the end of a process on the
 other side. A firewall can fake that. If the stores then go back to before the takeover, the old coordinator is confirmed by its half,
 and serves without the successor's writes.
 
