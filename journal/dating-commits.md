@@ -50,3 +50,9 @@ Two cases still hold up reads until the second store works: the first store fail
 
 The first version took a withdrawal as final. One of 60,000 simulated runs showed otherwise: a successor with a replaced first store had already taken the commit from the second, and the client would have got a plain error for a write that was saved.
 So the commit is made again only once both stores have the withdrawal, and an error before that says that it may have been saved. In that case the commit keeps its date, though the old coordinator's last reads missed it.
+
+## A withdrawal stored a row twice
+
+A recorded run under faults found one `INSERT` stored twice. Its commit waited for the second store while the first restarted, so the withdrawal failed
+as a conflict. The error said that the commit might have been saved, but kept its kind, and the session repeats a statement after any conflict.
+Now no error that is in doubt is a conflict. The simulation had checked only the hint, and does not yet check the kind.

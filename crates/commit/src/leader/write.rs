@@ -11,7 +11,7 @@ use std::sync::Arc;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::{Command, Landing, Leader, Read};
-use crate::errors::{self, IN_DOUBT};
+use crate::errors;
 use crate::head::{Head, Roster};
 use crate::stored::{CopyStep, Layout, Slot, Stored, copy_step};
 
@@ -67,9 +67,9 @@ impl<R: AsRef<Head>, V> Write<R, V> {
         }
         // A lost race has written nothing. Nor has a refusal, unless the store failed only to sync, as a check would show.
         match self.failure.as_ref().map(|failure| failure.kind) {
-            Some(ErrorKind::StoreUnavailable) => error.with_hint(IN_DOUBT),
+            Some(ErrorKind::StoreUnavailable) => errors::landed_unsafely(error),
             Some(kind) if kind != ErrorKind::Conflict && self.stage == Stage::Checking => {
-                error.with_hint(IN_DOUBT)
+                errors::landed_unsafely(error)
             }
             _ => error,
         }
