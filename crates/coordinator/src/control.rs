@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use crossdock_exchange::Peers;
-use crossdock_plan::Partitioning;
 use crossdock_planner::Stage;
 use crossdock_protocol::messages::{
     Assignment, Heartbeat, Placement, Priority, Registration, ToWorker, UploadScope, Usage, Vitals, Welcome,
@@ -274,7 +273,7 @@ impl Control {
             horizon,
             affinity: (0..stage.task_count()).map(|task| stage.affinity(task)).collect(),
             homes: (0..stage.task_count()).map(|task| stage.home(task)).collect(),
-            partitions: if let Partitioning::Hash { count, .. } = stage.output { count } else { 0 },
+            partitions: stage.output.partitions().unwrap_or(0),
             is_reproducible: stage.is_reproducible(),
             splits_input_tasks: stage.splits_input_tasks(),
         };

@@ -309,7 +309,6 @@ pub(crate) fn read(
     let pieces = outputs.iter().flat_map(|manifest| manifest.pieces()).collect();
     let batches = crossdock_exchange::read(
         pieces,
-        None,
         types,
         parts.exchange.with_fetch_bytes(FETCH_BYTES).giving_up_on_lost_stores(store_patience),
         resources.clone(),

@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use crossdock_planner::{Describer, Stage, StageGraph};
+use crossdock_planner::{ClusterShape, Describer, Stage, StageGraph};
 use crossdock_protocol::{Manifest, QueryId, Result, StageId};
+use crossdock_scheduler::Capacity;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -19,7 +20,10 @@ use crate::delivery::{Recovery, read};
 use crate::record::Record;
 use crate::rows::Backlog;
 use crate::run::{Completed, Run};
-use crate::{Coordinator, QueryHandle, StageStatus, explain, planning};
+use crate::{Coordinator, QueryHandle, StageStatus, Tuning, explain, planning};
+
+/// What to plan for while no worker is connected.
+const ASSUMED_CAPACITY: Capacity = Capacity { workers: 1, cores: 8, share_bytes: 48 << 20 };
 
 /// About how much of a result waits in the spool for its client. It is seconds' worth for the fastest.
 const AHEAD_BYTES: u64 = 2 << 30;
@@ -32,20 +36,20 @@ pub(crate) struct Driver {
     pub(crate) backlog: Backlog,
     record: Arc<Record>,
     news: Arc<Notify>,
-    cores: u32,
+    tuning: Tuning,
     describer: Arc<Mutex<Describer>>,
 }
 
 impl Driver {
-    /// Lets a query in, or refuses it. `cores` are those of all workers together.
-    pub(crate) fn admit(handle: &QueryHandle, run: Run, cores: u32) -> Result<Self> {
+    /// Lets a query in, or refuses it.
+    pub(crate) fn admit(handle: &QueryHandle, run: Run) -> Result<Self> {
         let (coordinator, record) = (handle.coordinator.clone(), handle.record.clone());
         let driver = Self {
             coordinator,
             backlog: handle.backlog.clone(),
             record,
             news: run.news.clone(),
-            cores,
+            tuning: handle.tuning,
             describer: Arc::default(),
         };
         driver.control().admit(run)?;
@@ -55,6 +59,10 @@ impl Driver {
 
     pub(crate) fn query(&self) -> QueryId {
         self.record.id
+    }
+
+    pub(crate) fn shape(&self) -> ClusterShape {
+        current_shape(&self.coordinator, &self.tuning)
     }
 
     /// Runs a step of planning, which takes long if the plan is very wide.
@@ -69,7 +77,7 @@ impl Driver {
     pub(crate) async fn run_until_result(&self, mut graph: StageGraph) -> Result<(Arc<Stage>, u32)> {
         let mut unreleased = BTreeSet::new();
         loop {
-            graph.set_workers(self.control().capacity().workers);
+            graph.set_shape(self.shape());
             let describer = self.describer.clone();
             let advance = self.plan(move || {
                 let stages = graph.advance()?;
@@ -149,7 +157,7 @@ impl Driver {
 
     /// How many result tasks may run ahead of the client, if each yields `task_bytes`.
     pub(crate) fn lookahead(&self, task_bytes: u64) -> u32 {
-        let to_fill_the_cores = (4 * u64::from(self.cores)).max(16);
+        let to_fill_the_cores = (4 * u64::from(self.shape().cores)).max(16);
         (AHEAD_BYTES / task_bytes.max(1)).clamp(2, to_fill_the_cores) as u32
     }
 
@@ -158,10 +166,26 @@ impl Driver {
         let task_bytes = || stage.output_bytes() / u64::from(stage.task_count());
         let ahead = || if stage.writes() { stage.task_count() } else { self.lookahead(task_bytes()) };
         let horizon = stage.is_result.then(ahead);
+        let table_bytes = stage.table_bytes();
+        let cores = self.shape().cores;
+        self.control().with_run(self.query(), |run| run.spool_limit.add_stage(table_bytes, cores));
         self.control().add_stage(stage.clone(), horizon);
     }
 
     fn control(&self) -> &Control {
         &self.coordinator.0.control
+    }
+}
+
+/// The cluster as it is now. Workers come and go, so this is asked again for every stage.
+pub(crate) fn current_shape(coordinator: &Coordinator, tuning: &Tuning) -> ClusterShape {
+    let capacity = Some(coordinator.0.control.capacity()).filter(|capacity| capacity.workers > 0);
+    let Capacity { workers, cores, share_bytes } = capacity.unwrap_or(ASSUMED_CAPACITY);
+    let usual = ClusterShape::new(cores, share_bytes);
+    ClusterShape {
+        workers,
+        task_bytes: tuning.task_bytes.unwrap_or(usual.task_bytes),
+        broadcast_bytes: tuning.broadcast_bytes.unwrap_or(usual.broadcast_bytes),
+        ..usual
     }
 }

@@ -41,6 +41,7 @@ mod run;
 mod scouting;
 mod send_queue;
 mod sent_rows;
+mod spool_limit;
 mod standby;
 mod status;
 mod tenure;

@@ -6,14 +6,13 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use crossdock_planner::{Outputs, Stage};
-use crossdock_protocol::{
-    AttemptId, ErrorKind, Extent, Manifest, Replica, Result, Segment, StageId, TaskId, WorkerId,
-};
+use crossdock_protocol::{AttemptId, Extent, Manifest, Replica, Result, Segment, StageId, TaskId, WorkerId};
 use crossdock_scheduler::AttemptCause;
 use tokio::sync::Notify;
 use uuid::Uuid;
 
 use crate::record::Record;
+use crate::spool_limit::SpoolLimit;
 
 /// A stage's inline output passes through here once for each task that reads it, so it must stay
 /// small. Each task of a wide stage still gets a little: that is often all that it produces.
@@ -39,7 +38,7 @@ pub(crate) struct Run {
     running_spooled_bytes: u64,
     running_inline_bytes: u64,
     plan_bytes: u64,
-    spool_limit_bytes: u64,
+    pub(crate) spool_limit: SpoolLimit,
     first_attempt_bytes: u64,
     stopped: bool,
     /// Whether the client may read the result's winners.
@@ -103,7 +102,7 @@ impl Run {
     pub(crate) fn new(
         record: Arc<Record>,
         plan_bytes: u64,
-        spool_limit_bytes: u64,
+        spool_limit_bytes: Option<u64>,
         first_attempt_bytes: u64,
     ) -> Self {
         Self {
@@ -116,7 +115,7 @@ impl Run {
             running_spooled_bytes: 0,
             running_inline_bytes: 0,
             plan_bytes,
-            spool_limit_bytes,
+            spool_limit: SpoolLimit::new(spool_limit_bytes),
             first_attempt_bytes,
             stopped: false,
             is_delivering: false,
@@ -143,14 +142,7 @@ impl Run {
 
     pub(crate) fn check_spool(&self) -> Result<()> {
         let committed_bytes: u64 = self.stages.values().map(|stage| stage.spooled_bytes).sum();
-        if committed_bytes + self.running_spooled_bytes <= self.spool_limit_bytes {
-            return Ok(());
-        }
-        let message =
-            format!("the query has spooled more than its limit of {} MiB", self.spool_limit_bytes >> 20);
-        Err(ErrorKind::DiskFull
-            .with(message)
-            .with_hint("Check that every join has its condition, or raise the coordinator's --spool-limit."))
+        self.spool_limit.check(committed_bytes + self.running_spooled_bytes)
     }
 
     pub(crate) fn add_stage(&mut self, stage: Arc<Stage>) {
@@ -400,10 +392,8 @@ impl StageRun {
 
 fn held_bytes(manifest: &Manifest) -> u64 {
     let of_segment = |segment: &Segment| {
-        let loose =
-            segment.fences.iter().chain(&segment.inline).map(|bytes| size_of_val(bytes) + bytes.len());
         let index = segment.ends.len() * size_of::<Extent>() + segment.replicas.len() * size_of::<Replica>();
-        size_of::<Segment>() + index + loose.sum::<usize>()
+        size_of::<Segment>() + index + segment.inline.as_ref().map_or(0, |bytes| bytes.len())
     };
     (size_of::<Manifest>() + manifest.segments.iter().map(of_segment).sum::<usize>()) as u64
 }

@@ -88,7 +88,7 @@ pub struct CoordinatorOptions {
     /// The certificate's private key, as PEM
     #[arg(long, env = "CROSSDOCK_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
-    /// What one query may have in the spool at a time [default: 4GiB for each core, and at least 64GiB]
+    /// What one query may have in the spool at a time [default: 32 times what it reads, and at least 64GiB and 4GiB for each core]
     #[arg(long, env = "CROSSDOCK_SPOOL_LIMIT", value_name = "SIZE", value_parser = parse_bytes)]
     spool_limit: Option<u64>,
     /// What clients' statements and unread rows may take together, and one user half of [default: half of the machine's]

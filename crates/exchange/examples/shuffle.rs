@@ -95,7 +95,7 @@ fn main() -> Result<()> {
     let segments = || manifests.iter().flat_map(|manifest| &manifest.segments);
     let rows_read = phase("read", options.threads, options.partitions as usize, |number, timer| {
         let pieces = segments().filter_map(|segment| segment.piece(number..number + 1)).collect();
-        let batches = read(pieces, None, &types, Exchange::new(storage.clone()), resources());
+        let batches = read(pieces, &types, Exchange::new(storage.clone()), resources());
         timer.time(|| batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64>>())
     })?;
     let (rows, bytes): (u64, u64) =

@@ -18,6 +18,7 @@ mod peers;
 mod reader;
 mod sources;
 pub mod spool;
+mod subdivision;
 mod writer;
 
 use std::sync::Arc;
@@ -27,7 +28,8 @@ pub use copies::Copies;
 use crossdock_storage::{Priority, Storage};
 pub use peers::{Peers, serve};
 pub use reader::read;
-pub use writer::{Destination, FENCE_BYTES, Writer};
+pub use subdivision::keep_subdivision;
+pub use writer::{Destination, Writer};
 
 /// One node's access to exchange data. It is a cheap handle.
 #[derive(Clone)]

@@ -20,19 +20,19 @@ pub struct Task {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Source {
     Files(Vec<FileSplit>),
-    /// Read in the order given. With a `range`, rows outside it are dropped.
+    /// Read in the order given.
     Pieces {
         pieces: Vec<Piece>,
-        range: Option<KeyRange>,
+        subdivision: Option<Subdivision>,
     },
 }
 
-/// Rows whose encoded sort key is at least `start` and less than `end`.
+/// One of `count` parts of some partitions, by a second hash of the `columns` that they were partitioned by.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyRange {
-    pub keys: Vec<SortKey>,
-    pub start: Bytes,
-    pub end: Option<Bytes>,
+pub struct Subdivision {
+    pub columns: Vec<usize>,
+    pub number: u32,
+    pub count: u32,
 }
 
 /// How an attempt divides its output into extents.
@@ -42,10 +42,21 @@ pub enum Partitioning {
     Whole,
     /// Exactly `count` extents in each segment. Equal keys meet in the same one.
     Hash { columns: Vec<usize>, count: u32 },
-    /// The rows arrive sorted by `keys`. Each segment is cut into at most `count` extents of about
-    /// equal size, and their first keys are reported. From those the planner picks the ranges of a
-    /// distributed sort, with no pass to sample the data.
-    Sorted { keys: Vec<SortKey>, count: u32 },
+    /// Like `Whole`, and the manifest reports the encoded sort keys of at least `size` rows drawn at random.
+    Sampled { keys: Vec<SortKey>, size: u32 },
+    /// A row's partition is the number of `bounds` that are not greater than its encoded sort key. They ascend.
+    Range { keys: Vec<SortKey>, bounds: Vec<Bytes> },
+}
+
+impl Partitioning {
+    /// `None` if the output is not partitioned.
+    pub fn partitions(&self) -> Option<u32> {
+        match self {
+            Self::Whole | Self::Sampled { .. } => None,
+            Self::Hash { count, .. } => Some(*count),
+            Self::Range { bounds, .. } => Some(bounds.len() as u32 + 1),
+        }
+    }
 }
 
 impl Source {

@@ -35,7 +35,10 @@ impl Describer {
             Partitioning::Hash { columns, count } => {
                 (format!("hashed into {count} partitions"), format!(" by {}", names.columns(columns)))
             }
-            Partitioning::Sorted { .. } => ("in sorted runs".to_owned(), String::new()),
+            Partitioning::Sampled { .. } => ("sampled for a sort".to_owned(), String::new()),
+            Partitioning::Range { bounds, .. } => {
+                (format!("divided into {} ranges", bounds.len() + 1), String::new())
+            }
         };
         self.columns_by_stage.insert(stage.id.number, names);
 

@@ -15,6 +15,9 @@ use crate::leaf::Leaf;
 /// For each row of a band join's larger side, before its conditions thin them.
 const MATCHES_IN_A_BAND: f64 = 16.0;
 
+/// What a hash table or a sort takes for each row, beyond the row itself.
+const INDEX_BYTES_PER_ROW: f64 = 36.0;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Estimate {
     pub rows: f64,
@@ -32,6 +35,11 @@ pub(crate) struct Estimate {
 impl StageGraph {
     pub(crate) fn bytes(&self, relation: &Relation) -> u64 {
         self.estimate(relation).bytes(&relation.types())
+    }
+
+    /// The memory that it takes to sort the rows of `relation`, or to put them in a hash table.
+    pub(crate) fn bytes_to_hold(&self, relation: &Relation) -> u64 {
+        self.estimate(relation).bytes_to_hold(&relation.types())
     }
 
     pub(crate) fn estimate(&self, relation: &Relation) -> Estimate {
@@ -163,6 +171,10 @@ impl Estimate {
         (self.rows * self.bulk * row_bytes(types) as f64) as u64
     }
 
+    pub fn bytes_to_hold(&self, types: &[DataType]) -> u64 {
+        held_bytes(self.bytes(types), self.rows)
+    }
+
     pub fn corrected(&self, rows: u64, decoded_bytes: u64, types: &[DataType]) -> Self {
         Self {
             rows: rows as f64,
@@ -268,6 +280,10 @@ impl Estimate {
                 .collect(),
         }
     }
+}
+
+pub(crate) fn held_bytes(decoded_bytes: u64, rows: f64) -> u64 {
+    decoded_bytes.saturating_add((rows * INDEX_BYTES_PER_ROW) as u64)
 }
 
 pub(crate) fn row_bytes(types: &[DataType]) -> u64 {

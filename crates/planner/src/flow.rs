@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use crossdock_plan::{Partitioning, SourceId};
 
+use crate::estimate::held_bytes;
 use crate::leaf::{Leaf, StageOutput};
 use crate::shape::ClusterShape;
 
@@ -34,7 +35,7 @@ pub(crate) enum Spread {
     /// The driving leaves may be dealt out in any way.
     Scattered(Vec<(SourceId, Leaf)>),
     Hashed(Hashed),
-    /// Each task takes a range of the keys of sorted runs.
+    /// Each task takes one range of a sort's keys.
     Ranged(SourceId, Arc<StageOutput>),
 }
 
@@ -97,7 +98,7 @@ impl Flow {
             {
                 1
             }
-            Spread::Hashed(_) => wanted.max(self.held_bytes / (shape.attempt_memory_bytes / 3).max(1)),
+            Spread::Hashed(_) | Spread::Ranged(..) => wanted.max(shape.tasks_to_hold(self.held_bytes)),
             _ => wanted,
         }
     }
@@ -153,6 +154,13 @@ impl Hashed {
     pub fn partition_bytes(&self) -> Vec<u64> {
         let total = |partition| self.inputs.iter().map(|input| input.output.partition_bytes[partition]).sum();
         (0..self.partitions() as usize).map(total).collect()
+    }
+
+    /// A bound on what it is believable that operators hold. The inputs are measured, but what joins make of them
+    /// is a guess that can be too high by any factor.
+    pub fn most_held_bytes(&self) -> u64 {
+        let held = |input: &HashedInput| held_bytes(input.output.decoded_bytes, input.output.size.rows);
+        self.inputs.iter().map(held).fold(0, u64::saturating_add)
     }
 
     /// Whether the largest partition would keep the cluster waiting for it.

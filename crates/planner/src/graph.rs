@@ -11,7 +11,7 @@ use crossdock_protocol::{ErrorKind, Manifest, QueryId, Result, StageId, WorkerId
 use crate::division::divide;
 use crate::estimate::{Estimate, row_bytes};
 use crate::flow::Flow;
-use crate::leaf::{Leaf, Series, StageOutput};
+use crate::leaf::{EVERY_SEGMENT, Leaf, Series, StageOutput, Unit};
 use crate::narrowing::narrow;
 use crate::shortlisting::add_shortlists;
 use crate::{ClusterShape, Stage};
@@ -110,8 +110,8 @@ impl StageGraph {
     }
 
     /// For the stages that are planned from now on.
-    pub fn set_workers(&mut self, workers: u32) {
-        self.shape.workers = workers.max(1);
+    pub fn set_shape(&mut self, shape: ClusterShape) {
+        self.shape = shape;
     }
 
     /// Counting those before this plan.
@@ -211,7 +211,11 @@ impl StageGraph {
         let stages = self.advance()?;
         for stage in std::mem::take(&mut self.running).into_values() {
             let mut output = empty_output(&stage, stage.size.bytes(&stage.fragment.types()));
-            if let Partitioning::Hash { count, .. } = stage.output {
+            let rows = stage.size.rows as u64 / u64::from(stage.task_count());
+            let unit = |task| Unit { task, segments: EVERY_SEGMENT, rows, producer: None };
+            output.units = (0..stage.task_count() as usize).map(unit).collect();
+            output.is_estimated = true;
+            if let Some(count) = stage.output.partitions() {
                 output.partition_bytes = vec![output.decoded_bytes / u64::from(count); count as usize];
             }
             self.publish(output);
@@ -343,6 +347,8 @@ fn empty_output(stage: &Stage, decoded_bytes: u64) -> StageOutput {
         stage: stage.id,
         partitioning: stage.output.clone(),
         ordered: stage.ordered,
+        top_rows: if let Relation::Sort { limit, .. } = stage.fragment { limit } else { None },
+        is_estimated: false,
         manifests: Vec::new(),
         size: stage.size.clone(),
         decoded_bytes,

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use crossdock_plan::{FileSplit, KeyRange, Partitioning, Source};
+use crossdock_plan::{FileSplit, Partitioning, Source, Subdivision};
 use crossdock_protocol::{Manifest, Piece, Segment, StageId, WorkerId};
 
 use crate::estimate::Estimate;
@@ -29,10 +29,8 @@ pub(crate) enum Slice {
         partitions: Range<usize>,
         /// Indexes into [`StageOutput::units`]. `None` stands for all.
         units: Option<Arc<[usize]>>,
-    },
-    Keys {
-        start: Bytes,
-        end: Option<Bytes>,
+        /// Which part of them this is, by a second hash, and of how many.
+        subdivision: Option<(u32, u32)>,
     },
 }
 
@@ -54,8 +52,7 @@ impl Leaf {
         match self {
             Self::Files { splits, .. } => splits.len(),
             Self::Series(series) => series.parts(),
-            // An output that is only estimated, for `EXPLAIN`, has no segments to count.
-            Self::Output(output) if output.manifests.is_empty() => u32::MAX as usize,
+            Self::Output(output) if output.is_estimated => u32::MAX as usize,
             Self::Output(output) => output.units.iter().filter(|unit| unit.rows > 0).count(),
         }
     }
@@ -118,10 +115,14 @@ pub(crate) struct StageOutput {
     pub partitioning: Partitioning,
     /// Whether the manifests, in order, hold the rows in an order that the query asked for.
     pub ordered: bool,
+    /// Set if each task kept only so many rows, the first in some order.
+    pub top_rows: Option<u64>,
+    /// Whether the stage has not really run, because this is for `EXPLAIN`.
+    pub is_estimated: bool,
     pub manifests: Vec<Arc<Manifest>>,
     pub size: Estimate,
     pub decoded_bytes: u64,
-    /// The work in each partition of a hash-partitioned output.
+    /// The work in each partition of a partitioned output.
     pub partition_bytes: Vec<u64>,
     /// The worker to which each partition was pushed. Empty if they were not.
     pub homes: Arc<[WorkerId]>,
@@ -139,7 +140,7 @@ pub(crate) struct Unit {
     pub producer: Option<WorkerId>,
 }
 
-const EVERY_SEGMENT: Range<usize> = 0..usize::MAX;
+pub(crate) const EVERY_SEGMENT: Range<usize> = 0..usize::MAX;
 
 impl Unit {
     pub fn segments_in<'a>(
@@ -162,7 +163,7 @@ impl StageOutput {
     }
 
     pub fn measure_partitions(&mut self) {
-        let Partitioning::Hash { count, .. } = self.partitioning else { return };
+        let Some(count) = self.partitioning.partitions() else { return };
         let mut rows = vec![0_u64; count as usize];
         for segment in self.segments() {
             for (partition, total) in rows.iter_mut().enumerate() {
@@ -170,6 +171,25 @@ impl StageOutput {
             }
         }
         self.partition_bytes = rows.into_iter().map(|rows| self.work_in(rows)).collect();
+    }
+
+    /// Each sampled key, and the number of rows that it stands for.
+    pub fn sampled_keys(&self) -> impl Iterator<Item = (&Bytes, u64)> {
+        self.manifests.iter().flat_map(|manifest| {
+            let rows = manifest.rows().div_ceil(manifest.sample.len().max(1) as u64);
+            manifest.sample.iter().map(move |key| (key, rows))
+        })
+    }
+
+    /// Whether a partition is far larger than the average.
+    pub fn is_hot(&self, partition: usize) -> bool {
+        self.partition_bytes[partition] / 2 > self.decoded_bytes / self.partition_bytes.len() as u64
+    }
+
+    /// How many rows each unit has in a partition.
+    pub fn rows_by_unit(&self, partition: usize) -> Vec<u64> {
+        let rows = |segment: &Segment| u64::from(segment.size_of(partition..partition + 1).rows);
+        self.units.iter().map(|unit| unit.segments_in(&self.manifests).map(rows).sum()).collect()
     }
 
     /// Cuts the output into units, of which `tasks` readers could each have an even share.
@@ -210,7 +230,6 @@ impl StageOutput {
     pub fn source(&self, slice: Option<&Slice>, manifests: &[Arc<Manifest>]) -> Source {
         let extents = |segment: &Segment| match slice {
             Some(Slice::Partitions { partitions, .. }) => partitions.clone(),
-            Some(Slice::Keys { start, end }) => extents_overlapping(segment, start, end.as_ref()),
             _ => 0..segment.ends.len(),
         };
         let segments = self.segments_of(slice, manifests);
@@ -223,13 +242,14 @@ impl StageOutput {
         } else {
             segments.into_iter().filter_map(|segment| segment.piece(extents(segment))).collect()
         };
-        let range = match (slice, &self.partitioning) {
-            (Some(Slice::Keys { start, end }), Partitioning::Sorted { keys, .. }) => {
-                Some(KeyRange { keys: keys.clone(), start: start.clone(), end: end.clone() })
-            }
+        let subdivision = match (slice, &self.partitioning) {
+            (
+                Some(&Slice::Partitions { subdivision: Some((number, count)), .. }),
+                Partitioning::Hash { columns, .. },
+            ) => Some(Subdivision { columns: columns.clone(), number, count }),
             _ => None,
         };
-        Source::Pieces { pieces, range }
+        Source::Pieces { pieces, subdivision }
     }
 }
 
@@ -241,12 +261,4 @@ fn pieces_from_wider_copy(segment: &Segment, extents: Range<usize>, producers: u
         pieces.iter_mut().for_each(|piece| piece.holders.reverse());
     }
     pieces
-}
-
-/// Extent `n` holds keys from fence `n` to fence `n + 1`, both included.
-fn extents_overlapping(segment: &Segment, start: &Bytes, end: Option<&Bytes>) -> Range<usize> {
-    let extents = segment.ends.len();
-    let first = segment.fences[1..].partition_point(|highest| highest < start);
-    let past = end.map_or(extents, |end| segment.fences[..extents].partition_point(|lowest| lowest < end));
-    first..past.max(first)
 }

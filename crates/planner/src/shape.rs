@@ -4,11 +4,23 @@
 
 const MIB: u64 = 1 << 20;
 
-/// Past this, an exchange's pieces are too small to be worth a read each.
-const MAX_PARTITIONS: u64 = 4096;
+/// A writer numbers its partitions with 16 bits. This does not limit a query, since a partition that is too
+/// large for one task is subdivided among several.
+const WIDEST_EXCHANGE: u64 = u16::MAX as u64;
 
-/// Bounds what the coordinator holds for one stage.
-const MAX_TASKS: u64 = 50_000;
+/// An estimate can be too high by any factor, so it is believed only up to this many partitions, or up to
+/// [`BELIEVABLE_GROWTH`] times the input that is known to go into the rows.
+const GUESSED_PARTITIONS: u64 = 4096;
+const BELIEVABLE_GROWTH: u64 = 4;
+
+/// Each task of a subdivided partition decodes all of it. Past this many, another exchange costs less.
+const MAX_SUBDIVISIONS: u64 = 4;
+
+/// A large stage has at least this many tasks, so that workers which join while it runs find work.
+const TASKS_FOR_GROWTH: u64 = 2048;
+
+/// A task should have about this much for each worker, or pushing its output takes mostly requests.
+const LEAST_BYTES_PER_HOME: u64 = 128 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClusterShape {
@@ -34,34 +46,75 @@ impl ClusterShape {
         (self.task_bytes / 12).max(1)
     }
 
+    /// Below this, input that lies on one worker is not worth a task of its own there.
+    pub(crate) fn least_local_bytes(&self) -> u64 {
+        self.least_task_bytes() / 4
+    }
+
+    /// The last tasks of a long stage get smaller, down to this.
+    pub(crate) fn last_task_bytes(&self) -> u64 {
+        (self.task_bytes / 6).max(u64::from(self.workers) * LEAST_BYTES_PER_HOME)
+    }
+
     pub(crate) fn tasks_for(&self, work_bytes: u64) -> u64 {
+        let for_growth = (work_bytes / self.task_bytes.max(96 * MIB)).min(TASKS_FOR_GROWTH);
+        self.tasks_for_now(work_bytes).max(for_growth)
+    }
+
+    fn tasks_for_now(&self, work_bytes: u64) -> u64 {
         let cores = u64::from(self.cores);
         let to_fill_the_cores = (work_bytes / self.least_task_bytes()).min(cores);
-        // An exchange costs producers times consumers, so tasks grow before they multiply further.
+        // An exchange has a block for each producer and consumer, so tasks grow before they multiply further.
         let usual = (work_bytes / self.task_bytes.max(1)).min((2 * cores).max(512));
         let to_bound_a_retry = work_bytes / self.task_bytes.max(96 * MIB).saturating_mul(32);
         // A few waves of tasks even out the differences between them, and between workers.
         let to_balance = (work_bytes / (4 * self.least_task_bytes())).min((3 * cores).min(512));
-        to_fill_the_cores.max(to_balance).max(usual).max(to_bound_a_retry).clamp(1, MAX_TASKS)
+        to_fill_the_cores.max(to_balance).max(usual).max(to_bound_a_retry).max(1)
+    }
+
+    /// The fewest tasks that can hold `held_bytes` between them, beside their other operators and their output.
+    pub(crate) fn tasks_to_hold(&self, held_bytes: u64) -> u64 {
+        held_bytes.div_ceil((self.attempt_memory_bytes / 3).max(1))
     }
 
     /// Partitions for an exchange whose consumers do `work_bytes` and hold `held_bytes` in memory.
-    /// Too many are merged later, while too few cannot be mended, so this errs upward.
-    pub(crate) fn partitions_for(&self, work_bytes: u64, held_bytes: u64) -> u32 {
-        let to_fit = held_bytes / (self.attempt_memory_bytes / 4).max(1);
-        let if_underestimated = self.tasks_for(work_bytes.saturating_mul(8)).min(2 * u64::from(self.cores));
-        self.even_for_workers(self.tasks_for(work_bytes).max(to_fit).max(if_underestimated).max(4))
+    /// Merging small partitions is free, while subdividing large ones is not, so this errs upward.
+    /// Those two are estimates, and `input_bytes` is what the producers are known to read.
+    pub(crate) fn partitions_for(&self, work_bytes: u64, held_bytes: u64, input_bytes: u64) -> u32 {
+        let needed = |work_bytes: u64, held_bytes: u64| {
+            self.tasks_for_now(work_bytes).max(held_bytes / (self.attempt_memory_bytes / 4).max(1))
+        };
+        let believable_bytes = input_bytes.saturating_mul(BELIEVABLE_GROWTH);
+        let believable = needed(believable_bytes, believable_bytes).max(GUESSED_PARTITIONS);
+        let if_underestimated =
+            self.tasks_for_now(work_bytes.saturating_mul(8)).min(2 * u64::from(self.cores));
+        self.even_for_workers(needed(work_bytes, held_bytes).min(believable).max(if_underestimated).max(4))
+    }
+
+    /// Ranges for a sort that is worth `tasks`. Each heavy key may add two more.
+    pub(crate) fn ranges_for(&self, tasks: u64, held_bytes: u64) -> u64 {
+        tasks.max(self.tasks_to_hold(held_bytes)).min(WIDEST_EXCHANGE / 4)
     }
 
     /// About that many partitions. If most workers will be home to some, all get the same number.
     pub(crate) fn even_for_workers(&self, partitions: u64) -> u32 {
-        let workers = u64::from(self.workers).clamp(1, MAX_PARTITIONS);
-        let step = if 2 * partitions > workers { workers } else { 1 };
-        partitions.next_multiple_of(step).min(MAX_PARTITIONS / step * step) as u32
+        let workers = u64::from(self.workers).clamp(1, WIDEST_EXCHANGE);
+        let step = if partitions > workers / 2 { workers } else { 1 };
+        partitions.min(WIDEST_EXCHANGE / step * step).next_multiple_of(step) as u32
     }
 
-    /// Extents for each sorted run. A range's two end extents are also read by its neighbours.
-    pub(crate) fn extents_for(&self, work_bytes: u64) -> u32 {
-        (4 * self.tasks_for(work_bytes)).clamp(32, 1024) as u32
+    /// Into how many parts each of `partitions` must be divided, so that tasks hold `held_bytes` without spilling.
+    pub(crate) fn subdivisions(&self, partitions: u32, held_bytes: u64) -> u64 {
+        let each = held_bytes / u64::from(partitions);
+        if each <= self.attempt_memory_bytes / 2 { 1 } else { self.tasks_to_hold(each) }
+    }
+
+    /// Whether rows that are in so few `partitions` had better be exchanged again. That happens if their size was
+    /// far underestimated, or if the cluster has grown since.
+    pub(crate) fn is_too_coarse(&self, partitions: u32, work_bytes: u64, held_bytes: u64) -> bool {
+        let busy_cores = (work_bytes / self.task_bytes.max(1)).min(self.cores.into());
+        let leaves_cores_idle = busy_cores > 2 * u64::from(partitions);
+        let would_be_finer = self.partitions_for(work_bytes, held_bytes, work_bytes) > 2 * partitions;
+        would_be_finer && (leaves_cores_idle || self.subdivisions(partitions, held_bytes) > MAX_SUBDIVISIONS)
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use crossdock_plan::{Partitioning, Relation, Side, Source, SourceId, Task};
 use crossdock_protocol::{Manifest, StageId, WorkerId};
+use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::division::Portion;
@@ -53,6 +54,12 @@ impl Stage {
         self.size.bytes(&self.fragment.types())
     }
 
+    /// Roughly what it reads of tables and series, once decoded.
+    pub fn table_bytes(&self) -> u64 {
+        let tables = self.leaves.values().filter(|leaf| !matches!(leaf, Leaf::Output(_)));
+        tables.map(Leaf::work_bytes).fold(0, u64::saturating_add)
+    }
+
     /// Whether its output names files that its tasks have written.
     pub fn writes(&self) -> bool {
         self.fragment.nodes().any(|node| matches!(node, Relation::Write { .. }))
@@ -61,7 +68,7 @@ impl Stage {
     /// Whether a task that runs again puts the same rows in each partition, though perhaps in another order.
     /// That is not enough for a shared relation: one reader may take its first rows, and another the rest.
     pub fn is_reproducible(&self) -> bool {
-        !self.is_shared && is_reproducible(&self.fragment, &self.output)
+        !self.is_shared && is_reproducible(&self.fragment)
     }
 
     /// Whether it writes an aggregate's partial states. How many stand for a group depends on the attempt's memory.
@@ -94,14 +101,23 @@ impl Stage {
     pub fn home(&self, number: u32) -> Option<WorkerId> {
         let mut largest = (0, None);
         for (id, slice) in &self.portions[number as usize] {
-            let (Leaf::Output(output), Slice::Partitions { partitions, units }) = (&self.leaves[id], slice)
-            else {
-                continue;
-            };
-            if let Some(units) = units {
+            let Leaf::Output(output) = &self.leaves[id] else { continue };
+            let partitions = match slice {
                 // A hot partition was not sent home, so a part of it is best read where it was written.
-                return output.units[units[0]].producer;
-            }
+                Slice::Partitions { partitions, units: Some(units), .. }
+                    if output.is_hot(partitions.start) =>
+                {
+                    return output.units[units[0]].producer;
+                }
+                Slice::Partitions { partitions, .. } => partitions,
+                Slice::Units(units) => {
+                    let units = &output.units[units.clone()];
+                    let bytes = output.work_in(units.iter().map(|unit| unit.rows).sum::<u64>());
+                    let producer = units.iter().map(|unit| unit.producer).all_equal_value();
+                    largest = largest.max((bytes, producer.ok().flatten()));
+                    continue;
+                }
+            };
             let homes = output.homes.get(partitions.clone()).unwrap_or_default();
             let home = homes.first().filter(|&first| homes.iter().all(|home| home == first));
             let bytes: u64 = output.partition_bytes[partitions.clone()].iter().sum();
@@ -127,6 +143,16 @@ impl Stage {
             Some((id, source))
         });
         Task { fragment, sources: sources.collect(), output: self.output.clone() }
+    }
+
+    /// How many splits of files were dealt to a task.
+    pub fn split_count(&self, number: u32) -> usize {
+        let count = |(id, leaf): (&SourceId, &Leaf)| match (leaf, self.portions[number as usize].get(id)) {
+            (Leaf::Files { .. }, Some(Slice::Units(units))) => units.len(),
+            (Leaf::Files { splits, .. }, _) => splits.len(),
+            _ => 0,
+        };
+        self.leaves.iter().map(count).sum()
     }
 
     /// The same for tasks, of any query, that start on the same bytes of a file.

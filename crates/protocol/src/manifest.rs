@@ -18,6 +18,8 @@ pub struct Manifest {
     /// Roughly what the rows take once decoded.
     pub decoded_bytes: u64,
     pub fingerprint: Fingerprint,
+    /// The encoded sort keys of some rows drawn at random, if the task asked for them.
+    pub sample: Vec<Bytes>,
 }
 
 /// Tells whether two attempts at one task wrote the same.
@@ -34,8 +36,6 @@ pub struct Segment {
     pub id: SegmentId,
     /// Where each extent ends. Hash-partitioned output has one extent for each partition.
     pub ends: Vec<Extent>,
-    /// Sorted output only: the sort key of each extent's first row, then that of the very last row.
-    pub fences: Vec<Bytes>,
     /// The segment itself, if it was small enough to skip the spool.
     pub inline: Option<Bytes>,
     /// Whether it was in the object store when its attempt reported.
@@ -177,7 +177,6 @@ mod tests {
             let segment = Segment {
                 id: attempt.segment(0),
                 ends: vec![Extent::default(); 9],
-                fences: Vec::new(),
                 inline: None,
                 is_stored: false,
                 producer: None,

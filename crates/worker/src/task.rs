@@ -56,11 +56,12 @@ impl Leaves for TaskLeaves {
     }
 
     fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
-        let Some(Source::Pieces { pieces, range }) = self.sources.get(&source) else {
+        let Some(Source::Pieces { pieces, subdivision }) = self.sources.get(&source) else {
             return Err(missing(source));
         };
         let exchange = self.exchange.clone();
-        Ok(crossdock_exchange::read(pieces.clone(), range.clone(), types, exchange, self.resources.clone()))
+        let rows = crossdock_exchange::read(pieces.clone(), types, exchange, self.resources.clone());
+        Ok(crossdock_exchange::keep_subdivision(rows, subdivision.clone()))
     }
 
     fn fingerprint(&self, source: SourceId) -> Option<u128> {

@@ -7,8 +7,7 @@
 use std::sync::Arc;
 
 use crossdock_catalog::Top;
-use crossdock_plan::{Expression, FileSplit, Query, Relation, Scan, Source};
-use crossdock_planner::Outputs;
+use crossdock_plan::{Expression, FileSplit, Query, Relation, Scan};
 use crossdock_planner::Stage;
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
@@ -61,12 +60,7 @@ impl Scouts<'_> {
         if leading.iter().map(|manifest| manifest.rows()).sum::<u64>() < top.rows {
             return Ok(None);
         }
-        let read = (0..leading.len() as u32).map(|task| {
-            match &scout.task(task, &Outputs::new()).sources[&scan.source] {
-                Source::Files(splits) => splits.len(),
-                Source::Pieces { .. } => 0,
-            }
-        });
+        let read = (0..leading.len() as u32).map(|task| scout.split_count(task));
         Ok(lasts[..read.sum()].last().cloned())
     }
 

@@ -111,7 +111,6 @@ async fn report(assignment: Assignment, seen: Arc<Mutex<Seen>>) -> ToCoordinator
             manifest.segments.push(Segment {
                 id,
                 ends,
-                fences: Vec::new(),
                 inline: None,
                 is_stored: true,
                 producer: None,

@@ -324,8 +324,8 @@ struct Exchanges(Task, Storage, Resources);
 
 impl Leaves for Exchanges {
     fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
-        let Source::Pieces { pieces, range } = self.0.sources[&source].clone() else { unreachable!() };
-        Ok(crossdock_exchange::read(pieces, range, types, Exchange::new(self.1.clone()), self.2.clone()))
+        let Source::Pieces { pieces, .. } = self.0.sources[&source].clone() else { unreachable!() };
+        Ok(crossdock_exchange::read(pieces, types, Exchange::new(self.1.clone()), self.2.clone()))
     }
 
     /// Every scan finds one row, which holds 7.

@@ -5,12 +5,10 @@
 
 mod fetch;
 
-use arrow::array::{BooleanArray, RecordBatch};
-use arrow::compute::filter_record_batch;
+use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use bytes::{Buf, Bytes};
-use crossdock_keys::KeyEncoder;
-use crossdock_plan::{BATCH_ROWS, Batches, KeyRange, schema_of};
+use crossdock_plan::{BATCH_ROWS, Batches, schema_of};
 use crossdock_protocol::{Error, ErrorKind, Extent, Piece, Result};
 use crossdock_resources::{Reservation, Resources};
 use fetch::Fetcher;
@@ -23,20 +21,9 @@ use crate::sources::Wanted;
 /// A batch ends at the first block that takes it past this, or close to `BATCH_ROWS`.
 const BATCH_BYTES: usize = 1 << 20;
 
-/// The rows of `pieces`, in order, less those outside `range`. Nothing is fetched before the first
+/// The rows of `pieces`, in order. Nothing is fetched before the first
 /// pull. Small blocks are joined into full batches, which share no memory with each other.
-pub fn read(
-    pieces: Vec<Piece>,
-    range: Option<KeyRange>,
-    types: &[DataType],
-    exchange: Exchange,
-    resources: Resources,
-) -> Batches {
-    let range = range.map(|range| KeyEncoder::sorting(&range.keys, types).map(|encoder| (range, encoder)));
-    let range = match range.transpose() {
-        Ok(range) => range,
-        Err(error) => return Box::new(std::iter::once(Err(error))),
-    };
+pub fn read(pieces: Vec<Piece>, types: &[DataType], exchange: Exchange, resources: Resources) -> Batches {
     let mut reader = Some(Reader {
         fetcher: fetcher_of(&pieces, &exchange, &resources),
         exchange,
@@ -44,7 +31,6 @@ pub fn read(
         piece: None,
         fetched: Bytes::new(),
         decoder: Decoder::new(&schema_of(types.iter().cloned())),
-        range,
         reservation: resources.reservation("the exchange's reader"),
         resources,
     });
@@ -70,7 +56,6 @@ struct Reader {
     /// The next bytes of the open piece.
     fetched: Bytes,
     decoder: Decoder,
-    range: Option<(KeyRange, KeyEncoder)>,
     reservation: Reservation,
     resources: Resources,
 }
@@ -104,7 +89,6 @@ impl Reader {
             }
             let batch = self.decoder.finish()?;
             self.resources.record_input(batch.num_rows() as u64, bytes as u64);
-            let batch = self.keep_range(batch)?;
             if batch.num_rows() > 0 {
                 return Ok(Some(batch));
             }
@@ -194,13 +178,6 @@ impl Reader {
             self.fetched.advance(taken);
         }
         Ok(())
-    }
-
-    fn keep_range(&self, batch: RecordBatch) -> Result<RecordBatch> {
-        let Some((KeyRange { start, end, .. }, encoder)) = &self.range else { return Ok(batch) };
-        let inside = |key: &[u8]| key >= &start[..] && end.as_ref().is_none_or(|end| key < &end[..]);
-        let keep: Vec<bool> = encoder.encode(batch.columns())?.iter().map(|key| inside(key.data())).collect();
-        Ok(filter_record_batch(&batch, &BooleanArray::from(keep))?)
     }
 }
 

@@ -7,7 +7,9 @@
 
 mod clustering;
 mod placement;
+mod ranges;
 mod routing;
+mod sample;
 mod segment;
 
 use std::time::Duration;
@@ -20,8 +22,7 @@ use crossdock_protocol::messages::Placement;
 use crossdock_protocol::{AttemptId, Fingerprint, Manifest, Result, Segment};
 use crossdock_resources::{AbortOnDropHandle, Reservation, Resources};
 use crossdock_storage::Priority;
-pub use routing::FENCE_BYTES;
-use routing::{Router, Rule};
+use routing::Router;
 use segment::OpenSegment;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -83,7 +84,7 @@ impl Writer {
         resources: Resources,
     ) -> Result<Self> {
         let schema = schema_of(types.iter().cloned());
-        let router = Router::new(partitioning, types)?;
+        let router = Router::new(partitioning, types, attempt.task.number.into())?;
         Ok(Self {
             attempt,
             _connecting: connect_to_homes(&destination, &exchange, &resources),
@@ -124,6 +125,7 @@ impl Writer {
             self.store_the_rest()?;
         }
         self.manifest.fingerprint = self.fingerprint();
+        self.manifest.sample = self.router.into_sample();
         Ok(self.manifest)
     }
 
@@ -249,12 +251,9 @@ impl Writer {
         let segments = &self.manifest.segments;
         let mut rows = Xxh3::new();
         rows.update(&self.manifest.rows().to_le_bytes());
-        if let Rule::Hash(hashed) = &self.router.rule {
-            for partition in 0..hashed.count {
-                let of_segment =
-                    |segment: &Segment| u64::from(segment.size_of(partition..partition + 1).rows);
-                rows.update(&segments.iter().map(of_segment).sum::<u64>().to_le_bytes());
-            }
+        for partition in 0..self.router.extents() {
+            let of_segment = |segment: &Segment| u64::from(segment.size_of(partition..partition + 1).rows);
+            rows.update(&segments.iter().map(of_segment).sum::<u64>().to_le_bytes());
         }
         Fingerprint { bytes: self.contents.digest(), partition_rows: rows.digest() }
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crossdock_protocol::{Extent, Segment, SegmentId};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::routing::{Label, Router, Rule};
+use super::routing::{Label, Router};
 use crate::block::frame::{self, Place};
 
 #[derive(Default)]
@@ -49,7 +49,7 @@ impl OpenSegment {
     /// Returns the segment's index and its bytes, and starts afresh. It must hold a row.
     /// `contents` is fed enough to tell this segment from any other.
     pub fn close(&mut self, id: SegmentId, router: &Router, contents: &mut Xxh3) -> (Segment, Vec<Bytes>) {
-        let Self { mut chunks, mut blocks, bytes, .. } = std::mem::take(self);
+        let Self { mut chunks, mut blocks, .. } = std::mem::take(self);
         blocks.sort_by_key(|block| block.label.partition);
         let (start, mut end) = (Place::start_of(id), Extent::default());
         // Where each block starts, and then where the last one ends.
@@ -61,41 +61,14 @@ impl OpenSegment {
             end.rows += block.label.rows as u32;
             positions.push(end);
         }
-        let (ends, fences) = match &router.rule {
-            Rule::Whole => (vec![end], Vec::new()),
-            Rule::Hash(hashed) => {
-                let blocks_up_to =
-                    |number| blocks.partition_point(|block| usize::from(block.label.partition) <= number);
-                ((0..hashed.count).map(|number| positions[blocks_up_to(number)]).collect(), Vec::new())
-            }
-            Rule::Sorted(sorted) => equal_extents(&blocks, &positions, bytes.div_ceil(sorted.count)),
-        };
+        let blocks_up_to =
+            |number| blocks.partition_point(|block| usize::from(block.label.partition) <= number);
+        let ends: Vec<_> = (0..router.extents()).map(|number| positions[blocks_up_to(number)]).collect();
         ends.iter().for_each(|end| contents.update(&end.bytes.to_le_bytes()));
-        let segment = Segment {
-            id,
-            ends,
-            fences,
-            inline: None,
-            is_stored: false,
-            producer: None,
-            replicas: Vec::new(),
-        };
+        let segment =
+            Segment { id, ends, inline: None, is_stored: false, producer: None, replicas: Vec::new() };
         (segment, slices(chunks, &blocks))
     }
-}
-
-/// Begins an extent at the first chance after each multiple of `extent_bytes`.
-fn equal_extents(blocks: &[Block], positions: &[Extent], extent_bytes: usize) -> (Vec<Extent>, Vec<Bytes>) {
-    let (mut starts, mut fences, mut next_start) = (Vec::new(), Vec::new(), 0);
-    for (block, &position) in blocks.iter().zip(positions) {
-        if let Some(fence) = block.label.first.as_ref().filter(|_| position.bytes as usize >= next_start) {
-            starts.push(position);
-            fences.push(fence.clone());
-            next_start = (position.bytes as usize + 1).next_multiple_of(extent_bytes);
-        }
-    }
-    fences.extend(blocks.last().and_then(|block| block.label.last.clone()));
-    (starts.into_iter().skip(1).chain(positions.last().copied()).collect(), fences)
 }
 
 fn slices(chunks: Vec<Vec<u8>>, blocks: &[Block]) -> Vec<Bytes> {

@@ -34,7 +34,7 @@ impl Spooled {
         let manifests =
             [0, 1].map(|number| write(attempt(number), &rows, &Partitioning::Whole, &storage, &resources));
         let spooled = Self { store, storage, rows, manifests };
-        assert!(read_like(&spooled.rows, [spooled.piece()], None, &spooled.storage).unwrap() == spooled.rows);
+        assert!(read_like(&spooled.rows, [spooled.piece()], &spooled.storage).unwrap() == spooled.rows);
         spooled
     }
 
@@ -48,8 +48,7 @@ impl Spooled {
 
     #[track_caller]
     fn assert_corrupt(&self, piece: Piece) {
-        let error =
-            read_like(&self.rows, [piece], None, &self.storage).map(|rows| rows.num_rows()).unwrap_err();
+        let error = read_like(&self.rows, [piece], &self.storage).map(|rows| rows.num_rows()).unwrap_err();
         assert_eq!(error.kind, ErrorKind::Corrupt, "{error}");
     }
 }

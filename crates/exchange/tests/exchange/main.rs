@@ -11,7 +11,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::concat_batches;
 use arrow::datatypes::DataType;
 use crossdock_exchange::{Destination, Exchange, Writer, read};
-use crossdock_plan::{KeyRange, Partitioning, batch_of, schema_of};
+use crossdock_plan::{Partitioning, batch_of, schema_of};
 use crossdock_protocol::messages::Placement;
 use crossdock_protocol::{AttemptId, Epoch, Manifest, Piece, QueryId, Result};
 use crossdock_resources::Resources;
@@ -70,21 +70,19 @@ fn write_to(
 fn read_like(
     like: &RecordBatch,
     pieces: impl IntoIterator<Item = Piece>,
-    range: Option<KeyRange>,
     storage: &Storage,
 ) -> Result<RecordBatch> {
     // Little memory makes small fetches, so that many blocks straddle two.
-    read_from(like, pieces, range, &Exchange::new(storage.clone()), Resources::standalone(6 << 20))
+    read_from(like, pieces, &Exchange::new(storage.clone()), Resources::standalone(6 << 20))
 }
 
 fn read_from(
     like: &RecordBatch,
     pieces: impl IntoIterator<Item = Piece>,
-    range: Option<KeyRange>,
     exchange: &Exchange,
     resources: Resources,
 ) -> Result<RecordBatch> {
-    let batches = read(pieces.into_iter().collect(), range, &types(like), exchange.clone(), resources);
+    let batches = read(pieces.into_iter().collect(), &types(like), exchange.clone(), resources);
     let batches = batches.collect::<Result<Vec<_>>>()?;
     for column in batches.iter().flat_map(RecordBatch::columns) {
         column.to_data().validate_full().unwrap();

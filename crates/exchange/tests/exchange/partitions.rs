@@ -5,9 +5,9 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::compute::{concat_batches, take_record_batch};
 use arrow::datatypes::{DataType, Int64Type};
-use crossdock_exchange::{Exchange, FENCE_BYTES, Writer, read, spool};
+use crossdock_exchange::{Exchange, Writer, read, spool};
 use crossdock_keys::KeyEncoder;
-use crossdock_plan::{BATCH_ROWS, KeyRange, Partitioning, SortKey, batch_of, schema_of};
+use crossdock_plan::{BATCH_ROWS, Partitioning, SortKey, batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Manifest, Piece};
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
@@ -30,7 +30,7 @@ fn whole_output_keeps_its_order_across_segments() {
     let manifest = write(attempt(0), &rows, &Partitioning::Whole, &storage, &resources);
     assert!(manifest.segments.len() > 1);
     assert!(manifest.decoded_bytes > 120_000 * 100);
-    assert!(read_like(&rows, manifest.pieces(), None, &storage).unwrap() == rows);
+    assert!(read_like(&rows, manifest.pieces(), &storage).unwrap() == rows);
 }
 
 #[test]
@@ -51,7 +51,7 @@ fn hashing_keeps_every_row_once_and_equal_keys_together() {
 
         let (mut seen, mut homes) = (vec![false; 60_000], vec![None; 20_000]);
         for number in 0..count as usize {
-            let found = read_like(&rows, partition(&manifest, number), None, &storage).unwrap();
+            let found = read_like(&rows, partition(&manifest, number), &storage).unwrap();
             assert!(found == take_record_batch(&rows, found.column(0)).unwrap());
             let column = |column: usize| found.column(column).as_primitive::<Int64Type>().values().iter();
             assert!(column(0).all(|&row| !std::mem::replace(&mut seen[row as usize], true)));
@@ -67,40 +67,35 @@ fn nested_columns_are_partitioned_too() {
     let rows = batch([vec![numbers(0..9000)], columns::unusual(random, 9000)].concat());
     let partitioning = Partitioning::Hash { columns: vec![1, 0], count: 16 };
     let manifest = write(attempt(0), &rows, &partitioning, &storage, &Resources::standalone(ROOMY));
-    let found = read_like(&rows, manifest.pieces(), None, &storage).unwrap();
+    let found = read_like(&rows, manifest.pieces(), &storage).unwrap();
     assert_eq!(found.num_rows(), 9000);
     assert!(found == take_record_batch(&rows, found.column(0)).unwrap());
 }
 
 #[test]
-fn fences_bound_their_extents_and_ranges_divide_the_rows() {
-    // Runs of a thousand keys differ only beyond the length of a fence.
+fn sampled_keys_divide_the_rows_into_even_ranges() {
+    // The keys descend, and runs of a thousand agree in their first 74 bytes.
     let key = |row: i64| format!("{:04}{}{:03}", 999 - row / 1000, "-".repeat(70), 999 - row % 1000);
     let text = StringViewArray::from_iter_values((0..200_000).map(key));
     let rows = batch(vec![numbers(0..200_000), Arc::new(text)]);
-    let (keys, storage) =
-        (vec![SortKey { column: 1, descending: true, nulls_first: false }], Storage::in_memory());
-    let partitioning = Partitioning::Sorted { keys: keys.clone(), count: 10 };
-    let manifest = write(attempt(0), &rows, &partitioning, &storage, &Resources::standalone(12 << 20));
-    assert!(manifest.segments.len() > 1 && manifest.segments[0].ends.len() >= 9);
+    let keys = vec![SortKey { column: 1, descending: true, nulls_first: false }];
+    let storage = Storage::in_memory();
+    let resources = Resources::standalone(12 << 20);
+    let sampled = Partitioning::Sampled { keys: keys.clone(), size: 300 };
+    let bounds = write(attempt(0), &rows, &sampled, &storage, &resources).sample;
+    assert!((300..=600).contains(&bounds.len()) && bounds.is_sorted());
 
-    let encoded = KeyEncoder::sorting(&keys, &types(&rows)).unwrap().encode(rows.columns()).unwrap();
-    let (fence, mut row) = (|row: usize| &encoded.row(row).data()[..FENCE_BYTES], 0);
-    for segment in &manifest.segments {
-        assert!(segment.ends.len() <= 10 && segment.fences.len() == segment.ends.len() + 1);
-        for extent in 0..segment.ends.len() {
-            assert_eq!(segment.fences[extent], fence(row));
-            row += segment.size_of(extent..extent + 1).rows as usize;
-        }
-        assert_eq!(segment.fences.last().unwrap(), fence(row - 1));
+    let encoder = KeyEncoder::sorting(&keys, &types(&rows)).unwrap();
+    let manifest =
+        write(attempt(1), &rows, &Partitioning::Range { keys, bounds: bounds.clone() }, &storage, &resources);
+    let ranges: Vec<_> = (0..=bounds.len())
+        .map(|range| read_like(&rows, partition(&manifest, range), &storage).unwrap())
+        .collect();
+    for (range, bound) in ranges[1..].iter().zip(&bounds) {
+        assert_eq!(encoder.encode(range.columns()).unwrap().row(0).data(), &bound[..]);
+        assert!(range.num_rows() < 2 * 200_000 / 300);
     }
-
-    let middle = manifest.segments[0].fences[4].clone();
-    let ranges = [(Default::default(), Some(middle.clone())), (middle, None)];
-    let halves = ranges.map(|(start, end)| KeyRange { keys: keys.clone(), start, end });
-    let halves = halves.map(|range| read_like(&rows, manifest.pieces(), Some(range), &storage).unwrap());
-    assert!(halves.iter().all(|half| half.num_rows() > 0));
-    assert!(concat_batches(rows.schema_ref(), &halves).unwrap() == rows);
+    assert!(concat_batches(rows.schema_ref(), &ranges).unwrap() == rows);
 }
 
 /// Trap 7: empty stages, and rows that have no columns.
@@ -112,7 +107,7 @@ fn no_rows_make_no_segments_and_no_columns_still_count() {
     for partitioning in [
         Partitioning::Whole,
         Partitioning::Hash { columns: vec![0], count: 8 },
-        Partitioning::Sorted { keys, count: 8 },
+        Partitioning::Sampled { keys, size: 8 },
     ] {
         let mut writer = Writer::new(
             attempt(0),
@@ -129,13 +124,13 @@ fn no_rows_make_no_segments_and_no_columns_still_count() {
     }
     assert_eq!(resources.wait(storage.list("")).unwrap(), []);
     assert_eq!(
-        read(Vec::new(), None, &types(&empty), Exchange::new(storage.clone()), resources.clone()).count(),
+        read(Vec::new(), &types(&empty), Exchange::new(storage.clone()), resources.clone()).count(),
         0
     );
 
     let counted = batch_of(&schema_of([]), Vec::new(), 100_000).unwrap();
     let manifest = write(attempt(0), &counted, &Partitioning::Whole, &storage, &resources);
-    assert_eq!(read_like(&counted, manifest.pieces(), None, &storage).unwrap().num_rows(), 100_000);
+    assert_eq!(read_like(&counted, manifest.pieces(), &storage).unwrap().num_rows(), 100_000);
 }
 
 #[test]
@@ -162,7 +157,7 @@ fn small_outputs_skip_the_store_and_small_pieces_join_into_full_batches() {
     assert_eq!(spool::parse(&stored[0].path), Some(attempt(0).segment(0)));
 
     let batches: Vec<_> =
-        read(pieces, None, &types(&all), Exchange::new(storage), resources).map(Result::unwrap).collect();
+        read(pieces, &types(&all), Exchange::new(storage), resources).map(Result::unwrap).collect();
     assert!(batches.len() == 3 && batches.iter().all(|batch| batch.num_rows() <= BATCH_ROWS));
     assert!(concat_batches(all.schema_ref(), &batches).unwrap() == all);
 }
@@ -174,7 +169,7 @@ fn wide_rows_come_back_in_small_batches() {
     let wide = (0..3000).map(|row| format!("{}", row % 1500).repeat(2000));
     let rows = batch(vec![Arc::new(StringViewArray::from_iter_values(wide))]);
     let manifest = write(attempt(0), &rows, &Partitioning::Whole, &storage, &resources);
-    for batch in read(manifest.pieces().collect(), None, &types(&rows), Exchange::new(storage), resources) {
+    for batch in read(manifest.pieces().collect(), &types(&rows), Exchange::new(storage), resources) {
         assert!(batch.unwrap().get_array_memory_size() < 5 << 20);
     }
 }
@@ -197,13 +192,8 @@ fn a_stop_ends_writing_and_reading_and_wrong_types_are_refused() {
     };
     assert!(writer(DataType::Float64).write(&rows).is_err());
 
-    let mut batches = read(
-        manifest.pieces().collect(),
-        None,
-        &types(&rows),
-        Exchange::new(storage.clone()),
-        resources.clone(),
-    );
+    let mut batches =
+        read(manifest.pieces().collect(), &types(&rows), Exchange::new(storage.clone()), resources.clone());
     batches.next().unwrap().unwrap();
     resources.stop(ErrorKind::Cancelled.with("stop"));
     assert_eq!(batches.next().unwrap().unwrap_err().kind, ErrorKind::Cancelled);
@@ -233,5 +223,5 @@ fn a_writer_left_only_its_floor_still_makes_segments_of_a_useful_size() {
     writer.write(&rows).unwrap();
     let manifest = writer.finish().unwrap();
     assert!((3..10).contains(&manifest.segments.len()), "{} segments", manifest.segments.len());
-    assert_eq!(read_like(&rows, manifest.pieces(), None, &storage).unwrap().num_rows(), 600_000);
+    assert_eq!(read_like(&rows, manifest.pieces(), &storage).unwrap().num_rows(), 600_000);
 }

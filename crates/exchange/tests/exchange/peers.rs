@@ -100,7 +100,7 @@ impl Cluster {
 
     fn read_with(&self, manifest: &Manifest, worker: usize, resources: Resources) -> Result<()> {
         let pieces = (0..PARTITIONS).flat_map(|partition| pieces_of(manifest, partition));
-        let read = read_from(&self.rows, pieces, None, &self.nodes[worker].exchange, resources)?;
+        let read = read_from(&self.rows, pieces, &self.nodes[worker].exchange, resources)?;
         assert_eq!(sorted_keys(&read), sorted_keys(&self.rows));
         Ok(())
     }
@@ -205,8 +205,7 @@ fn a_silent_holder_is_waited_for_only_once() {
     cluster.nodes[4].peers.update(&[PeerChange::Updated(producer)]);
     for _ in 0..5 {
         let pieces = pieces_of(&manifest, 2);
-        read_from(&cluster.rows, pieces, None, &cluster.nodes[4].exchange, Resources::standalone(ROOMY))
-            .unwrap();
+        read_from(&cluster.rows, pieces, &cluster.nodes[4].exchange, Resources::standalone(ROOMY)).unwrap();
     }
     silent.set_nonblocking(true).unwrap();
     assert_eq!(silent.incoming().map_while(std::io::Result::ok).count(), 1);

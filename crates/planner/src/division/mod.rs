@@ -1,17 +1,21 @@
 //! Deals a stage's driving leaves out to its tasks, by their real sizes.
 
 mod partitions;
+mod ranges;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use bytes::Bytes;
 use crossdock_plan::SourceId;
 use itertools::Itertools;
+pub(crate) use ranges::choose_bounds;
 
 use crate::flow::{Flow, Spread};
-use crate::leaf::{Leaf, Slice, StageOutput};
+use crate::leaf::{Leaf, Slice};
 use crate::shape::ClusterShape;
+
+/// Each halving costs a task for every core, and gains half as much as the one before.
+const MAX_HALVINGS: usize = 3;
 
 /// One task's slices. It reads every other leaf whole.
 pub(crate) type Portion = BTreeMap<SourceId, Slice>;
@@ -22,15 +26,25 @@ pub(crate) fn divide(flow: &mut Flow, shape: &ClusterShape) -> Vec<Portion> {
     let portions = match &flow.spread {
         _ if tasks == 1 => Vec::new(),
         Spread::Single => Vec::new(),
-        Spread::Scattered(leaves) => scatter(leaves, tasks, shape),
-        Spread::Hashed(hashed) => partitions::divide(hashed, tasks, shape, &mut flow.notes),
-        Spread::Ranged(source, output) => key_ranges(*source, output, tasks),
+        Spread::Scattered(leaves) => scatter(leaves, tasks, flow.broadcast_bytes > 0, shape),
+        Spread::Hashed(hashed) => {
+            let portions = partitions::divide(hashed, tasks, shape, &mut flow.notes);
+            let count =
+                shape.subdivisions(hashed.partitions(), flow.held_bytes.min(hashed.most_held_bytes()));
+            partitions::subdivide(portions, count as u32, &mut flow.notes)
+        }
+        Spread::Ranged(source, output) => ranges::divide(*source, output, tasks),
     };
     if portions.is_empty() { vec![Portion::new()] } else { portions }
 }
 
 /// Lays the leaves end to end, and gives each task one run of their units.
-fn scatter(leaves: &[(SourceId, Leaf)], tasks: u64, shape: &ClusterShape) -> Vec<Portion> {
+fn scatter(
+    leaves: &[(SourceId, Leaf)],
+    tasks: u64,
+    has_broadcast: bool,
+    shape: &ClusterShape,
+) -> Vec<Portion> {
     let units: Vec<_> = leaves.iter().map(|(_, leaf)| leaf.units()).collect();
     let portion = |run: Range<usize>| {
         let mut first = 0;
@@ -45,26 +59,40 @@ fn scatter(leaves: &[(SourceId, Leaf)], tasks: u64, shape: &ClusterShape) -> Vec
     let weights = units.concat();
     // With one and a half units for each, some tasks would have twice the work of others.
     let has_few_units = tasks >= u64::from(shape.cores) && (weights.len() as u64) < 2 * tasks;
-    let runs = if has_few_units {
+    // The output of one task lies on one worker, where a task of its own can read it.
+    let are_local = leaves.iter().all(|(_, leaf)| matches!(leaf, Leaf::Output(_)))
+        && total(&weights) / weights.len().max(1) as u64 >= shape.least_local_bytes();
+    let runs = if has_few_units || (are_local && !has_broadcast) {
         (0..weights.len()).map(|unit| unit..unit + 1).collect()
     } else {
-        even_runs(&weights, tasks)
+        tapered_runs(&weights, tasks, shape)
     };
     runs.into_iter().map(portion).collect()
 }
 
-/// Every fence is a sample of the keys, weighted by its extent. Boundaries are chosen here, once,
-/// from winners' outputs, so every attempt agrees on them. The ranges cover every possible key.
-fn key_ranges(source: SourceId, output: &StageOutput, tasks: u64) -> Vec<Portion> {
-    let samples = output.segments().flat_map(|segment| {
-        let weight = |extent| u64::from(segment.size_of(extent..extent + 1).rows);
-        (0..segment.ends.len()).map(move |extent| (&segment.fences[extent], weight(extent)))
-    });
-    let (fences, weights): (Vec<_>, Vec<_>) = samples.sorted_unstable().unzip();
-    let boundaries = even_runs(&weights, tasks).into_iter().skip(1).map(|run| fences[run.start].clone());
-    let starts: Vec<Bytes> = [Bytes::new()].into_iter().chain(boundaries).dedup().collect();
-    let slice = |task: usize| Slice::Keys { start: starts[task].clone(), end: starts.get(task + 1).cloned() };
-    (0..starts.len()).map(|task| Portion::from([(source, slice(task))])).collect()
+fn total(weights: &[u64]) -> u64 {
+    weights.iter().copied().fold(0, u64::saturating_add)
+}
+
+/// Like [`even_runs`], but the last wave of tasks is replaced by two waves of half the size, again and again.
+/// Cores stand idle while a stage's last tasks end, so those should be short.
+fn tapered_runs(weights: &[u64], count: u64, shape: &ClusterShape) -> Vec<Range<usize>> {
+    let wave = shape.cores as usize;
+    let mut runs = even_runs(weights, count);
+    for _ in 0..MAX_HALVINGS {
+        if runs.len() < 2 * wave {
+            break;
+        }
+        let first = runs[runs.len() - wave].start;
+        let rest = &weights[first..];
+        if total(rest) / (2 * wave as u64) < shape.last_task_bytes() {
+            break;
+        }
+        let halves = even_runs(rest, 2 * wave as u64);
+        runs.truncate(runs.len() - wave);
+        runs.extend(halves.into_iter().map(|run| first + run.start..first + run.end));
+    }
+    runs
 }
 
 /// Cuts `weights` into at most `count` runs of about equal weight. They cover every index.

@@ -1,8 +1,10 @@
 //! Turns hash partitions into tasks of even size: neighbours that are small are merged, and one
-//! that is hot is split by its producers, with the other inputs read by every part. Where it can, a task
-//! gets input that lies on one worker, so that it need not be moved again.
+//! that is hot is split by its producers, with the other inputs read by every part. Partitions that no task could
+//! hold are subdivided by a second hash. Where it can, a task gets input that lies on one worker, so that it
+//! need not be moved again.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 
 use crossdock_protocol::{WorkerId, describe_bytes};
@@ -13,6 +15,12 @@ use crate::flow::{Hashed, HashedInput};
 use crate::leaf::{Slice, StageOutput};
 use crate::shape::ClusterShape;
 
+/// `EXPLAIN` names this many of a stage's hot partitions.
+const NAMED_HOT_PARTITIONS: usize = 16;
+
+/// Indexes into [`StageOutput::units`]. `None` stands for all.
+type Share = Option<Arc<[usize]>>;
+
 pub(super) fn divide(
     hashed: &Hashed,
     tasks: u64,
@@ -20,32 +28,33 @@ pub(super) fn divide(
     notes: &mut Vec<String>,
 ) -> Vec<Portion> {
     let sizes = hashed.partition_bytes();
-    let median = sizes.iter().copied().sorted_unstable().nth(sizes.len() / 2).unwrap_or(0);
-    let target = (sizes.iter().sum::<u64>() / tasks).max(median).max(1);
+    let target = target_bytes(hashed, &sizes, tasks, shape);
     let homes = homes_worth_following(hashed, sizes.iter().sum(), shape);
     let kind = |&partition: &usize| (sizes[partition] > 2 * target, homes.get(partition));
 
     let mut portions = Vec::new();
+    let mut hot_notes = Vec::new();
     let mut merged = 0;
     for ((hot, _), partitions) in &(0..sizes.len()).chunk_by(kind) {
         let partitions: Vec<_> = partitions.collect();
         if hot {
             for partition in partitions {
                 let parts = split(hashed, partition, target, tasks);
-                notes.push(hot_note(partition, sizes[partition], parts.len()));
+                hot_notes.push(hot_note(partition, sizes[partition], parts.len()));
                 let size = sizes[partition] / parts.len() as u64;
                 portions.extend(parts.into_iter().map(|part| (size, part)));
             }
             continue;
         }
-        let (first, sizes) = (partitions[0], &sizes[partitions[0]..][..partitions.len()]);
+        let first = partitions[0];
+        let sizes = &sizes[first..][..partitions.len()];
         for run in even_runs(sizes, ((sizes.iter().sum::<u64>() + target / 2) / target).max(1)) {
-            let slice = Slice::Partitions { partitions: first + run.start..first + run.end, units: None };
-            let portion = hashed.inputs.iter().map(|input| (input.source, slice.clone())).collect();
             merged += if run.len() > 1 { run.len() } else { 0 };
+            let portion = whole_partitions(hashed, first + run.start..first + run.end);
             portions.push((sizes[run].iter().sum(), portion));
         }
     }
+    notes.extend(hot_notes.into_iter().take(NAMED_HOT_PARTITIONS));
     if merged > 0 {
         notes.push(format!("merged {merged} small partitions with their neighbours"));
     }
@@ -54,12 +63,42 @@ pub(super) fn divide(
     portions.into_iter().map(|(_, portion)| portion).collect()
 }
 
+/// Makes `count` tasks of each. Equal keys have equal hashes in every input, so they still meet.
+pub(super) fn subdivide(portions: Vec<Portion>, count: u32, notes: &mut Vec<String>) -> Vec<Portion> {
+    if count <= 1 {
+        return portions;
+    }
+    notes.push(format!("subdivided each partition among {count} tasks"));
+    let narrowed = |(mut portion, number): (Portion, u32)| {
+        for slice in portion.values_mut() {
+            if let Slice::Partitions { subdivision, .. } = slice {
+                *subdivision = Some((number, count));
+            }
+        }
+        portion
+    };
+    portions.into_iter().cartesian_product(0..count).map(narrowed).collect()
+}
+
+/// The work that one task should have. Ordinary partitions are split only if no part has to read anything again.
+fn target_bytes(hashed: &Hashed, sizes: &[u64], tasks: u64, shape: &ClusterShape) -> u64 {
+    let even = (sizes.iter().sum::<u64>() / tasks).max(1);
+    let median = sizes.iter().copied().sorted_unstable().nth(sizes.len() / 2).unwrap_or(0);
+    let splits_freely = matches!(&hashed.inputs[..], [only] if only.splittable);
+    even.max(if splits_freely { median.min(shape.least_task_bytes()) } else { median })
+}
+
+fn whole_partitions(hashed: &Hashed, partitions: Range<usize>) -> Portion {
+    let slice = Slice::Partitions { partitions, units: None, subdivision: None };
+    hashed.inputs.iter().map(|input| (input.source, slice.clone())).collect()
+}
+
 /// The homes of the largest input's partitions. Empty if each has too little to be worth a task of its own.
 fn homes_worth_following(hashed: &Hashed, total_bytes: u64, shape: &ClusterShape) -> Arc<[WorkerId]> {
     let largest = hashed.inputs.iter().max_by_key(|input| input.output.decoded_bytes);
     let homes = largest.expect("a hashed flow has an input").output.homes.clone();
     let home_count = homes.chunk_by(PartialEq::eq).count() as u64;
-    if total_bytes >= home_count * shape.least_task_bytes() / 4 { homes } else { Arc::new([]) }
+    if total_bytes >= home_count * shape.least_local_bytes() { homes } else { Arc::new([]) }
 }
 
 /// If several inputs are hot, every part of one meets every part of the others.
@@ -70,40 +109,50 @@ fn split(hashed: &Hashed, partition: usize, target: u64, most_parts: u64) -> Vec
         let parts = if input.splittable { (bytes(input) / target).clamp(1, parts_left) } else { 1 };
         parts_left /= parts;
         let others_bytes = hashed.inputs.iter().map(bytes).sum::<u64>() - bytes(input);
-        let shares = if parts > 1 {
-            share_out(&input.output, partition, parts, others_bytes).into_iter().map(Some).collect()
-        } else {
-            vec![None]
-        };
-        let slice = |units| (input.source, Slice::Partitions { partitions: partition..partition + 1, units });
-        shares.into_iter().map(slice).collect_vec()
+        let shares = share_by_producer(&input.output, partition, parts, others_bytes)
+            .unwrap_or_else(|| share_in_order(&input.output, partition, parts));
+        let slice =
+            |units| Slice::Partitions { partitions: partition..partition + 1, units, subdivision: None };
+        shares.into_iter().map(|units| (input.source, slice(units))).collect_vec()
     });
     slices.multi_cartesian_product().map(Portion::from_iter).collect()
 }
 
-/// Deals the units of an output to about `parts` tasks, keeping those of one producer together.
+/// Deals the units of an output to at most `parts` tasks, in runs that have about as many rows of `partition`.
+pub(super) fn share_in_order(output: &StageOutput, partition: usize, parts: u64) -> Vec<Share> {
+    if parts <= 1 || output.units.is_empty() {
+        return vec![None];
+    }
+    even_runs(&output.rows_by_unit(partition), parts).into_iter().map(|run| Some(run.collect())).collect()
+}
+
+/// A hot partition was not sent home, so each producer gets tasks of its own, even if that makes more than `parts`.
 ///
-/// Every task also reads `others_bytes` of the other inputs. If a producer has more than that, it gets
-/// tasks of its own, even if that makes more than `parts`.
-fn share_out(output: &StageOutput, partition: usize, parts: u64, others_bytes: u64) -> Vec<Arc<[usize]>> {
+/// Every task also reads `others_bytes` of the other inputs. Returns `None` if producers have less than that.
+fn share_by_producer(
+    output: &StageOutput,
+    partition: usize,
+    parts: u64,
+    others_bytes: u64,
+) -> Option<Vec<Share>> {
+    if parts <= 1 || output.homes.is_empty() || !output.is_hot(partition) {
+        return None;
+    }
     let producer = |unit: &usize| output.units[*unit].producer;
-    let rows = |unit: &usize| -> u64 {
-        let segments = output.units[*unit].segments_in(&output.manifests);
-        segments.map(|segment| u64::from(segment.size_of(partition..partition + 1).rows)).sum()
-    };
     let units = (0..output.units.len()).sorted_by_key(producer).collect_vec();
-    let by_producer = units.chunk_by(|one, other| producer(one) == producer(other)).collect_vec();
-    let bytes_per_producer = output.partition_bytes[partition] / by_producer.len().max(1) as u64;
-    let is_local = !output.homes.is_empty() && bytes_per_producer > others_bytes;
-    let groups = if is_local { by_producer } else { vec![&units[..]] };
-    let rows_per_part = units.iter().map(rows).sum::<u64>().div_ceil(parts).max(1);
+    let groups = units.chunk_by(|one, other| producer(one) == producer(other)).collect_vec();
+    if output.partition_bytes[partition] / groups.len().max(1) as u64 <= others_bytes {
+        return None;
+    }
+    let rows = output.rows_by_unit(partition);
+    let rows_per_part = rows.iter().sum::<u64>().div_ceil(parts).max(1);
     let mut shares = Vec::new();
     for group in groups {
-        let weights = group.iter().map(rows).collect_vec();
+        let weights = group.iter().map(|&unit| rows[unit]).collect_vec();
         let count = (weights.iter().sum::<u64>() + rows_per_part / 2) / rows_per_part;
-        shares.extend(even_runs(&weights, count.max(1)).into_iter().map(|run| Arc::from(&group[run])));
+        shares.extend(even_runs(&weights, count.max(1)).into_iter().map(|run| Some(Arc::from(&group[run]))));
     }
-    shares
+    Some(shares)
 }
 
 fn hot_note(partition: usize, bytes: u64, parts: usize) -> String {

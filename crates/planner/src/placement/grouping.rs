@@ -17,15 +17,15 @@ impl StageGraph {
         // Rows that are already together can be aggregated in place, but then a hot partition
         // cannot be split. Two phases cost less than waiting for it.
         let skewed = flow.hashed().is_some_and(|hashed| hashed.is_skewed(&self.shape));
+        let held_bytes =
+            self.estimate(&aggregate.input).grouped(&aggregate.keys).bytes_to_hold(&aggregate.types());
         let in_place = flow.clustered_by(&aggregate.keys, &self.shape).is_some() && !skewed;
         if let Some(states) = states.filter(|_| !in_place) {
             self.start_partial_phase(aggregate, flow, states.concat());
             return None;
         }
-        let mut flow = self.cluster(&mut aggregate.input, flow, &aggregate.keys)?;
-        flow.held_bytes = flow.held_bytes.saturating_add(
-            self.estimate(&aggregate.input).grouped(&aggregate.keys).bytes(&aggregate.types()),
-        );
+        let mut flow = self.cluster(&mut aggregate.input, flow, &aggregate.keys, held_bytes)?;
+        flow.held_bytes = flow.held_bytes.saturating_add(held_bytes);
         Some(Flow { ordered: false, ..flow.with_columns(aggregate.keys.iter().copied().map(Some)) })
     }
 
@@ -54,8 +54,9 @@ impl StageGraph {
         // This sort is for the window's sake, so each task sorts only its own rows.
         if let Relation::Sort { input, limit: None, .. } = &mut window.input {
             let flow = self.place(input)?.with_cost(self.sorting_cost(input));
-            let flow = self.cluster(input, flow, &window.partition)?;
-            let held_bytes = flow.held_bytes.saturating_add(self.bytes(input));
+            let held_bytes = self.bytes_to_hold(input);
+            let flow = self.cluster(input, flow, &window.partition, held_bytes)?;
+            let held_bytes = flow.held_bytes.saturating_add(held_bytes);
             return Some(Flow { held_bytes, ordered: false, ..flow });
         }
         let flow = self.place(&mut window.input)?;
@@ -71,16 +72,30 @@ impl StageGraph {
         })
     }
 
-    /// Brings rows that agree on `columns` to one task.
-    fn cluster(&mut self, input: &mut Relation, flow: Flow, columns: &[usize]) -> Option<Flow> {
+    /// Brings rows that agree on `columns` to one task. The tasks will hold `held_bytes` between them.
+    fn cluster(
+        &mut self,
+        input: &mut Relation,
+        flow: Flow,
+        columns: &[usize],
+        held_bytes: u64,
+    ) -> Option<Flow> {
         if columns.is_empty() {
             return self.gather(input, flow);
         }
         // Partitions made for fewer keys may be far less even than these keys would give.
-        let too_coarse = flow
+        let too_uneven = flow
             .hashed()
             .is_some_and(|hashed| hashed.keys.len() < columns.len() && hashed.is_skewed(&self.shape));
-        let clustered = flow.clustered_by(columns, &self.shape).filter(|_| !too_coarse);
+        let measured = flow.hashed().filter(|_| self.output_behind(input).is_some());
+        let too_coarse = measured.is_some_and(|hashed| {
+            self.shape.is_too_coarse(
+                hashed.partitions(),
+                flow.work_bytes,
+                held_bytes.min(hashed.most_held_bytes()),
+            )
+        });
+        let clustered = flow.clustered_by(columns, &self.shape).filter(|_| !too_uneven && !too_coarse);
         if clustered.is_none() {
             self.cut_by_keys(input, flow, columns);
         }
@@ -91,8 +106,8 @@ impl StageGraph {
         let bytes = self.bytes(input);
         // After a few joins `bytes` can be far too low, while the work that makes the rows is measured.
         let producers = flow.tasks(&self.shape).min(self.shape.cores.into()) as u32;
-        let count =
-            self.shape.even_for_workers(self.shape.partitions_for(bytes, bytes).max(producers).into());
+        let by_size = self.shape.partitions_for(bytes, self.bytes_to_hold(input), flow.work_bytes);
+        let count = self.shape.even_for_workers(by_size.max(producers).into());
         let output = match columns {
             [] => Partitioning::Whole,
             _ => Partitioning::Hash { columns: columns.to_vec(), count },

@@ -8,6 +8,7 @@ use crossdock_protocol::describe_bytes;
 
 use super::{is_repeatable, side_by_side};
 use crate::StageGraph;
+use crate::estimate::held_bytes;
 use crate::flow::{Flow, Hashed, Spread};
 
 /// One input of a join.
@@ -15,6 +16,8 @@ struct Input {
     side: Side,
     flow: Flow,
     bytes: u64,
+    /// What a hash table of it would take.
+    held_bytes: u64,
     /// Whether `bytes` is a finished stage's real size.
     measured: bool,
 }
@@ -82,14 +85,23 @@ impl StageGraph {
         if input.measured {
             return self.reduce(join, side, target);
         }
-        let count = self.shape.partitions_for(left.saturating_add(right), input.bytes);
+        let count =
+            self.shape.partitions_for(left.saturating_add(right), input.held_bytes, input.flow.work_bytes);
         self.partition(join, input, &Scheme::of_all_keys(join, count));
         None
     }
 
     fn input(&self, join: &Join, side: Side, flow: Flow) -> Input {
         let relation = join.side(side);
-        Input { side, bytes: self.bytes(relation), measured: self.output_behind(relation).is_some(), flow }
+        let size = self.estimate(relation);
+        let bytes = size.bytes(&relation.types());
+        Input {
+            side,
+            bytes,
+            held_bytes: held_bytes(bytes, size.rows),
+            measured: self.output_behind(relation).is_some(),
+            flow,
+        }
     }
 
     /// Every row must meet every other, so one side is broadcast however large it is.
@@ -114,7 +126,14 @@ impl StageGraph {
     }
 
     fn with_keys(&mut self, join: &mut Join, small: Input, large: Input) -> Option<Flow> {
-        let (small_scheme, large_scheme) = (self.scheme(join, &small), self.scheme(join, &large));
+        let work_bytes = small.bytes.saturating_add(large.bytes);
+        let input_bytes = small.flow.work_bytes.saturating_add(large.flow.work_bytes);
+        // Only measured sizes can call for moving rows again.
+        let measured_work = input_bytes.min(work_bytes);
+        let measured_held = if small.measured { small.held_bytes } else { 0 };
+        let will_do = |scheme: &Scheme| !self.shape.is_too_coarse(scheme.count, measured_work, measured_held);
+        let small_scheme = self.scheme(join, &small).filter(will_do);
+        let large_scheme = self.scheme(join, &large).filter(will_do);
         if small_scheme.is_some() && large_scheme.is_some() && are_partitioned_alike(join, &small, &large) {
             return Some(partitioned(join, small, large));
         }
@@ -124,7 +143,7 @@ impl StageGraph {
             return Some(broadcast(join, small, large));
         }
 
-        let count = self.shape.partitions_for(small.bytes.saturating_add(large.bytes), small.bytes);
+        let count = self.shape.partitions_for(work_bytes, small.held_bytes, input_bytes);
         let fine_enough = |scheme: &Scheme| scheme.count >= count / 4;
         if let Some(scheme) = large_scheme.filter(fine_enough) {
             self.partition(join, small, &scheme);
@@ -142,8 +161,11 @@ impl StageGraph {
         // Unless it is a whole table, a side that looks large may be a hundredth of that.
         let least_bytes = if is_whole_table(join.side(small.side)) { small.bytes } else { small.bytes / 100 };
         let measure_first = !small.measured && self.broadcast_pays(least_bytes, &large);
-        let scheme =
-            small_scheme.filter(|scheme| fine_enough(scheme) && !measure_first).unwrap_or_else(|| {
+        // Moving the small side again costs less than having several tasks decode each partition of the large one.
+        let fits = |scheme: &Scheme| self.shape.subdivisions(scheme.count, measured_held) == 1;
+        let scheme = small_scheme
+            .filter(|scheme| fine_enough(scheme) && fits(scheme) && !measure_first)
+            .unwrap_or_else(|| {
                 let scheme = Scheme::of_all_keys(join, count);
                 self.partition(join, small, &scheme);
                 scheme
@@ -228,7 +250,7 @@ fn partitioned(join: &Join, small: Input, large: Input) -> Flow {
         both.inputs.extend(hashed.inputs);
     }
     let mut flow = side_by_side(&[small.flow, large.flow]);
-    flow.held_bytes = flow.held_bytes.saturating_add(small.bytes);
+    flow.held_bytes = flow.held_bytes.saturating_add(small.held_bytes);
     Flow { spread: Spread::Hashed(both), ..flow }
 }
 

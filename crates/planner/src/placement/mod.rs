@@ -193,12 +193,10 @@ fn is_steady(call: &AggregateCall) -> bool {
 
 /// Whether every run of a task that computes `fragment` puts the same rows in each partition of its output,
 /// or partial states of the same rows.
-pub(crate) fn is_reproducible(fragment: &Relation, output: &Partitioning) -> bool {
-    is_repeatable(match (fragment, output) {
-        // Ties may fall in another order, but each range of keys is read by only one task.
-        (Relation::Sort { input, limit: None, .. }, Partitioning::Sorted { .. }) => input,
+pub(crate) fn is_reproducible(fragment: &Relation) -> bool {
+    is_repeatable(match fragment {
         // Several tasks may each finish the same states, and must then agree.
-        (Relation::Aggregate(partial), _)
+        Relation::Aggregate(partial)
             if is_partial_aggregate(fragment) && partial.calls.iter().all(is_steady) =>
         {
             &partial.input

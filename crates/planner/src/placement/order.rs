@@ -1,40 +1,86 @@
 //! Sorts and limits.
 //!
-//! A large sort takes one exchange: producers sort what they have and report evenly spaced keys,
-//! and each consumer merges one range of keys from all of them.
+//! A large sort takes three stages. The first computes the rows and samples their keys. The second runs where
+//! those rows lie, and partitions them by ranges that the sample suggests. The third sorts each range. Rows that
+//! turn out to be few skip the second stage, and one task sorts them.
 
-use crossdock_plan::{Partitioning, Relation};
+use bytes::Bytes;
+use crossdock_plan::{Partitioning, Relation, SortKey};
 
 use super::{reads_series, side_by_side, take};
 use crate::StageGraph;
+use crate::division::choose_bounds;
 use crate::flow::{Flow, Spread};
 
 /// Up to this limit, one task merges the best rows of all the others.
 const MAX_TOP_ROWS: u64 = 100_000;
+
+/// One task sorts up to this many tasks' worth of rows sooner than two stages could.
+const MAX_GATHERED_TASKS: u64 = 2;
+
+/// With this many sampled keys for each, ranges differ in size by about a tenth.
+const SAMPLES_PER_RANGE: u64 = 48;
+const MIN_SAMPLES_PER_TASK: u64 = 16;
+const MAX_SAMPLES_PER_TASK: u64 = 1024;
 
 impl StageGraph {
     pub(super) fn place_sort(&mut self, relation: &mut Relation) -> Option<Flow> {
         let Relation::Sort { input, keys, limit } = relation else { return None };
         let flow = self.place(input)?;
         let flow = if limit.is_none() { flow.with_cost(self.sorting_cost(input)) } else { flow };
-        let runs = self.output_behind(input).filter(|(_, output)| {
-            matches!(&output.partitioning, Partitioning::Sorted { keys: run_keys, .. } if run_keys == keys)
-        });
-        let few_rows = runs.is_some() && limit.is_some_and(|limit| limit <= MAX_TOP_ROWS);
-        if few_rows || keys.is_empty() || flow.tasks(&self.shape) == 1 {
-            return self.gather(input, flow).map(|flow| Flow { ordered: true, ..flow });
+        let tasks = flow.tasks(&self.shape);
+        let gathered = |flow: Flow| Some(Flow { ordered: true, ..flow.collapsed() });
+        if let Some((source, output)) = self.output_behind(input) {
+            let held_bytes = self.bytes_to_hold(input);
+            match &output.partitioning {
+                Partitioning::Range { .. } => {
+                    return Some(Flow {
+                        spread: Spread::Ranged(source, output),
+                        ordered: true,
+                        held_bytes,
+                        ..flow
+                    });
+                }
+                Partitioning::Sampled { .. } if tasks <= MAX_GATHERED_TASKS => return gathered(flow),
+                Partitioning::Sampled { .. } if limit.is_some() => {
+                    let fetch = limit.take();
+                    *relation = Relation::Limit { input: Box::new(take(relation)), skip: 0, fetch };
+                    return self.place(relation);
+                }
+                Partitioning::Sampled { .. } => {
+                    let count = self.shape.ranges_for(tasks, held_bytes);
+                    // `EXPLAIN` has no sample, and shows only how many ranges there would be.
+                    let bounds = match output.is_estimated {
+                        true => vec![Bytes::new(); count as usize - 1],
+                        false => choose_bounds(&output, count),
+                    };
+                    self.cut(input, flow, Partitioning::Range { keys: keys.clone(), bounds });
+                    return None;
+                }
+                _ if limit.is_some() && output.top_rows == *limit => return gathered(flow),
+                _ => {}
+            }
         }
-        let Some((source, output)) = runs else {
-            **input = Relation::Sort { input: Box::new(take(input)), keys: keys.clone(), limit: *limit };
-            let count = self.shape.extents_for(self.bytes(input));
-            self.cut(input, flow, Partitioning::Sorted { keys: keys.clone(), count });
-            return None;
+        if keys.is_empty() || tasks == 1 {
+            return self.gather(input, flow).and_then(gathered);
+        }
+        self.start_sort(input, flow, keys, *limit);
+        None
+    }
+
+    /// Starts the first stage of a sort that is too large for one task. Only that sort reads its output.
+    fn start_sort(&mut self, input: &mut Relation, flow: Flow, keys: &[SortKey], limit: Option<u64>) {
+        let tasks = flow.tasks(&self.shape);
+        let ranges = self.shape.ranges_for(tasks.min(self.shape.cores.into()), self.bytes_to_hold(input));
+        let size = (SAMPLES_PER_RANGE * ranges / tasks).clamp(MIN_SAMPLES_PER_TASK, MAX_SAMPLES_PER_TASK);
+        let output = match limit {
+            Some(..=MAX_TOP_ROWS) => Partitioning::Whole,
+            _ => Partitioning::Sampled { keys: keys.to_vec(), size: size as u32 },
         };
-        if let Some(fetch) = limit.take() {
-            *relation = Relation::Limit { input: Box::new(take(relation)), skip: 0, fetch: Some(fetch) };
-            return self.place(relation);
+        if limit.is_some() {
+            *input = Relation::Sort { input: Box::new(take(input)), keys: keys.to_vec(), limit };
         }
-        Some(Flow { spread: Spread::Ranged(source, output), ordered: true, ..flow })
+        self.cut(input, Flow { ordered: false, ..flow }, output);
     }
 
     pub(super) fn place_limit_by(&mut self, input: &mut Relation, counts: &mut Relation) -> Option<Flow> {

@@ -30,6 +30,8 @@ pub struct Tables(BTreeMap<SourceId, RecordBatch>);
 pub struct Run {
     pub rows: Vec<Row>,
     pub stages: Vec<Arc<Stage>>,
+    /// The most rows that one task of the last stage wrote.
+    pub largest_task_rows: u64,
 }
 
 impl Run {
@@ -91,11 +93,17 @@ impl Tables {
 
     /// Also checks that no stage reads a released one, and that every stage is released in the end.
     pub fn distributed(&self, query: &Query, shape: ClusterShape) -> Run {
+        self.on_changing_cluster(query, shape, shape)
+    }
+
+    /// The cluster changes to `later` once the first stages have been planned.
+    pub fn on_changing_cluster(&self, query: &Query, shape: ClusterShape, later: ClusterShape) -> Run {
         let (storage, mut graph) = (Storage::in_memory(), self.graph(query, shape));
         let (mut running, mut stages, mut released) = (Vec::new(), Vec::<Arc<Stage>>::new(), BTreeSet::new());
         let mut outputs = Outputs::new();
         loop {
             running.extend(graph.advance().unwrap());
+            graph.set_shape(later);
             released.extend(graph.release());
             assert!(
                 stages.len() < 200,
@@ -117,12 +125,12 @@ impl Tables {
                 let pieces = manifests.iter().flat_map(|manifest| manifest.pieces()).collect();
                 let batches = crossdock_exchange::read(
                     pieces,
-                    None,
                     &stage.fragment.types(),
                     Exchange::new(storage),
                     resources(),
                 );
-                return Run { rows: rows_of(batches, &stage.fragment), stages };
+                let largest_task_rows = manifests.iter().map(|manifest| manifest.rows()).max().unwrap_or(0);
+                return Run { rows: rows_of(batches, &stage.fragment), stages, largest_task_rows };
             }
         }
     }
@@ -201,10 +209,11 @@ impl Leaves for TaskLeaves {
     }
 
     fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
-        let Source::Pieces { pieces, range } = self.sources[&source].clone() else {
+        let Source::Pieces { pieces, subdivision } = self.sources[&source].clone() else {
             panic!("an exchange needs pieces")
         };
-        Ok(crossdock_exchange::read(pieces, range, types, Exchange::new(self.storage.clone()), resources()))
+        let rows = crossdock_exchange::read(pieces, types, Exchange::new(self.storage.clone()), resources());
+        Ok(crossdock_exchange::keep_subdivision(rows, subdivision))
     }
 
     fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {
@@ -216,7 +225,7 @@ impl Leaves for TaskLeaves {
 const WORKERS: u32 = 3;
 
 fn homes_of(stage: &Stage) -> Arc<[WorkerId]> {
-    let Partitioning::Hash { count, .. } = stage.output else { return Arc::new([]) };
+    let Some(count) = stage.output.partitions() else { return Arc::new([]) };
     (0..count).map(|partition| WorkerId((partition * WORKERS / count).into())).collect()
 }
 

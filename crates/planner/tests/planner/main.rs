@@ -3,4 +3,5 @@
 mod cluster;
 mod random_plans;
 mod relations;
+mod sizes;
 mod strategies;

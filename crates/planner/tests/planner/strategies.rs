@@ -9,12 +9,12 @@ use crate::cluster::{Run, Tables, tiny_shape};
 use crate::relations::*;
 
 /// Columns: a unique key, and the key modulo ten.
-fn unique(tables: &mut Tables, rows: usize) -> Relation {
+pub fn unique(tables: &mut Tables, rows: usize) -> Relation {
     tables.scan(rows, 2, |row, column| Some(if column == 0 { row } else { row % 10 } as i64))
 }
 
 /// Like `unique`, but half of the rows share one key.
-fn skewed(tables: &mut Tables, rows: usize) -> Relation {
+pub fn skewed(tables: &mut Tables, rows: usize) -> Relation {
     tables.scan(rows, 2, |row, column| Some(if column == 0 && row % 2 == 0 { 7 } else { row as i64 }))
 }
 
@@ -85,16 +85,6 @@ fn grouping_by_the_join_key_takes_an_exchange_only_if_a_partition_was_split() {
         let run = run(&tables, aggregate(pairs, vec![0], vec![call("count", vec![])]), tiny_shape(8, 0));
         assert_eq!(run.stages.len(), stages);
     }
-}
-
-#[test]
-fn a_large_sort_is_merged_by_many_tasks_even_when_one_key_is_hot() {
-    let mut tables = Tables::default();
-    let query = query(sort(skewed(&mut tables, 2000), vec![ascending(0), ascending(1)], None));
-    let run = tables.distributed(&query, tiny_shape(8, 0));
-    assert_eq!(run.rows, tables.in_one_task(&query));
-    assert_eq!(run.stages.len(), 2);
-    assert!(run.stages[1].task_count() >= 8);
 }
 
 #[test]
