@@ -28,7 +28,7 @@ EVIDENCE = {
     "joined by partitions": ("stages", "tasks > 1 AND plan LIKE '% join (%' AND plan NOT LIKE '%Scan %' AND plan NOT LIKE '%(broadcast%'"),
     "split a hot partition": ("stages", "plan LIKE '%(split hot partition%'"),
     "aggregated in two phases": ("stages", "plan ILIKE '%partial%'"),
-    "sorted by ranges": ("stages", "plan LIKE '%in sorted runs%'"),
+    "sorted by ranges": ("stages", "plan LIKE '%divided into % ranges%'"),
     "sent a scout": ("stages", "plan LIKE '%the answer of a scout%'"),
     "made a shortlist": ("stages", "plan LIKE '%Shortlist%'"),
     "spilled": ("tasks", "state = 'committed' AND spilled_bytes > 0"),
