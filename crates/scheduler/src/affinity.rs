@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use crossdock_protocol::{TaskId, WorkerId};
 
 use crate::fairness::Lane;
+use crate::locality::Locality;
 use crate::pool::Pool;
 use crate::worker::Worker;
 use crate::{StageSpec, WorkerState};
@@ -173,15 +174,15 @@ impl Affinities {
         Some(task)
     }
 
-    /// Gives a home to each task that reads a table and has none. No worker gets much more than its share,
-    /// which makes this consistent hashing with bounded loads. Returns whether most homes are warm.
-    pub(crate) fn deal_out(&self, spec: &mut StageSpec, pool: &Pool) -> bool {
-        spec.homes.resize(spec.tasks as usize, None);
+    /// Gives a home to each task that reads a table. No worker gets much more than its share,
+    /// which makes this consistent hashing with bounded loads. Also returns whether most homes are warm.
+    pub(crate) fn deal_out(&self, spec: &StageSpec, pool: &Pool) -> (Vec<Option<WorkerId>>, Locality) {
+        let mut homes = vec![None; spec.tasks as usize];
         let all_cores = pool.capacity().cores.max(1);
         let mut dealt = HashMap::<WorkerId, u64>::new();
         let mut warm_tasks = 0;
-        for (home, affinity) in spec.homes.iter_mut().zip(&spec.affinity) {
-            let (None, &Some(affinity)) = (*home, affinity) else { continue };
+        for (home, affinity) in homes.iter_mut().zip(&spec.affinity) {
+            let &Some(affinity) = affinity else { continue };
             let wants_more = |worker: &&Worker| {
                 let share = (u64::from(spec.tasks) * u64::from(worker.spec.cores)).div_ceil(all_cores.into());
                 dealt.get(&worker.spec.id).is_none_or(|&tasks| tasks <= share + share / 4)
@@ -195,6 +196,6 @@ impl Affinities {
                 *dealt.entry(id).or_default() += 1;
             }
         }
-        2 * warm_tasks > spec.tasks
+        (homes, if 2 * warm_tasks > spec.tasks { Locality::WarmCaches } else { Locality::ColdCaches })
     }
 }

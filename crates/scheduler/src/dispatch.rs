@@ -4,7 +4,7 @@ use crossdock_protocol::{AttemptId, QueryId, TaskId, WorkerId};
 
 use crate::affinity::Choice;
 use crate::fairness::Lane;
-use crate::homes;
+use crate::locality;
 use crate::worker::{Attempt, Grant, Need, Worker};
 use crate::{AttemptCause, Command, Scheduler};
 
@@ -60,21 +60,18 @@ impl Scheduler {
             return Some(retry);
         }
         query.stages.values_mut().filter(|stage| stage.may_begin()).find_map(|stage| {
-            let task = homes::next_task(stage, &self.pool, lane, self.now)?;
+            let task = locality::next_task(stage, &self.pool, lane, self.now)?;
             Some(stage.begin(task, self.now))
         })
     }
 
-    /// A task that is wanted goes back in its stage's line if its inputs are being recomputed, or if it has
-    /// never run and its query waits for uploads.
+    /// A task that is wanted goes back in its stage's line if its inputs are being recomputed.
     pub(crate) fn may_start(&mut self, id: TaskId) -> bool {
         if !self.still_wanted(id) {
             return false;
         }
-        let awaits_uploads = self.queries[&id.stage.query].awaits_uploads;
         let stage = self.stage(id.stage).expect("the task is wanted");
-        let is_held_back = awaits_uploads && stage.history(id.number).attempts == 0;
-        let may_start = stage.is_runnable() && !is_held_back;
+        let may_start = stage.is_runnable();
         if !may_start {
             stage.put_in_line(id.number);
         }
@@ -145,6 +142,7 @@ impl Scheduler {
 
     pub(crate) fn start(&mut self, id: TaskId, worker: WorkerId, grant: Grant) {
         let query = self.queries.get_mut(&id.stage.query).expect("the task is wanted");
+        let homes = query.homes_of(id.stage.number);
         let stage = query.stages.get_mut(&id.stage.number).expect("the task is wanted");
         let prepaid = stage.cpu_per_task();
         let warmth = stage.affinity(id.number).map(|affinity| self.affinities.record_read(affinity, worker));
@@ -169,6 +167,7 @@ impl Scheduler {
                 stopped: None,
                 preempted: false,
                 warmth,
+                homes: homes.clone(),
             });
             if grant.lane == Lane::Bulk {
                 worker.last_bulk_start = self.now;
@@ -176,6 +175,6 @@ impl Scheduler {
             worker.priority(lane)
         });
         let (memory_bytes, priority) = (grant.bytes, priority.expect("the worker is in the pool"));
-        self.commands.push(Command::Start { worker, attempt, cause, memory_bytes, priority });
+        self.commands.push(Command::Start { worker, attempt, cause, memory_bytes, priority, homes });
     }
 }

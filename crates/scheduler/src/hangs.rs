@@ -63,6 +63,7 @@ impl Scheduler {
             self.pool.change(id, |worker| worker.state = WorkerState::Hanging);
         } else {
             self.largest_worker = self.largest_worker.max((bytes, self.now));
+            self.reconsider_copies(None);
         }
     }
 }

@@ -1,105 +1,132 @@
-//! Gives each partition of an exchange a home worker, and runs its consumer there.
+//! Gives each shard of an exchange a home: the worker to which producers push it, and on which it is read.
 //!
-//! Producers push each partition to its home, so a consumer that runs at home reads from the local
-//! disk. A home is only a preference: a task can fetch its input from anywhere. It waits for a slot
-//! at home while that is likely to be quicker than moving the input again (delay scheduling).
+//! The shards are dealt again whenever workers come or go. A lost home's shards are spread over the
+//! survivors, and a worker that joins takes its share from those that have most. As few move as possible.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use crossdock_protocol::{QueryId, WorkerId};
+use crossdock_protocol::{Layout, QueryId, WorkerId};
+use itertools::{Itertools, izip};
 
-use crate::fairness::Lane;
 use crate::pool::Pool;
-use crate::stage::Stage;
 use crate::worker::Worker;
 
-/// A task that would wait longer than this for its home runs on an idle core elsewhere.
-const LOCALITY_WAIT: Duration = Duration::from_millis(300);
+/// Each worker gets this many shards, so that as many survivors can share them.
+const SHARDS_PER_WORKER: u32 = 8;
 
-/// A home that has had no slot come free for this long may have none for hours. Its tasks take any slot.
-const HOME_STANDSTILL: Duration = Duration::from_secs(3);
+/// An exchange that begins on a small cluster has at least this many, so that it can use a grown one.
+const MIN_SHARDS: u32 = 64;
 
-/// What a stage's tasks find at their homes, if they have any.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Locality {
-    /// Their partitions of an exchange.
-    Exchange,
-    /// Their table data.
-    WarmCaches,
-    /// Nothing yet, so no slot should stay empty for the sake of a home.
-    ColdCaches,
-}
+/// Dealing takes time for each shard. Once this many have been dealt, further changes wait for the next tick.
+const SHARDS_PER_TICK: u32 = 4096;
 
-/// The home of each partition.
 pub(crate) struct Homes {
-    /// Empty if no worker could be a home.
-    pub(crate) by_partition: Arc<[WorkerId]>,
+    pub(crate) layout: Layout,
+    /// It is empty while no worker can be a home.
+    pub(crate) by_shard: Arc<[WorkerId]>,
+    /// Set when workers have come or gone since the shards were dealt.
+    pub(crate) is_outdated: bool,
+    /// By shard: the number of the deal in which it last moved.
+    moved: Vec<u64>,
+    deals: u64,
+    dealt_since_tick: u32,
 }
 
 impl Homes {
-    /// Each worker gets a run of neighbouring partitions, in proportion to its cores. Queries begin at
-    /// different workers, so that small exchanges do not all use the same few.
-    pub(crate) fn choose(pool: &Pool, query: QueryId, partitions: u32) -> Self {
-        let mut cores = cores_of_candidates(pool);
-        if cores.is_empty() {
-            return Self { by_partition: Arc::new([]) };
+    pub(crate) fn new(pool: &Pool, query: QueryId, partitions: u32) -> Self {
+        let wanted = (pool.capacity().workers * SHARDS_PER_WORKER).max(MIN_SHARDS);
+        // A query with very many partitions is one that workers may be added for.
+        let shards = wanted.max(partitions / SHARDS_PER_WORKER).min(partitions);
+        let mut homes = Self {
+            layout: Layout { partitions, shards },
+            by_shard: Arc::default(),
+            is_outdated: true,
+            moved: vec![0; shards as usize],
+            deals: 0,
+            dealt_since_tick: 0,
+        };
+        homes.update(pool, query);
+        homes
+    }
+
+    pub(crate) fn of_partition(&self, partition: u32) -> Option<WorkerId> {
+        self.by_shard.get(self.layout.shard_of(partition) as usize).copied()
+    }
+
+    pub(crate) fn tick(&mut self) {
+        self.dealt_since_tick = 0;
+    }
+
+    /// Deals the shards again if that is due. Returns whether any has moved.
+    pub(crate) fn update(&mut self, pool: &Pool, query: QueryId) -> bool {
+        if !self.is_outdated || self.dealt_since_tick > SHARDS_PER_TICK {
+            return false;
         }
-        let first_worker = cores[query.number as usize % cores.len()];
-        let first_core = cores.partition_point(|&worker| worker < first_worker);
-        cores.rotate_left(first_core);
-        let home_of = |partition: usize| cores[partition * cores.len() / partitions as usize];
-        Self { by_partition: (0..partitions as usize).map(home_of).collect() }
-    }
-
-    /// Deals the partitions of a lost home out to the other workers, so that none gets them all.
-    pub(crate) fn replace(&mut self, pool: &Pool, lost: WorkerId) {
-        if !self.by_partition.contains(&lost) {
-            return;
+        self.is_outdated = false;
+        self.dealt_since_tick += self.layout.shards + pool.capacity().workers;
+        let candidates: Vec<_> = pool.iter().filter(|worker| worker.can_be_home()).collect();
+        let homes = match &self.by_shard[..] {
+            _ if candidates.is_empty() => Vec::new(),
+            [] => deal(&candidates, query, self.layout.shards as usize),
+            before => rebalance(&candidates, before, &self.moved),
+        };
+        if *homes == *self.by_shard {
+            return false;
         }
-        let mut others: Vec<_> = candidates(pool).map(|worker| worker.spec.id).collect();
-        let first = others.partition_point(|&worker| worker < lost);
-        others.rotate_left(first);
-        let mut successors = others.into_iter().cycle();
-        let new_home = |&home: &WorkerId| if home == lost { successors.next() } else { Some(home) };
-        let replaced: Option<Arc<[_]>> = self.by_partition.iter().map(new_home).collect();
-        self.by_partition = replaced.unwrap_or_else(|| Arc::new([]));
+        self.deals += 1;
+        for (moved, before, after) in izip!(&mut self.moved, &*self.by_shard, &homes) {
+            if before != after {
+                *moved = self.deals;
+            }
+        }
+        self.by_shard = homes.into();
+        true
     }
 }
 
-fn candidates(pool: &Pool) -> impl Iterator<Item = &Worker> {
-    pool.iter().filter(|worker| worker.can_be_home())
+/// Each worker gets a run of neighbouring shards, in proportion to its cores. Queries begin at
+/// different workers, so that small exchanges do not all use the same few.
+fn deal(candidates: &[&Worker], query: QueryId, shards: usize) -> Vec<WorkerId> {
+    let (earlier, later) = candidates.split_at(query.number as usize % candidates.len());
+    let cores_of = |worker: &&Worker| std::iter::repeat_n(worker.spec.id, worker.spec.cores.max(1) as usize);
+    let cores: Vec<_> = later.iter().chain(earlier).flat_map(cores_of).collect();
+    (0..shards).map(|shard| cores[shard * cores.len() / shards]).collect()
 }
 
-/// Each worker that can be a home, once for each of its cores, in the order of their ids.
-fn cores_of_candidates(pool: &Pool) -> Vec<WorkerId> {
-    let cores = |worker: &Worker| std::iter::repeat_n(worker.spec.id, worker.spec.cores.max(1) as usize);
-    candidates(pool).flat_map(cores).collect()
+/// The shards that moved last are the first to move again, since their homes hold least of them. So a worker
+/// that replaces a lost one gets that one's shards.
+fn rebalance(candidates: &[&Worker], before: &[WorkerId], moved: &[u64]) -> Vec<WorkerId> {
+    let mut workers = before.to_vec();
+    let mut vacancies = quotas(candidates, &workers);
+    let mut homeless = Vec::new();
+    for shard in (0..workers.len()).sorted_by_key(|&shard| moved[shard]) {
+        match vacancies.get_mut(&workers[shard]) {
+            Some(vacant) if *vacant > 0 => *vacant -= 1,
+            _ => homeless.push(shard),
+        }
+    }
+    homeless.sort_unstable();
+    let takers = vacancies.into_iter().flat_map(|(worker, vacant)| std::iter::repeat_n(worker, vacant));
+    for (shard, taker) in homeless.into_iter().zip_eq(takers) {
+        workers[shard] = taker;
+    }
+    workers
 }
 
-/// The task of `stage` that should begin now. `None` if they all do better to wait for their homes.
-pub(crate) fn next_task(stage: &Stage, pool: &Pool, lane: Lane, now: Instant) -> Option<u32> {
-    // A task without a home goes first, since it must fetch its input and so takes longest.
-    if let Some(task) = stage.first_in_line(None) {
-        return Some(task);
+/// How many shards each candidate should have. Those that division leaves over stay where they are, if they can.
+fn quotas(candidates: &[&Worker], homes: &[WorkerId]) -> BTreeMap<WorkerId, usize> {
+    let cores_of = |worker: &&Worker| worker.spec.cores.max(1) as usize;
+    let all_cores: usize = candidates.iter().map(cores_of).sum();
+    let quota = |worker: &&Worker| (worker.spec.id, homes.len() * cores_of(worker) / all_cores);
+    let mut quotas: BTreeMap<_, _> = candidates.iter().map(quota).collect();
+    let left_over = homes.len() - quotas.values().sum::<usize>();
+    let counts = homes.iter().counts();
+    let has_more =
+        |(worker, quota): &(&WorkerId, &mut usize)| counts.get(worker).is_some_and(|count| count > quota);
+    for (_, quota) in quotas.iter_mut().sorted_by_key(|entry| Reverse(has_more(entry))).take(left_over) {
+        *quota += 1;
     }
-    if let Some(task) = pool.open(lane).find_map(|worker| stage.first_in_line(Some(worker.spec.id))) {
-        return Some(task);
-    }
-    let (home, task, waiting) = stage.lines().max_by_key(|&(_, _, waiting)| waiting)?;
-    if lane == Lane::Express || stage.locality == Locality::ColdCaches {
-        return Some(task);
-    }
-    let home = home.and_then(|home| pool.get(home));
-    if home.is_none_or(|home| now - home.last_bulk_start > HOME_STANDSTILL) {
-        return Some(task);
-    }
-    let cores = home.map_or(1, |worker| worker.spec.cores.max(1));
-    // The last task in the line waits for about this many rounds of the tasks ahead of it.
-    let rounds = (waiting as u32 - 1) / (2 * cores);
-    let expected_wait = stage.mean_elapsed().unwrap_or_default() * rounds;
-    let is_overdue = expected_wait.max(now - stage.last_begun) > LOCALITY_WAIT;
-    let has_idle_core = pool.open(lane).next().is_some_and(|worker| worker.has_idle_core(lane));
-    // A scan that misses the cache waits for the store, for which it needs no core.
-    (is_overdue && (has_idle_core || stage.locality == Locality::WarmCaches)).then_some(task)
+    quotas
 }

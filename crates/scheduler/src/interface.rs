@@ -1,9 +1,14 @@
 //! What the scheduler is told, and what it asks for.
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use crossdock_protocol::messages::{Priority, UploadScope};
-use crossdock_protocol::{AttemptId, Error, Fingerprint, QueryId, StageId, TaskId, UserId, WorkerId};
+use crossdock_protocol::messages::Priority;
+use crossdock_protocol::{
+    AttemptId, CopyTarget, Error, Fingerprint, Holding, Location, QueryId, StageId, TaskId, UserId,
+    WinnerSet, WorkerId,
+};
 use serde::{Serialize, Serializer};
 
 #[derive(Clone, Debug)]
@@ -29,13 +34,12 @@ pub enum Event {
         worker: WorkerId,
         attempt: AttemptId,
     },
-    /// Answers [`Command::Upload`].
-    Uploaded {
+    /// Answers [`Command::Copy`].
+    Copied {
         worker: WorkerId,
-        attempt: AttemptId,
-        /// That of the order which this answers.
-        scope: UploadScope,
-        outcome: Result<(), Error>,
+        id: u64,
+        /// The winners that the worker could not get whole. It has copied all the others.
+        outcome: Result<WinnerSet, Error>,
     },
     /// From now on, whenever the user has tasks to start, this many in a hundred running attempts are owed to them.
     /// Zero removes the floor.
@@ -81,11 +85,18 @@ pub struct Health {
     pub missed_stores: usize,
     pub reaches_peers: bool,
     pub draining: bool,
+    /// Copies that are not in the store take most of the room that it has for copies.
+    pub is_short_of_room: bool,
 }
 
 impl Health {
-    pub const WELL: Self =
-        Self { reaches_stores: true, missed_stores: 0, reaches_peers: true, draining: false };
+    pub const WELL: Self = Self {
+        reaches_stores: true,
+        missed_stores: 0,
+        reaches_peers: true,
+        draining: false,
+        is_short_of_room: false,
+    };
 }
 
 /// What a successful attempt wrote.
@@ -93,15 +104,8 @@ impl Health {
 pub struct Output {
     pub rows: u64,
     pub fingerprint: Fingerprint,
-    /// `None` if all of it is in the store or the coordinator.
-    pub copies: Option<Copies>,
-}
-
-/// The attempt's own worker holds the whole output, and these hold it once more between them.
-#[derive(Clone, Debug)]
-pub struct Copies {
-    /// Sorted. None is on the producer's machine.
-    pub replicas: Vec<WorkerId>,
+    pub bytes: u64,
+    pub location: Location,
 }
 
 #[derive(Clone, Debug)]
@@ -119,20 +123,33 @@ pub enum Command {
         cause: AttemptCause,
         memory_bytes: u64,
         priority: Priority,
+        /// The worker to which it pushes each shard. It is empty if the output is not partitioned.
+        homes: Arc<[WorkerId]>,
     },
     Stop {
         worker: WorkerId,
         attempt: AttemptId,
     },
-    /// Have this worker put a winner's output in the store.
-    Upload {
+    /// Have this worker make one more copy of these shards of these winners.
+    Copy {
         worker: WorkerId,
-        attempt: AttemptId,
-        scope: UploadScope,
+        stage: StageId,
+        /// No other order has the same.
+        id: u64,
+        shards: Range<u32>,
+        winners: WinnerSet,
+        /// Where they are, besides where the stage's log says.
+        sources: Vec<Holding>,
+        target: CopyTarget,
+    },
+    /// Every shard of these winners has been saved, so workers may evict their copies.
+    Saved {
+        stage: StageId,
+        winners: WinnerSet,
     },
     /// Close this worker's connection. The scheduler has already forgotten it.
     Expel(WorkerId),
-    /// Issued once for every `Start`.
+    /// Issued once for every `Start`. An attempt that is committed is appended to its stage's log.
     Ended {
         attempt: AttemptId,
         state: AttemptState,
@@ -147,7 +164,7 @@ pub enum Command {
     Withdraw(TaskId),
     /// Keep the output of this winner, which is about to be withdrawn, until its query ends.
     SetAside(AttemptId),
-    /// This attempt, which was set aside, is its task's winner again.
+    /// This attempt, which was set aside, is its task's winner again, and is appended to its stage's log again.
     Reinstate(AttemptId),
     /// Forget all of this stage's winners, and delete their output. It is not needed, or is out of date.
     Discard(StageId),
@@ -170,6 +187,8 @@ pub struct WorkerSpec {
     pub id: WorkerId,
     /// The same after a restart, so that tasks find the files that it has cached.
     pub home: u64,
+    /// Workers with the same number are taken to fail together.
+    pub machine: u64,
     pub cores: u32,
     pub grantable_bytes: u64,
 }
@@ -188,14 +207,21 @@ pub struct StageSpec {
     pub horizon: Option<u32>,
     /// By task, and may be empty. Tasks with the same number prefer the same worker.
     pub affinity: Vec<Option<u64>>,
-    /// By task, and may be empty: the worker that holds most of its input.
-    pub homes: Vec<Option<WorkerId>>,
-    /// How many partitions its output is hashed into, or 0.
+    /// By task, and may be empty: what it mostly reads.
+    pub near: Vec<Option<Near>>,
+    /// How many partitions its output has, or 0 if it is not partitioned.
     pub partitions: u32,
     /// Whether every run of a task puts the same rows in each partition, though perhaps in another order.
     pub is_reproducible: bool,
     /// Whether some of its tasks share out one input task's output by its segments.
     pub splits_input_tasks: bool,
+}
+
+/// A part of the output of the stage with the number `input`. A task prefers the worker that holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Near {
+    Partition { input: u32, partition: u32 },
+    Task { input: u32, task: u32 },
 }
 
 /// What the connected workers add up to.

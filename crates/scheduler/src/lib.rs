@@ -12,54 +12,69 @@
 //! - An attempt holds its slot and memory until it reports or its worker is gone, so the grants on
 //!   a worker never add up to more than it offered.
 //! - A stage's output is deleted only when all that was made from it is in the store, or not needed.
-//! - Nothing waits for ever on one chosen worker. An attempt, an upload or a claim that does not get on
+//! - Nothing waits for ever on one chosen worker. An attempt, a copy or a claim that does not get on
 //!   is given to another, so a finite query ends while half of the workers are well.
 //!
 //! `dispatch` places the tasks of the queries that `admission` lets run, in the order that
-//! `fairness` chooses, where `pool` has room and `homes` or `affinity` has their input. `claims` places
+//! `fairness` chooses, where `pool` has room and `locality` or `affinity` has their input. `claims` places
 //! those that have had trouble. `outcomes` decides what follows an attempt, and `timers`, `stragglers`,
 //! `preemption`, `starvation` and `overdue` what follows from time passing. `hangs` keeps tasks from machines that
-//! keep hanging. `durability` gets outputs into the store, and `recovery` has those that were lost computed again.
+//! keep hanging.
+//!
+//! `homes` says where outputs are pushed, and each stage's `ledger` where they are. `durability` has what is left with
+//! one copy copied again, `checkpoints` has outputs saved when their `risk` pays for it, and `recovery` has those
+//! that were lost computed again.
 
 mod admission;
 mod affinity;
+mod band;
+mod checkpoints;
 mod claims;
+mod copying;
 mod dispatch;
 mod durability;
 mod fairness;
 mod hangs;
 mod homes;
 mod interface;
+mod job;
+mod ledger;
+mod locality;
 mod outcomes;
 mod overdue;
 mod pool;
 mod preemption;
 mod query;
 mod recovery;
+mod repair;
+mod risk;
 mod stage;
 mod starvation;
 mod stragglers;
 mod task;
 mod timers;
+mod transfer;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::ops::Range;
 use std::time::Instant;
 
 use admission::{Admission, Standing};
 use affinity::Affinities;
-use crossdock_protocol::{AttemptId, Error, QueryId, StageId, TaskId, WorkerId};
+use crossdock_protocol::{AttemptId, Error, Holding, Layout, QueryId, StageId, TaskId, WorkerId};
 use fairness::{Lane, Turns};
 use hangs::Hangs;
-use homes::{Homes, Locality};
+use homes::Homes;
 pub use interface::{
-    AttemptCause, AttemptState, Capacity, Command, Copies, Event, Failure, Health, Output, StageSpec,
+    AttemptCause, AttemptState, Capacity, Command, Event, Failure, Health, Near, Output, StageSpec,
     WorkerLoad, WorkerSpec, WorkerState,
 };
+use locality::Locality;
 use pool::Pool;
 use query::{Query, heavy_cpu};
 pub use recovery::LOST_STORE_PATIENCE;
+use risk::Losses;
 use stage::Stage;
 use task::Task;
 pub use timers::{STORE_PATIENCE, TICK};
@@ -90,6 +105,13 @@ pub struct Scheduler {
     last_start: [Instant; 2],
     last_preemption: [Instant; 2],
     last_relief: Instant,
+    losses: Losses,
+    /// Whether any worker was short of room for copies at the last tick.
+    is_short_of_room: bool,
+    /// Jobs and orders for copies are numbered from this one sequence.
+    last_copy_number: u64,
+    /// The workers that may be able to begin a job that they have queued.
+    workers_with_jobs: BTreeSet<WorkerId>,
     commands: Vec<Command>,
 }
 
@@ -113,6 +135,10 @@ impl Scheduler {
             last_start: [now; 2],
             last_preemption: [now; 2],
             last_relief: now,
+            losses: Losses::default(),
+            is_short_of_room: false,
+            last_copy_number: 0,
+            workers_with_jobs: BTreeSet::new(),
             commands: Vec::new(),
         }
     }
@@ -132,9 +158,7 @@ impl Scheduler {
                     return Vec::new();
                 }
             }
-            Event::Uploaded { worker, attempt, scope, outcome } => {
-                self.finish_upload(worker, attempt, scope, outcome)
-            }
+            Event::Copied { worker, id, outcome } => self.finish_order(worker, id, outcome),
             Event::Finished { worker, attempt, outcome, cpu } => self.finish(worker, attempt, outcome, cpu),
             Event::FloorSet { user, percent } => {
                 self.turns.iter_mut().for_each(|turns| turns.set_floor(user, percent));
@@ -167,6 +191,7 @@ impl Scheduler {
             }
             Event::QueryEnded(query) => self.end_query(query),
         }
+        self.give_orders();
         self.dispatch();
         std::mem::take(&mut self.commands)
     }
@@ -179,13 +204,23 @@ impl Scheduler {
         self.pool.iter().map(worker::Worker::load)
     }
 
-    /// The home of each partition of a stage's output, unless it is not hashed or no worker can be one.
-    pub fn homes(&self, stage: StageId) -> Arc<[WorkerId]> {
-        let homes = self.queries.get(&stage.query).and_then(|query| {
-            let partitions = query.stages.get(&stage.number)?.spec.partitions;
-            query.homes.get(&partitions)
-        });
-        homes.map_or_else(|| Arc::from([]), |homes| homes.by_partition.clone())
+    /// How a stage's partitions are grouped into shards. That never changes.
+    pub fn layout(&self, stage: StageId) -> Layout {
+        self.find_stage(stage).map_or(Layout::WHOLE, |stage| stage.ledger.layout)
+    }
+
+    /// Where these shards of a complete stage's output are, besides where its log says.
+    pub fn holdings(&self, stage: StageId, shards: Range<u32>) -> Vec<Holding> {
+        self.find_stage(stage).map_or_else(Vec::new, |stage| stage.ledger.holdings(shards, &self.pool))
+    }
+
+    /// Whether anyone may yet read the object that the order with this `id` writes. Once false, it stays so.
+    pub fn needs_object(&self, stage: StageId, id: u64) -> bool {
+        self.find_stage(stage).is_some_and(|stage| id >= stage.first_object)
+    }
+
+    fn find_stage(&self, id: StageId) -> Option<&Stage> {
+        self.queries.get(&id.query)?.stages.get(&id.number)
     }
 
     /// Whether nothing is remembered of any query.
@@ -193,31 +228,37 @@ impl Scheduler {
         self.queries.is_empty() && self.turns.iter().all(Turns::is_empty)
     }
 
-    fn add_stage(&mut self, mut spec: StageSpec) {
+    fn add_stage(&mut self, spec: StageSpec) {
         let id = spec.id;
         let Some(query) = self.queries.get_mut(&id.query).filter(|query| !query.ended) else { return };
         assert!(spec.inputs.iter().all(|&input| input < id.number), "stage {id} reads a later stage");
-        let has_homes = query.homes.get(&spec.partitions).is_some_and(|homes| !homes.by_partition.is_empty());
-        if spec.partitions > 0 && !has_homes {
-            query.homes.insert(spec.partitions, Homes::choose(&self.pool, id.query, spec.partitions));
-        }
-        for home in &mut spec.homes {
-            *home = home.filter(|&home| self.pool.get(home).is_some_and(worker::Worker::can_be_home));
+        let layout = match spec.partitions {
+            0 => Layout::WHOLE,
+            count => {
+                query.homes.entry(count).or_insert_with(|| Homes::new(&self.pool, id.query, count)).layout
+            }
+        };
+        // A result that cannot be made in full before its client reads is held up by its inputs.
+        if spec.horizon.is_some_and(|horizon| horizon < spec.tasks) {
+            for (_, input) in query.stages.iter_mut().filter(|(number, _)| spec.inputs.contains(number)) {
+                input.is_awaited = true;
+                input.save_all(self.now);
+            }
         }
         let is_heavy =
             query.lane == Lane::Bulk || spec.task_cpu * spec.tasks > heavy_cpu(self.pool.capacity().cores);
-        let locality = if !is_heavy || spec.homes.iter().any(Option::is_some) {
-            Locality::Exchange
-        } else if self.affinities.deal_out(&mut spec, &self.pool) {
-            Locality::WarmCaches
-        } else {
-            Locality::ColdCaches
+        let reads_tables = is_heavy && spec.near.iter().all(Option::is_none);
+        let (homes, locality) = match reads_tables {
+            true => self.affinities.deal_out(&spec, &self.pool),
+            false => (Vec::new(), Locality::Exchange),
         };
-        let previous = query.stages.insert(id.number, Stage::new(spec, locality, self.now));
+        let mut stage = Stage::new(spec, locality, layout, self.now);
+        stage.set_homes(homes);
+        let previous = query.stages.insert(id.number, stage);
         assert!(previous.is_none(), "stage {id} was added twice");
+        query.locate_tasks(id.number, &self.pool);
         self.complete_if_due(id);
         self.review(id.query);
-        self.schedule_uploads(id.query);
     }
 
     fn change_stage(&mut self, id: StageId, change: impl FnOnce(&mut Stage)) {

@@ -4,6 +4,7 @@
 //! patience meant for another. Operators and cloud providers kill workers in any order that they
 //! please, so a task is blamed for deaths only if they go on while it runs alone and no other worker dies.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_protocol::{AttemptId, Error, ErrorKind, TaskId, WorkerId};
@@ -98,7 +99,10 @@ impl Scheduler {
         if let Some(claim) = worker.claim {
             self.enqueue(claim.task);
         }
-        self.discount_copies(id, Reach::Gone);
+        if !worker.health.draining {
+            self.losses.note(worker.spec.machine, self.pool.capacity().workers + 1, self.now);
+        }
+        self.reconsider_copies(Some(id));
     }
 
     fn retry_after_death(&mut self, attempt: &Attempt, worker: &WorkerSpec) {
@@ -149,19 +153,37 @@ impl Scheduler {
             self.affinities.record_time(warmth, elapsed, cpu);
         }
         self.pool.change(worker, |host| host.note_win(elapsed, cpu));
-        let stored_at = output.copies.is_none().then_some(self.now);
-        let winner = Winner { attempt: attempt.id, rows: output.rows, stored_at };
+        let winner = self.log_winner(attempt, &output);
         let stage = self.stage(id.stage).expect("the task is unsettled");
         stage.history(id.number).winning_bytes = attempt.grant.bytes;
         let task = stage.commit(winner, cpu, elapsed);
         self.stop_attempts(task);
         self.admission.note_progress(id.stage.query, self.now);
         self.hangs.forget(&self.pool.get(worker).expect("it has just reported").spec);
-        if let Some(copies) = output.copies {
-            self.follow_output(id, worker, copies);
-        }
         self.compare_output(id, output.fingerprint);
         self.complete_if_due(id.stage);
+    }
+
+    /// A holder of the output may have failed already. If so, the next review finds out what that has cost.
+    fn log_winner(&mut self, attempt: &Attempt, output: &Output) -> Winner {
+        let id = attempt.id.task;
+        let location = &output.location;
+        let query = self.queries.get_mut(&id.stage.query).expect("the task is unsettled");
+        let mut holders = location.strays.iter().map(|stray| stray.holder).chain([location.producer]);
+        let is_sound = |holder: Option<WorkerId>| {
+            holder.and_then(|id| self.pool.get(id)).is_some_and(|holder| holder.reach == Reach::Full)
+        };
+        let stage = query.stages.get_mut(&id.stage.number).expect("the task is unsettled");
+        let homes = query.homes.get(&stage.spec.partitions);
+        let has_sound_homes = homes.is_none_or(|homes| Arc::ptr_eq(&homes.by_shard, &attempt.homes));
+        let position = stage.ledger.append(id.number, output.bytes, location, &attempt.homes);
+        if location.is_unstored() && stage.is_awaited {
+            stage.save_all(self.now);
+        } else if location.is_unstored() && !(has_sound_homes && holders.all(is_sound)) {
+            stage.ledger.backlog.everything = true;
+        }
+        let stored_at = (!location.is_unstored()).then_some(self.now);
+        Winner { attempt: attempt.id, position, rows: output.rows, stored_at }
     }
 
     fn recover(&mut self, attempt: &Attempt, worker: WorkerId, failure: Failure) {

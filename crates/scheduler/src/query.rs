@@ -2,16 +2,20 @@
 //! has been deleted, since any of them may have to be computed again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::{TaskId, UserId};
+use crossdock_protocol::{TaskId, UserId, WorkerId};
 
+use crate::Near;
 use crate::admission::Standing;
 use crate::fairness::Lane;
 use crate::homes::Homes;
 use crate::overdue::Wait;
+use crate::pool::Pool;
 use crate::stage::Stage;
 use crate::task::Task;
+use crate::worker::Worker;
 
 /// A query that has used this much CPU, or is about to, leaves the express lane. A large cluster holds large
 /// tables, so there the limit is what all its cores do in a moment.
@@ -40,8 +44,6 @@ pub(crate) struct Query {
     pub(crate) retries: VecDeque<TaskId>,
     /// By the number of partitions, so that both sides of a join send a partition to the same worker.
     pub(crate) homes: BTreeMap<u32, Homes>,
-    /// Its uploads are so far behind that it starts no task until they catch up.
-    pub(crate) awaits_uploads: bool,
     /// Its tasks keep failing for want of a store. It begins no new ones until this time.
     pub(crate) parked_until: Option<Instant>,
     /// When it last stopped waiting for a lost store, and had what that held computed again.
@@ -72,7 +74,6 @@ impl Query {
             stages: BTreeMap::new(),
             retries: VecDeque::new(),
             homes: BTreeMap::new(),
-            awaits_uploads: false,
             parked_until: None,
             gave_up_store: None,
             waits_for_store: false,
@@ -93,6 +94,37 @@ impl Query {
         self.cpu_in_sight() > (LARGE_CPU_PER_CORE * cluster_cores).max(MIN_LARGE_CPU)
     }
 
+    /// The home of each shard of a stage's output. It is empty if that is not partitioned, or no worker can be a home.
+    pub(crate) fn homes_of(&self, stage: u32) -> Arc<[WorkerId]> {
+        let homes = self.homes.get(&self.stages[&stage].spec.partitions);
+        homes.map_or_else(Arc::default, |homes| homes.by_shard.clone())
+    }
+
+    /// Lines a stage's tasks up at the workers that now hold what they read.
+    pub(crate) fn locate_tasks(&mut self, stage: u32, pool: &Pool) {
+        let locate = |near: &Option<Near>| {
+            let worker = self.locate((*near)?)?;
+            pool.get(worker).is_some_and(Worker::can_be_home).then_some(worker)
+        };
+        let near = &self.stages[&stage].spec.near;
+        if near.iter().any(Option::is_some) {
+            let homes = near.iter().map(locate).collect();
+            self.stages.get_mut(&stage).expect("it has just been read").set_homes(homes);
+        }
+    }
+
+    fn locate(&self, near: Near) -> Option<WorkerId> {
+        match near {
+            Near::Partition { input, partition } => {
+                self.homes.get(&self.stages.get(&input)?.spec.partitions)?.of_partition(partition)
+            }
+            Near::Task { input, task } => {
+                let input = self.stages.get(&input)?;
+                input.ledger.producer(input.winner(task)?.position)
+            }
+        }
+    }
+
     /// The stage that the client reads, once it has been added.
     pub(crate) fn result(&self) -> Option<&Stage> {
         self.stages.values().next_back().filter(|stage| stage.spec.horizon.is_some())
@@ -104,7 +136,7 @@ impl Query {
     }
 
     pub(crate) fn has_work(&self) -> bool {
-        let may_begin = !self.awaits_uploads && self.parked_until.is_none();
+        let may_begin = self.parked_until.is_none();
         !self.retries.is_empty() || (may_begin && self.stages.values().any(Stage::may_begin))
     }
 

@@ -44,8 +44,15 @@ impl Scheduler {
     /// query's outputs.
     pub(crate) fn review(&mut self, id: QueryId) {
         let now = self.now;
-        let Some(query) = self.live_query(id) else { return };
-        let is_any_needed_again = update_demand(query);
+        // An output that was only kept has not been repaired. Once it is needed again it may prove lost, and so on.
+        loop {
+            let Some(query) = self.live_query(id) else { return };
+            update_demand(query);
+            if !self.protect(id) {
+                break;
+            }
+        }
+        let query = self.live_query(id).expect("a survey ends no query");
         let mut readable = BTreeSet::new();
         let mut unneeded = Vec::new();
         for (&number, stage) in &mut query.stages {
@@ -66,10 +73,6 @@ impl Scheduler {
             self.commands.push(Command::Deliver(id));
         }
         unneeded.into_iter().for_each(|stage| self.discard(stage));
-        // An output that was only kept has not been uploaded, however old it is.
-        if is_any_needed_again {
-            self.schedule_uploads(id);
-        }
         self.requeue(id);
     }
 
@@ -81,7 +84,8 @@ impl Scheduler {
 
     /// Stops a stage's attempts and gives up all of its output.
     fn discard(&mut self, id: StageId) {
-        let tasks = self.stage(id).expect("the query is live").reset();
+        let next_object = self.last_copy_number + 1;
+        let tasks = self.stage(id).expect("the query is live").reset(next_object);
         self.commands.push(Command::Discard(id));
         tasks.into_iter().for_each(|task| self.stop_attempts(task));
     }
@@ -286,14 +290,10 @@ impl Scheduler {
 /// Goes from readers to their inputs, so each stage's demand is final before it is passed on.
 ///
 /// A damaged stage keeps its inputs. Otherwise they would be computed again for each output that proves to be lost.
-///
-/// Returns whether a stage that was kept is needed again.
-fn update_demand(query: &mut Query) -> bool {
-    let mut is_any_needed_again = false;
+fn update_demand(query: &mut Query) {
     let mut needed = BTreeSet::new();
     let mut kept = BTreeSet::new();
     for (number, stage) in query.stages.iter_mut().rev() {
-        is_any_needed_again |= stage.demand == Demand::Kept && needed.contains(number);
         stage.demand = if !stage.released || needed.contains(number) {
             Demand::Needed
         } else if kept.contains(number) {
@@ -307,7 +307,6 @@ fn update_demand(query: &mut Query) -> bool {
             kept.extend(stage.spec.inputs.iter().copied());
         }
     }
-    is_any_needed_again
 }
 
 /// A result's own output always goes to the store or the coordinator, so it cannot be lost with workers.

@@ -7,10 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::{AttemptId, Fingerprint, TaskId, WorkerId};
+use crossdock_protocol::{AttemptId, Fingerprint, Layout, TaskId, WorkerId};
+use roaring::RoaringBitmap;
 
-use crate::durability::Unstored;
-use crate::homes::Locality;
+use crate::job::Job;
+use crate::ledger::Ledger;
+use crate::locality::Locality;
 use crate::task::Task;
 use crate::{AttemptCause, StageSpec};
 
@@ -30,10 +32,20 @@ pub(crate) struct Stage {
     pub(crate) is_damaged: bool,
     /// The tasks that have begun and have no winner.
     pub(crate) unsettled: BTreeMap<u32, Task>,
-    /// The winners whose output is held only by workers.
-    pub(crate) unstored: BTreeMap<u32, Unstored>,
+    pub(crate) ledger: Ledger,
+    /// The copies that are being made of its output, by their numbers.
+    pub(crate) jobs: BTreeMap<u64, Job>,
+    /// Its objects with lower ids have been discarded.
+    pub(crate) first_object: u64,
+    /// The winners that have been saved since workers were last told.
+    pub(crate) newly_saved: RoaringBitmap,
+    pub(crate) last_checkpoint: Instant,
+    /// A client gets no rows until its output is in the store.
+    pub(crate) is_awaited: bool,
     /// When a task last began, or the inputs last became ready.
     pub(crate) last_begun: Instant,
+    /// By task, and may be empty: the worker that holds most of its input.
+    homes: Vec<Option<WorkerId>>,
     /// The tasks that may begin, by the worker that holds their input. `None` stands for any worker.
     waiting: BTreeMap<Option<WorkerId>, BTreeSet<u32>>,
     histories: Vec<History>,
@@ -77,6 +89,8 @@ pub(crate) struct History {
 #[derive(Clone, Copy)]
 pub(crate) struct Winner {
     pub(crate) attempt: AttemptId,
+    /// Its place in the stage's log.
+    pub(crate) position: u32,
     pub(crate) rows: u64,
     /// When the output was last known to have reached the store or the coordinator.
     pub(crate) stored_at: Option<Instant>,
@@ -128,7 +142,7 @@ pub(crate) struct Completion {
 }
 
 impl Stage {
-    pub(crate) fn new(spec: StageSpec, locality: Locality, now: Instant) -> Self {
+    pub(crate) fn new(spec: StageSpec, locality: Locality, layout: Layout, now: Instant) -> Self {
         let mut stage = Self {
             released: false,
             demand: Demand::Needed,
@@ -136,7 +150,13 @@ impl Stage {
             has_inputs: false,
             is_damaged: false,
             unsettled: BTreeMap::new(),
-            unstored: BTreeMap::new(),
+            ledger: Ledger::new(layout),
+            jobs: BTreeMap::new(),
+            first_object: 0,
+            newly_saved: RoaringBitmap::new(),
+            last_checkpoint: now,
+            is_awaited: false,
+            homes: Vec::new(),
             last_begun: now,
             waiting: BTreeMap::new(),
             histories: vec![History::default(); spec.tasks as usize],
@@ -156,12 +176,12 @@ impl Stage {
 
     /// Whether every task of a reader could fetch its part of the output now.
     pub(crate) fn is_readable(&self) -> bool {
-        self.is_complete && self.unstored.values().all(Unstored::is_readable)
+        self.is_complete && self.ledger.unreadable.is_empty()
     }
 
     /// Whether the output is complete, and would outlast any number of workers.
     pub(crate) fn is_safe(&self) -> bool {
-        self.is_complete && self.unstored.is_empty()
+        self.is_complete && self.ledger.unstored.is_empty()
     }
 
     pub(crate) fn is_runnable(&self) -> bool {
@@ -178,7 +198,8 @@ impl Stage {
 
     /// The tasks whose winners' output is in the store or the coordinator.
     pub(crate) fn stored_tasks(&self) -> Vec<u32> {
-        self.winners.by_task.keys().copied().filter(|task| !self.unstored.contains_key(task)).collect()
+        let stored = self.winners.by_task.iter().filter(|(_, winner)| winner.stored_at.is_some());
+        stored.map(|(&task, _)| task).collect()
     }
 
     pub(crate) fn history(&mut self, task: u32) -> &mut History {
@@ -227,7 +248,7 @@ impl Stage {
     }
 
     pub(crate) fn home(&self, task: u32) -> Option<WorkerId> {
-        *self.spec.homes.get(task as usize)?
+        *self.homes.get(task as usize)?
     }
 
     pub(crate) fn put_in_line(&mut self, task: u32) {
@@ -243,9 +264,15 @@ impl Stage {
         }
     }
 
-    /// Lets the tasks whose input was on `worker` run anywhere.
-    pub(crate) fn forget_home(&mut self, worker: WorkerId) {
-        for home in self.spec.homes.iter_mut().filter(|home| **home == Some(worker)) {
+    pub(crate) fn set_homes(&mut self, homes: Vec<Option<WorkerId>>) {
+        self.homes = homes;
+        std::mem::take(&mut self.waiting).into_values().flatten().for_each(|task| self.put_in_line(task));
+    }
+
+    /// Lets the tasks whose input was on `worker` run anywhere, and has the output surveyed.
+    pub(crate) fn note_failure(&mut self, worker: WorkerId) {
+        self.ledger.backlog.everything = true;
+        for home in self.homes.iter_mut().filter(|home| **home == Some(worker)) {
             *home = None;
         }
         if let Some(tasks) = self.waiting.remove(&Some(worker)) {
@@ -308,13 +335,37 @@ impl Stage {
     pub(crate) fn reinstate(&mut self, task: u32) -> Option<Task> {
         let winner = self.history(task).set_aside.take().expect("a winner was set aside");
         self.take_from_line(task);
-        self.winners.add(winner);
+        let position = self.ledger.append_again(winner.position);
+        self.winners.add(Winner { position, ..winner });
         self.unsettled.remove(&task)
     }
 
-    pub(crate) fn mark_stored(&mut self, task: u32, now: Instant) {
-        self.unstored.remove(&task);
+    pub(crate) fn mark_stored(&mut self, position: u32, now: Instant) {
+        self.ledger.close(position);
+        self.newly_saved.insert(position);
+        let task = self.ledger.task(position);
         self.winners.by_task.entry(task).and_modify(|winner| winner.stored_at = Some(now));
+    }
+
+    /// Has all the winners that it has now put in the store.
+    pub(crate) fn save_all(&mut self, now: Instant) {
+        self.ledger.due |= &self.ledger.unstored;
+        self.ledger.backlog.everything = true;
+        self.last_checkpoint = now;
+    }
+
+    /// False once the job's winners are all stored or lost, or nothing is going to read them.
+    pub(crate) fn has_use_for(&self, job: u64) -> bool {
+        let has_winners = |job: &Job| !job.transfer.winners.is_disjoint(&self.ledger.unstored);
+        self.demand == Demand::Needed && self.jobs.get(&job).is_some_and(has_winners)
+    }
+
+    /// Whatever the job has left undone is planned anew.
+    pub(crate) fn drop_job(&mut self, job: u64) {
+        if let Some(Job { transfer, .. }) = self.jobs.remove(&job) {
+            transfer.mark(&mut self.ledger, false);
+            self.ledger.revisit(&transfer.span);
+        }
     }
 
     /// Forgets the task's winner, and puts the task back in line.
@@ -328,14 +379,21 @@ impl Stage {
             winners.leading = task;
             self.is_complete = false;
         }
-        self.unstored.remove(&task);
+        self.ledger.close(winner.position);
         self.put_in_line(task);
     }
 
-    /// Forgets every winner and every attempt. Returns the tasks that were being tried.
-    pub(crate) fn reset(&mut self) -> Vec<Task> {
+    /// Forgets every winner, every attempt, and the objects before `next_object`. Returns the tasks that were being tried.
+    pub(crate) fn reset(&mut self, next_object: u64) -> Vec<Task> {
         self.is_complete = false;
         self.begun = 0;
+        // A winner that was set aside may be in any of the objects.
+        if self.set_aside().next().is_none() {
+            self.ledger.clear();
+            self.jobs.clear();
+            self.first_object = next_object;
+        }
+        self.newly_saved.clear();
         self.abandon_from(0)
     }
 
@@ -368,6 +426,7 @@ impl Stage {
         let tasks = enough.map_or(self.spec.tasks, |rows| self.winners.fewest_tasks_with(rows));
         let abandoned = self.abandon_from(tasks);
         self.is_complete = true;
+        self.ledger.post();
         let has_changed = self.output_tasks.is_some_and(|before| before != tasks);
         self.output_tasks = Some(tasks);
         self.begun = tasks;

@@ -13,7 +13,7 @@ pub const TICK: Duration = Duration::from_millis(50);
 /// A duplicate is always safe, so suspicion can be quick: a false alarm costs only some CPU.
 const SILENT_AFTER: Duration = Duration::from_millis(500);
 
-/// Giving up on a worker's copies costs uploads, and perhaps recomputation, so that waits longer.
+/// Giving up on a worker's copies costs new copies, and perhaps recomputation, so that waits longer.
 const COPIES_LOST_AFTER: Duration = Duration::from_millis(1500);
 
 /// By now the worker's lease has run out, so it has stopped its attempts or will when it wakes.
@@ -32,7 +32,7 @@ impl Scheduler {
     /// Returns whether the heartbeat has changed anything but the time.
     pub(crate) fn hear(&mut self, id: WorkerId, health: Health) -> bool {
         let before = self.pool.change(id, |worker| {
-            let before = (worker.state, worker.health);
+            let before = (worker.state, worker.health, worker.can_be_home());
             worker.last_heard = self.now;
             if worker.health.missed_stores != health.missed_stores {
                 worker.stores_changed = self.now;
@@ -40,7 +40,7 @@ impl Scheduler {
             worker.health = health;
             before
         });
-        let Some(before) = before else { return false };
+        let Some((state_before, health_before, could_be_home)) = before else { return false };
         let (state, reach) = match health {
             Health { reaches_peers: false, draining, reaches_stores, .. } => {
                 let state = match (reaches_stores && self.are_half_isolated(), draining) {
@@ -58,7 +58,11 @@ impl Scheduler {
         let state = if sits_out { WorkerState::Hanging } else { state };
         self.set_reach(id, reach);
         self.set_state(id, state);
-        before != (state, health)
+        let has_homes_changed = self.pool.get(id).is_some_and(|worker| worker.can_be_home() != could_be_home);
+        if has_homes_changed {
+            self.reconsider_copies(None);
+        }
+        has_homes_changed || state != state_before || health != health_before
     }
 
     /// If so, the network does not let workers talk at all, and they exchange rows through the store.
@@ -75,7 +79,7 @@ impl Scheduler {
     fn set_reach(&mut self, id: WorkerId, reach: Reach) {
         let before = self.pool.change(id, |worker| std::mem::replace(&mut worker.reach, reach));
         if before.is_some_and(|before| before < reach) {
-            self.discount_copies(id, reach);
+            self.reconsider_copies(Some(id));
         }
     }
 
@@ -102,9 +106,10 @@ impl Scheduler {
             self.delayed.pop_first();
             self.enqueue(task);
         }
+        self.is_short_of_room = self.pool.iter().any(|worker| worker.health.is_short_of_room);
         for query in self.live_query_ids() {
             self.unpark_if_due(query);
-            self.schedule_uploads(query);
+            self.tend_copies(query);
         }
         self.fill_places();
         self.bill_long_attempts();
@@ -183,8 +188,7 @@ impl Scheduler {
             (self.last_answered, WORKER_PATIENCE, ErrorKind::NotEnoughWorkers, "take tasks", hint)
         };
         let unserved = self.queries.iter().filter(|(_, query)| {
-            let is_waiting = query.has_work() || query.awaits_uploads;
-            !query.ended && is_waiting && self.now - since.max(query.started) > patience
+            !query.ended && query.has_work() && self.now - since.max(query.started) > patience
         });
         for id in unserved.map(|(&id, _)| id).collect::<Vec<_>>() {
             let message = format!("no worker has been able to {what} for {} s", patience.as_secs());

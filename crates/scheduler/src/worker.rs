@@ -3,14 +3,15 @@
 //! Memory is divided so that neither lane can shut the other out: bulk attempts leave a reserve for
 //! express ones, and express attempts always leave one bulk share.
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::messages::{Priority, UploadScope};
-use crossdock_protocol::{AttemptId, TaskId};
+use crossdock_protocol::messages::Priority;
+use crossdock_protocol::{AttemptId, TaskId, WorkerId};
 
 use crate::affinity::Warmth;
 use crate::fairness::Lane;
+use crate::transfer::Orders;
 use crate::{Health, TICK, WorkerLoad, WorkerSpec, WorkerState};
 
 /// Operators are built to work in this much, spilling if they must.
@@ -49,11 +50,7 @@ pub(crate) struct Worker {
     pub(crate) has_hung: bool,
     /// In the future if workers have kept hanging on its machine.
     pub(crate) sits_out_until: Instant,
-    /// The outputs that it is uploading, and the tasks whose outputs it is to upload next.
-    pub(crate) uploads: Vec<(AttemptId, UploadScope)>,
-    pub(crate) queued_uploads: VecDeque<TaskId>,
-    /// When it last completed an upload, or was given one while it had none.
-    pub(crate) upload_progress: Instant,
+    pub(crate) orders: Orders,
     pub(crate) attempts: Vec<Attempt>,
     pub(crate) last_bulk_start: Instant,
     /// A task that starts here as soon as there is room. Other bulk tasks stay away until then.
@@ -89,6 +86,8 @@ pub(crate) struct Attempt {
     pub(crate) preempted: bool,
     /// `None` unless it reads a table.
     pub(crate) warmth: Option<Warmth>,
+    /// Where it pushes each shard.
+    pub(crate) homes: Arc<[WorkerId]>,
 }
 
 #[derive(Clone, Copy)]
@@ -162,9 +161,7 @@ impl Worker {
             has_stalled: false,
             has_hung: false,
             sits_out_until: now,
-            uploads: Vec::new(),
-            queued_uploads: VecDeque::new(),
-            upload_progress: now,
+            orders: Orders::new(now),
             attempts: Vec::new(),
             last_bulk_start: now,
             claim: None,
@@ -211,7 +208,7 @@ impl Worker {
         self.lag += TROUBLE_LAG;
     }
 
-    /// A short silence does not count, since homes last for a whole query.
+    /// A short silence does not count, since moving a shard is dear.
     pub(crate) fn can_be_home(&self) -> bool {
         self.reach == Reach::Full && self.health.reaches_stores && self.state != WorkerState::Hanging
     }

@@ -1,0 +1,54 @@
+//! Runs a task on the worker that holds its input.
+//!
+//! A home is only a preference, since a task can fetch its input from anywhere. It waits for a slot
+//! at home while that is likely to be quicker than moving the input again (delay scheduling).
+
+use std::time::{Duration, Instant};
+
+use crate::fairness::Lane;
+use crate::pool::Pool;
+use crate::stage::Stage;
+
+/// A task that would wait longer than this for its home runs on an idle core elsewhere.
+const LOCALITY_WAIT: Duration = Duration::from_millis(300);
+
+/// A home that has had no slot come free for this long may have none for hours. Its tasks take any slot.
+const HOME_STANDSTILL: Duration = Duration::from_secs(3);
+
+/// What a stage's tasks find at their homes, if they have any.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Locality {
+    /// Their partitions of an exchange.
+    Exchange,
+    /// Their table data.
+    WarmCaches,
+    /// Nothing yet, so no slot should stay empty for the sake of a home.
+    ColdCaches,
+}
+
+/// The task of `stage` that should begin now. `None` if they all do better to wait for their homes.
+pub(crate) fn next_task(stage: &Stage, pool: &Pool, lane: Lane, now: Instant) -> Option<u32> {
+    // A task without a home goes first, since it must fetch its input and so takes longest.
+    if let Some(task) = stage.first_in_line(None) {
+        return Some(task);
+    }
+    if let Some(task) = pool.open(lane).find_map(|worker| stage.first_in_line(Some(worker.spec.id))) {
+        return Some(task);
+    }
+    let (home, task, waiting) = stage.lines().max_by_key(|&(_, _, waiting)| waiting)?;
+    if lane == Lane::Express || stage.locality == Locality::ColdCaches {
+        return Some(task);
+    }
+    let home = home.and_then(|home| pool.get(home));
+    if home.is_none_or(|home| now - home.last_bulk_start > HOME_STANDSTILL) {
+        return Some(task);
+    }
+    let cores = home.map_or(1, |worker| worker.spec.cores.max(1));
+    // The last task in the line waits for about this many rounds of the tasks ahead of it.
+    let rounds = (waiting as u32 - 1) / (2 * cores);
+    let expected_wait = stage.mean_elapsed().unwrap_or_default() * rounds;
+    let is_overdue = expected_wait.max(now - stage.last_begun) > LOCALITY_WAIT;
+    let has_idle_core = pool.open(lane).next().is_some_and(|worker| worker.has_idle_core(lane));
+    // A scan that misses the cache waits for the store, for which it needs no core.
+    (is_overdue && (has_idle_core || stage.locality == Locality::WarmCaches)).then_some(task)
+}

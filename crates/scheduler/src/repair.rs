@@ -1,0 +1,195 @@
+//! Decides who copies which cells of one band.
+//!
+//! A worker that holds cells by shard saves them itself, since that moves nothing between workers and makes one
+//! large object. Cells that only their producers hold are gathered by the shard's new home, whose readers need
+//! them there anyway. Nothing is moved to a worker that is leaving, because such a worker is no home.
+
+use std::cmp::Reverse;
+
+use crossdock_protocol::{CopyTarget, WorkerId};
+use itertools::Itertools;
+use roaring::RoaringBitmap;
+
+use crate::band::Rows;
+use crate::ledger::{Ledger, Span};
+use crate::pool::Pool;
+use crate::transfer::{Transfer, Urgency};
+use crate::worker::{Reach, Worker};
+
+/// A reader pays one request for each object, so objects are large: this part of their writer's memory, up to
+/// the most that is worth writing again after a failure.
+const OBJECT_MEMORY_DIVISOR: u64 = 4;
+const MAX_OBJECT_BYTES: u64 = 256 << 20;
+
+/// A holder is given this many objects of one band at a time.
+const OBJECTS_AT_ONCE: usize = 2;
+
+/// A new home first gathers this much, and then as much as it has each time. Little is then wasted if the shard
+/// moves again, as it does when the lost home's replacement joins.
+const FIRST_GATHER_BYTES: u64 = 512 << 10;
+
+pub(crate) struct Repair<'a> {
+    ledger: &'a Ledger,
+    span: &'a Span,
+    rows: &'a Rows,
+    pool: &'a Pool,
+    plan: Plan,
+}
+
+#[derive(Default)]
+pub(crate) struct Plan {
+    pub(crate) transfers: Vec<Transfer>,
+    /// These winners have a cell without any copy.
+    pub(crate) lost: RoaringBitmap,
+    /// These have one that only an isolated worker holds.
+    pub(crate) unreadable: RoaringBitmap,
+    /// These need a copy that no home can make.
+    pub(crate) doubted: RoaringBitmap,
+}
+
+impl<'a> Repair<'a> {
+    pub(crate) fn new(ledger: &'a Ledger, span: &'a Span, rows: &'a Rows, pool: &'a Pool) -> Self {
+        Self { ledger, span, rows, pool, plan: Plan::default() }
+    }
+
+    /// `home` is that of the band's shards. Winners that are due in the store get the urgency `when_due`.
+    pub(crate) fn plan(mut self, home: Option<WorkerId>, when_due: Urgency) -> Plan {
+        let ledger = self.ledger;
+        let band = ledger.band(self.span);
+        let cover = band.cover(self.rows, self.pool);
+        let unsaved = ledger.unsaved(self.span);
+        self.plan.lost = &unsaved - &cover.present;
+        let present = unsaved & &cover.present;
+        self.plan.unreadable = &present - &cover.served;
+        let open = present - &band.saving - &ledger.doubted;
+        // A checkpoint waits for the one before it, and is then all the larger.
+        let may_save = band.saving.is_empty() || when_due == Urgency::Awaited;
+        let due = if may_save { &open & &ledger.due } else { RoaringBitmap::new() };
+        let exposed = open - &cover.twice;
+        let last_copies = &exposed - &cover.once;
+        let wants = [
+            (&exposed - &last_copies, Urgency::Repair),
+            (last_copies, Urgency::LastCopy),
+            (&due - &exposed, when_due),
+        ];
+        let mut at_producers = RoaringBitmap::new();
+        for (mut winners, urgency) in wants.into_iter().filter(|(winners, _)| !winners.is_empty()) {
+            if *self.span == Span::Whole {
+                self.save_whole(winners, urgency);
+            } else {
+                self.save_at_holders(&mut winners, urgency);
+                at_producers |= winners;
+            }
+        }
+        if *self.span == Span::Whole {
+            let doubted = (&ledger.doubted & &ledger.unstored) - &band.saving - &self.plan.lost;
+            self.save_at_producers(doubted, Urgency::Awaited);
+        } else {
+            let fetchable = home.map_or_else(RoaringBitmap::new, |_| &at_producers & &cover.served);
+            self.plan.doubted = at_producers - &fetchable;
+            // A home that has failed is replaced by the next tick, and the band is then surveyed again.
+            let home = home.and_then(|home| self.pool.get(home));
+            if let Some(home) = home.filter(|home| home.can_be_home() && !band.is_gathering) {
+                self.gather(home, fetchable, &cover.once);
+            }
+        }
+        self.plan
+    }
+
+    /// Has the band's holders save what they have of `winners`, and leaves the others in the set.
+    fn save_at_holders(&mut self, winners: &mut RoaringBitmap, urgency: Urgency) {
+        let held = self.ledger.band(self.span).held.iter();
+        let holders = held.filter_map(|(&id, held)| Some((self.pool.get(id)?, &*held.winners)));
+        // A failing worker has little time, and spends it on what no other has.
+        let is_fit = |holder: &Worker| {
+            holder.can_upload() && (holder.reach == Reach::Full || urgency == Urgency::LastCopy)
+        };
+        let fit = holders.filter(|(holder, _)| is_fit(holder));
+        for (holder, held) in fit.sorted_by_key(|(holder, held)| (holder.reach, Reverse(held.len()))) {
+            let mut share = held & &*winners;
+            if share.is_empty() {
+                continue;
+            }
+            // The cells that a home lacks because they were produced on its own machine are at hand too.
+            let at_hand = self.rows.on_machine(holder.spec.machine);
+            if let Some(at_hand) =
+                at_hand.filter(|_| holder.reach == Reach::Full && *self.span != Span::Whole)
+            {
+                share |= at_hand & &*winners;
+            }
+            *winners -= &share;
+            self.save(Some(holder), share, urgency);
+        }
+    }
+
+    /// Small rows of many producers lie together at one holder, which can make one object of them.
+    fn save_whole(&mut self, mut winners: RoaringBitmap, urgency: Urgency) {
+        self.save_at_holders(&mut winners, urgency);
+        self.save_at_producers(winners, urgency);
+    }
+
+    fn save_at_producers(&mut self, winners: RoaringBitmap, urgency: Urgency) {
+        let by_producer = winners.iter().into_group_map_by(|&position| self.ledger.producer(position));
+        for (producer, positions) in by_producer.into_iter().sorted() {
+            self.save(
+                producer.and_then(|id| self.pool.get(id)),
+                RoaringBitmap::from_iter(positions),
+                urgency,
+            );
+        }
+    }
+
+    fn save(&mut self, saver: Option<&Worker>, mut winners: RoaringBitmap, urgency: Urgency) {
+        let memory_bytes = saver.map_or(self.pool.capacity().share_bytes, |saver| saver.spec.grantable_bytes);
+        let object_bytes = (memory_bytes / OBJECT_MEMORY_DIVISOR).min(MAX_OBJECT_BYTES);
+        for _ in 0..OBJECTS_AT_ONCE {
+            self.order(CopyTarget::Store, saver, &mut winners, object_bytes, urgency);
+        }
+    }
+
+    /// What has no copy on a worker that stays is gathered first, and without a slow start.
+    fn gather(&mut self, home: &Worker, mut winners: RoaringBitmap, lasting: &RoaringBitmap) {
+        let mut last_copies = &winners - lasting;
+        if !last_copies.is_empty() {
+            return self.order(
+                CopyTarget::Keep,
+                Some(home),
+                &mut last_copies,
+                MAX_OBJECT_BYTES,
+                Urgency::LastCopy,
+            );
+        }
+        let held = self.ledger.band(self.span).held.get(&home.spec.id).map_or(0, |held| held.winners.len());
+        let bytes =
+            (held * self.ledger.bytes_per_winner(self.span)).clamp(FIRST_GATHER_BYTES, MAX_OBJECT_BYTES);
+        self.order(CopyTarget::Keep, Some(home), &mut winners, bytes, Urgency::Repair);
+    }
+
+    /// Takes the first of `winners`, up to about `most_bytes`, and plans a transfer of them.
+    fn order(
+        &mut self,
+        target: CopyTarget,
+        worker: Option<&Worker>,
+        winners: &mut RoaringBitmap,
+        most_bytes: u64,
+        urgency: Urgency,
+    ) {
+        if winners.is_empty() {
+            return;
+        }
+        let bytes_per_winner = self.ledger.bytes_per_winner(self.span);
+        let count = (most_bytes / bytes_per_winner).clamp(1, winners.len());
+        let mut taken = winners.clone();
+        taken.remove_biggest(winners.len() - count);
+        taken.optimize();
+        *winners -= &taken;
+        self.plan.transfers.push(Transfer {
+            span: self.span.clone(),
+            winners: taken.into(),
+            bytes: count * bytes_per_winner,
+            target,
+            urgency,
+            first_choice: worker.map(|worker| worker.spec.id),
+        });
+    }
+}
