@@ -4,6 +4,7 @@
 
 mod checkpoint;
 mod error;
+mod exchange;
 mod files;
 #[cfg(feature = "columnar")]
 mod foreign_errors;
@@ -16,9 +17,12 @@ mod size;
 
 pub use checkpoint::Checkpoint;
 pub use error::{Error, ErrorKind, Result};
+pub use exchange::{
+    CopyOrder, CopyTarget, Holder, Holding, Input, Layout, Producers, Selection, Winner, WinnerSet,
+};
 pub use files::{Access, FileId, FileVersion, Grant};
 pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, UserId, WorkerId};
-pub use manifest::{Extent, Fingerprint, Manifest, Piece, Replica, Segment};
+pub use manifest::{Fingerprint, KeySample, Location, Manifest, Stray};
 pub use profile::{OperatorUsage, Profile};
 pub use secret::Secret;
 pub use size::describe_bytes;

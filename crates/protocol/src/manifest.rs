@@ -1,23 +1,29 @@
-//! The index of an attempt's output.
+//! What an attempt reports of its output.
 //!
-//! An attempt writes one segment, or several if its output outgrows its buffer. A segment holds
-//! its extents back to back, so a run of neighbouring extents is one ranged read. Consumers are
-//! handed pieces cut from winners' manifests, and never look for anything themselves.
+//! A manifest has totals and exceptions, so its size does not grow with the output or with the cluster. Only the
+//! workers that hold the bytes know where each partition lies in them.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{SegmentId, WorkerId};
+use crate::WorkerId;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    /// In the order written. Empty if there were no rows.
-    pub segments: Vec<Segment>,
+    pub rows: u64,
+    /// What the rows take as blocks.
+    pub bytes: u64,
     /// Roughly what the rows take once decoded.
     pub decoded_bytes: u64,
     pub fingerprint: Fingerprint,
+    pub location: Location,
+    /// A few partitions that have far more rows than the average, in order, each with its exact count of rows.
+    pub hot: Vec<(u32, u64)>,
+    /// The rows in each partition. It is empty unless the assignment asked for it.
+    pub partition_rows: Vec<u64>,
+    pub sample: Option<KeySample>,
 }
 
 /// Tells whether two attempts at one task wrote the same.
@@ -29,165 +35,41 @@ pub struct Fingerprint {
     pub partition_rows: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Segment {
-    pub id: SegmentId,
-    /// Where each extent ends. Hash-partitioned output has one extent for each partition.
-    pub ends: Vec<Extent>,
-    /// Sorted output only: the sort key of each extent's first row, then that of the very last row.
-    pub fences: Vec<Bytes>,
-    /// The segment itself, if it was small enough to skip the spool.
+/// Encoded sort keys, drawn evenly from `rows` rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeySample {
+    pub rows: u64,
+    pub keys: Vec<Bytes>,
+}
+
+/// Where an output was when its attempt reported. Each field holds for all of its segments.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    /// An attempt closes a segment whenever its buffer is full. An output without rows has none.
+    pub segments: u32,
+    /// The output itself, if it was small enough to ride in the report.
     pub inline: Option<Bytes>,
-    /// Whether it was in the object store when its attempt reported.
+    /// Whether each segment is an object in the store.
     pub is_stored: bool,
-    /// Its producer, if that kept a copy of the whole.
+    /// The attempt's worker, if it kept the whole output.
     pub producer: Option<WorkerId>,
-    /// A second copy, in parts on other machines. They cover every extent, in order, or there are none.
-    pub replicas: Vec<Replica>,
+    /// The shards that did not go to the homes that the attempt was started with, in order. Every other shard is
+    /// whole at its home, which is on another machine than the producer. If the attempt had no homes, one stray
+    /// covers all shards. An inline or empty output has none.
+    pub strays: Vec<Stray>,
 }
 
-/// A worker that holds a run of a segment's extents. The run begins where the one before it ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Replica {
-    /// The number of the first extent after the run.
-    pub end: u32,
-    pub worker: WorkerId,
-}
-
-/// A size, or a position counted from a segment's start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Extent {
-    pub bytes: u32,
-    pub rows: u32,
-}
-
-/// Whole, neighbouring extents of one segment. Reading it must give exactly `size`.
+/// Neighbouring shards of one output whose second copy is not at their homes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Piece {
-    pub segment: SegmentId,
-    pub offset: u32,
-    pub size: Extent,
-    /// Just this piece's bytes, if its segment skipped the spool.
-    pub inline: Option<Bytes>,
-    /// The workers that were given a copy, in the order in which to ask them. Either may be gone.
-    pub holders: [Option<WorkerId>; 2],
-    /// The size of the whole segment.
-    pub segment_bytes: u32,
+pub struct Stray {
+    pub shards: Range<u32>,
+    /// The worker on another machine that has them whole. It is `None` only if the output is stored.
+    pub holder: Option<WorkerId>,
 }
 
-impl Manifest {
-    pub fn rows(&self) -> u64 {
-        self.segments.iter().map(|segment| u64::from(segment.size().rows)).sum()
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.segments.iter().map(|segment| u64::from(segment.size().bytes)).sum()
-    }
-
-    /// The whole output, in order.
-    pub fn pieces(&self) -> impl Iterator<Item = Piece> {
-        self.segments.iter().filter_map(|segment| segment.piece(0..segment.ends.len()))
-    }
-}
-
-impl Piece {
-    /// Where it lies in its segment.
-    pub fn range(&self) -> Range<u32> {
-        self.offset..self.offset + self.size.bytes
-    }
-}
-
-impl Segment {
-    /// Whether only workers have it.
+impl Location {
+    /// Whether only workers have the output.
     pub fn is_unstored(&self) -> bool {
-        !self.is_stored && self.inline.is_none()
-    }
-
-    pub fn size(&self) -> Extent {
-        self.start_of(self.ends.len())
-    }
-
-    pub fn size_of(&self, extents: Range<usize>) -> Extent {
-        let (start, end) = (self.start_of(extents.start), self.start_of(extents.end));
-        Extent { bytes: end.bytes - start.bytes, rows: end.rows - start.rows }
-    }
-
-    /// To be read from the producer. `None` if those extents hold no rows.
-    pub fn piece(&self, extents: Range<usize>) -> Option<Piece> {
-        let (offset, size) = (self.start_of(extents.start).bytes, self.size_of(extents));
-        let span = offset as usize..(offset + size.bytes) as usize;
-        let inline = self.inline.as_ref().map(|bytes| bytes.slice(span));
-        let holders = [self.producer, None];
-        let segment_bytes = self.size().bytes;
-        (size.rows > 0).then_some(Piece { segment: self.id, offset, size, inline, holders, segment_bytes })
-    }
-
-    /// The same rows as [`Self::piece`], cut so that each piece can be read from a replica too.
-    pub fn pieces_by_replica(&self, extents: Range<usize>) -> Vec<Piece> {
-        if self.replicas.is_empty() {
-            return self.piece(extents).into_iter().collect();
-        }
-        let mut start = extents.start;
-        let mut pieces = Vec::new();
-        for replica in self.replicas_of(extents.clone()) {
-            let end = extents.end.min(replica.end as usize);
-            let holders = [self.producer, Some(replica.worker)];
-            pieces.extend(self.piece(start..end).map(|piece| Piece { holders, ..piece }));
-            start = end;
-        }
-        pieces
-    }
-
-    /// The replicas that hold any of those extents.
-    pub fn replicas_of(&self, extents: Range<usize>) -> &[Replica] {
-        if extents.is_empty() || self.replicas.is_empty() {
-            return &[];
-        }
-        &self.replicas[self.replica_of(extents.start)..=self.replica_of(extents.end - 1)]
-    }
-
-    /// Runs are about equally long, so the search begins where that would put the extent. A wide stage
-    /// asks this millions of times, and a binary search would miss the processor's cache at every step.
-    fn replica_of(&self, extent: usize) -> usize {
-        let ends_before = |index: usize| self.replicas[index].end as usize <= extent;
-        let mut index = extent * self.replicas.len() / self.ends.len();
-        while ends_before(index) {
-            index += 1;
-        }
-        while index > 0 && !ends_before(index - 1) {
-            index -= 1;
-        }
-        index
-    }
-
-    pub fn start_of(&self, extent: usize) -> Extent {
-        extent.checked_sub(1).map_or_else(Extent::default, |previous| self.ends[previous])
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Epoch, QueryId};
-
-    #[test]
-    fn replicas_are_found_however_uneven_their_runs() {
-        let attempt = QueryId { epoch: Epoch(1), number: 1 }.stage(1).task(0).attempt(0);
-        for run_ends in [&[9][..], &[1, 2, 3, 9], &[6, 7, 8, 9], &[3, 6, 9]] {
-            let segment = Segment {
-                id: attempt.segment(0),
-                ends: vec![Extent::default(); 9],
-                fences: Vec::new(),
-                inline: None,
-                is_stored: false,
-                producer: None,
-                replicas: run_ends.iter().map(|&end| Replica { end, worker: WorkerId(end.into()) }).collect(),
-            };
-            for extent in 0..9 {
-                let holder = segment.replicas.iter().find(|replica| replica.end as usize > extent);
-                assert_eq!(segment.replicas_of(extent..extent + 1), [*holder.unwrap()]);
-            }
-            assert_eq!(segment.replicas_of(0..9), segment.replicas);
-        }
+        self.segments > 0 && !self.is_stored && self.inline.is_none()
     }
 }

@@ -3,6 +3,9 @@
 //! The connection is the registration: when it closes, the worker stops its attempts and the
 //! coordinator runs them elsewhere. Because it is ordered, a worker cannot get a fresh lease
 //! without also getting every stop that was sent before it.
+//!
+//! What a stage's tasks share is sent to a worker once: the plan, the homes and the log of winners. So the messages
+//! of one query must keep their order, except that a `Stop` may pass anything but its own `Start`.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -11,7 +14,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, Checkpoint, Error, Manifest, Profile, Segment, StageId, WorkerId};
+use crate::{
+    AttemptId, Checkpoint, CopyOrder, Error, Input, Layout, Manifest, Profile, StageId, Winner, WinnerSet,
+    WorkerId,
+};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -42,19 +48,19 @@ pub enum ToCoordinator {
         /// Set if it failed because this attempt's output was missing, damaged or on a store that is lost.
         unreadable_input: Option<AttemptId>,
     },
-    /// Sent once for every `Upload`.
-    Uploaded {
-        attempt: AttemptId,
-        /// That of the order which this answers.
-        scope: UploadScope,
-        outcome: Result<(), Error>,
+    /// Sent once for every `Copy`.
+    Copied {
+        stage: StageId,
+        id: u64,
+        /// The winners of which some part was missing or damaged everywhere. All the others have been copied.
+        outcome: Result<WinnerSet, Error>,
     },
     /// The next bytes of a large message, which is sent in parts so that heartbeats can pass it.
     Part {
         bytes: Bytes,
         is_last: bool,
     },
-    /// Answers each [`ToWorker::TaskPart`].
+    /// Answers each [`ToWorker::Part`].
     PartReceived,
 }
 
@@ -70,23 +76,42 @@ pub enum ToWorker {
     Lease {
         heartbeat: u64,
     },
-    /// The next bytes of a large task, which is sent in parts so that leases and stops can pass it.
-    /// Its last bytes come with its `Start`.
-    TaskPart {
-        attempt: AttemptId,
+    /// The next bytes of a large message, which is sent in parts so that leases and stops can pass it.
+    Part {
         bytes: Bytes,
+        is_last: bool,
     },
     /// Answers each [`ToCoordinator::Part`].
     PartReceived,
+    /// An encoded `crossdock_plan::StagePlan`. It comes before the stage's first `Start`.
+    Plan {
+        stage: StageId,
+        plan: Bytes,
+    },
+    /// The home of each of the stage's shards, for the attempts that start from now on.
+    Homes {
+        stage: StageId,
+        homes: Arc<[WorkerId]>,
+    },
+    /// The stage's log from position `first` on, which is where the last such message ended.
+    Winners {
+        stage: StageId,
+        first: u32,
+        winners: Vec<Winner>,
+    },
+    /// Answers a heartbeat's `known_stages`: drop their plans, homes and logs. They are sent afresh if need be.
+    Forget {
+        stages: Vec<StageId>,
+    },
     Start(Assignment),
     Stop {
         attempt: AttemptId,
     },
-    /// Put these segments of a winner's output in the store, from whichever workers have them.
-    Upload {
-        attempt: AttemptId,
-        segments: Vec<Segment>,
-        scope: UploadScope,
+    Copy(CopyOrder),
+    /// Every shard of these winners is in the store, so their copies may be evicted. The worker has their entries.
+    Saved {
+        stage: StageId,
+        winners: WinnerSet,
     },
     /// What has changed among the workers since the last such message. The first lists them all.
     Peers(Vec<PeerChange>),
@@ -175,12 +200,18 @@ pub struct Heartbeat {
     pub reaches_peers: bool,
     /// The worker is finishing what it has, and wants no more.
     pub draining: bool,
+    /// How long a draining worker has left.
+    pub notice: Option<Duration>,
+    /// Copies that may not be evicted take so much of their room that some should be saved.
+    pub is_short_of_room: bool,
     /// What each running attempt has spooled so far, so that a limit holds before any of them ends.
     pub spooled_bytes: Vec<(AttemptId, u64)>,
     /// The attempts that have just gone some seconds with next to no CPU time.
     pub stalled: Vec<AttemptId>,
     /// Those of which the worker holds copies of segments.
     pub kept_stages: Vec<StageId>,
+    /// Those of which it has a plan, homes or a log.
+    pub known_stages: Vec<StageId>,
 }
 
 /// What a worker's process uses, for those who watch the cluster.
@@ -196,8 +227,10 @@ pub struct Vitals {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
     pub attempt: AttemptId,
-    /// An encoded `crossdock_plan::Task`.
-    pub task: Bytes,
+    /// An encoded `crossdock_plan::Portion`: what this task adds to its stage's plan.
+    pub portion: Bytes,
+    /// One for each stage that the task reads.
+    pub inputs: Vec<Input>,
     pub memory_bytes: u64,
     /// Set if an earlier attempt ran out of memory, perhaps only because operators that could spill had filled it.
     pub keeps_headroom: bool,
@@ -206,29 +239,22 @@ pub struct Assignment {
     /// An output no larger than this rides in `Finished`.
     pub inline_bytes: u32,
     pub placement: Placement,
+    /// The layout of the attempt's own output.
+    pub layout: Layout,
+    /// Whether the manifest should count the rows of every partition.
+    pub reports_sizes: bool,
     pub priority: Priority,
 }
 
-/// How much of each segment to upload.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum UploadScope {
-    /// Only what was pushed to these workers, which are lost. The uploader is the producer.
-    PartsOn(Vec<WorkerId>),
-    /// All of it. What was pushed to these workers has been uploaded before.
-    Whole { stored_parts: Vec<WorkerId> },
-}
-
 /// Where an attempt puts an output that is too large to ride in `Finished`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Placement {
     Store,
     /// In the store, with a copy on the producer for quicker reading.
     StoreAndProducer,
-    /// On the producer, and once more on other machines. Failing that, in the store.
-    Workers {
-        /// The worker that should get each partition. Empty if the output is not hashed.
-        homes: Arc<[WorkerId]>,
-    },
+    /// On the producer, and once more on other machines: at the stage's homes, if it has any. Failing that, in
+    /// the store.
+    Workers,
 }
 
 /// How an attempt shares its worker's cores and cache.
