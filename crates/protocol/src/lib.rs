@@ -22,7 +22,7 @@ pub use exchange::{
 };
 pub use files::{Access, FileId, FileVersion, Grant};
 pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, UserId, WorkerId};
-pub use manifest::{Fingerprint, KeySample, Location, Manifest, Stray};
+pub use manifest::{Fingerprint, Location, Manifest, Stray};
 pub use profile::{OperatorUsage, Profile};
 pub use secret::Secret;
 pub use size::describe_bytes;

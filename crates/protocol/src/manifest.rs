@@ -23,7 +23,8 @@ pub struct Manifest {
     pub hot: Vec<(u32, u64)>,
     /// The rows in each partition. It is empty unless the assignment asked for it.
     pub partition_rows: Vec<u64>,
-    pub sample: Option<KeySample>,
+    /// Encoded sort keys that were drawn evenly from the rows, if the plan asked for them.
+    pub sample: Vec<Bytes>,
 }
 
 /// Tells whether two attempts at one task wrote the same.
@@ -33,13 +34,6 @@ pub struct Fingerprint {
     pub bytes: u64,
     /// A hash of the number of rows in each partition.
     pub partition_rows: u64,
-}
-
-/// Encoded sort keys, drawn evenly from `rows` rows.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeySample {
-    pub rows: u64,
-    pub keys: Vec<Bytes>,
 }
 
 /// Where an output was when its attempt reported. Each field holds for all of its segments.
