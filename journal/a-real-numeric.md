@@ -37,6 +37,9 @@ The type also says how exact its values are. Two states were planned, exact and 
 | Mixed: inexact, beside given digits past the 16th | `1.000000000000000001 UNION ALL 1 / 3.0` stores a 1 |
 | Floating: a variance, whose column is a double | The variance of times in milliseconds over 20 years overflows 22 digits |
 
+Floating first overrode every other state, so a `numeric(38, 18)` or a large `bigint` in a `UNION` with a variance was silently stored as a double.
+Such a column is now Mixed if the exact branch's type allows more than a double's 15 digits. A huge variance there is an error. `coalesce(stddev(x), 0)` is still a double.
+
 Residual has a price: a sum of quotients that are all tiny is rounded to zero too. The error is still at most half of the last place.
 
 Mixed goes by types, so it cannot see that a row of `text::numeric` has 18 places, and `coalesce(text::numeric, a / b)` rounds that row. The old pass refused it.

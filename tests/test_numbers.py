@@ -169,7 +169,26 @@ def test_a_long_constant_beside_a_quotient_is_refused(lake, table, zeros):
             lake.query(f"UPDATE {table} SET v = coalesce({constant}, v / 3)", parameters)
 
 
+@pytest.mark.parametrize("query", [
+    "SELECT {given} AS v UNION ALL SELECT {variance}", "SELECT {variance} AS v UNION SELECT {given} UNION SELECT {variance}",
+    "SELECT {given} AS v UNION ALL SELECT 1 / 4.0 UNION ALL SELECT {variance}", "SELECT coalesce({given}, {variance}) AS v",
+    "SELECT CASE WHEN random() < 2 THEN {given} ELSE {variance} END AS v", "SELECT greatest({variance}, {given}) AS v",
+    "SELECT unnest(ARRAY[{variance}, {given}]) AS v", "SELECT * FROM (VALUES ({given}), ({variance})) AS t(v)"])
+def test_an_exact_value_beside_a_variance_keeps_its_digits_or_is_refused(lake, table, query):
+    def beside(given):
+        return query.format(given=given, variance="(SELECT var_pop(x) FROM (VALUES (1), (2)) AS t(x))")
+
+    for digits, kind in ("1.000000000000000001", "numeric(38, 18)"), ("9007199254740993", "bigint"), ("12345678901234567.89", "numeric"):
+        lake.query(f"CREATE TABLE {table} AS {beside(f'{digits}::{kind}')}")
+        assert lake.value(f"SELECT max(v) FROM {table}") == Decimal(digits)
+        lake.query(f"DROP TABLE {table}")
+    lake.query(f"CREATE TABLE {table} (v numeric)")
+    with pytest.raises(NumericValueOutOfRange, match="cannot hold all"):
+        lake.query(f"INSERT INTO {table} {beside('1.000000000000000001::numeric(38, 18)')}")
+
+
 @pytest.mark.parametrize("value, rows, expected", [
+    ("coalesce(variance(x), 0)", "(1000000000000, 0), (0, 0)", 5e23),
     ("x::numeric * y::numeric", "('250000.50', '100000')", Decimal(25000050000)),
     ("sum(x::numeric * y::numeric(20, 10)) / 100", "('250000.50', 1e9)", Decimal(2500005000000)),
     ("x::numeric(38, 18) * y::numeric(38, 18)", "(2e10, 1.5)", Decimal("3e10")),

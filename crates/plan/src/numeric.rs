@@ -28,7 +28,8 @@ pub enum Exactness {
     Inexact,
     /// It is a sum of inexact terms. They may cancel and leave only rounding errors, so it is rounded even to zero.
     Residual,
-    /// Some rows are inexact, and others exact with over 16 places. It is rounded only to its own type's scale.
+    /// Some rows are inexact, and others have given digits that the column of the inexact ones would lose.
+    /// It is rounded only to its own type's scale.
     Mixed,
     /// It comes from a variance, whose squares span more digits than any one scale holds. Its column is a double.
     Floating,

@@ -42,7 +42,19 @@ pub fn common_type(left: &DataType, right: &DataType) -> DataType {
     if common.exactness == Residual && sides.iter().any(may_be_tiny) {
         common.exactness = Inexact;
     }
+    if common.exactness == Floating && [left, right].into_iter().any(has_digits_that_a_double_loses) {
+        common.exactness = Mixed;
+    }
     keeping_given_places(common, sides).data_type()
+}
+
+/// Whether a value of this type may be exact, and have more digits than a double keeps.
+fn has_digits_that_a_double_loses(data_type: &DataType) -> bool {
+    match digits(data_type) {
+        Some((precision, _)) => u32::from(precision) > f64::DIGITS,
+        // Even an inexact type may have exact rows, from an earlier branch.
+        None => Numeric::of_operand(data_type).exactness != Floating,
+    }
 }
 
 /// Keeps an inexact `result` from being rounded to fewer places than somebody gave one of its `sources`.
