@@ -119,6 +119,17 @@ def test_a_type_is_found_by_any_spelling_and_a_column_reports_its_digits_of_a_se
         assert connection.execute(digits).fetchall() == [(0,), (6,)]
 
 
+def test_a_cast_of_an_unknown_name_to_a_type_or_a_schema_fails(cluster):
+    for cast in "'nothing'::regtype", "'nothing'::text::regtype", "CAST('nothing' AS regtype)::text", "'nothing'::regnamespace":
+        with pytest.raises(psycopg.Error, match='(type|schema) "nothing" does not exist'):
+            cluster.query(f"SELECT {cast}")
+    with pytest.raises(psycopg.errors.UndefinedObject):
+        cluster.query("SELECT typname FROM pg_type WHERE oid = %s::regtype", ["nothing"])
+    assert cluster.query("SELECT to_regtype('nothing'), to_regnamespace('nothing'), NULL::regtype") == [(None, None, None)]
+    assert cluster.query("""SELECT 'int'::regtype::text, '23'::regtype::text, 'pg_catalog.trigger'::regtype::text,
+        'PUBLIC'::regnamespace::text, '"public"'::regnamespace::text""") == [("integer", "integer", "trigger", "public", "public")]
+
+
 def test_sessions_are_listed_and_can_be_cancelled_and_ended_by_those_who_may(cluster):
     stranger = new_user(cluster, "read")
     with cluster.connect(application_name="busy") as busy, cluster.connect(*stranger) as other, ThreadPoolExecutor(1) as pool:

@@ -78,6 +78,8 @@ pub(super) fn all() -> Vec<Function> {
         builtin("quote_nullable", [overload(&[Rest], TEXT, |arguments| quote(arguments, 'L', true))]),
         builtin("_unknown_setting", [overload(&[Text], TEXT, unknown_setting)]),
         builtin("_unknown_relation", [overload(&[Text], TEXT, unknown_relation)]),
+        builtin("_unknown_type", [overload(&[Text], TEXT, unknown_type)]),
+        builtin("_unknown_schema", [overload(&[Text], TEXT, unknown_schema)]),
         builtin("num_nulls", [overload(&[Rest], COUNT, |arguments| count_nulls(arguments, true))]),
         builtin("num_nonnulls", [overload(&[Rest], COUNT, |arguments| count_nulls(arguments, false))]),
     ]
@@ -313,10 +315,20 @@ fn unknown_setting(arguments: &Arguments) -> Result<ArrayRef> {
 
 /// The same for a cast to `regclass`.
 fn unknown_relation(arguments: &Arguments) -> Result<ArrayRef> {
+    does_not_exist(arguments, ErrorKind::UndefinedTable, "relation")
+}
+
+fn unknown_type(arguments: &Arguments) -> Result<ArrayRef> {
+    does_not_exist(arguments, ErrorKind::UndefinedObject, "type")
+}
+
+fn unknown_schema(arguments: &Arguments) -> Result<ArrayRef> {
+    does_not_exist(arguments, ErrorKind::UndefinedObject, "schema")
+}
+
+fn does_not_exist(arguments: &Arguments, kind: ErrorKind, noun: &str) -> Result<ArrayRef> {
     let name = arguments.text(0);
-    arguments.map_text(|row, _| {
-        Err(ErrorKind::UndefinedTable.with(format!("relation \"{}\" does not exist", name(row))))
-    })
+    arguments.map_text(|row, _| Err(kind.with(format!("{noun} \"{}\" does not exist", name(row)))))
 }
 
 /// The position and the width that follow a `%`, and the rest.

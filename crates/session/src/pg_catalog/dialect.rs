@@ -217,9 +217,9 @@ impl Expander {
             Expr::Cast { expr, data_type, .. } => match catalog_type(data_type) {
                 Some(CatalogType::Plain(plain)) => *data_type = plain,
                 Some(CatalogType::Reference(kind))
-                    if kind == "regclass" && matches!(**expr, Expr::Value(_)) && is_text(expr) =>
+                    if is_text(expr) && (kind != "regclass" || matches!(**expr, Expr::Value(_))) =>
                 {
-                    return self.call("_existing_regclass", &[expr]);
+                    return self.call(&format!("_existing_{kind}"), &[expr]);
                 }
                 Some(CatalogType::Reference(kind)) if is_text(expr) => {
                     return self.call(&format!("to_{kind}"), &[expr]);

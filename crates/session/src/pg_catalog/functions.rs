@@ -31,6 +31,12 @@ const RELATION: &str = r#"translate(split_part(NAME, '"', 1), 'ABCDEFGHIJKLMNOPQ
 /// What `NAME` stands for above: the argument, without blanks around its parts.
 const NAME: &str = r#"regexp_replace(btrim(CAST($1 AS text)), '^("[^"]*"|[^ ".]+) *[.] *', '\1.')"#;
 
+const SCHEMA_OID: &str = r#"(SELECT _oid FROM pg_catalog._schemas
+    WHERE _name = CASE WHEN $1 LIKE '"%"' THEN btrim($1, '"') ELSE lower($1) END)"#;
+/// Only the precision of a `float` decides which type it is.
+const TYPE_OID: &str = r"(SELECT min(_oid) FROM pg_catalog._type_spellings WHERE _spelling = regexp_replace(
+    regexp_replace(lower(btrim($1)), '^float\((1?[0-9]|2[0-4])\)', 'real'), '^pg_catalog\.| *\([0-9, ]+\)', '', 'g'))";
+
 /// A name that ends in `/N` is for calls with N arguments.
 const FUNCTIONS: &[(&str, &str)] = &[
     ("current_database", "'crossdock'"),
@@ -82,20 +88,19 @@ const FUNCTIONS: &[(&str, &str)] = &[
     ),
     ("pg_table_is_visible", "$1 IN (SELECT _oid FROM pg_catalog._relations WHERE _is_visible)"),
     ("pg_type_is_visible", "true"),
-    ("to_regnamespace", "(SELECT _oid FROM pg_catalog._schemas WHERE _name = $1)"),
-    // Only the precision of a `float` decides which type it is.
-    (
-        "to_regtype",
-        r"(SELECT min(_oid) FROM pg_catalog._type_spellings WHERE _spelling = regexp_replace(
-           regexp_replace(lower($1), '^float\((1?[0-9]|2[0-4])\)', 'real'), '^pg_catalog\.| *\([0-9, ]+\)', '', 'g'))",
-    ),
+    ("to_regnamespace", SCHEMA_OID),
+    ("to_regtype", TYPE_OID),
     // What a number becomes when it is cast to one of the `reg` types.
     (
         "_regclass_name",
         "(SELECT min(_shortest_name) FROM pg_catalog._spellings WHERE _spelling = CAST($1 AS text))",
     ),
     ("_regnamespace_name", "(SELECT _name FROM pg_catalog._schemas WHERE _oid = $1)"),
-    ("_regtype_name", "(SELECT _sql_name FROM pg_catalog._types WHERE _oid = $1)"),
+    (
+        "_regtype_name",
+        "(SELECT _sql_name FROM (SELECT _oid, _sql_name FROM pg_catalog._types
+           UNION ALL SELECT _oid, _name FROM pg_catalog._internal_types) AS _all_types WHERE _oid = $1)",
+    ),
 ];
 
 static BODIES: LazyLock<HashMap<&str, ast::Expr>> = LazyLock::new(|| {
@@ -111,6 +116,8 @@ static BODIES: LazyLock<HashMap<&str, ast::Expr>> = LazyLock::new(|| {
         "coalesce({oid}, CAST(_unknown_relation(CASE WHEN CAST($1 AS text) !~* '^([0-9]+$|\"?(pg_|information_schema))'
            THEN CAST($1 AS text) END) AS bigint))"
     );
+    let existing_type = existing(TYPE_OID, "_unknown_type");
+    let existing_schema = existing(SCHEMA_OID, "_unknown_schema");
     let format_type = format_type();
     let own_privilege = database_privilege("_name = current_user", "$2");
     let others_privilege = database_privilege("CAST($1 AS text) IN (_name, CAST(_oid AS text))", "$3");
@@ -121,12 +128,19 @@ static BODIES: LazyLock<HashMap<&str, ast::Expr>> = LazyLock::new(|| {
         ("format_type", &format_type),
         ("to_regclass", &oid),
         ("_existing_regclass", &existing_oid),
+        ("_existing_regtype", &existing_type),
+        ("_existing_regnamespace", &existing_schema),
         ("pg_get_viewdef", &definition),
     ];
     let composed = composed.map(|(name, text)| (name, text.as_str()));
     let all = FUNCTIONS.iter().copied().chain(nulls).chain(sizes).chain(composed);
     all.map(|(name, text)| (name, expression(text))).collect()
 });
+
+/// The number that `$1` spells, or that `lookup` finds for it. For any other name, `raise` gives the error.
+fn existing(lookup: &str, raise: &str) -> String {
+    format!("coalesce({lookup}, CAST(coalesce(substring($1 FROM '^[0-9]+$'), {raise}($1)) AS bigint))")
+}
 
 /// Whether the user for whom `condition` holds has one of the `listed` privileges. Connecting needs none here.
 fn database_privilege(condition: &str, listed: &str) -> String {

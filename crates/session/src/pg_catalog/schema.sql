@@ -7,7 +7,16 @@ FROM pg_catalog._scalar_types
 UNION ALL
 SELECT _array, 0, _oid, '_' || _name, _sql_name || '[]', -1, 'A', 'array_' FROM pg_catalog._scalar_types;
 
+-- No column has one of these types, but tools name them in their queries of the catalog.
+CREATE VIEW pg_catalog._internal_types AS
+SELECT CAST(_oid AS bigint) AS _oid, _name FROM (VALUES (24, 'regproc'), (27, 'tid'), (28, 'xid'), (29, 'cid'), (30, 'oidvector'),
+    (194, 'pg_node_tree'), (705, 'unknown'), (1033, 'aclitem'), (1790, 'refcursor'), (2202, 'regprocedure'), (2205, 'regclass'),
+    (2206, 'regtype'), (2249, 'record'), (2275, 'cstring'), (2277, 'anyarray'), (2278, 'void'), (2279, 'trigger'), (2281, 'internal'),
+    (2283, 'anyelement'), (3838, 'event_trigger'), (4089, 'regnamespace'), (4096, 'regrole')) AS types (_oid, _name);
+
 CREATE VIEW pg_catalog._type_spellings AS
+SELECT _name AS _spelling, _oid FROM pg_catalog._internal_types
+UNION ALL
 SELECT unnest(ARRAY[_spelling, _spelling || '[]', '_' || _name]) AS _spelling, unnest(ARRAY[_oid, _array, _array]) AS _oid
 FROM (
     SELECT _oid, _array, _name, unnest(ARRAY[CASE _name WHEN 'char' THEN '"char"' ELSE _name END, _sql_name]) AS _spelling
