@@ -1,27 +1,22 @@
 //! Talks to workers, on threads that do nothing else, so that a heartbeat never waits behind
 //! planning or a client's rows.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_catalog::Catalog;
 use crossdock_commit::{Member, Notice, PeerEvent};
 use crossdock_link::{Listener, MAX_MESSAGE_BYTES, MAX_PARTS_UNDER_WAY, Receiver, Sender};
-use crossdock_plan::Relation;
-use crossdock_planner::{Outputs, Stage};
-use crossdock_protocol::messages::{
-    Assignment, LEASE, Registration, Stores, ToCoordinator, ToWorker, Usage, Welcome,
-};
-use crossdock_protocol::{Checkpoint, ClusterId, Error, ErrorKind, Result, Secret, WorkerId};
+use crossdock_protocol::messages::{LEASE, Registration, Stores, ToCoordinator, ToWorker, Usage, Welcome};
+use crossdock_protocol::{AttemptId, Checkpoint, ClusterId, Error, ErrorKind, Result, Secret, WorkerId};
 use crossdock_resources::essential;
 use crossdock_scheduler::TICK;
+use futures::StreamExt;
 use futures::channel::mpsc::UnboundedSender;
 use futures::future::BoxFuture;
-use futures::stream::{self, BoxStream, FuturesOrdered, FuturesUnordered};
-use futures::{FutureExt, StreamExt};
+use futures::stream::{self, BoxStream, FuturesUnordered};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -45,24 +40,14 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 
 const MESSAGES_AT_ONCE: usize = 16;
 
-/// A wide stage's tasks start all at once, and each may name thousands of pieces. Spelling them out
-/// on the control threads would keep heartbeats unread for so long that workers seemed silent.
-const WIDE_STAGE_TASKS: u32 = 128;
-
-/// A worker receives a task, decodes it, and copies its constants into operators and expressions.
-const COPIES_OF_A_TASK: usize = 4;
-/// For each column of an operator: its place in several schemas, and an array in a batch.
-const OPERATOR_COLUMN_BYTES: usize = 512;
-/// Workers keep enough outside all grants for plans that take less.
-const SMALL_PLAN_BYTES: u64 = 2 << 20;
-
 type Connection = crossdock_link::Connection<ToWorker, ToCoordinator>;
 
-/// Something to send. A task is spelled out only now, outside the scheduler's lock.
 pub(crate) enum Outgoing {
     Message(ToWorker),
-    /// The assignment's `task` is still empty. The outputs are those that the stage reads.
-    Start(Assignment, Arc<Stage>, Outputs),
+    /// A start or an order for a copy, after all that the worker must know for it.
+    Messages(Vec<ToWorker>),
+    /// The attempt's task cannot be sent, and fails as if it had run.
+    Unsendable(AttemptId, Error),
 }
 
 pub(crate) struct ControlThreads(Option<Runtime>);
@@ -324,7 +309,7 @@ impl Host {
         timeout(RETIREMENT_TIMEOUT, self.catalog.commit_head()).await.ok();
     }
 
-    /// `receipts` gets one for each part of a task that the worker has received.
+    /// `receipts` gets one for each part of a message that the worker has received.
     async fn listen(
         &self,
         worker: WorkerId,
@@ -348,8 +333,8 @@ impl Host {
                 Ok(ToCoordinator::Remembered { round }) => {
                     self.catalog.leadership().note(PeerEvent::WorkerAnswered { worker, round })
                 }
-                Ok(ToCoordinator::Uploaded { attempt, scope, outcome }) => {
-                    self.control.finish_upload(worker, attempt, scope, outcome);
+                Ok(ToCoordinator::Copied { id, outcome, .. }) => {
+                    self.control.finish_copy(worker, id, outcome)
                 }
                 Ok(ToCoordinator::PartReceived) => _ = receipts.try_send(()),
                 Ok(ToCoordinator::Register(_) | ToCoordinator::Inquire(_) | ToCoordinator::Announce(_)) => {
@@ -363,8 +348,6 @@ impl Host {
         }
     }
 
-    /// Spelling out a wide stage's tasks can take seconds, and so can sending large ones. Other messages pass them meanwhile, since a
-    /// worker whose lease waited that long would give up all of its work.
     async fn speak(
         &self,
         worker: WorkerId,
@@ -373,9 +356,6 @@ impl Host {
         mut receipts: mpsc::Receiver<()>,
     ) -> Error {
         let mut waiting = Vec::new();
-        let mut preparing = FuturesOrdered::new();
-        // The attempt of each message in `preparing`, in the same order.
-        let mut attempts = VecDeque::new();
         let mut queue = SendQueue::default();
         loop {
             tokio::select! {
@@ -383,55 +363,28 @@ impl Host {
                 count = outgoing.recv_many(&mut waiting, MESSAGES_AT_ONCE) => if count == 0 {
                     return expulsion();
                 },
-                Some(prepared) = preparing.next() => {
-                    attempts.pop_front();
-                    queue.extend(prepared);
-                }
                 Some(()) = receipts.recv() => queue.window.note_received(),
                 () = std::future::ready(()), if queue.is_ready() => {}
             }
             for next in waiting.drain(..) {
-                let attempt = match next {
-                    Outgoing::Start(ref assignment, ..) => assignment.attempt,
-                    // A stop must not pass its own start.
-                    Outgoing::Message(ToWorker::Stop { attempt }) if attempts.contains(&attempt) => attempt,
-                    Outgoing::Message(message) => {
-                        queue.extend([message]);
-                        continue;
+                let pushed = match next {
+                    Outgoing::Message(message) => queue.push(message),
+                    Outgoing::Messages(messages) => {
+                        messages.into_iter().try_for_each(|message| queue.push(message))
+                    }
+                    Outgoing::Unsendable(attempt, error) => {
+                        self.control.finish(worker, attempt, Err(error), Usage::default(), Vec::new(), None);
+                        Ok(())
                     }
                 };
-                attempts.push_back(attempt);
-                preparing.push_back(self.prepare(worker, next));
-                // What is ready at once keeps its place among the other messages.
-                while let Some(prepared) = preparing.next().now_or_never().flatten() {
-                    attempts.pop_front();
-                    queue.extend(prepared);
+                if let Err(error) = pushed {
+                    return error;
                 }
             }
             if queue.is_ready()
                 && let Err(error) = sender.send_all(&queue.take_batch()).await
             {
                 return error;
-            }
-        }
-    }
-
-    /// A task that cannot be sent fails as if it had run.
-    async fn prepare(&self, worker: WorkerId, outgoing: Outgoing) -> Option<ToWorker> {
-        match outgoing {
-            Outgoing::Message(message) => Some(message),
-            Outgoing::Start(assignment, stage, inputs) => {
-                let attempt = assignment.attempt;
-                let filled = if stage.task_count() < WIDE_STAGE_TASKS {
-                    fill_in(assignment, &stage, &inputs)
-                } else {
-                    let aside = tokio::task::spawn_blocking(move || fill_in(assignment, &stage, &inputs));
-                    aside.await.unwrap_or_else(|error| Err(ErrorKind::Internal.with(error.to_string())))
-                };
-                let fail = |error| {
-                    self.control.finish(worker, attempt, Err(error), Usage::default(), Vec::new(), None)
-                };
-                filled.map(ToWorker::Start).map_err(fail).ok()
             }
         }
     }
@@ -446,48 +399,6 @@ async fn tell_of_commits(mut notices: watch::Receiver<Notice>, outbox: mpsc::Sen
         let is_awaited = |notice: &Notice| notice.round > round && notice.is_urgent;
         timeout(CHECKPOINT_INTERVAL, later.wait_for(is_awaited).map(drop)).await.ok();
     }
-}
-
-fn fill_in(assignment: Assignment, stage: &Stage, inputs: &Outputs) -> Result<Assignment> {
-    let id = assignment.attempt.task;
-    let encoded = catch_unwind(AssertUnwindSafe(|| stage.task(id.number, inputs).encode()));
-    let task =
-        encoded.unwrap_or_else(|_| Err(ErrorKind::Internal.with(format!("cannot spell out task {id}"))))?;
-    if task.len() + size_of::<Assignment>() > MAX_MESSAGE_BYTES {
-        let message = format!("task {id} takes {} MiB to describe, too much to send", task.len() >> 20);
-        return Err(ErrorKind::TooComplex.with(message));
-    }
-    let memory_bytes = share_beside(plan_bytes(stage, task.len()), assignment.memory_bytes)?;
-    Ok(Assignment { task, memory_bytes, ..assignment })
-}
-
-/// About what a task takes on its worker before any row flows.
-fn plan_bytes(stage: &Stage, encoded_bytes: usize) -> u64 {
-    let columns = stage.fragment.nodes().map(|node| match node {
-        Relation::Scan(scan) => scan.columns.len(),
-        Relation::Exchange { types, .. } => types.len(),
-        Relation::Project { columns, .. } => columns.len(),
-        Relation::Join(join) => join.output.len(),
-        Relation::Aggregate(aggregate) => aggregate.keys.len() + aggregate.calls.len(),
-        _ => 0,
-    });
-    (COPIES_OF_A_TASK * encoded_bytes + OPERATOR_COLUMN_BYTES * columns.sum::<usize>()) as u64
-}
-
-/// What a task's plan leaves of its grant. A plan that leaves too little is not sent, since a worker could not
-/// refuse it in time. Like any attempt that runs out of memory, it is tried again with more.
-fn share_beside(plan_bytes: u64, grant_bytes: u64) -> Result<u64> {
-    if plan_bytes < SMALL_PLAN_BYTES {
-        return Ok(grant_bytes);
-    }
-    let most_bytes = grant_bytes / 4 * 3;
-    if plan_bytes > most_bytes {
-        let (needed, room) = (plan_bytes.div_ceil(1 << 20), most_bytes >> 20);
-        let message = format!("out of memory: the task's plan needs {needed} MiB and can have {room} MiB");
-        let hint = "Make the query or its constants smaller, or give workers more --memory.";
-        return Err(ErrorKind::OutOfMemory.with(message).with_hint(hint));
-    }
-    Ok(grant_bytes - plan_bytes)
 }
 
 fn expulsion() -> Error {

@@ -11,18 +11,18 @@ use std::time::{Duration, Instant, SystemTime};
 use crossdock_exchange::Peers;
 use crossdock_planner::Stage;
 use crossdock_protocol::messages::{
-    Assignment, Heartbeat, Placement, Priority, Registration, ToWorker, UploadScope, Usage, Vitals, Welcome,
+    Assignment, Heartbeat, Placement, Priority, Registration, ToWorker, Usage, Vitals, Welcome,
 };
 use crossdock_protocol::{
-    AttemptId, Epoch, Error, ErrorKind, Manifest, Profile, QueryId, Result, StageId, TaskId, WorkerId,
+    AttemptId, CopyOrder, Epoch, Error, ErrorKind, Input, Manifest, Profile, QueryId, Result, StageId,
+    TaskId, WinnerSet, WorkerId,
 };
 use crossdock_resources::EssentialMutex;
 use crossdock_scheduler::{
-    AttemptCause, AttemptState, Capacity, Command, Copies, Event, Failure, Health, Output, Scheduler,
-    StageSpec, WorkerSpec,
+    AttemptCause, AttemptState, Capacity, Command, Event, Failure, Health, Output, Scheduler, StageSpec,
+    WorkerSpec,
 };
 use crossdock_storage::Storage;
-use itertools::Itertools;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use xxhash_rust::xxh3::xxh3_64;
@@ -69,6 +69,8 @@ struct Peer {
     registration: Registration,
     joined: SystemTime,
     vitals: Vitals,
+    /// The stages of which it had copies at its last heartbeat.
+    kept_stages: Vec<StageId>,
     /// As the worker was last told.
     excluded_stores: Vec<usize>,
     outbox: mpsc::Sender<Outgoing>,
@@ -116,12 +118,15 @@ impl Control {
         state.workers_seen += 1;
         let id = WorkerId(state.workers_seen);
         let Registration { cores, grantable_bytes, .. } = registration;
-        let spec = WorkerSpec { id, home: xxh3_64(registration.host.as_bytes()), cores, grantable_bytes };
-        state.directory.add(id, &registration);
+        let machine = xxh3_64(registration.machine.as_bytes());
+        let spec =
+            WorkerSpec { id, home: xxh3_64(registration.host.as_bytes()), machine, cores, grantable_bytes };
+        state.directory.add(id, machine, registration.exchange_address);
         let peer = Peer {
             registration,
             joined: SystemTime::now(),
             vitals: Vitals::default(),
+            kept_stages: Vec::new(),
             excluded_stores: Vec::new(),
             outbox,
             _expel_on_drop: expelled.clone().drop_guard(),
@@ -150,29 +155,44 @@ impl Control {
             suspect_files,
             reaches_peers,
             draining,
+            notice: _,
+            is_short_of_room,
             spooled_bytes,
             stalled,
             kept_stages,
+            mut known_stages,
         } = heartbeat;
         self.storage.add_suspects(suspect_files);
         let reaches_stores = !self.storage.is_cut_off(&unreachable_stores);
         let state = &mut *self.state.lock();
-        state.peers.entry(worker).and_modify(|peer| peer.vitals = vitals);
-        let health =
-            Health { reaches_stores, missed_stores: unreachable_stores.len(), reaches_peers, draining };
+        if let Some(peer) = state.peers.get_mut(&worker) {
+            peer.vitals = vitals;
+            peer.kept_stages.clone_from(&kept_stages);
+        }
+        let health = Health {
+            reaches_stores,
+            missed_stores: unreachable_stores.len(),
+            reaches_peers,
+            draining,
+            is_short_of_room,
+        };
         self.apply(state, Event::Heartbeat { worker, health }, None);
         for attempt in stalled {
             self.apply(state, Event::Stalled { worker, attempt }, None);
         }
         state.send_peer_changes(worker);
         state.send_excluded_stores(worker, &self.storage);
-        // After any uploads that were just ordered, since a draining worker leaves once it has its answer.
+        // After any copies that were just ordered, since a draining worker leaves once it has its answer.
         state.send(worker, Outgoing::Message(ToWorker::Lease { heartbeat: number }));
         let is_over =
             |stage: &StageId| !state.runs.get(&stage.query).is_some_and(|run| run.needs_copies_of(*stage));
         let stages: Vec<_> = kept_stages.into_iter().filter(is_over).collect();
         if !stages.is_empty() {
             state.send(worker, Outgoing::Message(ToWorker::Discard { stages }));
+        }
+        known_stages.retain(|stage| !state.runs.contains_key(&stage.query));
+        if !known_stages.is_empty() {
+            state.send(worker, Outgoing::Message(ToWorker::Forget { stages: known_stages }));
         }
         for (attempt, bytes) in spooled_bytes {
             state.change_run(attempt.query(), |run| run.attempt_spooled(attempt, bytes));
@@ -207,14 +227,12 @@ impl Control {
         self.enforce_limits(state, attempt.query());
     }
 
-    pub(crate) fn finish_upload(
-        &self,
-        worker: WorkerId,
-        attempt: AttemptId,
-        scope: UploadScope,
-        outcome: Result<()>,
-    ) {
-        self.apply(&mut self.state.lock(), Event::Uploaded { worker, attempt, scope, outcome }, None);
+    pub(crate) fn finish_copy(&self, worker: WorkerId, id: u64, outcome: Result<WinnerSet>) {
+        self.apply(&mut self.state.lock(), Event::Copied { worker, id, outcome }, None);
+    }
+
+    pub(crate) fn needs_object(&self, stage: StageId, id: u64) -> bool {
+        self.state.lock().scheduler.needs_object(stage, id)
     }
 
     pub(crate) fn workers(&self) -> Vec<WorkerStatus> {
@@ -272,7 +290,7 @@ impl Control {
             enough_rows: stage.enough_rows,
             horizon,
             affinity: (0..stage.task_count()).map(|task| stage.affinity(task)).collect(),
-            homes: (0..stage.task_count()).map(|task| stage.home(task)).collect(),
+            near: (0..stage.task_count()).map(|task| stage.near(task)).collect(),
             partitions: stage.output.partitions().unwrap_or(0),
             is_reproducible: stage.is_reproducible(),
             splits_input_tasks: stage.splits_input_tasks(),
@@ -365,17 +383,21 @@ impl Control {
     fn apply(&self, state: &mut State, event: Event, mut report: Option<Report>) {
         for command in state.scheduler.handle(Instant::now(), event) {
             match command {
-                Command::Start { worker, attempt, cause, memory_bytes, priority } => {
+                Command::Start { worker, attempt, cause, memory_bytes, priority, homes } => {
                     state.send_excluded_stores(worker, &self.storage);
-                    state.start(worker, attempt, cause, memory_bytes, priority);
+                    state.start(worker, attempt, cause, memory_bytes, priority, homes);
                 }
-                Command::Upload { worker, attempt, scope } => {
-                    let segments =
-                        state.change_run(attempt.query(), |run| run.unstored_segments(attempt.task));
+                Command::Copy { worker, stage, id, shards, winners, sources, target } => {
+                    tracing::debug!(%worker, %stage, ?shards, winners = winners.len(), ?target, "ordering a copy");
+                    let layout = state.scheduler.layout(stage);
+                    state.send_excluded_stores(worker, &self.storage);
                     state.send_peer_changes(worker);
-                    let upload = ToWorker::Upload { attempt, segments: segments.unwrap_or_default(), scope };
-                    state.send(worker, Outgoing::Message(upload));
+                    state.send_after_log(worker, stage, |version| {
+                        let input = Input { stage, version, layout, holdings: sources };
+                        ToWorker::Copy(CopyOrder { id, input, shards, winners, target })
+                    });
                 }
+                Command::Saved { stage, winners } => state.announce_saved(stage, &winners),
                 Command::Stop { worker, attempt } => {
                     state.send(worker, Outgoing::Message(ToWorker::Stop { attempt }));
                 }
@@ -384,8 +406,7 @@ impl Control {
                     state.attempt_ended(attempt, ending, report.take())
                 }
                 Command::StageComplete { stage, tasks } => {
-                    let homes = state.scheduler.homes(stage);
-                    state.change_run(stage.query, |run| run.complete_stage(stage, tasks, homes));
+                    state.change_run(stage.query, |run| run.complete_stage(stage, tasks));
                 }
                 Command::Withdraw(task) => {
                     tracing::info!(%task, "a task's output is lost");
@@ -423,11 +444,8 @@ impl Control {
 
 /// What the scheduler needs to know of an output.
 fn summarise(manifest: &Manifest) -> Output {
-    let mut unstored = manifest.segments.iter().filter(|segment| segment.is_unstored()).peekable();
-    let has_unstored = unstored.peek().is_some();
-    let holders = unstored.flat_map(|segment| &segment.replicas).map(|replica| replica.worker);
-    let copies = has_unstored.then(|| Copies { replicas: holders.sorted_unstable().dedup().collect() });
-    Output { rows: manifest.rows(), fingerprint: manifest.fingerprint, copies }
+    let Manifest { rows, bytes, fingerprint, .. } = *manifest;
+    Output { rows, fingerprint, bytes, location: manifest.location.clone() }
 }
 
 impl State {
@@ -438,6 +456,7 @@ impl State {
         cause: AttemptCause,
         granted_bytes: u64,
         priority: Priority,
+        homes: Arc<[WorkerId]>,
     ) {
         let may_inline = self.held_bytes < INLINE_UNTIL_BYTES;
         let Some(run) = self.runs.get_mut(&attempt.query()) else { return };
@@ -472,6 +491,21 @@ impl State {
             Placement::StoreAndProducer
         } else {
             Placement::Store
+        }
+    }
+
+    /// Sends a message that names winners of `stage`, after the entries of the log that the worker lacks.
+    fn send_after_log(&mut self, worker: WorkerId, stage: StageId, message: impl FnOnce(u32) -> ToWorker) {
+        let Some((news, version)) = self.change_run(stage.query, |run| run.log_news(worker, stage)) else {
+            return;
+        };
+        self.send(worker, Outgoing::Messages(news.into_iter().chain([message(version)]).collect()));
+    }
+
+    fn announce_saved(&mut self, stage: StageId, winners: &WinnerSet) {
+        let holders = self.peers.iter().filter(|(_, peer)| peer.kept_stages.contains(&stage));
+        for worker in Vec::from_iter(holders.map(|(&id, _)| id)) {
+            self.send_after_log(worker, stage, |_| ToWorker::Saved { stage, winners: winners.clone() });
         }
     }
 

@@ -4,13 +4,13 @@
 //! or task. So when hundreds of workers come or go at once, each of the others gets one message.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use crossdock_exchange::Peers;
 use crossdock_protocol::WorkerId;
-use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus, Registration};
+use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus};
 use crossdock_scheduler::{WorkerLoad, WorkerState};
-use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) struct Directory {
     /// The workers that can serve others.
@@ -30,10 +30,9 @@ impl Directory {
         Self { listed: BTreeMap::new(), log: VecDeque::new(), trimmed: 0, sent: BTreeMap::new(), own_peers }
     }
 
-    pub(crate) fn add(&mut self, id: WorkerId, registration: &Registration) {
+    pub(crate) fn add(&mut self, id: WorkerId, machine: u64, exchange_address: Option<SocketAddr>) {
         self.sent.insert(id, None);
-        if let Some(address) = registration.exchange_address {
-            let machine = xxh3_64(registration.machine.as_bytes());
+        if let Some(address) = exchange_address {
             let peer = Peer { id, address, machine, status: PeerStatus::Well };
             self.listed.insert(id, peer);
             self.publish(vec![PeerChange::Updated(peer)]);

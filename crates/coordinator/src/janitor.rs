@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crossdock_exchange::spool;
+use crossdock_exchange::spool::{self, Spooled};
 use crossdock_protocol::{Epoch, Result};
 use crossdock_storage::Storage;
 use futures::future::join_all;
@@ -86,7 +86,7 @@ impl Janitor {
     async fn garbage_among(&self, mut paths: Vec<String>) -> Result<Vec<String>> {
         paths.retain(|path| self.is_garbage(path));
         let is_own = |path: &String| {
-            spool::parse(path).is_some_and(|segment| segment.attempt.query().epoch == self.epoch)
+            spool::parse(path).is_some_and(|spooled| spooled.stage().query.epoch == self.epoch)
         };
         if !paths.iter().all(is_own) {
             match timeout(CONFIRMATION_PATIENCE, self.tenure.confirm_now()).await {
@@ -99,9 +99,14 @@ impl Janitor {
 
     /// An attempt that is neither running nor a winner never becomes one, so the answer cannot go stale.
     fn is_garbage(&self, path: &str) -> bool {
-        let Some(segment) = spool::parse(path) else { return false };
-        let query = segment.attempt.query();
-        let is_needed = self.control.with_run(query, |run| run.needs_output_of(segment.attempt));
-        query.epoch <= self.epoch && is_needed != Some(true)
+        let Some(spooled) = spool::parse(path) else { return false };
+        let query = spooled.stage().query;
+        let is_needed = match spooled {
+            Spooled::Segment(segment) => {
+                self.control.with_run(query, |run| run.needs_output_of(segment.attempt)) == Some(true)
+            }
+            Spooled::Copy(stage, id) => self.control.needs_object(stage, id),
+        };
+        query.epoch <= self.epoch && !is_needed
     }
 }

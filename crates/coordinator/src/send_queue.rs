@@ -1,63 +1,85 @@
-//! Orders the messages to one worker, so that a lease or a stop never waits for more than a part of a task.
+//! Orders the messages to one worker, so that a lease or a stop never waits for more than a part of a large one.
 //!
-//! A task may take megabytes, and all workers' tasks share the coordinator's link. A worker whose lease
-//! waited behind them would give up all of its work, and then be sent the same tasks again.
+//! A plan or a log may take megabytes, and all workers' messages share the coordinator's link. A worker whose lease
+//! waited behind them would give up all of its work, and then be sent the same again. The messages of one query
+//! keep their order, except that a stop passes all but its own start.
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use crossdock_link::{PART_BYTES, Window};
-use crossdock_protocol::AttemptId;
 use crossdock_protocol::messages::ToWorker;
+use crossdock_protocol::{AttemptId, QueryId, Result};
 
 #[derive(Default)]
 pub(crate) struct SendQueue {
-    small: Vec<ToWorker>,
-    /// Large starts, and the stops that must not pass them.
-    large: VecDeque<ToWorker>,
+    ready: Vec<ToWorker>,
+    /// The parts of large messages, and the messages that must not pass them.
+    waiting: VecDeque<Waiting>,
     pub(crate) window: Window,
+}
+
+struct Waiting {
+    message: ToWorker,
+    query: Option<QueryId>,
+    /// The attempt that the message starts, or helps to.
+    starts: Option<AttemptId>,
 }
 
 impl SendQueue {
     /// Whether anything may be sent now.
     pub(crate) fn is_ready(&self) -> bool {
-        !self.small.is_empty() || (!self.large.is_empty() && self.window.is_open())
+        !self.ready.is_empty() || (!self.waiting.is_empty() && self.window.is_open())
     }
 
-    pub(crate) fn extend(&mut self, messages: impl IntoIterator<Item = ToWorker>) {
-        for message in messages {
-            match &message {
-                ToWorker::Start(assignment) if assignment.task.len() > PART_BYTES => {
-                    self.large.push_back(message)
-                }
-                ToWorker::Stop { attempt } => match self.position_of_start(*attempt) {
-                    Some(position) => self.large.insert(position + 1, message),
-                    None => self.small.push(message),
-                },
-                _ => self.small.push(message),
+    pub(crate) fn push(&mut self, message: ToWorker) -> Result<()> {
+        let query = query_of(&message);
+        let starts = if let ToWorker::Start(assignment) = &message { Some(assignment.attempt) } else { None };
+        if query.is_some() && crossdock_link::encoded_bytes(&message) > PART_BYTES {
+            let mut rest = Bytes::from(crossdock_link::encode(&message)?);
+            while !rest.is_empty() {
+                let bytes = rest.split_to(PART_BYTES.min(rest.len()));
+                let message = ToWorker::Part { bytes, is_last: rest.is_empty() };
+                self.waiting.push_back(Waiting { message, query, starts });
             }
+            return Ok(());
         }
-    }
-
-    /// All that is small, and the next part of what is large.
-    pub(crate) fn take_batch(&mut self) -> Vec<ToWorker> {
-        let next = match self.large.front_mut() {
-            _ if !self.window.is_open() => None,
-            Some(ToWorker::Start(assignment)) if assignment.task.len() > PART_BYTES => {
-                self.window.note_sent(PART_BYTES);
-                Some(ToWorker::TaskPart {
-                    attempt: assignment.attempt,
-                    bytes: assignment.task.split_to(PART_BYTES),
-                })
-            }
-            _ => self.large.pop_front(),
+        let must_follow = |earlier: &Waiting| match message {
+            ToWorker::Stop { attempt } => earlier.starts == Some(attempt),
+            ToWorker::Forget { .. } => true,
+            _ => query.is_some() && earlier.query == query,
         };
-        self.small.extend(next);
-        std::mem::take(&mut self.small)
+        match self.waiting.iter().rposition(must_follow) {
+            Some(position) => self.waiting.insert(position + 1, Waiting { message, query, starts }),
+            None => self.ready.push(message),
+        }
+        Ok(())
     }
 
-    fn position_of_start(&self, attempt: AttemptId) -> Option<usize> {
-        self.large
-            .iter()
-            .position(|message| matches!(message, ToWorker::Start(start) if start.attempt == attempt))
+    /// All that is ready, then the next part of a large message, and what waited only for that.
+    pub(crate) fn take_batch(&mut self) -> Vec<ToWorker> {
+        let mut may_send_part = self.window.is_open();
+        while let Some(next) =
+            self.waiting.pop_front_if(|next| may_send_part || !matches!(next.message, ToWorker::Part { .. }))
+        {
+            if let ToWorker::Part { bytes, .. } = &next.message {
+                self.window.note_sent(bytes.len());
+                may_send_part = false;
+            }
+            self.ready.push(next.message);
+        }
+        std::mem::take(&mut self.ready)
+    }
+}
+
+fn query_of(message: &ToWorker) -> Option<QueryId> {
+    match message {
+        ToWorker::Plan { stage, .. }
+        | ToWorker::Homes { stage, .. }
+        | ToWorker::Winners { stage, .. }
+        | ToWorker::Saved { stage, .. } => Some(stage.query),
+        ToWorker::Start(assignment) => Some(assignment.attempt.query()),
+        ToWorker::Copy(order) => Some(order.input.stage.query),
+        _ => None,
     }
 }
