@@ -190,6 +190,22 @@ def test_a_version_after_the_sample_is_not_taken_for_another(lake, tmp_path):
         lake.query(f"SELECT DISTINCT v FROM '{file}'")
 
 
+@pytest.mark.parametrize("usual, first, second, refused", [("2.5", "1.1", "1.10", "1.10"), ("2.5", "7.20", "7.2", "7.20"), ("3.11", "3.10", "3.1", "3.1"),
+                                                           ("3.9\n3.10", "4.2", "4.20", "4.20"), ("3\n3.11", "3.1", "3.10", "3.10")])
+def test_versions_that_first_differ_after_the_sample_are_not_merged(lake, tmp_path, usual, first, second, refused):
+    filler = f"{usual}\n" * 200_000
+    file = write(tmp_path / "a.csv", f"v\n{filler}{first}\n{filler}{second}\n")
+    with pytest.raises(psycopg.Error, match=f"(?s): {refused} may be a version.*columns =>"):
+        lake.query(f"SELECT count(DISTINCT v) FROM '{file}'")
+    assert lake.value(f"SELECT count(DISTINCT v) FROM read_csv('{file}', columns => 'v text', header => true)") == len(usual.split()) + 2
+
+
+@pytest.mark.parametrize("usual, late", [("2.5", "1.1"), ("0.0", "1.25"), ("2.25", "1.10"), ("9.5\n9.20", "9.20"), ("2.50", "1.1\n1.10"), ("2.5", "1.10\n9.99")])
+def test_late_numbers_that_no_version_can_merge_with_are_read(lake, tmp_path, usual, late):
+    file = write(tmp_path / "a.csv", "v\n" + f"{usual}\n" * 200_000 + f"{late}\n")
+    assert set(lake.query(f"SELECT DISTINCT v FROM '{file}'")) == {(float(number),) for number in f"{usual} {late}".split()}
+
+
 @pytest.mark.parametrize("statement", ["INSERT INTO {0} SELECT * FROM {1}", "INSERT INTO {0} SELECT v FROM {1} UNION SELECT coalesce(v, 0) FROM {1}",
                                        "INSERT INTO {0} WITH c AS MATERIALIZED (SELECT v FROM {1}) SELECT a.v FROM c a JOIN c b USING (v)",
                                        "MERGE INTO {0} t USING {1} s ON s.v = t.v WHEN NOT MATCHED THEN INSERT VALUES (s.v)"])

@@ -6,7 +6,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 |---|---|---|---|---|
 | Lost data | 139 | 2 | 1 | 1 |
 | Security holes | 78 | 0 | 0 | 0 |
-| Wrong answers | 181 | 4 | 2 | 1 |
+| Wrong answers | 182 | 4 | 2 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
 | Hangs | 51 | 0 | 2 | 0 |
 | Other broken promises | 199 | 0 | 5 | 8 |
@@ -15,7 +15,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 
 - [A firewall between two halves, and an old disk, lose a write](a-firewall-between-two-halves.md): lost data, open
 - [A UUID in a Parquet file, or inside an Iceberg column, is read as `bytea`](uuid-in-parquet-is-read-as-bytes.md): lost data, partly fixed
-- [Versions that first differ after the sample are read as one number](late-versions-are-merged.md): wrong answer, open
 - [`pg_catalog` gives false owners, memberships and privileges](pg-catalog-gives-false-owners-and-memberships.md): wrong answer, partly fixed
 - [A view of a replaced table reads a column that took another's name](view-of-a-replaced-table-goes-by-names.md): wrong answer, partly fixed
 - [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, partly fixed
@@ -413,6 +412,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [The shell prints values under the wrong names if a table is replaced just then](shell-prints-values-under-the-wrong-names.md)
 - [`SHOW CREATE TABLE` gives a plain `numeric` a scale](show-create-declares-a-scale.md)
 - [A text of 16 letters beside a file of UUIDs is read as a made-up UUID](sixteen-letters-are-read-as-a-uuid.md)
+- [Versions that first differ after the sample are read as one number](late-versions-are-merged.md)
 - [A commit that waits over 30 s for a store gives its tables several dates](slow-commit-gives-its-tables-several-dates.md)
 - [`ILIKE`, `initcap`, `split_part` and others differ from PostgreSQL](small-differences-in-functions.md)
 - [Sorting rows that are in order already loses their finer order](sorting-sorted-rows-loses-their-finer-order.md)

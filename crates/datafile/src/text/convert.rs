@@ -14,6 +14,8 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use super::json::Keys;
 use super::scalars::Scalars;
 
+const VERSION_CAUSE: &str = " may be a version, and as numbers 1.1 and 1.10 would be the same";
+
 /// What may happen to a value on its way to its column's type. Anything else is an error.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Conversion<'a> {
@@ -60,12 +62,14 @@ impl Conversion<'_> {
     ) -> Result<()> {
         let (Self::Inferred, Some(summary)) = (self, &column.scan.sampled) else { return Ok(()) };
         let mut seen = Scalars::default();
-        let last = texts.flatten().inspect(|text| see(&mut seen, text)).last();
-        // The caller finds the value at fault by trying each alone.
-        match last {
-            Some(text) if !seen.fit(summary, &column.data_type) => Err(unlike_sample(text, column)),
-            _ => Ok(()),
+        let Some(last) = texts.flatten().inspect(|text| see(&mut seen, text)).last() else { return Ok(()) };
+        let seen = seen.with_sample(summary);
+        if seen.fit(&column.data_type) {
+            return Ok(());
         }
+        // The caller finds the value at fault by trying each alone.
+        let cause = if seen.has_versions() { VERSION_CAUSE } else { "" };
+        Err(unlike_sample(&format!("{last}{cause}"), column))
     }
 
     /// `texts` are valid JSON.

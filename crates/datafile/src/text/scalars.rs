@@ -32,8 +32,10 @@ const MAYBE_CODE: Traits = 1 << 10;
 const NO_VERSION: Traits = 1 << 11;
 /// It has more places than an amount has, as the result of a division does.
 const MANY_PLACES: Traits = 1 << 12;
+/// It has one digit after its point, so its writer does not pad numbers to two places.
+const ONE_PLACE: Traits = 1 << 13;
 
-const SHORT_NUMBER: Traits = INTEGER | FRACTION | MAYBE_CODE | NO_VERSION;
+const SHORT_NUMBER: Traits = INTEGER | FRACTION | MAYBE_CODE | NO_VERSION | ONE_PLACE;
 
 static TYPES: LazyLock<[(DataType, Traits); 9]> = LazyLock::new(|| {
     [
@@ -119,23 +121,41 @@ impl Scalars {
         }
     }
 
-    fn has_versions(self) -> bool {
+    pub fn has_versions(self) -> bool {
         self.with_one_place & self.with_round_ten != 0 && self.traits & NO_VERSION == 0
     }
 
     /// What a scan must know of a sample to check later values. It is `None` if they cannot change the type.
     pub fn summary(self) -> Option<Box<SampledValues>> {
         let may_become_number = self.traits & !(FLOAT | MAYBE_CODE | INTEGER | NO_VERSION) == 0;
-        let Self { traits, with_one_place, with_round_ten, .. } = self;
+        let Self { traits, with_one_place, with_round_ten, .. } = self.with_spellings_settled();
         (may_become_number || self.data_type() != DataType::Utf8View)
             .then(|| Box::new(SampledValues { traits, with_one_place, with_round_ten }))
     }
 
-    /// Whether a column would still be `inferred`, had these values been in the sample of which this is the `summary`.
-    pub fn fit(mut self, summary: &SampledValues, inferred: &DataType) -> bool {
+    /// Chooses between `1.1` and `1.10` for every number that a sample has in neither spelling. Tasks share only the
+    /// sample, so if it allowed both, two tasks could each accept one and two versions would become one number.
+    fn with_spellings_settled(mut self) -> Self {
+        if self.data_type().is_numeric() {
+            let all_have_two_places = self.traits & (INTEGER | ONE_PLACE) == 0;
+            if all_have_two_places {
+                self.with_round_ten = u128::MAX;
+            }
+            self.with_one_place = !self.with_round_ten;
+        }
+        self
+    }
+
+    /// Adds what the sample has shown.
+    pub fn with_sample(mut self, summary: &SampledValues) -> Self {
         self.traits |= summary.traits;
         self.with_one_place |= summary.with_one_place;
         self.with_round_ten |= summary.with_round_ten;
+        self
+    }
+
+    /// Whether a column with these values would have the type that was `inferred`.
+    pub fn fit(self, inferred: &DataType) -> bool {
         let data_type = self.data_type();
         // The conversion to a decimal checks each number's digits.
         data_type == *inferred || inferred.is_decimal() && data_type.is_numeric()
@@ -192,7 +212,7 @@ impl Scalars {
             [_] | [b'1'..=b'4', _] => {}
             _ => return NO_VERSION,
         }
-        0
+        if minor.len() == 1 { ONE_PLACE } else { 0 }
     }
 }
 
