@@ -9,7 +9,9 @@ use std::time::Duration;
 use crossdock_catalog::Catalog;
 use crossdock_commit::{Member, Notice, PeerEvent};
 use crossdock_link::{Listener, MAX_MESSAGE_BYTES, MAX_PARTS_UNDER_WAY, Receiver, Sender};
-use crossdock_protocol::messages::{LEASE, Registration, Stores, ToCoordinator, ToWorker, Usage, Welcome};
+use crossdock_protocol::messages::{
+    Assignment, LEASE, Registration, Stores, ToCoordinator, ToWorker, Usage, Welcome,
+};
 use crossdock_protocol::{AttemptId, Checkpoint, ClusterId, Error, ErrorKind, Result, Secret, WorkerId};
 use crossdock_resources::essential;
 use crossdock_scheduler::TICK;
@@ -25,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::control::Control;
 use crate::send_queue::SendQueue;
+use crate::stage_plan::EncodedStage;
 use crate::tenure::Tenure;
 
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -44,10 +47,14 @@ type Connection = crossdock_link::Connection<ToWorker, ToCoordinator>;
 
 pub(crate) enum Outgoing {
     Message(ToWorker),
-    /// A start or an order for a copy, after all that the worker must know for it.
+    /// A message that names winners, after all that the worker must know for it.
     Messages(Vec<ToWorker>),
-    /// The attempt's task cannot be sent, and fails as if it had run.
-    Unsendable(AttemptId, Error),
+    /// A start, after all that the worker must know for it. The assignment's `portion` is still empty.
+    Start {
+        news: Vec<ToWorker>,
+        assignment: Assignment,
+        stage: Arc<EncodedStage>,
+    },
 }
 
 pub(crate) struct ControlThreads(Option<Runtime>);
@@ -372,9 +379,9 @@ impl Host {
                     Outgoing::Messages(messages) => {
                         messages.into_iter().try_for_each(|message| queue.push(message))
                     }
-                    Outgoing::Unsendable(attempt, error) => {
-                        self.control.finish(worker, attempt, Err(error), Usage::default(), Vec::new(), None);
-                        Ok(())
+                    Outgoing::Start { news, assignment, stage } => {
+                        let start = self.fill_in(worker, assignment, &stage);
+                        news.into_iter().chain(start).try_for_each(|message| queue.push(message))
                     }
                 };
                 if let Err(error) = pushed {
@@ -387,6 +394,14 @@ impl Host {
                 return error;
             }
         }
+    }
+
+    /// A task that cannot be sent fails as if it had run.
+    fn fill_in(&self, worker: WorkerId, assignment: Assignment, stage: &EncodedStage) -> Option<ToWorker> {
+        let attempt = assignment.attempt;
+        let fail =
+            |error| self.control.finish(worker, attempt, Err(error), Usage::default(), Vec::new(), None);
+        stage.fill_in(assignment).map(ToWorker::Start).map_err(fail).ok()
     }
 }
 

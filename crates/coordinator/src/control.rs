@@ -9,29 +9,27 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use crossdock_exchange::Peers;
-use crossdock_planner::Stage;
-use crossdock_protocol::messages::{
-    Assignment, Heartbeat, Placement, Priority, Registration, ToWorker, Usage, Vitals, Welcome,
-};
+use crossdock_protocol::messages::{Heartbeat, Registration, ToWorker, Usage, Vitals, Welcome};
 use crossdock_protocol::{
     AttemptId, CopyOrder, Epoch, Error, ErrorKind, Input, Manifest, Profile, QueryId, Result, StageId,
     TaskId, WinnerSet, WorkerId,
 };
 use crossdock_resources::EssentialMutex;
 use crossdock_scheduler::{
-    AttemptCause, AttemptState, Capacity, Command, Event, Failure, Health, Output, Scheduler, StageSpec,
-    WorkerSpec,
+    AttemptState, Capacity, Command, Event, Failure, Health, Output, Scheduler, StageSpec, WorkerSpec,
 };
 use crossdock_storage::Storage;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::assignment::Start;
 use crate::connections::Outgoing;
 use crate::directory::Directory;
 use crate::record::{Record, Report};
 use crate::registry::Registry;
 use crate::run::Run;
+use crate::stage_plan::EncodedStage;
 use crate::{Floor, WorkerStatus};
 
 /// Queries that are running or queued. Past this they are refused, unless their user has only a few.
@@ -42,9 +40,6 @@ const FEW_QUERIES: usize = 4;
 /// go to the spool however small. Past the second, the query that holds most fails.
 const INLINE_UNTIL_BYTES: u64 = 512 << 20;
 const MAX_HELD_BYTES: u64 = 2 << 30;
-
-/// A worker keeps its copies of a result until the query ends, so a larger result is read from the store.
-const MAX_KEPT_RESULT_BYTES: u64 = 8 << 30;
 
 pub(crate) struct Control {
     pub(crate) registry: Registry,
@@ -280,7 +275,8 @@ impl Control {
         Ok(())
     }
 
-    pub(crate) fn add_stage(&self, stage: Arc<Stage>, horizon: Option<u32>) {
+    pub(crate) fn add_stage(&self, encoded: EncodedStage, horizon: Option<u32>) {
+        let stage = encoded.stage.clone();
         let spec = StageSpec {
             id: stage.id,
             tasks: stage.task_count(),
@@ -296,7 +292,7 @@ impl Control {
             splits_input_tasks: stage.splits_input_tasks(),
         };
         let state = &mut *self.state.lock();
-        state.change_run(stage.id.query, |run| run.add_stage(stage));
+        state.change_run(stage.id.query, |run| run.add_stage(encoded));
         self.apply(state, Event::StageAdded(spec), None);
     }
 
@@ -385,7 +381,7 @@ impl Control {
             match command {
                 Command::Start { worker, attempt, cause, memory_bytes, priority, homes } => {
                     state.send_excluded_stores(worker, &self.storage);
-                    state.start(worker, attempt, cause, memory_bytes, priority, homes);
+                    state.start(Start { worker, attempt, cause, memory_bytes, priority, homes });
                 }
                 Command::Copy { worker, stage, id, shards, winners, sources, target } => {
                     tracing::debug!(%worker, %stage, ?shards, winners = winners.len(), ?target, "ordering a copy");
@@ -406,7 +402,8 @@ impl Control {
                     state.attempt_ended(attempt, ending, report.take())
                 }
                 Command::StageComplete { stage, tasks } => {
-                    state.change_run(stage.query, |run| run.complete_stage(stage, tasks));
+                    let layout = state.scheduler.layout(stage);
+                    state.change_run(stage.query, |run| run.complete_stage(stage, tasks, layout));
                 }
                 Command::Withdraw(task) => {
                     tracing::info!(%task, "a task's output is lost");
@@ -449,54 +446,18 @@ fn summarise(manifest: &Manifest) -> Output {
 }
 
 impl State {
-    fn start(
-        &mut self,
-        worker: WorkerId,
-        attempt: AttemptId,
-        cause: AttemptCause,
-        granted_bytes: u64,
-        priority: Priority,
-        homes: Arc<[WorkerId]>,
-    ) {
-        let may_inline = self.held_bytes < INLINE_UNTIL_BYTES;
-        let Some(run) = self.runs.get_mut(&attempt.query()) else { return };
-        let (stage, inline_bytes) = run.attempt_started(attempt);
-        let memory_bytes = run.usable_bytes(attempt, cause, granted_bytes);
-        let seed = run.seed_for(attempt);
-        let keeps_headroom = run.has_run_out_of_memory(attempt.task);
-        run.record.attempt_started(attempt, worker, cause, memory_bytes);
-        if cause == AttemptCause::Recomputation {
-            run.note_recomputation(stage.id);
-        }
-        let inputs = run.inputs_of(&stage);
-        let assignment = Assignment {
-            attempt,
-            task: Default::default(),
-            memory_bytes,
-            keeps_headroom,
-            seed,
-            inline_bytes: if may_inline { inline_bytes } else { 0 },
-            placement: self.placement(&stage),
-            priority,
-        };
+    fn start(&mut self, start: Start) {
+        let worker = start.worker;
+        let Some(run) = self.runs.get_mut(&start.attempt.query()) else { return };
+        let outgoing = start.assign(run, &self.scheduler, self.held_bytes < INLINE_UNTIL_BYTES);
         self.send_peer_changes(worker);
-        self.send(worker, Outgoing::Start(assignment, stage, inputs));
-    }
-
-    /// What the coordinator reads may reach a client at once, so it must outlast any number of workers.
-    fn placement(&self, stage: &Stage) -> Placement {
-        if !stage.is_last {
-            Placement::Workers { homes: self.scheduler.homes(stage.id) }
-        } else if stage.output_bytes() <= MAX_KEPT_RESULT_BYTES {
-            Placement::StoreAndProducer
-        } else {
-            Placement::Store
-        }
+        self.send(worker, outgoing);
     }
 
     /// Sends a message that names winners of `stage`, after the entries of the log that the worker lacks.
     fn send_after_log(&mut self, worker: WorkerId, stage: StageId, message: impl FnOnce(u32) -> ToWorker) {
-        let Some((news, version)) = self.change_run(stage.query, |run| run.log_news(worker, stage)) else {
+        let Some((news, version)) = self.change_run(stage.query, |run| run.stage_mut(stage).log_for(worker))
+        else {
             return;
         };
         self.send(worker, Outgoing::Messages(news.into_iter().chain([message(version)]).collect()));

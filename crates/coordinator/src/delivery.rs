@@ -7,12 +7,12 @@
 //! do not come again, the scheduler goes back to it, and the result waits for that store after all.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
+use crossdock_exchange::Source;
 use crossdock_planner::Stage;
-use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Result, StageId};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Layout, Result, StageId, Winner};
 use crossdock_resources::Resources;
 use crossdock_scheduler::{LOST_STORE_PATIENCE, STORE_PATIENCE};
 use tokio::runtime::Handle;
@@ -24,6 +24,7 @@ use crate::limits::Permits;
 use crate::rows::Rows;
 use crate::run::{Delivery, Run};
 use crate::sent_rows::{Prefix, RowBag, SentRows, hash_rows};
+use crate::stage_run::Committed;
 use crate::{Coordinator, Pinned};
 
 /// For reading one client's result. Only a huge row needs it all, and gets more if `--client-memory` is large.
@@ -61,7 +62,7 @@ pub(crate) struct Delivering {
 
 /// Some result tasks' output.
 struct Reading {
-    outputs: Vec<Arc<Manifest>>,
+    outputs: Vec<Committed>,
     rows: Rows,
     /// How many of `outputs` have been sent in full.
     done: usize,
@@ -147,7 +148,7 @@ impl Delivering {
     }
 
     /// Begins nothing if the first output turns out to be lost.
-    async fn begin(&mut self, mut outputs: Vec<Arc<Manifest>>) -> Result<()> {
+    async fn begin(&mut self, mut outputs: Vec<Committed>) -> Result<()> {
         self.turn = None;
         let mut repeated = Repeated::Leading(0);
         if self.sent.prefix.rows > 0 {
@@ -157,14 +158,14 @@ impl Delivering {
         }
         self.next_task += outputs.len() as u32;
         self.charge_for(&outputs).await?;
-        let rows = read(&self.driver, &outputs, &self.types, &self.recovery);
+        let rows = read(&self.driver, self.stage, &outputs, &self.types, &self.recovery);
         self.reading = Some(Reading { outputs, rows, done: 0, repeated });
         Ok(())
     }
 
     /// Checks that a task's new output has all the rows that were sent, before any other is.
     /// `None` if it has not, or is lost too.
-    async fn find_sent_rows(&mut self, output: &[Arc<Manifest>]) -> Result<Option<Repeated>> {
+    async fn find_sent_rows(&mut self, output: &[Committed]) -> Result<Option<Repeated>> {
         let sent = self.sent.prefix;
         let mut leading = Prefix::default();
         let extend_leading = |batch: RecordBatch| {
@@ -196,10 +197,10 @@ impl Delivering {
     /// Gives batches to `wants_more` until it does not. Returns false if the output is lost.
     async fn read_while(
         &mut self,
-        output: &[Arc<Manifest>],
+        output: &[Committed],
         mut wants_more: impl FnMut(RecordBatch) -> Result<bool>,
     ) -> Result<bool> {
-        let mut rows = read(&self.driver, output, &self.types, &self.recovery);
+        let mut rows = read(&self.driver, self.stage, output, &self.types, &self.recovery);
         loop {
             let batch = match rows.next().await {
                 Ok(batch) => batch,
@@ -214,7 +215,7 @@ impl Delivering {
     /// Only a task that is left partly sent needs its rows remembered.
     async fn note_sent(&mut self, reading: &mut Reading, mut batch: RecordBatch) -> Result<()> {
         while let Some(output) = reading.outputs.get(reading.done) {
-            let unsent = (output.rows() - self.sent.prefix.rows) as usize;
+            let unsent = (output.manifest.rows - self.sent.prefix.rows) as usize;
             if batch.num_rows() < unsent {
                 return self.sent.extend(&batch, &self.driver.coordinator.0.scratch).await;
             }
@@ -227,7 +228,7 @@ impl Delivering {
 
     fn finish(&mut self, reading: &Reading) {
         self.recovery = Recovery::default();
-        self.read_bytes += reading.outputs.iter().map(|output| output.decoded_bytes).sum::<u64>();
+        self.read_bytes += reading.outputs.iter().map(|output| output.manifest.decoded_bytes).sum::<u64>();
         let lookahead = self.driver.lookahead(self.read_bytes / u64::from(self.next_task));
         self.control().consume(self.stage, self.restarts, self.next_task, self.next_task + lookahead);
     }
@@ -245,9 +246,9 @@ impl Delivering {
     }
 
     /// The tasks still to come are taken to be like these.
-    async fn charge_for(&self, outputs: &[Arc<Manifest>]) -> Result<()> {
-        let rows = outputs.iter().map(|output| output.rows() as usize).sum::<usize>();
-        let bytes = outputs.iter().map(|output| output.decoded_bytes as usize).sum::<usize>();
+    async fn charge_for(&self, outputs: &[Committed]) -> Result<()> {
+        let rows = outputs.iter().map(|output| output.manifest.rows as usize).sum::<usize>();
+        let bytes = outputs.iter().map(|output| output.manifest.decoded_bytes as usize).sum::<usize>();
         let to_come = self.tasks.saturating_sub(self.next_task) as usize;
         let most_rows = self.enough_rows.map_or(usize::MAX, |rows| rows as usize);
         let rows_in_all = most_rows.min(rows + rows * to_come / outputs.len());
@@ -298,7 +299,8 @@ impl Recovery {
 
 pub(crate) fn read(
     driver: &Driver,
-    outputs: &[Arc<Manifest>],
+    stage: StageId,
+    outputs: &[Committed],
     types: &[DataType],
     recovery: &Recovery,
 ) -> Rows {
@@ -306,9 +308,9 @@ pub(crate) fn read(
     let Coordinator(parts) = &driver.coordinator;
     let memory_bytes = READER_MEMORY_BYTES.max(driver.backlog.allowance.most_in_turn());
     let resources = Resources::new(memory_bytes, parts.scratch.clone(), Handle::current());
-    let pieces = outputs.iter().flat_map(|manifest| manifest.pieces()).collect();
+    let entry = |output: &Committed| Winner::new(output.attempt, output.manifest.location.clone());
     let batches = crossdock_exchange::read(
-        pieces,
+        Source::of_winners(stage, Layout::WHOLE, outputs.iter().map(entry).collect(), Vec::new()),
         types,
         parts.exchange.with_fetch_bytes(FETCH_BYTES).giving_up_on_lost_stores(store_patience),
         resources.clone(),

@@ -20,6 +20,7 @@ use crate::delivery::{Recovery, read};
 use crate::record::Record;
 use crate::rows::Backlog;
 use crate::run::{Completed, Run};
+use crate::stage_plan::EncodedStage;
 use crate::{Coordinator, QueryHandle, StageStatus, Tuning, explain, planning};
 
 /// What to plan for while no worker is connected.
@@ -81,11 +82,11 @@ impl Driver {
             let describer = self.describer.clone();
             let advance = self.plan(move || {
                 let stages = graph.advance()?;
-                let statuses: Vec<_> =
-                    stages.iter().map(|stage| explain::planned(stage, &mut describer.lock())).collect();
-                Ok((stages, statuses, graph.unplanned_work_bytes(), graph))
+                let prepared =
+                    stages.iter().map(|stage| prepare(stage, &describer)).collect::<Result<Vec<_>>>()?;
+                Ok((stages, prepared, graph.unplanned_work_bytes(), graph))
             });
-            let (stages, statuses, unplanned_work_bytes, advanced) = advance.await?;
+            let (stages, prepared, unplanned_work_bytes, advanced) = advance.await?;
             graph = advanced;
             // First, since rows may be delivered once the result stage starts. An output that was then
             // still being recomputed, for nobody, could come out differently and so fail the query.
@@ -93,7 +94,7 @@ impl Driver {
                 unreleased.remove(&stage);
                 self.control().release(stage);
             }
-            stages.iter().zip(statuses).for_each(|(stage, status)| self.start(stage, status));
+            prepared.into_iter().for_each(|(encoded, status)| self.start(encoded, status));
             self.record.expect_work(unplanned_work_bytes);
             unreleased.extend(stages.iter().map(|stage| stage.id));
             if let Some(result) = stages.last().filter(|_| graph.is_planned()).cloned() {
@@ -110,8 +111,8 @@ impl Driver {
 
     /// Runs a stage that no other will read, while no other runs. Returns its winners' manifests.
     pub(crate) async fn run_aside(&self, stage: &Arc<Stage>) -> Result<Vec<Arc<Manifest>>> {
-        let status = explain::planned(stage, &mut self.describer.lock());
-        self.start(stage, status);
+        let (encoded, status) = prepare(stage, &self.describer)?;
+        self.start(encoded, status);
         let manifests = self.winners(stage.id).await?;
         self.control().release(stage.id);
         Ok(manifests)
@@ -123,11 +124,11 @@ impl Driver {
         let mut recovery = Recovery::default();
         loop {
             let outputs = self.until(|run| run.output_of(last.id)).await?;
-            if outputs.iter().map(|output| output.decoded_bytes).sum::<u64>() > MAX_SCOUTED_BYTES {
+            if outputs.iter().map(|output| output.manifest.decoded_bytes).sum::<u64>() > MAX_SCOUTED_BYTES {
                 self.control().release(last.id);
                 return Ok(None);
             }
-            let mut rows = read(self, &outputs, &last.fragment.types(), &recovery);
+            let mut rows = read(self, last.id, &outputs, &last.fragment.types(), &recovery);
             match rows.read_all().await {
                 Ok(batches) => {
                     self.control().release(last.id);
@@ -161,7 +162,8 @@ impl Driver {
         (AHEAD_BYTES / task_bytes.max(1)).clamp(2, to_fill_the_cores) as u32
     }
 
-    fn start(&self, stage: &Arc<Stage>, status: StageStatus) {
+    fn start(&self, encoded: EncodedStage, status: StageStatus) {
+        let stage = &encoded.stage;
         self.record.stage_added(stage.id, status);
         let task_bytes = || stage.output_bytes() / u64::from(stage.task_count());
         let ahead = || if stage.writes() { stage.task_count() } else { self.lookahead(task_bytes()) };
@@ -169,12 +171,17 @@ impl Driver {
         let table_bytes = stage.table_bytes();
         let cores = self.shape().cores;
         self.control().with_run(self.query(), |run| run.spool_limit.add_stage(table_bytes, cores));
-        self.control().add_stage(stage.clone(), horizon);
+        self.control().add_stage(encoded, horizon);
     }
 
     fn control(&self) -> &Control {
         &self.coordinator.0.control
     }
+}
+
+/// Puts a stage into the forms in which workers and people are shown it.
+fn prepare(stage: &Arc<Stage>, describer: &Mutex<Describer>) -> Result<(EncodedStage, StageStatus)> {
+    Ok((EncodedStage::new(stage.clone())?, explain::planned(stage, &mut describer.lock())))
 }
 
 /// The cluster as it is now. Workers come and go, so this is asked again for every stage.

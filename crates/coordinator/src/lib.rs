@@ -18,6 +18,7 @@
 
 mod admission;
 mod allowance;
+mod assignment;
 mod connections;
 mod control;
 mod delivery;
@@ -42,6 +43,8 @@ mod scouting;
 mod send_queue;
 mod sent_rows;
 mod spool_limit;
+mod stage_plan;
+mod stage_run;
 mod standby;
 mod status;
 mod tenure;

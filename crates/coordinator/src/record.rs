@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::Limits;
-use crate::run::spooled_bytes;
+use crate::stage_run::spooled_bytes;
 use crate::{AttemptStatus, QueryDetail, QueryState, QueryStatus, StageStatus};
 
 /// Later attempts are counted in their stage's totals, but not listed.
@@ -225,7 +225,7 @@ impl Record {
         let Some(stage) = progress.stages.get_mut(&id.task.stage.number) else { return };
         let (usage, outcome) = (report.map(|r| r.usage).unwrap_or_default(), report.map(|r| &r.outcome));
         let manifest = outcome.and_then(|outcome| outcome.as_ref().ok());
-        let (rows, bytes) = manifest.map_or((0, 0), |manifest| (manifest.rows(), manifest.bytes()));
+        let (rows, bytes) = manifest.map_or((0, 0), |manifest| (manifest.rows, manifest.bytes));
         stage.usage = combined(stage.usage, usage);
         if state == AttemptState::Committed {
             stage.committed_tasks += 1;

@@ -1,23 +1,28 @@
-//! What the coordinator holds for a query that runs on workers: its stages and their winners'
-//! manifests, with an account of the memory and the spool that they take.
+//! What the coordinator holds for a query that runs on workers: its stages, its running attempts and the state
+//! of its result, with an account of the memory and the spool that they take.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
-use crossdock_planner::{Outputs, Stage};
-use crossdock_protocol::{AttemptId, Extent, Manifest, Replica, Result, Segment, StageId, TaskId, WorkerId};
+use crossdock_plan::Partitioning;
+use crossdock_planner::Stage;
+use crossdock_protocol::{AttemptId, Layout, Manifest, Result, StageId, TaskId, WorkerId};
 use crossdock_scheduler::AttemptCause;
 use tokio::sync::Notify;
 use uuid::Uuid;
 
 use crate::record::Record;
 use crate::spool_limit::SpoolLimit;
+use crate::stage_plan::EncodedStage;
+use crate::stage_run::{Committed, StageRun};
 
-/// A stage's inline output passes through here once for each task that reads it, so it must stay
+/// A stage's inline output passes through here once for each worker that reads it, so it must stay
 /// small. Each task of a wide stage still gets a little: that is often all that it produces.
 const INLINE_STAGE_BYTES: u32 = 2 << 20;
 const INLINE_WIDE_STAGE_BYTES: u32 = 16 << 20;
+/// Every reader of a partition is sent all partitions, so a stage that many workers will read gets less.
+const INLINE_PARTITIONED_STAGE_BYTES: u32 = 4 << 20;
 const INLINE_TASK_BYTES: (u32, u32) = (16 << 10, 1 << 20);
 
 /// One task may read all of a query's stages, and no grant covers what it is sent. Once a query has the first
@@ -57,30 +62,6 @@ struct Running {
     seed: u128,
 }
 
-struct StageRun {
-    stage: Arc<Stage>,
-    /// By task. Those of the result are forgotten once the client has read them.
-    winners: BTreeMap<u32, Winner>,
-    /// The winners' manifests, while the stage is complete and other stages may read it.
-    output: Option<Arc<[Arc<Manifest>]>>,
-    /// By task: the memory of its latest winner, even if that is forgotten.
-    winning_bytes: HashMap<u32, u64>,
-    /// Likewise its seed.
-    winning_seeds: HashMap<u32, u128>,
-    /// The tasks that have ever run out of memory.
-    out_of_memory: HashSet<u32>,
-    /// Known once it has been complete.
-    tasks: Option<u32>,
-    held_bytes: u64,
-    spooled_bytes: u64,
-    inline_bytes: u64,
-}
-
-struct Winner {
-    attempt: AttemptId,
-    manifest: Arc<Manifest>,
-}
-
 /// A stage that has become complete for the first time.
 pub(crate) struct Completed {
     pub(crate) stage: StageId,
@@ -90,7 +71,7 @@ pub(crate) struct Completed {
 
 /// The next part of a query's result.
 pub(crate) enum Delivery {
-    Outputs(Vec<Arc<Manifest>>),
+    Outputs(Vec<Committed>),
     End,
     /// The result is being made anew, and has been this often.
     StartOver {
@@ -145,30 +126,21 @@ impl Run {
         self.spool_limit.check(committed_bytes + self.running_spooled_bytes)
     }
 
-    pub(crate) fn add_stage(&mut self, stage: Arc<Stage>) {
-        let number = stage.id.number;
-        let run = StageRun {
-            stage,
-            winners: BTreeMap::new(),
-            output: None,
-            winning_bytes: HashMap::new(),
-            winning_seeds: HashMap::new(),
-            out_of_memory: HashSet::new(),
-            tasks: None,
-            held_bytes: 0,
-            spooled_bytes: 0,
-            inline_bytes: 0,
-        };
-        self.stages.insert(number, run);
+    pub(crate) fn add_stage(&mut self, encoded: EncodedStage) {
+        self.stages.insert(encoded.stage.id.number, StageRun::new(encoded));
+    }
+
+    pub(crate) fn stage_mut(&mut self, id: StageId) -> &mut StageRun {
+        self.stages.get_mut(&id.number).expect("the scheduler names only stages that it was given")
     }
 
     pub(crate) fn writes_partial_states(&self, id: StageId) -> bool {
-        self.stages.get(&id.number).is_some_and(|run| run.stage.writes_partial_states())
+        self.stages.get(&id.number).is_some_and(|run| run.encoded.stage.writes_partial_states())
     }
 
     /// Whether workers should keep their copies of the stage's output.
     pub(crate) fn needs_copies_of(&self, id: StageId) -> bool {
-        let has_winners = self.stages.get(&id.number).is_some_and(|stage| !stage.winners.is_empty());
+        let has_winners = self.stages.get(&id.number).is_some_and(|stage| stage.winner_count() > 0);
         has_winners || self.running.keys().any(|attempt| attempt.task.stage == id)
     }
 
@@ -179,21 +151,8 @@ impl Run {
             || self.winner(attempt.task).is_some_and(|winner| winner.attempt == attempt)
     }
 
-    fn winner(&self, task: TaskId) -> Option<&Winner> {
-        self.stages.get(&task.stage.number)?.winners.get(&task.number)
-    }
-
-    /// The segments of a task's winner that only workers hold.
-    pub(crate) fn unstored_segments(&self, task: TaskId) -> Vec<Segment> {
-        let segments = self.winner(task).into_iter().flat_map(|winner| &winner.manifest.segments);
-        segments.filter(|segment| segment.is_unstored()).cloned().collect()
-    }
-
-    /// What `stage` reads. The scheduler starts its tasks only while all of that is complete.
-    pub(crate) fn inputs_of(&self, stage: &Stage) -> Outputs {
-        let output =
-            |input: &StageId| self.stages[&input.number].output.clone().expect("the input is complete");
-        stage.inputs.iter().map(|input| (*input, output(input))).collect()
+    fn winner(&self, task: TaskId) -> Option<&Committed> {
+        self.stages.get(&task.stage.number)?.winner(task.number)
     }
 
     /// How much of its grant an attempt may use. A task's memory decides where its output is cut into
@@ -224,11 +183,15 @@ impl Run {
         seed
     }
 
-    /// Returns the attempt's stage, and how much of its output may skip the spool.
-    pub(crate) fn attempt_started(&mut self, attempt: AttemptId) -> (Arc<Stage>, u32) {
-        let stage = self.stages[&attempt.task.stage.number].stage.clone();
-        let (tasks, (least, most)) = (stage.task_count().max(1), INLINE_TASK_BYTES);
-        let usual = (INLINE_STAGE_BYTES / tasks).clamp(least, most).min(INLINE_WIDE_STAGE_BYTES / tasks);
+    /// Returns how much of the attempt's output may ride in its report.
+    pub(crate) fn attempt_started(&mut self, attempt: AttemptId, stage: &Stage) -> u32 {
+        let tasks = stage.task_count();
+        let (least, most) = INLINE_TASK_BYTES;
+        let in_stage = match stage.output {
+            Partitioning::Whole => INLINE_WIDE_STAGE_BYTES,
+            _ => INLINE_PARTITIONED_STAGE_BYTES,
+        };
+        let usual = (INLINE_STAGE_BYTES / tasks).clamp(least, most).min(in_stage / tasks);
         let committed: u64 = self.stages.values().map(|stage| stage.inline_bytes).sum();
         let inline_bytes = match committed + self.running_inline_bytes {
             in_all if stage.is_last || in_all < INLINE_QUERY_BYTES.0 => usual,
@@ -237,7 +200,7 @@ impl Run {
         };
         self.running.insert(attempt, Running { inline_bytes: inline_bytes.into(), ..Running::default() });
         self.running_inline_bytes += u64::from(inline_bytes);
-        (stage, inline_bytes)
+        inline_bytes
     }
 
     pub(crate) fn attempt_spooled(&mut self, attempt: AttemptId, bytes: u64) {
@@ -282,34 +245,30 @@ impl Run {
 
     fn add_winner(&mut self, attempt: AttemptId, manifest: Arc<Manifest>) {
         let Some(stage) = self.stages.get_mut(&attempt.task.stage.number) else { return };
-        stage.held_bytes += held_bytes(&manifest);
-        stage.spooled_bytes += spooled_bytes(&manifest);
-        stage.inline_bytes += manifest.bytes() - spooled_bytes(&manifest);
-        stage.winners.insert(attempt.task.number, Winner { attempt, manifest });
-        if stage.stage.is_result {
+        stage.add_winner(Committed { attempt, manifest });
+        if stage.encoded.stage.is_result {
             self.news.notify_one();
         }
     }
 
     /// The planner hears only of the first time. Its plan stays right whatever is recomputed.
-    pub(crate) fn complete_stage(&mut self, id: StageId, tasks: u32, homes: Arc<[WorkerId]>) {
+    pub(crate) fn complete_stage(&mut self, id: StageId, tasks: u32, layout: Layout) {
         let Some(stage) = self.stages.get_mut(&id.number) else { return };
         stage.forget(tasks..);
         let is_first_time = stage.tasks.replace(tasks).is_none();
-        if !stage.stage.is_result {
-            let manifests: Vec<_> = (0..tasks).map(|task| stage.winners[&task].manifest.clone()).collect();
-            stage.output = Some(manifests.as_slice().into());
-            if is_first_time {
-                self.completed.push(Completed { stage: id, manifests, homes });
-            }
+        if is_first_time && !stage.encoded.stage.is_result {
+            let winners = stage.output().expect("every task of a complete stage has a winner");
+            let manifests: Vec<_> = winners.into_iter().map(|winner| winner.manifest).collect();
+            let homes = homes_by_partition(&manifests, layout, &stage.homes);
+            self.completed.push(Completed { stage: id, manifests, homes });
         }
         self.record.stage_ended(id);
         self.news.notify_one();
     }
 
-    /// The winners' manifests of a stage that is not the result, if it is complete.
-    pub(crate) fn output_of(&self, id: StageId) -> Option<Arc<[Arc<Manifest>]>> {
-        self.stages.get(&id.number)?.output.clone()
+    /// The winners of a stage that is not the result, if it is complete.
+    pub(crate) fn output_of(&self, id: StageId) -> Option<Vec<Committed>> {
+        self.stages.get(&id.number)?.output()
     }
 
     pub(crate) fn take_completed(&mut self) -> Option<Vec<Completed>> {
@@ -335,12 +294,11 @@ impl Run {
         }
         let stage = self.stages.get(&id.number).filter(|_| self.is_delivering)?;
         // Nobody is waiting for a write's first rows, and until they are taken it can start over.
-        if stage.stage.writes() && stage.tasks.is_none() {
+        if stage.encoded.stage.writes() && stage.tasks.is_none() {
             return None;
         }
         let end = stage.tasks.unwrap_or(u32::MAX).min(first + most);
-        let manifest = |task| Some(stage.winners.get(&task)?.manifest.clone());
-        let outputs: Vec<_> = (first..end).map_while(manifest).collect();
+        let outputs: Vec<_> = (first..end).map_while(|task| stage.winner(task).cloned()).collect();
         match outputs.is_empty() {
             true => (stage.tasks == Some(first)).then_some(Delivery::End),
             false => Some(Delivery::Outputs(outputs)),
@@ -358,8 +316,7 @@ impl Run {
     pub(crate) fn forget_winners(&mut self, id: StageId, tasks: impl RangeBounds<u32>) {
         if let Some(stage) = self.stages.get_mut(&id.number) {
             stage.forget(tasks);
-            stage.output = None;
-            if stage.stage.is_result {
+            if stage.encoded.stage.is_result {
                 stage.tasks = None;
             }
         }
@@ -367,7 +324,7 @@ impl Run {
 
     pub(crate) fn discard(&mut self, id: StageId) {
         self.forget_winners(id, ..);
-        if self.stages.get(&id.number).is_some_and(|stage| stage.stage.is_result) {
+        if self.stages.get(&id.number).is_some_and(|stage| stage.encoded.stage.is_result) {
             self.is_delivering = false;
             self.result_restarts += 1;
             self.news.notify_one();
@@ -376,29 +333,20 @@ impl Run {
 
     /// Shows a stage as unfinished again.
     pub(crate) fn note_recomputation(&self, id: StageId) {
-        self.record.stage_reopened(id, self.stages[&id.number].winners.len() as u32);
+        self.record.stage_reopened(id, self.stages[&id.number].winner_count());
     }
 }
 
-impl StageRun {
-    fn forget(&mut self, tasks: impl RangeBounds<u32>) {
-        for (_, Winner { manifest, .. }) in self.winners.extract_if(tasks, |_, _| true) {
-            self.held_bytes -= held_bytes(&manifest);
-            self.spooled_bytes -= spooled_bytes(&manifest);
-            self.inline_bytes -= manifest.bytes() - spooled_bytes(&manifest);
-        }
-    }
-}
-
-fn held_bytes(manifest: &Manifest) -> u64 {
-    let of_segment = |segment: &Segment| {
-        let index = segment.ends.len() * size_of::<Extent>() + segment.replicas.len() * size_of::<Replica>();
-        size_of::<Segment>() + index + segment.inline.as_ref().map_or(0, |bytes| bytes.len())
+/// Returns the home of each partition, or nothing if most rows did not go to their homes.
+fn homes_by_partition(manifests: &[Arc<Manifest>], layout: Layout, by_shard: &[WorkerId]) -> Arc<[WorkerId]> {
+    let went_home = |manifest: &&Arc<Manifest>| {
+        let strays: usize = manifest.location.strays.iter().map(|stray| stray.shards.len()).sum();
+        manifest.location.inline.is_none() && strays < layout.shards as usize
     };
-    (size_of::<Manifest>() + manifest.segments.iter().map(of_segment).sum::<usize>()) as u64
-}
-
-pub(crate) fn spooled_bytes(manifest: &Manifest) -> u64 {
-    let spooled = manifest.segments.iter().filter(|segment| segment.inline.is_none());
-    spooled.map(|segment| u64::from(segment.size().bytes)).sum()
+    let rows_at_home: u64 = manifests.iter().filter(went_home).map(|manifest| manifest.rows).sum();
+    let all_rows: u64 = manifests.iter().map(|manifest| manifest.rows).sum();
+    if by_shard.is_empty() || rows_at_home <= all_rows / 2 {
+        return Arc::default();
+    }
+    (0..layout.partitions).map(|partition| by_shard[layout.shard_of(partition) as usize]).collect()
 }

@@ -49,7 +49,7 @@ pub use table::{
     AsOf, DeleteFile, FileSet, FileSplit, KeyFilter, Origin, PartitionKey, SampledValues, Scan, ScanOptions,
     TableColumn, TableFiles, TableRef, Transform, WriteTarget,
 };
-pub use task::{Partitioning, Source, Subdivision, Task};
+pub use task::{Partitioning, Portion, Source, StagePlan, Subdivision, Task};
 pub use time_tz::TimeTz;
 pub use types::{
     Assignment, Extension, NUMERIC, PLAIN_SCALE, has_instants, has_part, has_plain_numeric,

@@ -1,13 +1,16 @@
 //! The unit of work that a worker is given: a fragment of a plan, its inputs and its output.
+//!
+//! What a stage's tasks share travels once, as a [`StagePlan`]. Each task adds a [`Portion`] to it.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use crossdock_protocol::{ErrorKind, Piece, Result, StageId};
+use crossdock_protocol::{ErrorKind, Input, Result, Selection, StageId};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{FileSplit, Relation, SortKey, SourceId};
+use crate::{FileSplit, Relation, Side, SortKey, SourceId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Task {
@@ -17,14 +20,24 @@ pub struct Task {
     pub output: Partitioning,
 }
 
+/// A task with only the sources that all of its stage's tasks read whole.
+#[derive(Serialize, Deserialize)]
+pub struct StagePlan(pub Task);
+
+/// What one task adds to its stage's plan.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Portion {
+    pub sources: BTreeMap<SourceId, Source>,
+    /// The task's part of each series. In the plan, an `Exchange` stands in for it.
+    pub series: BTreeMap<SourceId, Relation>,
+    /// A join that has one of these exchanges as an input builds its table on that side.
+    pub build_sides: Vec<SourceId>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Source {
     Files(Vec<FileSplit>),
-    /// Read in the order given.
-    Pieces {
-        pieces: Vec<Piece>,
-        subdivision: Option<Subdivision>,
-    },
+    Output { selection: Selection, subdivision: Option<Subdivision> },
 }
 
 /// One of `count` parts of some partitions, by a second hash of the `columns` that they were partitioned by.
@@ -60,22 +73,61 @@ impl Partitioning {
 }
 
 impl Source {
-    /// A digest of exactly which rows this gives a task of `stage`.
-    pub fn fingerprint(&self, stage: StageId) -> Option<u128> {
-        postcard::to_stdvec(&(stage, self)).ok().map(|bytes| xxh3_128(&bytes))
+    /// A digest of exactly which rows this gives an attempt at `stage` that has these `inputs`.
+    pub fn fingerprint(&self, stage: StageId, inputs: &[Input]) -> Option<u128> {
+        // A selection may give other rows once one of its tasks has been computed again.
+        let versions: Vec<_> = inputs.iter().map(|input| input.version).collect();
+        postcard::to_stdvec(&(stage, versions, self)).ok().map(|bytes| xxh3_128(&bytes))
+    }
+}
+
+impl StagePlan {
+    pub fn encode(&self) -> Result<Bytes> {
+        encode(self)
+    }
+
+    pub fn with(self, portion: Portion) -> Task {
+        let Self(mut task) = self;
+        portion.specialise(&mut task.fragment);
+        task.sources.extend(portion.sources);
+        task
+    }
+}
+
+impl Portion {
+    pub fn encode(&self) -> Result<Bytes> {
+        encode(self)
+    }
+
+    fn specialise(&self, relation: &mut Relation) {
+        match relation {
+            Relation::Exchange { source, .. } => {
+                if let Some(series) = self.series.get(source) {
+                    *relation = series.clone();
+                }
+            }
+            Relation::Join(join) => {
+                let is_built = |side: &Side| matches!(join.side(*side), Relation::Exchange { source, .. } if self.build_sides.contains(source));
+                join.build = [Side::Left, Side::Right].into_iter().find(is_built).unwrap_or(join.build);
+            }
+            _ => {}
+        }
+        relation.inputs_mut().into_iter().for_each(|input| self.specialise(input));
     }
 }
 
 impl Task {
-    pub fn encode(&self) -> Result<Bytes> {
-        let bytes = postcard::to_stdvec(self);
-        bytes
-            .map(Bytes::from)
-            .map_err(|error| ErrorKind::Internal.with(format!("cannot encode a task: {error}")))
+    pub fn decode(plan: &[u8], portion: &[u8]) -> Result<Self> {
+        Ok(decode::<StagePlan>(plan)?.with(decode(portion)?))
     }
+}
 
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(bytes)
-            .map_err(|error| ErrorKind::Protocol.with(format!("cannot decode a task: {error}")))
-    }
+fn encode(part: &impl Serialize) -> Result<Bytes> {
+    let bytes = postcard::to_stdvec(part);
+    bytes.map(Bytes::from).map_err(|error| ErrorKind::Internal.with(format!("cannot encode a task: {error}")))
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes)
+        .map_err(|error| ErrorKind::Protocol.with(format!("cannot decode a task: {error}")))
 }

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use crossdock_plan::{Partitioning, SourceId};
 
 use crate::estimate::held_bytes;
-use crate::leaf::{Leaf, StageOutput};
+use crate::leaf::Leaf;
+use crate::output::StageOutput;
 use crate::shape::ClusterShape;
 
 #[derive(Clone)]

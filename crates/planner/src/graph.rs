@@ -11,8 +11,9 @@ use crossdock_protocol::{ErrorKind, Manifest, QueryId, Result, StageId, WorkerId
 use crate::division::divide;
 use crate::estimate::{Estimate, row_bytes};
 use crate::flow::Flow;
-use crate::leaf::{EVERY_SEGMENT, Leaf, Series, StageOutput, Unit};
+use crate::leaf::{Leaf, Series};
 use crate::narrowing::narrow;
+use crate::output::StageOutput;
 use crate::shortlisting::add_shortlists;
 use crate::{ClusterShape, Stage};
 
@@ -161,22 +162,22 @@ impl StageGraph {
     }
 
     /// Takes the winners' manifests, in task order. A stage that had `enough_rows` may bring fewer.
-    /// `homes` has the worker that each partition was meant for, or is empty.
+    /// `homes` has the worker that each partition was pushed to, or is empty.
     pub fn finish(&mut self, stage: StageId, manifests: Vec<Arc<Manifest>>, homes: Arc<[WorkerId]>) {
         let Some(stage) = self.running.remove(&stage) else { return };
         let total =
             |measure: fn(&Manifest) -> u64| manifests.iter().map(|manifest| measure(manifest)).sum::<u64>();
         let decoded_bytes = total(|manifest| manifest.decoded_bytes);
         let mut output = StageOutput {
-            size: stage.size.corrected(total(Manifest::rows), decoded_bytes, &stage.fragment.types()),
-            manifests,
+            size: stage.size.corrected(
+                total(|manifest| manifest.rows),
+                decoded_bytes,
+                &stage.fragment.types(),
+            ),
+            homes,
             ..empty_output(&stage, decoded_bytes)
         };
-        output.measure_partitions();
-        output.cut_into_units(self.shape.tasks_for(decoded_bytes));
-        if output.segments().any(|segment| segment.replicas.len() > 1) {
-            output.homes = homes;
-        }
+        output.measure(&manifests, self.shape.tasks_for(decoded_bytes));
         if !stage.is_result {
             self.publish(output);
         }
@@ -211,13 +212,9 @@ impl StageGraph {
         let stages = self.advance()?;
         for stage in std::mem::take(&mut self.running).into_values() {
             let mut output = empty_output(&stage, stage.size.bytes(&stage.fragment.types()));
-            let rows = stage.size.rows as u64 / u64::from(stage.task_count());
-            let unit = |task| Unit { task, segments: EVERY_SEGMENT, rows, producer: None };
-            output.units = (0..stage.task_count() as usize).map(unit).collect();
-            output.is_estimated = true;
-            if let Some(count) = stage.output.partitions() {
-                output.partition_bytes = vec![output.decoded_bytes / u64::from(count); count as usize];
-            }
+            let rows = (stage.size.rows as u64).div_ceil(stage.task_count().into());
+            let manifest = Arc::new(Manifest { rows, ..Manifest::default() });
+            output.measure(&vec![manifest; stage.task_count() as usize], u64::MAX);
             self.publish(output);
         }
         Ok(stages)
@@ -303,8 +300,7 @@ impl StageGraph {
             Relation::Exchange { source, .. } => Some(*source),
             _ => None,
         });
-        let leaves: BTreeMap<_, _> =
-            sources.map(|source| (source, self.leaves[&source].without_manifests())).collect();
+        let leaves: BTreeMap<_, _> = sources.map(|source| (source, self.leaves[&source].clone())).collect();
         let inputs: BTreeSet<_> =
             leaves.keys().filter_map(|source| self.producers.get(source).copied()).collect();
         let portions = divide(&mut flow, &self.shape);
@@ -348,12 +344,12 @@ fn empty_output(stage: &Stage, decoded_bytes: u64) -> StageOutput {
         partitioning: stage.output.clone(),
         ordered: stage.ordered,
         top_rows: if let Relation::Sort { limit, .. } = stage.fragment { limit } else { None },
-        is_estimated: false,
-        manifests: Vec::new(),
         size: stage.size.clone(),
         decoded_bytes,
         partition_bytes: Vec::new(),
         homes: Arc::new([]),
         units: Vec::new(),
+        hot: BTreeMap::new(),
+        sample: Vec::new(),
     }
 }

@@ -1,21 +1,15 @@
-//! A stage: one fragment of the plan, run by many tasks. Tasks are spelled out only on demand,
-//! because together they name every piece of an exchange.
+//! A stage: one fragment of the plan, run by many tasks. `portion` says what each of them reads.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use crossdock_plan::{Partitioning, Relation, Side, Source, SourceId, Task};
-use crossdock_protocol::{Manifest, StageId, WorkerId};
-use itertools::Itertools;
+use crossdock_plan::{Partitioning, Portion, Relation, SourceId};
+use crossdock_protocol::StageId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::division::Portion;
+use crate::division::Slices;
 use crate::estimate::Estimate;
 use crate::leaf::{Leaf, Slice};
 use crate::placement::{is_partial_aggregate, is_repeatable_operator, is_reproducible};
-
-/// The winners' manifests of some stages, in task order.
-pub type Outputs = BTreeMap<StageId, Arc<[Arc<Manifest>]>>;
 
 pub struct Stage {
     pub id: StageId,
@@ -34,7 +28,7 @@ pub struct Stage {
     /// Roughly what all the tasks together will read, once decoded.
     pub work_bytes: u64,
     pub(crate) leaves: BTreeMap<SourceId, Leaf>,
-    pub(crate) portions: Vec<Portion>,
+    pub(crate) portions: Vec<Slices>,
     pub(crate) size: Estimate,
     /// For each node of the fragment, parents first.
     pub(crate) estimated_rows: Vec<u64>,
@@ -90,59 +84,11 @@ impl Stage {
     /// Whether some of its tasks share out one input task's output by its segments.
     pub fn splits_input_tasks(&self) -> bool {
         let by_units =
-            |slice: &Slice| matches!(slice, Slice::Units(_) | Slice::Partitions { units: Some(_), .. });
+            |slice: &Slice| matches!(slice, Slice::Units(_) | Slice::Partitions { share: Some(_), .. });
         self.leaves.iter().any(|(id, leaf)| {
             matches!(leaf, Leaf::Output(output) if output.splits_tasks())
                 && self.portions.iter().any(|portion| portion.get(id).is_some_and(by_units))
         })
-    }
-
-    /// The worker that holds most of a task's input, if one does.
-    pub fn home(&self, number: u32) -> Option<WorkerId> {
-        let mut largest = (0, None);
-        for (id, slice) in &self.portions[number as usize] {
-            let Leaf::Output(output) = &self.leaves[id] else { continue };
-            let partitions = match slice {
-                // A hot partition was not sent home, so a part of it is best read where it was written.
-                Slice::Partitions { partitions, units: Some(units), .. }
-                    if output.is_hot(partitions.start) =>
-                {
-                    return output.units[units[0]].producer;
-                }
-                Slice::Partitions { partitions, .. } => partitions,
-                Slice::Units(units) => {
-                    let units = &output.units[units.clone()];
-                    let bytes = output.work_in(units.iter().map(|unit| unit.rows).sum::<u64>());
-                    let producer = units.iter().map(|unit| unit.producer).all_equal_value();
-                    largest = largest.max((bytes, producer.ok().flatten()));
-                    continue;
-                }
-            };
-            let homes = output.homes.get(partitions.clone()).unwrap_or_default();
-            let home = homes.first().filter(|&first| homes.iter().all(|home| home == first));
-            let bytes: u64 = output.partition_bytes[partitions.clone()].iter().sum();
-            largest = largest.max((bytes, home.copied()));
-        }
-        largest.1
-    }
-
-    /// `inputs` must have each of [`Self::inputs`], as it is now.
-    pub fn task(&self, number: u32, inputs: &Outputs) -> Task {
-        let portion = &self.portions[number as usize];
-        let mut fragment = self.fragment.clone();
-        self.specialise(&mut fragment, portion, inputs);
-        let sources = self.leaves.iter().filter_map(|(&id, leaf)| {
-            let source = match (leaf, portion.get(&id)) {
-                (Leaf::Files { splits, .. }, Some(Slice::Units(units))) => {
-                    Source::Files(splits[units.clone()].into())
-                }
-                (Leaf::Files { splits, .. }, _) => Source::Files(splits.to_vec()),
-                (Leaf::Output(output), slice) => output.source(slice, &inputs[&output.stage]),
-                (Leaf::Series(_), _) => return None,
-            };
-            Some((id, source))
-        });
-        Task { fragment, sources: sources.collect(), output: self.output.clone() }
     }
 
     /// How many splits of files were dealt to a task.
@@ -167,44 +113,6 @@ impl Stage {
         Some(xxh3_64_with_seed(split.file.url.as_bytes(), split.range.start))
     }
 
-    /// Fills in a task's part of each series, and builds each partitioned join on whichever side is
-    /// smaller in this task, since a hot key can turn that around.
-    fn specialise(&self, relation: &mut Relation, portion: &Portion, inputs: &Outputs) {
-        match relation {
-            Relation::Exchange { source, .. } => {
-                if let Some(Leaf::Series(whole)) = self.leaves.get(source) {
-                    let series = match portion.get(source) {
-                        Some(Slice::Units(parts)) => whole.slice(parts.clone()),
-                        _ => *whole,
-                    };
-                    *relation =
-                        Relation::Series { start: series.start, step: series.step, count: series.count };
-                }
-            }
-            Relation::Join(join) => {
-                let bytes = |side: &Relation| self.partitioned_bytes(side, portion, inputs);
-                if let (Some(left), Some(right)) = (bytes(&join.left), bytes(&join.right)) {
-                    join.build = if left < right { Side::Left } else { Side::Right };
-                }
-            }
-            _ => {}
-        }
-        relation.inputs_mut().into_iter().for_each(|input| self.specialise(input, portion, inputs));
-    }
-
-    fn partitioned_bytes(&self, relation: &Relation, portion: &Portion, inputs: &Outputs) -> Option<u64> {
-        let Relation::Exchange { source, .. } = relation else { return None };
-        let (Leaf::Output(output), slice @ Slice::Partitions { partitions, .. }) =
-            (self.leaves.get(source)?, portion.get(source)?)
-        else {
-            return None;
-        };
-        let segments = output.segments_of(Some(slice), &inputs[&output.stage]).into_iter();
-        Some(output.work_in(
-            segments.map(|segment| u64::from(segment.size_of(partitions.clone()).rows)).sum::<u64>(),
-        ))
-    }
-
     /// The fragment with each exchange numbered by the stage that it reads, as people expect.
     pub(crate) fn fragment_to_show(&self) -> Relation {
         fn renumber(relation: &mut Relation, leaves: &BTreeMap<SourceId, Leaf>) {
@@ -215,8 +123,8 @@ impl Stage {
             }
             relation.inputs_mut().into_iter().for_each(|input| renumber(input, leaves));
         }
-        let mut fragment = self.fragment.clone();
-        self.specialise(&mut fragment, &Portion::new(), &Outputs::new());
+        let whole_series = Portion { series: self.series_in(&Slices::new()), ..Portion::default() };
+        let mut fragment = self.plan().with(whole_series).fragment;
         renumber(&mut fragment, &self.leaves);
         fragment
     }

@@ -76,6 +76,13 @@ pub struct Producers {
     pub segments: Range<u32>,
 }
 
+/// A part of the output of the stage with the number `input`. A task prefers the worker that holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Near {
+    Partition { input: u32, partition: u32 },
+    Task { input: u32, task: u32 },
+}
+
 /// Has a worker collect some shards of some winners, from itself or from wherever they are, and make one more copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyOrder {

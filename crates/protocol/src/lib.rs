@@ -18,7 +18,7 @@ mod size;
 pub use checkpoint::Checkpoint;
 pub use error::{Error, ErrorKind, Result};
 pub use exchange::{
-    CopyOrder, CopyTarget, Holder, Holding, Input, Layout, Producers, Selection, Winner, WinnerSet,
+    CopyOrder, CopyTarget, Holder, Holding, Input, Layout, Near, Producers, Selection, Winner, WinnerSet,
 };
 pub use files::{Access, FileId, FileVersion, Grant};
 pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, UserId, WorkerId};

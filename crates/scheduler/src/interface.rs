@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crossdock_protocol::messages::Priority;
 use crossdock_protocol::{
-    AttemptId, CopyTarget, Error, Fingerprint, Holding, Location, QueryId, StageId, TaskId, UserId,
+    AttemptId, CopyTarget, Error, Fingerprint, Holding, Location, Near, QueryId, StageId, TaskId, UserId,
     WinnerSet, WorkerId,
 };
 use serde::{Serialize, Serializer};
@@ -215,13 +215,6 @@ pub struct StageSpec {
     pub is_reproducible: bool,
     /// Whether some of its tasks share out one input task's output by its segments.
     pub splits_input_tasks: bool,
-}
-
-/// A part of the output of the stage with the number `input`. A task prefers the worker that holds it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Near {
-    Partition { input: u32, partition: u32 },
-    Task { input: u32, task: u32 },
 }
 
 /// What the connected workers add up to.

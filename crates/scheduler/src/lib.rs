@@ -62,13 +62,14 @@ use std::time::Instant;
 
 use admission::{Admission, Standing};
 use affinity::Affinities;
+pub use crossdock_protocol::Near;
 use crossdock_protocol::{AttemptId, Error, Holding, Layout, QueryId, StageId, TaskId, WorkerId};
 use fairness::{Lane, Turns};
 use hangs::Hangs;
 use homes::Homes;
 pub use interface::{
-    AttemptCause, AttemptState, Capacity, Command, Event, Failure, Health, Near, Output, StageSpec,
-    WorkerLoad, WorkerSpec, WorkerState,
+    AttemptCause, AttemptState, Capacity, Command, Event, Failure, Health, Output, StageSpec, WorkerLoad,
+    WorkerSpec, WorkerState,
 };
 use locality::Locality;
 use pool::Pool;

@@ -57,7 +57,7 @@ impl Scouts<'_> {
         self.stages += 1;
         // A stage that has enough rows ends with its leading tasks, and those hold the leading splits.
         let leading = self.driver.run_aside(&scout).await?;
-        if leading.iter().map(|manifest| manifest.rows()).sum::<u64>() < top.rows {
+        if leading.iter().map(|manifest| manifest.rows).sum::<u64>() < top.rows {
             return Ok(None);
         }
         let read = (0..leading.len() as u32).map(|task| scout.split_count(task));

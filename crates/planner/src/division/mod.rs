@@ -18,10 +18,10 @@ use crate::shape::ClusterShape;
 const MAX_HALVINGS: usize = 3;
 
 /// One task's slices. It reads every other leaf whole.
-pub(crate) type Portion = BTreeMap<SourceId, Slice>;
+pub(crate) type Slices = BTreeMap<SourceId, Slice>;
 
 /// Never empty: even with no input, a task must run to say that a count is zero.
-pub(crate) fn divide(flow: &mut Flow, shape: &ClusterShape) -> Vec<Portion> {
+pub(crate) fn divide(flow: &mut Flow, shape: &ClusterShape) -> Vec<Slices> {
     let tasks = flow.tasks(shape);
     let portions = match &flow.spread {
         _ if tasks == 1 => Vec::new(),
@@ -35,7 +35,7 @@ pub(crate) fn divide(flow: &mut Flow, shape: &ClusterShape) -> Vec<Portion> {
         }
         Spread::Ranged(source, output) => ranges::divide(*source, output, tasks),
     };
-    if portions.is_empty() { vec![Portion::new()] } else { portions }
+    if portions.is_empty() { vec![Slices::new()] } else { portions }
 }
 
 /// Lays the leaves end to end, and gives each task one run of their units.
@@ -44,7 +44,7 @@ fn scatter(
     tasks: u64,
     has_broadcast: bool,
     shape: &ClusterShape,
-) -> Vec<Portion> {
+) -> Vec<Slices> {
     let units: Vec<_> = leaves.iter().map(|(_, leaf)| leaf.units()).collect();
     let portion = |run: Range<usize>| {
         let mut first = 0;

@@ -10,23 +10,21 @@ use std::sync::Arc;
 use crossdock_protocol::{WorkerId, describe_bytes};
 use itertools::Itertools;
 
-use super::{Portion, even_runs};
+use super::{Slices, even_runs};
 use crate::flow::{Hashed, HashedInput};
-use crate::leaf::{Slice, StageOutput};
+use crate::leaf::{Share, Slice};
+use crate::output::StageOutput;
 use crate::shape::ClusterShape;
 
 /// `EXPLAIN` names this many of a stage's hot partitions.
 const NAMED_HOT_PARTITIONS: usize = 16;
-
-/// Indexes into [`StageOutput::units`]. `None` stands for all.
-type Share = Option<Arc<[usize]>>;
 
 pub(super) fn divide(
     hashed: &Hashed,
     tasks: u64,
     shape: &ClusterShape,
     notes: &mut Vec<String>,
-) -> Vec<Portion> {
+) -> Vec<Slices> {
     let sizes = hashed.partition_bytes();
     let target = target_bytes(hashed, &sizes, tasks, shape);
     let homes = homes_worth_following(hashed, sizes.iter().sum(), shape);
@@ -64,12 +62,12 @@ pub(super) fn divide(
 }
 
 /// Makes `count` tasks of each. Equal keys have equal hashes in every input, so they still meet.
-pub(super) fn subdivide(portions: Vec<Portion>, count: u32, notes: &mut Vec<String>) -> Vec<Portion> {
+pub(super) fn subdivide(portions: Vec<Slices>, count: u32, notes: &mut Vec<String>) -> Vec<Slices> {
     if count <= 1 {
         return portions;
     }
     notes.push(format!("subdivided each partition among {count} tasks"));
-    let narrowed = |(mut portion, number): (Portion, u32)| {
+    let narrowed = |(mut portion, number): (Slices, u32)| {
         for slice in portion.values_mut() {
             if let Slice::Partitions { subdivision, .. } = slice {
                 *subdivision = Some((number, count));
@@ -88,8 +86,8 @@ fn target_bytes(hashed: &Hashed, sizes: &[u64], tasks: u64, shape: &ClusterShape
     even.max(if splits_freely { median.min(shape.least_task_bytes()) } else { median })
 }
 
-fn whole_partitions(hashed: &Hashed, partitions: Range<usize>) -> Portion {
-    let slice = Slice::Partitions { partitions, units: None, subdivision: None };
+fn whole_partitions(hashed: &Hashed, partitions: Range<usize>) -> Slices {
+    let slice = Slice::Partitions { partitions, share: None, subdivision: None };
     hashed.inputs.iter().map(|input| (input.source, slice.clone())).collect()
 }
 
@@ -102,7 +100,7 @@ fn homes_worth_following(hashed: &Hashed, total_bytes: u64, shape: &ClusterShape
 }
 
 /// If several inputs are hot, every part of one meets every part of the others.
-fn split(hashed: &Hashed, partition: usize, target: u64, most_parts: u64) -> Vec<Portion> {
+fn split(hashed: &Hashed, partition: usize, target: u64, most_parts: u64) -> Vec<Slices> {
     let bytes = |input: &HashedInput| input.output.partition_bytes[partition];
     let mut parts_left = most_parts;
     let slices = hashed.inputs.iter().sorted_by_key(|input| Reverse(bytes(input))).map(|input| {
@@ -112,18 +110,26 @@ fn split(hashed: &Hashed, partition: usize, target: u64, most_parts: u64) -> Vec
         let shares = share_by_producer(&input.output, partition, parts, others_bytes)
             .unwrap_or_else(|| share_in_order(&input.output, partition, parts));
         let slice =
-            |units| Slice::Partitions { partitions: partition..partition + 1, units, subdivision: None };
-        shares.into_iter().map(|units| (input.source, slice(units))).collect_vec()
+            |share| Slice::Partitions { partitions: partition..partition + 1, share, subdivision: None };
+        shares.into_iter().map(|share| (input.source, slice(share))).collect_vec()
     });
-    slices.multi_cartesian_product().map(Portion::from_iter).collect()
+    slices.multi_cartesian_product().map(Slices::from_iter).collect()
 }
 
 /// Deals the units of an output to at most `parts` tasks, in runs that have about as many rows of `partition`.
-pub(super) fn share_in_order(output: &StageOutput, partition: usize, parts: u64) -> Vec<Share> {
+pub(super) fn share_in_order(output: &StageOutput, partition: usize, parts: u64) -> Vec<Option<Share>> {
     if parts <= 1 || output.units.is_empty() {
         return vec![None];
     }
-    even_runs(&output.rows_by_unit(partition), parts).into_iter().map(|run| Some(run.collect())).collect()
+    even_shares(&(0..output.units.len()).collect_vec(), &output.rows_by_unit(partition), parts)
+}
+
+/// `rows` has the rows of each of the output's units.
+fn even_shares(units: &[usize], rows: &[u64], count: u64) -> Vec<Option<Share>> {
+    let weights = units.iter().map(|&unit| rows[unit]).collect_vec();
+    let share =
+        |run: Range<usize>| Some(Share { units: units[run.clone()].into(), rows: weights[run].iter().sum() });
+    even_runs(&weights, count).into_iter().map(share).collect()
 }
 
 /// A hot partition was not sent home, so each producer gets tasks of its own, even if that makes more than `parts`.
@@ -134,7 +140,7 @@ fn share_by_producer(
     partition: usize,
     parts: u64,
     others_bytes: u64,
-) -> Option<Vec<Share>> {
+) -> Option<Vec<Option<Share>>> {
     if parts <= 1 || output.homes.is_empty() || !output.is_hot(partition) {
         return None;
     }
@@ -148,9 +154,8 @@ fn share_by_producer(
     let rows_per_part = rows.iter().sum::<u64>().div_ceil(parts).max(1);
     let mut shares = Vec::new();
     for group in groups {
-        let weights = group.iter().map(|&unit| rows[unit]).collect_vec();
-        let count = (weights.iter().sum::<u64>() + rows_per_part / 2) / rows_per_part;
-        shares.extend(even_runs(&weights, count.max(1)).into_iter().map(|run| Some(Arc::from(&group[run]))));
+        let count = (group.iter().map(|&unit| rows[unit]).sum::<u64>() + rows_per_part / 2) / rows_per_part;
+        shares.extend(even_shares(group, &rows, count.max(1)));
     }
     Some(shares)
 }

@@ -8,12 +8,13 @@ use crossdock_plan::{Partitioning, SourceId};
 use itertools::Itertools;
 
 use super::partitions::share_in_order;
-use super::{Portion, even_runs};
-use crate::leaf::{Slice, StageOutput};
+use super::{Slices, even_runs};
+use crate::leaf::Slice;
+use crate::output::StageOutput;
 
 /// Returns the bounds of about `count` ranges of equal size. A key that is a range's worth by itself gets its own.
 pub(crate) fn choose_bounds(output: &StageOutput, count: u64) -> Vec<Bytes> {
-    let samples = output.sampled_keys().sorted_unstable().collect_vec();
+    let samples = output.sample.iter().map(|(key, rows)| (key, *rows)).sorted_unstable().collect_vec();
     let total_of = |equal: &[(&Bytes, u64)]| equal.iter().map(|(_, rows)| rows).sum::<u64>();
     let (keys, weights): (Vec<_>, Vec<_>) =
         samples.chunk_by(|one, next| one.0 == next.0).map(|equal| (equal[0].0, total_of(equal))).unzip();
@@ -35,7 +36,7 @@ fn successor(key: &[u8]) -> Bytes {
 
 /// Gives each range a task, in order. The rows of a range with only one key are sorted however they are dealt
 /// out, so several tasks may share them.
-pub(super) fn divide(source: SourceId, output: &StageOutput, tasks: u64) -> Vec<Portion> {
+pub(super) fn divide(source: SourceId, output: &StageOutput, tasks: u64) -> Vec<Slices> {
     let Partitioning::Range { bounds, .. } = &output.partitioning else { return Vec::new() };
     let target = (output.decoded_bytes / tasks).max(1);
     let mut portions = Vec::new();
@@ -43,9 +44,9 @@ pub(super) fn divide(source: SourceId, output: &StageOutput, tasks: u64) -> Vec<
         let has_one_key =
             (1..bounds.len()).contains(&range) && bounds[range] == successor(&bounds[range - 1]);
         let parts = if has_one_key { bytes / target } else { 1 };
-        let slice = |units| Slice::Partitions { partitions: range..range + 1, units, subdivision: None };
+        let slice = |share| Slice::Partitions { partitions: range..range + 1, share, subdivision: None };
         let shares = share_in_order(output, range, parts);
-        portions.extend(shares.into_iter().map(|units| Portion::from([(source, slice(units))])));
+        portions.extend(shares.into_iter().map(|share| Slices::from([(source, slice(share))])));
     }
     portions
 }

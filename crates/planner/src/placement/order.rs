@@ -50,7 +50,7 @@ impl StageGraph {
                 Partitioning::Sampled { .. } => {
                     let count = self.shape.ranges_for(tasks, held_bytes);
                     // `EXPLAIN` has no sample, and shows only how many ranges there would be.
-                    let bounds = match output.is_estimated {
+                    let bounds = match output.sample.is_empty() {
                         true => vec![Bytes::new(); count as usize - 1],
                         false => choose_bounds(&output, count),
                     };

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::{cast, concat_batches};
 use arrow::datatypes::{DataType, Int64Type};
-use crossdock_exchange::{Destination, Exchange};
+use crossdock_exchange::{Destination, Exchange, Log};
 use crossdock_operators::{KeyFilters, Leaves, execute};
 use crossdock_plan::*;
-use crossdock_planner::{ClusterShape, Describer, Outputs, Stage, StageGraph};
-use crossdock_protocol::messages::Placement;
-use crossdock_protocol::{Epoch, Manifest, QueryId, Replica, Result, WorkerId};
+use crossdock_planner::{ClusterShape, Describer, Stage, StageGraph};
+use crossdock_protocol::{
+    Epoch, Input, Manifest, Producers, QueryId, Result, Selection, StageId, Winner, WorkerId,
+};
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 
@@ -84,7 +85,7 @@ impl Tables {
         let mut root = query.root.clone();
         inline(&mut root, &query.shared);
         let sources = self.files().into_iter().map(|(id, splits)| (id, Source::Files(splits))).collect();
-        rows_of(self.execute(&root, sources, &Storage::in_memory()), &root)
+        rows_of(self.execute(&root, sources, &Outputs::new()), &root)
     }
 
     pub fn graph(&self, query: &Query, shape: ClusterShape) -> StageGraph {
@@ -98,7 +99,7 @@ impl Tables {
 
     /// The cluster changes to `later` once the first stages have been planned.
     pub fn on_changing_cluster(&self, query: &Query, shape: ClusterShape, later: ClusterShape) -> Run {
-        let (storage, mut graph) = (Storage::in_memory(), self.graph(query, shape));
+        let mut graph = self.graph(query, shape);
         let (mut running, mut stages, mut released) = (Vec::new(), Vec::<Arc<Stage>>::new(), BTreeSet::new());
         let mut outputs = Outputs::new();
         loop {
@@ -115,50 +116,55 @@ impl Tables {
                 stage.inputs.iter().all(|input| !released.contains(input)),
                 "an input was released too early"
             );
-            let manifests = self.run_stage(&stage, &outputs, &storage);
-            outputs.insert(stage.id, manifests.as_slice().into());
+            let manifests = self.run_stage(&stage, &outputs);
+            outputs.add(&stage, &manifests);
             graph.finish(stage.id, manifests.clone(), homes_of(&stage));
             stages.push(stage.clone());
             if stage.is_result {
                 released.extend(graph.release());
                 assert_eq!(released.len() + 1, stages.len(), "a stage was never released");
-                let pieces = manifests.iter().flat_map(|manifest| manifest.pieces()).collect();
-                let batches = crossdock_exchange::read(
-                    pieces,
+                let producers = vec![Producers::whole(0..manifests.len() as u32)];
+                let batches = outputs.read(
+                    &Selection { stage: stage.id, partitions: 0..1, producers },
                     &stage.fragment.types(),
-                    Exchange::new(storage),
-                    resources(),
                 );
-                let largest_task_rows = manifests.iter().map(|manifest| manifest.rows()).max().unwrap_or(0);
+                let largest_task_rows = manifests.iter().map(|manifest| manifest.rows).max().unwrap_or(0);
                 return Run { rows: rows_of(batches, &stage.fragment), stages, largest_task_rows };
             }
         }
     }
 
-    fn run_stage(&self, stage: &Stage, inputs: &Outputs, storage: &Storage) -> Vec<Arc<Manifest>> {
+    fn run_stage(&self, stage: &Stage, inputs: &Outputs) -> Vec<Arc<Manifest>> {
         let mut manifests: Vec<Arc<Manifest>> = Vec::new();
         for number in 0..stage.task_count() {
             if stage.enough_rows.is_some_and(|enough| {
-                manifests.iter().map(|manifest| manifest.rows()).sum::<u64>() >= enough.max(1)
+                manifests.iter().map(|manifest| manifest.rows).sum::<u64>() >= enough.max(1)
             }) {
                 break;
             }
-            let task = Task::decode(&stage.task(number, inputs).encode().unwrap()).unwrap();
-            assert_eq!(task, stage.task(number, inputs), "a task changed on the wire");
+            let portion = stage.portion(number);
+            let task = Task::decode(&stage.plan().encode().unwrap(), &portion.encode().unwrap()).unwrap();
+            assert_eq!(task, stage.plan().with(portion), "a task changed on the wire");
             let (attempt, inline_bytes) = (stage.id.task(number).attempt(0), number % 2 * 4096);
             let mut writer = crossdock_exchange::Writer::new(
                 attempt,
                 &task.fragment.types(),
                 &task.output,
-                Destination { inline_bytes, placement: Placement::Store },
-                Exchange::new(storage.clone()),
+                Destination {
+                    reports_sizes: number % 4 != 3,
+                    ..Destination::store(inline_bytes, partitions_of(stage))
+                },
+                Exchange::new(inputs.storage.clone()),
                 resources(),
             )
             .unwrap();
-            for batch in self.execute(&task.fragment, task.sources, storage) {
+            for batch in self.execute(&task.fragment, task.sources, inputs) {
                 writer.write(&batch.unwrap()).unwrap();
             }
-            manifests.push(Arc::new(as_if_pushed(writer.finish().unwrap(), stage, number)));
+            let mut manifest = writer.finish().unwrap();
+            // The planner divides work by producers. The rows are read from the store all the same.
+            manifest.location.producer = Some(WorkerId((number % WORKERS).into()));
+            manifests.push(Arc::new(manifest));
         }
         manifests
     }
@@ -167,9 +173,9 @@ impl Tables {
         &self,
         fragment: &Relation,
         sources: BTreeMap<SourceId, Source>,
-        storage: &Storage,
+        outputs: &Outputs,
     ) -> Batches {
-        let leaves = TaskLeaves { tables: self.clone(), sources, storage: storage.clone() };
+        let leaves = TaskLeaves { tables: self.clone(), sources, outputs: outputs.clone() };
         execute(fragment, Arc::new(leaves), &resources()).unwrap()
     }
 
@@ -194,7 +200,7 @@ impl Tables {
 struct TaskLeaves {
     tables: Tables,
     sources: BTreeMap<SourceId, Source>,
-    storage: Storage,
+    outputs: Outputs,
 }
 
 impl Leaves for TaskLeaves {
@@ -209,10 +215,10 @@ impl Leaves for TaskLeaves {
     }
 
     fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
-        let Source::Pieces { pieces, subdivision } = self.sources[&source].clone() else {
-            panic!("an exchange needs pieces")
+        let Source::Output { selection, subdivision } = self.sources[&source].clone() else {
+            panic!("an exchange reads an output")
         };
-        let rows = crossdock_exchange::read(pieces, types, Exchange::new(self.storage.clone()), resources());
+        let rows = self.outputs.read(&selection, types);
         Ok(crossdock_exchange::keep_subdivision(rows, subdivision))
     }
 
@@ -229,14 +235,40 @@ fn homes_of(stage: &Stage) -> Arc<[WorkerId]> {
     (0..count).map(|partition| WorkerId((partition * WORKERS / count).into())).collect()
 }
 
-/// Names holders, so that the planner divides the work by them. The rows are read from the store all the same.
-fn as_if_pushed(mut manifest: Manifest, stage: &Stage, task: u32) -> Manifest {
-    let homes = homes_of(stage);
-    for segment in manifest.segments.iter_mut().filter(|segment| segment.inline.is_none()) {
-        segment.producer = Some(WorkerId((task % WORKERS).into()));
-        segment.replicas = homes.iter().zip(1..).map(|(&worker, end)| Replica { end, worker }).collect();
+fn partitions_of(stage: &Stage) -> u32 {
+    stage.output.partitions().unwrap_or(1)
+}
+
+/// What the finished stages have written.
+#[derive(Clone)]
+struct Outputs {
+    storage: Storage,
+    logs: BTreeMap<StageId, Arc<(Log, Input)>>,
+}
+
+impl Outputs {
+    fn new() -> Self {
+        Self { storage: Storage::in_memory(), logs: BTreeMap::new() }
     }
-    manifest
+
+    fn add(&mut self, stage: &Stage, manifests: &[Arc<Manifest>]) {
+        let winner = |(task, manifest): (u32, &Arc<Manifest>)| Winner {
+            task,
+            attempt: 0,
+            location: manifest.location.clone(),
+        };
+        let mut log = Log::default();
+        log.extend(Vec::from_iter((0..).zip(manifests).map(winner)));
+        let layout = Destination::store(0, partitions_of(stage)).layout;
+        let input = Input { stage: stage.id, version: manifests.len() as u32, layout, holdings: Vec::new() };
+        self.logs.insert(stage.id, Arc::new((log, input)));
+    }
+
+    fn read(&self, selection: &Selection, types: &[DataType]) -> Batches {
+        let (log, input) = &*self.logs[&selection.stage];
+        let source = crossdock_exchange::Source::new(log, input.clone(), selection).unwrap();
+        crossdock_exchange::read(source, types, Exchange::new(self.storage.clone()), resources())
+    }
 }
 
 fn resources() -> Resources {
