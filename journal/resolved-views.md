@@ -34,6 +34,14 @@ lacks, and its nulls could show hidden rows. Such a column now gets a table prop
 loses the property, so `ADD COLUMN` also refuses such a user a name that any view is recorded to read.
 
 **A reused name.** A view first followed a renamed column even after another took its name. A copy of the table then switched it to the other in silence, so now it fails at once.
+That alone left the copy as wrong as before. Three ways to mend it were weighed:
+
+- Refuse everyone a rename to a name that a view reads. But dbt widens a column by adding one, dropping the old one and renaming, and other engines rename as they like.
+- Mark the views. That writes to other users' views and materialized views, and misses temporary and uncommitted ones.
+- Keep the history of the columns' names under the table's name when the table is dropped or renamed. This was built (`session/src/column_names.rs`).
+  A view lists the histories that were there when it was written, and heeds the others. A table whose columns were never renamed or added again leaves none.
+
+Nothing tells a copy from a table that was built afresh, so the view fails on both until it is created again.
 
 **A changed type.** `n < '10'` is true of the number 9 and false of the text. So a column of a table or a view, like a struct's member, is followed only among numbers, or among strings. Columns of files
 are followed to any type, since theirs is inferred from a sample, and a view would otherwise fail whenever the sample changed.

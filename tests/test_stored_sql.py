@@ -162,6 +162,41 @@ def test_a_view_follows_a_column_that_is_renamed_and_a_table_that_is_replaced(ru
         run("ALTER TABLE t RENAME net TO old_net", "ALTER TABLE t RENAME other TO net", "TABLE v")
 
 
+COPY = "CREATE OR REPLACE TABLE t AS TABLE t"
+SWAP = "ALTER TABLE t RENAME a TO c, RENAME b TO a"
+COPY_AS_DBT_DOES = "CREATE TABLE t__tmp AS TABLE t; ALTER TABLE t RENAME TO t__old; ALTER TABLE t__tmp RENAME TO t; DROP TABLE t__old CASCADE"
+
+
+@pytest.mark.parametrize("changes", [
+    [SWAP, COPY], [f"{SWAP}; {COPY}"], [SWAP, COPY, COPY], [COPY, SWAP, COPY], [SWAP, COPY_AS_DBT_DOES],
+    [COPY, "ALTER TABLE t DROP a, RENAME b TO a"], [COPY, "ALTER TABLE t DROP a, ADD a int"], ["ALTER TABLE t DROP a, ADD a int", COPY],
+    ["ALTER TABLE t RENAME a TO c", COPY, "ALTER TABLE t RENAME b TO a"], ["ALTER TABLE t DROP a", COPY, "ALTER TABLE t RENAME b TO a", COPY],
+    [SWAP, "ALTER TABLE t RENAME TO u", "CREATE VIEW t AS TABLE u"]], ids="; ".join)
+def test_a_view_of_a_replaced_table_reads_no_column_that_took_the_name_of_another(run, changes):
+    run("CREATE TABLE t AS SELECT 0 AS id, 1 AS a, 2 AS b", "CREATE VIEW v AS SELECT id, a FROM t", "CREATE MATERIALIZED VIEW m AS SELECT a FROM t")
+    assert run(*changes, "SELECT id FROM v") == [(0,)]
+    for sql in "TABLE v", "REFRESH MATERIALIZED VIEW m":
+        with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+            run(sql)
+    assert run("CREATE OR REPLACE VIEW v AS SELECT id, a FROM t", "TABLE v") == run("SELECT id, a FROM t")
+
+
+def test_a_view_that_is_written_after_a_name_was_reused_follows_every_replacement(run):
+    run("CREATE TABLE t AS SELECT 1 AS a, 2.5::numeric(5,1) AS b", SWAP, "CREATE VIEW v AS SELECT a FROM t", COPY, "CREATE VIEW w AS SELECT a FROM t")
+    for change in COPY_AS_DBT_DOES, "ALTER TABLE t ALTER a TYPE numeric", "ALTER TABLE t RENAME a TO x, RENAME x TO a", COPY:
+        assert run(change, "SELECT * FROM v, w") == [(2.5, 2.5)]
+
+
+def test_a_reused_name_is_remembered_however_many_other_tables_come_and_go(run):
+    run("CREATE TABLE t AS SELECT 1 AS a, 2 AS b", "CREATE VIEW v AS SELECT a FROM t", SWAP, COPY)
+    columns = ", ".join(f"c{number} int" for number in range(70))
+    renames = ", ".join(f"RENAME c{number} TO d{number}" for number in range(70))
+    for table in "xyz":
+        run(f"CREATE TABLE {table} ({columns})", f"ALTER TABLE {table} {renames}", f"DROP TABLE {table}")
+    with pytest.raises(psycopg.errors.UndefinedColumn, match="replaced by another"):
+        run("TABLE v")
+
+
 def test_a_view_follows_a_column_to_a_like_type_and_not_to_one_that_compares_otherwise(run):
     run("CREATE TABLE t AS SELECT 9 AS n, 'a'::varchar(3) AS word", "CREATE VIEW v AS SELECT word FROM t WHERE n < '10'")
     for number in "9::bigint", "9.5", "19 / 2.0", "9.5::numeric", "9.5::float8":

@@ -6,7 +6,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 |---|---|---|---|---|
 | Lost data | 139 | 2 | 1 | 1 |
 | Security holes | 78 | 0 | 0 | 0 |
-| Wrong answers | 182 | 4 | 2 | 0 |
+| Wrong answers | 183 | 4 | 1 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
 | Hangs | 51 | 0 | 2 | 0 |
 | Other broken promises | 199 | 0 | 5 | 8 |
@@ -16,7 +16,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A firewall between two halves, and an old disk, lose a write](a-firewall-between-two-halves.md): lost data, open
 - [A UUID in a Parquet file, or inside an Iceberg column, is read as `bytea`](uuid-in-parquet-is-read-as-bytes.md): lost data, partly fixed
 - [`pg_catalog` gives false owners, memberships and privileges](pg-catalog-gives-false-owners-and-memberships.md): wrong answer, partly fixed
-- [A view of a replaced table reads a column that took another's name](view-of-a-replaced-table-goes-by-names.md): wrong answer, partly fixed
 - [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, partly fixed
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open

@@ -75,18 +75,18 @@ def test_a_refresh_quotes_no_line_of_a_closed_file_to_a_writer_while_it_is_inspe
         assert (SECRET in str(failure.value)) == is_told
 
 
-@pytest.mark.parametrize("change", ["DROP COLUMN n, ADD COLUMN n int", "RENAME n TO m; ALTER TABLE {s}.closed RENAME other TO n"])
+@pytest.mark.parametrize("change", [
+    "DROP COLUMN n, ADD COLUMN n int", "RENAME n TO m, RENAME other TO n", "DROP COLUMN n, ADD COLUMN fresh int, RENAME fresh TO n"])
 def test_changing_the_columns_of_a_list_that_was_made_again_shows_no_hidden_row(scene, change):
     create = "CREATE OR REPLACE TABLE {s}.closed AS SELECT 2 AS n, 1 AS other"
     scene.admin(create, "CREATE VIEW {s}.v AS SELECT note FROM {t} WHERE NOT EXISTS (SELECT FROM {s}.closed WHERE closed.n = t.n)", create,
                 "GRANT SELECT ON {s}.v TO {user}", "GRANT SELECT, ALTER ON {s}.closed TO {user}")
     assert scene.sql("TABLE {s}.v") == [("1",)]
-    if "ADD COLUMN" in change:
-        with pytest.raises(errors.InsufficientPrivilege, match="a view reads"):
-            scene.sql("ALTER TABLE {s}.closed " + change)
-        assert scene.sql("TABLE {s}.v") == [("1",)]
-        change = "DROP COLUMN n, ADD COLUMN fresh int, RENAME fresh TO n"
-    scene.sql("ALTER TABLE {s}.closed " + change)
+    with pytest.raises(errors.InsufficientPrivilege, match="a view reads"):
+        scene.sql("ALTER TABLE {s}.closed " + change)
+    scene.admin("CREATE OR REPLACE TABLE {s}.closed AS TABLE {s}.closed", "GRANT SELECT, ALTER ON {s}.closed TO {user}")
+    assert scene.sql("TABLE {s}.v") == [("1",)]
+    scene.sql("ALTER TABLE {s}.closed DROP COLUMN other")
     with pytest.raises(errors.InsufficientPrivilege, match="has been replaced"):
         scene.sql("TABLE {s}.v")
     scene.admin(create, "GRANT SELECT, ALTER, INSERT, DELETE ON {s}.closed TO {user}")

@@ -1,7 +1,7 @@
 """Views that do not yet do what they should when their sources change."""
 import psycopg
 import pytest
-from lake.files import REFUSED, answer, catalog_of
+from lake.files import catalog_of
 from test_old_views import store_old_views
 from test_stored_sql import run  # noqa: F401
 
@@ -10,17 +10,6 @@ from test_stored_sql import run  # noqa: F401
 def test_cascade_drops_the_views_that_read_a_table(run):
     run("CREATE TABLE t (n int)", "CREATE VIEW v AS SELECT * FROM t", "DROP TABLE t CASCADE")
     assert run("SELECT table_name FROM information_schema.tables WHERE table_schema = current_schema()") == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the columns of a replaced table are matched by name alone")
-@pytest.mark.parametrize("change", [
-    "ALTER TABLE t RENAME a TO c, RENAME b TO a; CREATE OR REPLACE TABLE t AS TABLE t",
-    "CREATE OR REPLACE TABLE t AS TABLE t; ALTER TABLE t DROP a, RENAME b TO a"])
-def test_a_view_of_a_replaced_table_reads_no_column_that_took_the_name_of_another(start_cluster, change):
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE t AS SELECT 1 AS a, 2 AS b; CREATE VIEW v AS SELECT a FROM t")
-    cluster.query(change)
-    assert answer(cluster, "TABLE v") in (REFUSED, [(1,)])
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.UndefinedObject, reason="the upgrade takes a replaced table's field ids for positions")

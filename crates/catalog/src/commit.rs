@@ -73,6 +73,7 @@ impl Transaction {
         let mut lasting = Arc::unwrap_or_clone(std::mem::take(&mut self.changes));
         let mut temporary = Changes::default();
         temporary.names.extend(lasting.names.extract_if(.., |(schema, _), _| schema == TEMPORARY_SCHEMA));
+        temporary.values.extend(lasting.values.extract_if(.., |(key, _)| key.starts_with(TEMPORARY_SCHEMA)));
         for folder in &lasting.dropped_at_commit {
             temporary
                 .names

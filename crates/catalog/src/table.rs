@@ -74,9 +74,9 @@ impl Table {
         &self.version.columns
     }
 
-    /// Whether one of the table's columns was called `name`, and has been renamed.
-    pub fn is_former_name(&self, name: &str) -> bool {
-        self.version.former_names.contains(name)
+    /// Each name that a column had before it was renamed or dropped, with the column's field id.
+    pub fn former_names(&self) -> impl Iterator<Item = (i32, &str)> {
+        self.version.former_names.iter().map(|(id, name)| (*id, name.as_str()))
     }
 
     pub fn is_not_null(&self, column: &TableColumn) -> bool {

@@ -149,11 +149,32 @@ impl Transaction {
             .collect()
     }
 
+    /// Every table of `schema`, even if the actor may not see it.
+    pub fn all_tables_in(&self, schema: &str) -> Vec<TableRef> {
+        let mut tables = self.names(|entry| matches!(entry, Entry::Table(_)));
+        tables.retain(|name| name.schema == schema);
+        tables
+    }
+
     pub fn views(&self) -> Vec<TableRef> {
         self.names(|entry| matches!(entry, Entry::View(_)))
             .into_iter()
             .filter(|name| self.may_see(name))
             .collect()
+    }
+
+    /// Every view, materialized or not, even if the actor may not see it.
+    pub async fn views_of_all_users(&self) -> Result<Vec<Arc<View>>> {
+        let mut views = Vec::new();
+        for name in self.names(|_| true) {
+            views.extend(self.view(&name));
+            if self.acl(&Object::relation(&name)).is_materialized_view
+                && let Some(table) = self.pin(&name).await?
+            {
+                views.extend(View::materialized(table.properties())?.map(Arc::new));
+            }
+        }
+        Ok(views)
     }
 
     /// The table whose files are in `folder`.
@@ -305,9 +326,14 @@ impl Transaction {
         Ok(value)
     }
 
-    /// At the commit, `change` is applied to whatever the value is then.
-    pub fn update_value(&mut self, key: &str, change: ValueChange) -> Result<()> {
-        change(self.value(key)?.as_deref())?;
+    /// At the commit, `change` is applied to whatever the value is then. A value whose key begins with
+    /// [`TEMPORARY_SCHEMA`] is never committed, and lasts as temporary tables do.
+    pub fn update_value(&mut self, key: &str, mut change: ValueChange) -> Result<()> {
+        let value = change(self.value(key)?.as_deref())?;
+        if key.starts_with(TEMPORARY_SCHEMA) {
+            self.changes_mut()?.values.retain(|(changed, _)| changed != key);
+            change = Arc::new(move |_| Ok(value.clone()));
+        }
         self.changes_mut()?.values.push((key.to_owned(), change));
         Ok(())
     }

@@ -34,8 +34,8 @@ pub(crate) struct Version {
     /// Whether a text file that is not compressed may be cut at any line break.
     pub has_one_line_records: bool,
     pub columns: Vec<TableColumn>,
-    /// The names that those columns had before they were renamed.
-    pub former_names: HashSet<String>,
+    /// Each name that a column had before it was renamed or dropped, with the column's field id.
+    pub former_names: HashSet<(i32, String)>,
     /// The field ids of the columns that are `NOT NULL`.
     pub required: Vec<i32>,
     /// By field id.
@@ -152,10 +152,10 @@ impl Version {
         });
         let renamed = metadata.schemas_iter().flat_map(|other| other.as_struct().fields());
         let renamed =
-            renamed.filter(|then| schema.field_by_id(then.id).is_some_and(|now| now.name != then.name));
+            renamed.filter(|then| schema.field_by_id(then.id).is_none_or(|now| now.name != then.name));
         Ok(Self {
             uuid: metadata.uuid(),
-            former_names: renamed.map(|field| field.name.clone()).collect(),
+            former_names: renamed.map(|field| (field.id, field.name.clone())).collect(),
             required: fields().filter(|field| field.required).map(|field| field.id).collect(),
             comments: fields().filter_map(|field| Some((field.id, field.doc.clone()?))).collect(),
             write_defaults: write_defaults.collect::<Result<_>>()?,

@@ -53,6 +53,9 @@ pub struct ViewSource {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uuid: Option<Uuid>,
     pub columns: Vec<SourceColumn>,
+    /// Tables that had lost the name before the view was written. How their columns were renamed is nothing to it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub former_tables: BTreeSet<Uuid>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@
 mod activity;
 mod audit;
 mod canceller;
+mod column_names;
 mod copy;
 mod cursors;
 mod database;
@@ -39,6 +40,7 @@ mod view_sources;
 pub use activity::Backend;
 pub use audit::{Audit, Entry};
 pub use canceller::Canceller;
+pub use column_names::keep_column_histories;
 pub use copy::{BadRow, CopyFormat, LineFormat};
 pub use crossdock_resources::blocking;
 pub use crossdock_sql::DATABASE_NAME;

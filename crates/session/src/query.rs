@@ -434,11 +434,11 @@ impl Session {
         self.look_up_folders(folders, &mut context, &mut pinned, &mut facts).await?;
         for (name, named) in named_by_views {
             if let Some(view) = self.catalog.view(&name) {
-                find_columns(&mut context, Some(&name), &view.environment, &named, &pinned);
+                find_columns(&mut context, Some(&name), &view.environment, &named, &pinned, &self.catalog)?;
             }
         }
         if let Some(environment) = &statement.environment {
-            find_columns(&mut context, None, environment, &named, &pinned);
+            find_columns(&mut context, None, environment, &named, &pinned, &self.catalog)?;
         }
         context.rights = Some(rights);
         self.guard_views_from_owners(&mut context);

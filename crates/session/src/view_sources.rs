@@ -2,18 +2,19 @@
 //!
 //! A view is stored as its text, together with the columns that each relation in it had. The binder is shown those
 //! columns and no others, so the text keeps its meaning. A relation is found by its name. Its columns are found by
-//! field id if it is still the same table, and otherwise by name.
+//! field id if it is still the same table, and otherwise by name. See [`crate::column_names`] for names that are reused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::datatypes::DataType;
-use crossdock_catalog::{QueryEnvironment, SourceColumn, Table, Unresolved, View, ViewSource};
+use crossdock_catalog::{QueryEnvironment, SourceColumn, Table, Transaction, Unresolved, View, ViewSource};
 use crossdock_coordinator::{Pinned, planning};
 use crossdock_plan::{AsOf, Origin, Relation, TableColumn, TableRef, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{Context, ResolvedColumn, compares_like};
 use serde_json::json;
 
+use crate::column_names::{NameHistory, former_columns};
 use crate::tables::declarations::quoted;
 use crate::{Session, Statement, pg_catalog};
 
@@ -41,15 +42,21 @@ impl Session {
         let named = crossdock_sql::table_references(&query.parsed, &context);
         let mut environment = self.trust_in(&named, &pinned);
         environment.time_zone = Some(self.time_zone_to_store());
+        let catalog = self.catalog.clone();
         let resolve = move || {
             let found =
                 named.iter().filter_map(|name| Some((name.clone(), source_of(name, &context, &pinned)?)));
             let mut sources = found.collect();
             narrow(&mut sources)?;
+            for (name, source) in &mut sources {
+                let former = former_columns(&catalog, name)?;
+                let uuids = former.iter().map(NameHistory::table_uuid);
+                source.former_tables = uuids.filter(|&uuid| Some(uuid) != source.uuid).collect();
+            }
             environment
                 .sources
                 .extend(sources.into_iter().map(|(name, source)| (key_of(&name, &named), source)));
-            find_columns(&mut context, None, &environment, &named, &pinned);
+            find_columns(&mut context, None, &environment, &named, &pinned, &catalog)?;
             let bound = crossdock_sql::bind(&query.parsed, &context)?;
             for node in bound.query.nodes() {
                 if let Relation::Scan(scan) = node
@@ -69,7 +76,7 @@ impl Session {
 }
 
 /// The key under which a source is stored. `named` are all the relations that the view names.
-fn key_of(name: &TableRef, named: &[TableRef]) -> String {
+pub(crate) fn key_of(name: &TableRef, named: &[TableRef]) -> String {
     let relation = format!("{}.{}", quoted(&name.schema), quoted(&name.name));
     let relation = match &name.origin {
         Origin::Cluster => relation,
@@ -106,7 +113,11 @@ fn source_of(name: &TableRef, context: &Context, pinned: &Pinned) -> Option<View
                 false => named,
             }
         });
-        return Some(ViewSource { uuid: has_ids.then(|| table.uuid()), columns: columns.collect() });
+        return Some(ViewSource {
+            uuid: has_ids.then(|| table.uuid()),
+            columns: columns.collect(),
+            former_tables: BTreeSet::new(),
+        });
     }
     if name.origin != Origin::Cluster || pg_catalog::SCHEMAS.contains(&name.schema.as_str()) {
         return None;
@@ -117,6 +128,7 @@ fn source_of(name: &TableRef, context: &Context, pinned: &Pinned) -> Option<View
     Some(ViewSource {
         uuid: None,
         columns: columns.map(|(name, data_type)| column_named(name, data_type)).collect(),
+        former_tables: BTreeSet::new(),
     })
 }
 
@@ -155,23 +167,33 @@ pub(crate) fn find_columns(
     environment: &QueryEnvironment,
     named: &[TableRef],
     pinned: &Pinned,
-) {
+    catalog: &Transaction,
+) -> Result<()> {
     for name in named {
         let Some(source) = environment.sources.get(&key_of(name, named)) else { continue };
         let table = pinned.get(name).filter(|_| !matches!(name.origin, Origin::Files(_)));
+        let is_replaced = table.is_none_or(|table| source.uuid != Some(table.uuid()));
+        let former = if is_replaced { former_columns(catalog, name)? } else { Vec::new() };
         let resolved = source.columns.iter().map(|column| ResolvedColumn {
             name: column.name.clone(),
             type_name: column.type_name.clone(),
             present_name: match table {
-                Some(table) => find_in(table, source, column).map(|found| found.name.clone()),
+                _ if former.iter().any(|history| history.has_displaced(column, source)) => None,
+                Some(table) => find_in(name, table, source, column).map(|found| found.name.clone()),
                 None => Some(column.name.clone()),
             },
         });
         context.resolved_columns.insert((view.cloned(), name.clone()), resolved.collect());
     }
+    Ok(())
 }
 
-fn find_in<'a>(table: &'a Table, source: &ViewSource, column: &SourceColumn) -> Option<&'a TableColumn> {
+fn find_in<'a>(
+    name: &TableRef,
+    table: &'a Table,
+    source: &ViewSource,
+    column: &SourceColumn,
+) -> Option<&'a TableColumn> {
     let mut present = table.columns().iter();
     let found = if source.uuid == Some(table.uuid()) {
         let has_moved =
@@ -184,10 +206,8 @@ fn find_in<'a>(table: &'a Table, source: &ViewSource, column: &SourceColumn) -> 
             .any(|other| other.name == column.name && Some(other.field_id) != column.field_id);
         found.filter(|found| !is_name_taken && !member_ids(found).into_iter().any(has_moved))
     } else {
-        // If the name has passed from one column to another, the view may have been reading either.
-        let found =
-            present.find(|present| present.name == column.name && !table.is_former_name(&column.name));
-        found.filter(|found| !table.properties().contains_key(&untrusted_column_property(found.field_id)))
+        let found = present.find(|present| present.name == column.name);
+        found.filter(|found| !NameHistory::of(name, table, found).may_displace(column, source))
     };
     found.filter(|found| compares_like(&found.input_type(), &column.type_name))
 }
@@ -198,10 +218,4 @@ pub(crate) fn looks_for_column(view: &View, name: &TableRef, column: &str) -> bo
         .sources
         .get(&key_of(name, &[]))
         .is_some_and(|source| source.columns.iter().any(|read| read.is_read && read.name == column))
-}
-
-/// Marks a column that was added by a user who may not choose the table's rows. A view that was written for an
-/// earlier table of that name never takes it for a column that it lacks, since its nulls could show hidden rows.
-pub(crate) fn untrusted_column_property(field_id: i32) -> String {
-    format!("crossdock.untrusted-column.{field_id}")
 }

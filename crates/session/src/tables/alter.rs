@@ -18,8 +18,9 @@ use super::drop::reads_a_column;
 use super::kinds::wrong_kind;
 use super::rescale::needs_rescaling;
 use super::{missing, simple_name, unsupported};
+use crate::column_names::{keep_column_histories, untrusted_column_property};
 use crate::statement::PrivateTable;
-use crate::view_sources::{looks_for_column, untrusted_column_property};
+use crate::view_sources::looks_for_column;
 use crate::{Session, Statement};
 
 /// The key of the catalog's value that holds a schema's comment. An empty one is none.
@@ -64,46 +65,37 @@ impl Session {
             }
             self.cut_trailing_spaces(statement, operation, &name, &table).await?;
             self.catalog.alter_table(&name, changes).await?;
-            self.mark_untrusted_columns(&name, &table).await?;
+            self.guard_new_column_names(&name, &table).await?;
         }
         Ok(())
     }
 
-    /// Marks the columns that the table has gained since it was `before`, unless the user may choose its rows.
-    pub(super) async fn mark_untrusted_columns(&mut self, name: &TableRef, before: &Table) -> Result<()> {
+    /// Unless the user may choose the table's rows, checks the names that they have given to its columns since it
+    /// was `before`, and marks the columns that they have added.
+    pub(super) async fn guard_new_column_names(&mut self, name: &TableRef, before: &Table) -> Result<()> {
         let after = self.table(name).await?;
+        let is_new = |column: &&TableColumn| before.columns().iter().all(|old| old.name != column.name);
+        let named: Vec<_> = after.columns().iter().filter(is_new).collect();
+        if named.is_empty() || self.catalog.controls_rows_of(&Object::relation(name)) {
+            return Ok(());
+        }
+        self.check_no_view_looks_for(name, &named).await?;
         let marks = after.columns().iter().skip(before.columns().len()).map(|added| TableChange::Property {
             key: untrusted_column_property(added.field_id),
             value: Some(true.to_string()),
         });
-        let marks: Vec<_> = marks.collect();
-        if marks.is_empty() || self.catalog.controls_rows_of(&Object::relation(name)) {
-            return Ok(());
-        }
-        self.check_no_view_looks_for(name, &after.columns()[before.columns().len()..]).await?;
-        self.catalog.alter_table(name, marks).await
+        self.catalog.alter_table(name, marks.collect()).await
     }
 
-    /// A copy of the table has no marks, so a view would then read the nulls of an added column as its own.
+    /// A view would take a column of such a name for its own, once an administrator has copied the table.
     /// The views that the user may not see count too, so the error names none.
-    async fn check_no_view_looks_for(&self, name: &TableRef, added: &[TableColumn]) -> Result<()> {
-        let users = self.database.users();
-        let mut catalog = self.catalog.clone();
-        catalog.read_as(users.requester(&users.any_administrator()?).principal);
-        let mut views: Vec<_> = catalog.views().iter().filter_map(|view| catalog.view(view)).collect();
-        for other in catalog.tables() {
-            if catalog.acl(&Object::relation(&other)).is_materialized_view
-                && let Some(table) = catalog.pin(&other).await?
-            {
-                views.extend(View::materialized(table.properties())?.map(Arc::new));
-            }
-        }
-        let is_wanted =
-            |column: &&TableColumn| views.iter().any(|view| looks_for_column(view, name, &column.name));
-        let Some(column) = added.iter().find(is_wanted) else { return Ok(()) };
+    async fn check_no_view_looks_for(&self, name: &TableRef, named: &[&TableColumn]) -> Result<()> {
+        let views = self.catalog.views_of_all_users().await?;
+        let is_wanted = |column: &str| views.iter().any(|view| looks_for_column(view, name, column));
+        let Some(column) = named.iter().find(|column| is_wanted(&column.name)) else { return Ok(()) };
         Err(ErrorKind::Forbidden
             .with(format!("permission denied: a view reads a column of {name} as \"{}\"", column.name))
-            .with_hint("To add a column of that name needs SELECT, INSERT and DELETE on the table."))
+            .with_hint("To give a column that name needs SELECT, INSERT and DELETE on the table."))
     }
 
     /// If `operation` shortens a column, updates the values that are too long. They have been found to be so only
@@ -158,6 +150,7 @@ impl Session {
 
     async fn rename(&mut self, name: &TableRef, new_name: &ast::ObjectName) -> Result<()> {
         self.check_view_may_be_renamed(name).await?;
+        keep_column_histories(&mut self.catalog, std::slice::from_ref(name)).await?;
         self.catalog.rename(name, &TableRef { name: simple_name(new_name)?, ..name.clone() })
     }
 

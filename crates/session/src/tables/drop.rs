@@ -9,7 +9,7 @@ use crossdock_sql::ast::{Ident, ObjectName, ObjectType};
 use crossdock_sql::identifier;
 
 use super::{simple_name, unsupported};
-use crate::Session;
+use crate::{Session, keep_column_histories};
 
 impl Session {
     pub(super) async fn drop(
@@ -64,6 +64,7 @@ impl Session {
     ) -> Result<()> {
         self.check_kind(name, what).await?;
         let kept_as = if what == ObjectType::View { Kind::View } else { Kind::Table };
+        keep_column_histories(&mut self.catalog, std::slice::from_ref(name)).await?;
         self.catalog.drop(kept_as, std::slice::from_ref(name), if_exists)
     }
 
@@ -99,6 +100,10 @@ impl Session {
             return Ok(());
         }
         self.comment_on_schema(schema, None)?;
+        if cascade {
+            let tables = self.catalog.all_tables_in(schema);
+            keep_column_histories(&mut self.catalog, &tables).await?;
+        }
         self.catalog.drop_schema(schema, cascade)
     }
 }

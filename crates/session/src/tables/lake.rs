@@ -24,7 +24,7 @@ use super::write::{Insertion, writing, written_files};
 use super::{definition, unsupported};
 use crate::query::OUTAGE_PATIENCE;
 use crate::statement::parse_expression;
-use crate::{Outcome, Role, Session, Statement, copy};
+use crate::{Outcome, Role, Session, Statement, copy, keep_column_histories};
 
 /// The attached catalog that a statement changes, and the table or the schema in it.
 pub(crate) fn attached_target(statement: &Statement) -> Option<(String, TableRef)> {
@@ -199,6 +199,7 @@ impl Session {
             Some(ast::Statement::Drop { if_exists, purge: false, temporary: false, table: None, .. }) => {
                 // A table that the catalog cannot load may still be dropped.
                 let found = catalog.uuid_of(name).await.ok().flatten();
+                self.keep_histories_of_attached(name).await?;
                 match catalog.drop_table(name).await {
                     Err(error) if !(*if_exists && error.kind == ErrorKind::UndefinedTable) => {
                         return Err(error);
@@ -214,6 +215,18 @@ impl Session {
         };
         tracing::info!(user = %self.user.name, change = tag, "changed another catalog");
         self.changed(tag)
+    }
+
+    /// Loading another party's table is dear, so this does nothing unless a view reads it.
+    async fn keep_histories_of_attached(&self, name: &TableRef) -> Result<()> {
+        let table = Object::relation(name).to_string();
+        let views = self.catalog.views_of_all_users().await?;
+        if !views.iter().any(|view| view.environment.placements.contains_key(&table)) {
+            return Ok(());
+        }
+        let mut apart = self.catalog.outside().transaction();
+        keep_column_histories(&mut apart, std::slice::from_ref(name)).await?;
+        apart.commit().await
     }
 
     /// An administrator gains nothing by owning a schema, so theirs goes by its name alone.

@@ -10,9 +10,8 @@ use crossdock_plan::{NUMERIC, SqlType, TableColumn, TableRef};
 use crossdock_protocol::Result;
 
 use super::declarations::{quoted, with_field_ids};
+use crate::column_names::RESCALED_COPY;
 use crate::{Session, Statement};
-
-const COPY: &str = "crossdock rescaled";
 
 pub(super) fn needs_rescaling(column: &TableColumn, new_type: &SqlType) -> bool {
     *new_type == SqlType::from(NUMERIC) && column.data_type.is_decimal() && column.data_type != NUMERIC
@@ -26,12 +25,13 @@ impl Session {
         table: &Table,
         column: &TableColumn,
     ) -> Result<()> {
-        let copy = NewColumn { name: COPY.to_owned(), sql_type: NUMERIC.into(), not_null: false };
+        let copy = NewColumn { name: RESCALED_COPY.to_owned(), sql_type: NUMERIC.into(), not_null: false };
         // A row that is added meanwhile would have no value in the copy.
         self.catalog.note_read(name);
         self.catalog.alter_table(name, vec![TableChange::AddColumn(copy)]).await?;
-        self.mark_untrusted_columns(name, table).await?;
-        self.update_rows(statement, name, &format!("{} = {}", quoted(COPY), quoted(&column.name))).await?;
+        self.guard_new_column_names(name, table).await?;
+        self.update_rows(statement, name, &format!("{} = {}", quoted(RESCALED_COPY), quoted(&column.name)))
+            .await?;
         let mut changes = moved_declarations(&*self.table(name).await?, column.field_id);
         changes
             .push(TableChange::Column { name: column.name.clone(), change: ColumnChange::ReplaceWithLast });

@@ -16,7 +16,7 @@ use crossdock_catalog::{
 };
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Secret};
-use crossdock_session::{Database, User};
+use crossdock_session::{Database, User, keep_column_histories};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -162,8 +162,10 @@ async fn create_namespace(
     LoggedIn(user): LoggedIn,
     Json(request): Json<Namespace>,
 ) -> Answer {
-    change(&database, &user, "create schema", |transaction| transaction.create_schema(&request.namespace[0]))
-        .await?;
+    change(&database, &user, "create schema", async |transaction| {
+        transaction.create_schema(&request.namespace[0])
+    })
+    .await?;
     Ok(Json(json!({"namespace": request.namespace, "properties": {}})))
 }
 
@@ -177,7 +179,8 @@ async fn drop_namespace(
     LoggedIn(user): LoggedIn,
     Path(schema): Path<String>,
 ) -> Answer<StatusCode> {
-    change(&database, &user, "drop schema", |transaction| transaction.drop_schema(&schema, false)).await?;
+    change(&database, &user, "drop schema", async |transaction| transaction.drop_schema(&schema, false))
+        .await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -276,11 +279,13 @@ async fn drop_table(
     Query(removal): Query<Removal>,
 ) -> Answer<StatusCode> {
     let name = TableRef::current(schema, name);
-    change(&database, &user, "drop table", |transaction| {
+    change(&database, &user, "drop table", async |transaction| {
         if !removal.purge_requested.eq_ignore_ascii_case("true") {
             transaction.keep_dropped_files()?;
         }
-        transaction.drop(Kind::Table, &[name], false)
+        let names = [name];
+        keep_column_histories(transaction, &names).await?;
+        transaction.drop(Kind::Table, &names, false)
     })
     .await?;
     Ok(StatusCode::NO_CONTENT)
@@ -293,9 +298,12 @@ async fn rename_table(
 ) -> Answer<StatusCode> {
     let [from, to] = [rename.source, rename.destination]
         .map(|Identifier { namespace: [schema], name }| TableRef::current(schema, name));
-    let rename = |transaction: &mut Transaction| match transaction.view(&from) {
+    let rename = async |transaction: &mut Transaction| match transaction.view(&from) {
         Some(_) => Err(ErrorKind::WrongObjectType.with(format!("{from} is a view, not a table"))),
-        None => transaction.rename(&from, &to),
+        None => {
+            keep_column_histories(transaction, std::slice::from_ref(&from)).await?;
+            transaction.rename(&from, &to)
+        }
     };
     change(&database, &user, "rename table", rename).await?;
     Ok(StatusCode::NO_CONTENT)
@@ -306,11 +314,11 @@ async fn change(
     database: &Database,
     user: &User,
     action: &'static str,
-    edit: impl FnOnce(&mut Transaction) -> Result<(), Error>,
+    edit: impl AsyncFnOnce(&mut Transaction) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let mut transaction = database.transaction(user);
     let mut entry = database.audit().begin(action, user).watching(&transaction);
-    entry.note(match edit(&mut transaction) {
+    entry.note(match edit(&mut transaction).await {
         Ok(()) => transaction.commit().await,
         Err(refusal) => Err(refusal),
     })
