@@ -59,7 +59,7 @@ async fn what_a_zombie_writes_after_the_cleanup_is_swept() {
     );
     worker.report(assignment.attempt, Err(cancelled())).await;
     rig.until_the_spool_is_empty().await;
-    assert_eq!(worker.execute(&assignment).await.rows(), 10);
+    assert_eq!(worker.execute(&assignment).await.rows, 10);
     rig.until_the_spool_is_empty().await;
 }
 
@@ -127,7 +127,7 @@ async fn an_exchange_is_deleted_before_its_query_ends() {
     let mut results = rig.results("analyst", sorted(4000));
     results.next().await.unwrap().unwrap();
     let first_stage = results.control().id().stage(1);
-    let is_its_output = |path: &String| spool::parse(path).unwrap().attempt.task.stage == first_stage;
+    let is_its_output = |path: &String| spool::parse(path).unwrap().stage() == first_stage;
     until(async || !rig.spool().await.iter().any(is_its_output)).await;
     assert_eq!(numbers(results).await.unwrap().last(), Some(&3999));
 }

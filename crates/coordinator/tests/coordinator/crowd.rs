@@ -5,30 +5,32 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossdock_coordinator::{AttemptCause, Coordinator, CoordinatorConfig, Pinned, Tuning};
-use crossdock_plan::{Aggregate, AggregatePhase, Partitioning, Query, Relation, Source, Task};
+use crossdock_plan::{Aggregate, AggregatePhase, Query, Relation, Source};
 use crossdock_protocol::messages::{
     Assignment, HEARTBEAT_INTERVAL, Registration, ToCoordinator, ToWorker, Usage,
 };
-use crossdock_protocol::{Extent, Manifest, Segment, UserId};
+use crossdock_protocol::{Location, Manifest, Producers, Selection, UserId};
 use crossdock_resources::spawn;
 use crossdock_store::TestStore;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
-use crate::rig::{config, heartbeat, numbers, registration, series, until};
+use crate::rig::{Known, config, heartbeat, numbers, registration, series, until};
 
-const ROWS_IN_AN_EXTENT: u32 = 1000;
-const SEGMENTS_IN_AN_OUTPUT: u32 = 2;
+const ROWS_IN_A_PARTITION: u64 = 2000;
 
 #[derive(Default)]
 struct Seen {
     longest_wait_for_a_lease: Duration,
     /// Of the second stage, by task.
-    readers: std::collections::BTreeMap<u32, Assignment>,
+    readers: std::collections::BTreeMap<u32, Selection>,
+    /// Of all messages but leases.
+    sent_bytes: usize,
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn every_extent_of_a_wide_exchange_is_given_to_one_task() {
+async fn every_partition_of_a_wide_exchange_is_given_to_one_task_in_few_bytes() {
     let workers: u64 = std::env::var("WORKERS").map_or(50, |text| text.parse().unwrap());
     let (store, folder) = (crate::rig::new_store().await, tempfile::tempdir().unwrap());
     let config = CoordinatorConfig { spool_limit_bytes: Some(u64::MAX), ..config(&store, &folder) };
@@ -47,22 +49,22 @@ async fn every_extent_of_a_wide_exchange_is_given_to_one_task() {
     numbers(handle.run(Query::of(root), Pinned::new())).await.unwrap();
 
     let (query, seen) = (coordinator.query(id).unwrap(), seen.lock());
-    let (mut rows, mut bytes) = (0, 0);
-    for assignment in seen.readers.values() {
-        let source = Task::decode(&assignment.task).unwrap().sources.into_values().next();
-        let Some(Source::Pieces { pieces, .. }) = source else { panic!("it reads the exchange") };
-        rows += pieces.iter().map(|piece| u64::from(piece.size.rows)).sum::<u64>();
-        bytes += assignment.task.len();
-    }
-    assert_eq!(rows, query.stages[0].output_rows);
+    let producers = query.stages[0].tasks;
+    assert!(seen.readers.values().all(|selection| selection.producers == [Producers::whole(0..producers)]));
+    let partitions = query.stages[0].output_rows / u64::from(producers) / ROWS_IN_A_PARTITION;
+    let read = seen.readers.values().flat_map(|selection| selection.partitions.clone());
+    assert!(read.sorted().eq(0..partitions as u32));
+    let for_tasks = 300 * (producers as usize + seen.readers.len());
+    let for_logs = 16 * workers as usize * producers as usize;
+    assert!(seen.sent_bytes < for_tasks + for_logs, "{} bytes", seen.sent_bytes);
     assert!(seen.readers.len() >= 128, "the stage was not wide");
     let attempts = query.stages.iter().flat_map(|stage| &stage.attempts);
     println!(
-        "{} tasks read {} in {:.2?}, and were described in {} MB. A lease took up to {:.0?}, and {} attempts were needless",
+        "{} tasks read {} in {:.2?}, and were described in {} kB. A lease took up to {:.0?}, and {} attempts were needless",
         seen.readers.len(),
         query.stages[0].tasks,
         query.status.elapsed,
-        bytes / 1_000_000,
+        seen.sent_bytes / 1000,
         seen.longest_wait_for_a_lease,
         attempts.filter(|attempt| attempt.cause != AttemptCause::First).count(),
     );
@@ -75,6 +77,7 @@ async fn pretend(coordinator: Coordinator, incarnation: u64, seen: Arc<Mutex<See
     link.sender.send(&ToCoordinator::Register(registration)).await.unwrap();
     let (mut beats, mut running) = (tokio::time::interval(HEARTBEAT_INTERVAL), JoinSet::new());
     let mut unanswered = std::collections::VecDeque::new();
+    let mut known = Known::default();
     loop {
         let message = tokio::select! {
             _ = beats.tick() => {
@@ -88,8 +91,15 @@ async fn pretend(coordinator: Coordinator, incarnation: u64, seen: Arc<Mutex<See
                         let longest = &mut seen.lock().longest_wait_for_a_lease;
                         *longest = unanswered.pop_front().unwrap().elapsed().max(*longest);
                     }
-                    ToWorker::Start(assignment) => _ = running.spawn(report(assignment, seen.clone())),
-                    _ => {}
+                    message => {
+                        seen.lock().sent_bytes += crossdock_link::encoded_bytes(&message);
+                        if let Some(ToWorker::Start(assignment)) = known.absorb(message) {
+                            if let Some(Source::Output { selection, .. }) = known.task(&assignment).sources.into_values().next() {
+                                seen.lock().readers.insert(assignment.attempt.task.number, selection);
+                            }
+                            running.spawn(report(assignment));
+                        }
+                    }
                 }
                 continue;
             }
@@ -99,27 +109,14 @@ async fn pretend(coordinator: Coordinator, incarnation: u64, seen: Arc<Mutex<See
 }
 
 /// The first stage claims to have filled every partition, and the second to have found nothing.
-async fn report(assignment: Assignment, seen: Arc<Mutex<Seen>>) -> ToCoordinator {
-    let (attempt, mut manifest) = (assignment.attempt, Manifest::default());
+async fn report(assignment: Assignment) -> ToCoordinator {
+    let Assignment { attempt, layout, .. } = assignment;
+    let mut manifest = Manifest::default();
     if attempt.task.stage.number == 1 {
-        let Partitioning::Hash { count, .. } = Task::decode(&assignment.task).unwrap().output else {
-            panic!("the first stage is hashed")
-        };
-        let end = |n| Extent { bytes: n * ROWS_IN_AN_EXTENT * 8, rows: n * ROWS_IN_AN_EXTENT };
-        for number in 0..SEGMENTS_IN_AN_OUTPUT {
-            let (id, ends) = (attempt.segment(number), (1..=count).map(end).collect());
-            manifest.segments.push(Segment {
-                id,
-                ends,
-                inline: None,
-                is_stored: true,
-                producer: None,
-                replicas: Vec::new(),
-            });
-        }
-        manifest.decoded_bytes = manifest.bytes();
-    } else {
-        seen.lock().readers.insert(attempt.task.number, assignment);
+        manifest.rows = ROWS_IN_A_PARTITION * u64::from(layout.partitions);
+        manifest.bytes = 8 * manifest.rows;
+        manifest.decoded_bytes = manifest.bytes;
+        manifest.location = Location { segments: 2, is_stored: true, ..Location::default() };
     }
     tokio::time::sleep(Duration::from_millis(300)).await;
     ToCoordinator::Finished {

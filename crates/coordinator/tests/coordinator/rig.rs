@@ -1,25 +1,28 @@
 //! A coordinator and a store for each test, and workers for it to steer.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Int64Type};
+use bytes::Bytes;
 use crossdock_coordinator::{Coordinator, CoordinatorConfig, Pinned, QueryControl, Results, Tuning};
-use crossdock_exchange::{Destination, Exchange, Writer, spool};
+use crossdock_exchange::{Destination, Exchange, Log, Writer, spool};
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{
     Batches, Query, Relation, Scan, SortKey, Source, SourceId, TableRef, Task, WriteTarget,
 };
 use crossdock_protocol::messages::{
-    Assignment, HEARTBEAT_INTERVAL, Heartbeat, Placement, Registration, ToCoordinator, ToWorker, Usage,
+    Assignment, HEARTBEAT_INTERVAL, Heartbeat, Registration, ToCoordinator, ToWorker, Usage,
 };
-use crossdock_protocol::{AttemptId, Checkpoint, Manifest, Result, UserId};
+use crossdock_protocol::{AttemptId, Checkpoint, Manifest, Result, StageId, UserId};
 use crossdock_resources::{AbortOnDropHandle, Resources, spawn};
 use crossdock_storage::Storage;
 use crossdock_store::TestStore;
 use futures::TryStreamExt;
+use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::sync::mpsc;
 
@@ -128,7 +131,7 @@ pub fn series(count: u64) -> Relation {
     Relation::Series { start: 0, step: 1, count }
 }
 
-/// The numbers from 0 in order, in two stages.
+/// The numbers from 0 in order, in three stages.
 pub fn sorted(count: u64) -> Relation {
     let input = Box::new(Relation::Series { start: count as i64 - 1, step: -1, count });
     Relation::Sort {
@@ -168,12 +171,43 @@ pub fn registration(checkpoint: Option<Checkpoint>) -> Registration {
     }
 }
 
+/// What a worker has been told of stages.
+#[derive(Default)]
+pub struct Known {
+    plans: HashMap<StageId, Bytes>,
+    /// Each log, and its length.
+    logs: HashMap<StageId, (Log, u32)>,
+}
+
+impl Known {
+    /// Keeps a plan or a part of a log, which must not have come before. Returns any order.
+    pub fn absorb(&mut self, message: ToWorker) -> Option<ToWorker> {
+        match message {
+            ToWorker::Plan { stage, plan } => assert!(self.plans.insert(stage, plan).is_none()),
+            ToWorker::Winners { stage, first, winners } => {
+                let (log, version) = self.logs.entry(stage).or_default();
+                assert_eq!(first, *version);
+                *version += winners.len() as u32;
+                log.extend(winners);
+            }
+            ToWorker::Homes { .. } => {}
+            order => return Some(order),
+        }
+        None
+    }
+
+    pub fn task(&self, assignment: &Assignment) -> Task {
+        Task::decode(&self.plans[&assignment.attempt.task.stage], &assignment.portion).unwrap()
+    }
+}
+
 /// A worker on strings. Dropping it closes its connection.
 pub struct Puppet {
     outbox: mpsc::Sender<ToCoordinator>,
     orders: mpsc::Receiver<ToWorker>,
     deferred: Vec<Assignment>,
     muted: Arc<AtomicBool>,
+    known: Arc<Mutex<Known>>,
     storage: Storage,
     _connection: AbortOnDropHandle<()>,
 }
@@ -189,6 +223,8 @@ impl Puppet {
         let ((outbox, mut outgoing), (inbox, orders)) = (mpsc::channel(1000), mpsc::channel(1000));
         let muted = Arc::new(AtomicBool::new(false));
         let (is_muted, mut beats) = (muted.clone(), tokio::time::interval(HEARTBEAT_INTERVAL));
+        let known = Arc::new(Mutex::new(Known::default()));
+        let learning = known.clone();
         let connection = spawn(async move {
             loop {
                 let is_open = tokio::select! {
@@ -197,7 +233,10 @@ impl Puppet {
                     order = link.receiver.receive() => match order {
                         Ok(ToWorker::Lease { .. }) => true,
                         Ok(ToWorker::Remember { round, .. }) => link.sender.send(&ToCoordinator::Remembered { round }).await.is_ok(),
-                        Ok(order) => inbox.send(order).await.is_ok(),
+                        Ok(message) => {
+                            let Some(order) = learning.lock().absorb(message) else { continue };
+                            inbox.send(order).await.is_ok()
+                        }
                         Err(_) => false,
                     },
                 };
@@ -211,6 +250,7 @@ impl Puppet {
             orders,
             deferred: Vec::new(),
             muted,
+            known,
             storage: coordinator.storage().clone(),
             _connection: connection,
         })
@@ -234,14 +274,26 @@ impl Puppet {
 
     /// Does the work, and puts its output in the spool however small it is.
     pub async fn execute(&self, assignment: &Assignment) -> Manifest {
-        self.execute_as(assignment.attempt, Task::decode(&assignment.task).unwrap()).await.unwrap()
+        self.execute_as(assignment, self.task(assignment)).await.unwrap()
     }
 
-    pub async fn execute_as(&self, attempt: AttemptId, task: Task) -> Result<Manifest> {
+    pub fn task(&self, assignment: &Assignment) -> Task {
+        self.known.lock().task(assignment)
+    }
+
+    pub async fn execute_as(&self, assignment: &Assignment, task: Task) -> Result<Manifest> {
         let (storage, resources) = (self.storage.clone(), Resources::standalone(64 << 20));
+        let Assignment { attempt, layout, .. } = *assignment;
+        let Task { fragment, output, .. } = task.clone();
+        let leaves = Arc::new(Exchanges {
+            task,
+            assignment: assignment.clone(),
+            known: self.known.clone(),
+            storage: storage.clone(),
+            resources: resources.clone(),
+        });
         let work = move || {
-            let Task { fragment, output, .. } = task.clone();
-            let destination = Destination { inline_bytes: 0, placement: Placement::Store };
+            let destination = Destination { layout, ..Destination::store(0, layout.partitions) };
             let mut writer = Writer::new(
                 attempt,
                 &fragment.types(),
@@ -250,7 +302,6 @@ impl Puppet {
                 Exchange::new(storage.clone()),
                 resources.clone(),
             )?;
-            let leaves = Arc::new(Exchanges(task, storage, resources.clone()));
             crossdock_operators::execute(&fragment, leaves, &resources)?
                 .try_for_each(|batch| writer.write(&batch?))?;
             writer.finish()
@@ -274,11 +325,7 @@ impl Puppet {
     }
 
     pub async fn complete(&self, assignment: &Assignment) {
-        self.report(
-            assignment.attempt,
-            self.execute_as(assignment.attempt, Task::decode(&assignment.task).unwrap()).await,
-        )
-        .await;
+        self.report(assignment.attempt, self.execute_as(assignment, self.task(assignment)).await).await;
     }
 
     /// Keeps an assignment for when it serves.
@@ -320,12 +367,31 @@ fn seven() -> RecordBatch {
     RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from(vec![7])) as ArrayRef)]).unwrap()
 }
 
-struct Exchanges(Task, Storage, Resources);
+struct Exchanges {
+    task: Task,
+    assignment: Assignment,
+    known: Arc<Mutex<Known>>,
+    storage: Storage,
+    resources: Resources,
+}
 
 impl Leaves for Exchanges {
     fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
-        let Source::Pieces { pieces, .. } = self.0.sources[&source].clone() else { unreachable!() };
-        Ok(crossdock_exchange::read(pieces, types, Exchange::new(self.1.clone()), self.2.clone()))
+        let Source::Output { selection, subdivision: None } = &self.task.sources[&source] else {
+            unreachable!()
+        };
+        let input = self.assignment.inputs.iter().find(|input| input.stage == selection.stage).unwrap();
+        let source = crossdock_exchange::Source::new(
+            &self.known.lock().logs[&input.stage].0,
+            input.clone(),
+            selection,
+        )?;
+        Ok(crossdock_exchange::read(
+            source,
+            types,
+            Exchange::new(self.storage.clone()),
+            self.resources.clone(),
+        ))
     }
 
     /// Every scan finds one row, which holds 7.

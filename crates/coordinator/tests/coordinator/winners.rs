@@ -6,7 +6,7 @@ use crossdock_coordinator::{AttemptCause, AttemptState};
 use crossdock_exchange::spool;
 use crossdock_plan::{Aggregate, AggregatePhase, Query, Relation, Task};
 use crossdock_protocol::messages::{Assignment, Registration, ToWorker};
-use crossdock_protocol::{ErrorKind, Manifest, Segment, UserId};
+use crossdock_protocol::{ErrorKind, Manifest, UserId};
 use crossdock_resources::spawn;
 use futures::{StreamExt, TryStreamExt};
 
@@ -14,8 +14,8 @@ use crate::rig::{Puppet, Rig, numbers, registration, series, sorted, until};
 
 /// Well-formed output with the wrong rows, so that the answer shows if anyone reads it.
 async fn forge(worker: &Puppet, assignment: &Assignment) -> Manifest {
-    let task = Task { fragment: series(7), ..Task::decode(&assignment.task).unwrap() };
-    worker.execute_as(assignment.attempt, task).await.unwrap()
+    let task = Task { fragment: series(7), ..worker.task(assignment) };
+    worker.execute_as(assignment, task).await.unwrap()
 }
 
 fn counting(count: i64) -> Vec<i64> {
@@ -24,13 +24,13 @@ fn counting(count: i64) -> Vec<i64> {
 
 /// Trap 4. A task travels whole in one message, so there is no last batch of input to lose.
 #[tokio::test(flavor = "multi_thread")]
-async fn every_row_passes_through_two_stages_once() {
+async fn every_row_passes_through_three_stages_once() {
     let rig = Rig::start().await;
     let _workers = [rig.worker().await.serve(), rig.worker().await.serve()];
     let (query, client) = rig.run(sorted(50_000));
     assert_eq!(client.await.unwrap().unwrap(), counting(50_000));
     let stages = rig.coordinator.query(query.id()).unwrap().stages;
-    assert!(stages.len() == 2 && stages.iter().all(|stage| stage.tasks > 4), "{stages:?}");
+    assert!(stages.len() == 3 && stages.iter().all(|stage| stage.tasks > 4), "{stages:?}");
     rig.until_the_spool_is_empty().await;
 }
 
@@ -111,7 +111,7 @@ async fn a_result_task_that_is_retried_after_rows_were_sent_finds_its_input_and_
     loop {
         let assignment = doomed.assignment().await;
         doomed.complete(&assignment).await;
-        if assignment.attempt.task == query.id().stage(2).task(0) {
+        if assignment.attempt.task == query.id().stage(3).task(0) {
             break;
         }
     }
@@ -232,18 +232,19 @@ async fn partly_sent_and_then(rerun: Relation) -> (Vec<i64>, Option<ErrorKind>) 
         }
     });
     let first = worker.assignment().await;
-    let task = |fragment| Task { fragment, ..Task::decode(&first.task).unwrap() };
-    let mut manifest = worker.execute_as(first.attempt, task(series(600_000))).await.unwrap();
-    let missing = Segment { id: first.attempt.segment(1), ..manifest.segments[0].clone() };
-    // Or the first rows would be fetched together with the missing ones.
-    let (path, bytes) = (spool::segment_path(manifest.segments[0].id), missing.size().bytes);
-    manifest.segments[0].inline = Some(rig.store.storage().get_range(&path, 0..bytes.into()).await.unwrap());
-    manifest.segments.push(missing);
+    let original = worker.task(&first);
+    let task = |fragment| Task { fragment, ..original.clone() };
+    let manifest = worker.execute_as(&first, task(series(1_000_000))).await.unwrap();
+    let path = spool::segment_path(first.attempt.segment(0));
+    let mut bytes = rig.store.storage().get(&path).await.unwrap().to_vec();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    rig.store.storage().put(&path, bytes.into()).await.unwrap();
     worker.report(first.attempt, Ok(manifest)).await;
 
     let second = worker.assignment().await;
     assert_eq!(second.seed, first.seed, "the client had no rows");
-    worker.report(second.attempt, worker.execute_as(second.attempt, task(rerun)).await).await;
+    worker.report(second.attempt, worker.execute_as(&second, task(rerun)).await).await;
     client.await.unwrap()
 }
 
@@ -282,7 +283,7 @@ async fn a_scouts_answer_that_has_gone_from_the_spool_is_computed_again() {
     let client = spawn(numbers(handle.run(Query::of(root), tables)));
 
     let scout = worker.assignment().await;
-    assert!(Task::decode(&scout.task).unwrap().fragment.types().is_empty(), "a scout counts blank rows");
+    assert!(worker.task(&scout).fragment.types().is_empty(), "a scout counts blank rows");
     let manifest = worker.execute(&scout).await;
     rig.store.storage().delete_prefix("spool").await.unwrap();
     worker.report(scout.attempt, Ok(manifest)).await;
