@@ -1,0 +1,107 @@
+//! Decides which copy of a segment to try next.
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use crossdock_protocol::{Holder, Holding, Stray, WorkerId};
+use itertools::{Itertools, chain};
+
+use crate::boundary::SegmentKey;
+use crate::source::{Source, Want};
+
+/// A reader whose partitions are spread over more homes than this asks the producers, which have them in one piece.
+const FEW_HOMES: usize = 4;
+
+/// One copy of some part of a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Origin {
+    /// The entry at this position of the log.
+    Inline(u32),
+    Holder(Holder),
+    /// The object that the producer itself wrote.
+    Stored(SegmentKey),
+}
+
+pub(super) struct Origins {
+    own: Option<WorkerId>,
+    own_holdings: Vec<Holding>,
+    other_workers: Vec<Holding>,
+    objects: Vec<Holding>,
+    is_wide: bool,
+    /// These have failed us once, and so are tried last.
+    suspects: HashSet<Origin>,
+}
+
+impl Origins {
+    pub(super) fn new(source: &Source, own: Option<WorkerId>) -> Self {
+        let is_object = |holding: &Holding| matches!(holding.holder, Holder::Object(_));
+        let (objects, workers): (Vec<_>, Vec<_>) = source.holdings.iter().cloned().partition(is_object);
+        let (own_holdings, other_workers): (Vec<_>, Vec<_>) =
+            workers.into_iter().partition(|holding| Some(holding.holder) == own.map(Holder::Worker));
+        let homes = other_workers.iter().unique_by(|holding| holding.shards.start);
+        let is_wide = source.partitions == (0..source.layout.partitions)
+            || homes.unique_by(|holding| holding.holder).count() > FEW_HOMES;
+        Self { own, own_holdings, other_workers, objects, is_wide, suspects: HashSet::new() }
+    }
+
+    /// Adds objects that were written after the reader was given its holdings.
+    pub(super) fn add_objects(&mut self, objects: Vec<Holding>) {
+        for object in objects {
+            if self.objects.iter().all(|known| known.holder != object.holder) {
+                self.objects.push(object);
+            }
+        }
+    }
+
+    pub(super) fn suspect(&mut self, origin: Origin) {
+        self.suspects.insert(origin);
+    }
+
+    /// The best copy of the first wanted partition that has not been tried, and where its partitions end.
+    pub(super) fn next(
+        &self,
+        source: &Source,
+        want: &Want,
+        is_tried: impl Fn(Origin) -> bool,
+    ) -> Option<(Origin, u32)> {
+        let untried = self.best_first(source, want).filter(|(origin, _)| !is_tried(*origin));
+        let (origin, shards) = untried.find_or_first(|(origin, _)| !self.suspects.contains(origin))?;
+        Some((origin, source.layout.partitions_of(shards).end))
+    }
+
+    /// Each copy comes with the shards that it has. A copy may come twice.
+    fn best_first(&self, source: &Source, want: &Want) -> impl Iterator<Item = (Origin, Range<u32>)> {
+        let &Want { winner, segment, .. } = want;
+        let location = &source.winner(winner).location;
+        let shard = source.layout.shard_of(want.partitions.start);
+        let all = 0..source.layout.shards;
+        let on_worker = |worker, shards: &Range<u32>| (Origin::Holder(Holder::Worker(worker)), shards.clone());
+
+        let stray = location.strays.iter().find(|stray| stray.shards.contains(&shard));
+        let mut row = [
+            location.producer.map(|producer| on_worker(producer, &all)),
+            stray.and_then(|Stray { shards, holder }| Some(on_worker((*holder)?, shards))),
+        ];
+        // A collector has the small outputs of many producers, so one request gets them all.
+        if source.layout.partitions > 1 && stray.is_some_and(|stray| stray.shards == all) {
+            row.reverse();
+        }
+        let row = row.into_iter().flatten();
+        let own = self.own.map(|own| Origin::Holder(Holder::Worker(own)));
+        let prefers_row = self.is_wide || stray.is_some();
+        let held = move |holding: &Holding| {
+            let has_it = holding.shards.contains(&shard) && holding.winners.contains(winner);
+            has_it.then(|| (Origin::Holder(holding.holder), holding.shards.clone()))
+        };
+        chain!(
+            location.inline.is_some().then(|| (Origin::Inline(winner), all.clone())),
+            row.clone().filter(move |(origin, _)| Some(*origin) == own),
+            self.own_holdings.iter().filter_map(held),
+            row.clone().filter(move |_| prefers_row),
+            self.other_workers.iter().filter_map(held),
+            row,
+            self.objects.iter().filter_map(held),
+            location.is_stored.then_some((Origin::Stored(segment), all)),
+        )
+    }
+}

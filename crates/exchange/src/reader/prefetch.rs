@@ -1,0 +1,133 @@
+//! Gives a reader the bytes of located pieces, in order.
+//!
+//! What is on this worker is read just when it is needed, so it is decoded while still in the
+//! processor's cache. The rest is fetched a bounded distance ahead. Small pieces share a fetch and large
+//! ones span several, so fetches are of about the same size. The first few are smaller, so that decoding
+//! starts soon, unless they go to the store, which charges for each.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use crossdock_protocol::{Holder, Result, StageId};
+use crossdock_resources::{AbortOnDropHandle, Resources};
+
+use crate::Exchange;
+use crate::finder::{Origin, Piece};
+
+const FETCHES_AHEAD: usize = 3;
+const MIN_FETCH_BYTES: usize = 64 << 10;
+const MAX_FETCH_BYTES: usize = 8 << 20;
+const FIRST_FETCH_BYTES: usize = 1 << 20;
+const MAX_FETCH_PIECES: usize = 4096;
+const LOCAL_READ_BYTES: usize = 512 << 10;
+
+pub(super) struct Prefetcher {
+    stage: StageId,
+    exchange: Exchange,
+    resources: Resources,
+    most_fetch_bytes: usize,
+    next_fetch_bytes: usize,
+    /// The next pieces. Each is here, or is in a fetch that has been started.
+    started: VecDeque<Piece>,
+    /// The pieces after those.
+    waiting: VecDeque<Piece>,
+    under_way: VecDeque<AbortOnDropHandle<Result<Vec<Result<Bytes>>>>>,
+    arrived: std::vec::IntoIter<Result<Bytes>>,
+}
+
+impl Prefetcher {
+    pub(super) fn new(stage: StageId, exchange: Exchange, resources: Resources) -> Self {
+        let fetch_bytes = exchange.fetch_bytes.unwrap_or(resources.memory_bytes() / 48);
+        Self {
+            stage,
+            exchange,
+            resources,
+            most_fetch_bytes: fetch_bytes.clamp(MIN_FETCH_BYTES, MAX_FETCH_BYTES),
+            next_fetch_bytes: FIRST_FETCH_BYTES,
+            started: VecDeque::new(),
+            waiting: VecDeque::new(),
+            under_way: VecDeque::new(),
+            arrived: Vec::new().into_iter(),
+        }
+    }
+
+    /// How much data may come along with the answers that locate pieces.
+    pub(super) fn eager_bytes(&self) -> usize {
+        self.most_fetch_bytes.min(2 * FIRST_FETCH_BYTES)
+    }
+
+    /// Drops what is left of earlier pieces, and begins on these. Returns the most memory that they will need.
+    pub(super) fn load(&mut self, pieces: Vec<Piece>) -> usize {
+        self.started.clear();
+        self.under_way.clear();
+        self.arrived = Vec::new().into_iter();
+        let mut local_bytes = 0;
+        let mut eager_bytes = 0;
+        let mut remote_bytes = 0;
+        for piece in &pieces {
+            if piece.is_in_hand() {
+                eager_bytes += piece.bytes.len();
+            } else if piece.is_here() {
+                local_bytes = local_bytes.max(piece.bytes.len().min(LOCAL_READ_BYTES));
+            } else {
+                remote_bytes += piece.bytes.len();
+            }
+            if matches!(piece.origin, Origin::Holder(Holder::Object(_))) {
+                self.next_fetch_bytes = self.most_fetch_bytes;
+            }
+        }
+        let list_bytes = size_of_val(&pieces[..]);
+        self.waiting = pieces.into();
+        list_bytes + local_bytes + eager_bytes + remote_bytes.min((FETCHES_AHEAD + 1) * self.most_fetch_bytes)
+    }
+
+    /// The next bytes, which are never empty and never reach into a second piece. The inner error says why their
+    /// copy did not give them.
+    pub(super) fn next(&mut self) -> Result<Result<Bytes>> {
+        self.start_fetches(FETCHES_AHEAD);
+        let mut piece = self.started.pop_front().expect("no more is read than was loaded");
+        if piece.is_here()
+            && let Some(rest) = piece.split_off(LOCAL_READ_BYTES)
+        {
+            self.started.push_front(rest);
+        }
+        if let Some(bytes) = piece.read_here() {
+            return Ok(bytes);
+        }
+        if self.arrived.len() == 0 {
+            self.start_fetches(FETCHES_AHEAD + 1);
+            let fetch = self.under_way.pop_front().expect("a piece that was started has a fetch");
+            self.arrived = self.resources.join(fetch)?.into_iter();
+        }
+        Ok(self.arrived.next().expect("a fetch is never empty"))
+    }
+
+    fn start_fetches(&mut self, most: usize) {
+        while self.under_way.len() < most && !self.waiting.is_empty() {
+            let pieces = self.take_pieces_to_fetch();
+            if !pieces.is_empty() {
+                let exchange = self.exchange.clone();
+                let stage = self.stage;
+                self.under_way.push_back(self.resources.spawn(async move { Ok(exchange.fetch(stage, &pieces).await) }));
+            }
+        }
+    }
+
+    fn take_pieces_to_fetch(&mut self) -> Vec<Piece> {
+        let mut room = self.next_fetch_bytes.min(self.most_fetch_bytes);
+        self.next_fetch_bytes = 2 * room;
+        let mut pieces = Vec::new();
+        while room > 0 && pieces.len() < MAX_FETCH_PIECES {
+            let Some(mut piece) = self.waiting.pop_front() else { break };
+            if !piece.is_here() {
+                if let Some(rest) = piece.split_off(room) {
+                    self.waiting.push_front(rest);
+                }
+                room -= piece.bytes.len();
+                pieces.push(piece.clone());
+            }
+            self.started.push_back(piece);
+        }
+        pieces
+    }
+}
