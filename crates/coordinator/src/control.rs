@@ -9,29 +9,27 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use crossdock_exchange::Peers;
-use crossdock_planner::Stage;
-use crossdock_protocol::messages::{
-    Assignment, Heartbeat, Placement, Priority, Registration, ToWorker, UploadScope, Usage, Vitals, Welcome,
-};
+use crossdock_protocol::messages::{Heartbeat, Registration, ToWorker, Usage, Vitals, Welcome};
 use crossdock_protocol::{
-    AttemptId, Epoch, Error, ErrorKind, Manifest, Profile, QueryId, Result, StageId, TaskId, WorkerId,
+    AttemptId, CopyOrder, Epoch, Error, ErrorKind, Input, Manifest, Profile, QueryId, Result, StageId,
+    TaskId, WinnerSet, WorkerId,
 };
 use crossdock_resources::EssentialMutex;
 use crossdock_scheduler::{
-    AttemptCause, AttemptState, Capacity, Command, Copies, Event, Failure, Health, Output, Scheduler,
-    StageSpec, WorkerSpec,
+    AttemptState, Capacity, Command, Event, Failure, Health, Output, Scheduler, StageSpec, WorkerSpec,
 };
 use crossdock_storage::Storage;
-use itertools::Itertools;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::assignment::Start;
 use crate::connections::Outgoing;
 use crate::directory::Directory;
 use crate::record::{Record, Report};
 use crate::registry::Registry;
 use crate::run::Run;
+use crate::stage_plan::EncodedStage;
 use crate::{Floor, WorkerStatus};
 
 /// Queries that are running or queued. Past this they are refused, unless their user has only a few.
@@ -42,9 +40,6 @@ const FEW_QUERIES: usize = 4;
 /// go to the spool however small. Past the second, the query that holds most fails.
 const INLINE_UNTIL_BYTES: u64 = 512 << 20;
 const MAX_HELD_BYTES: u64 = 2 << 30;
-
-/// A worker keeps its copies of a result until the query ends, so a larger result is read from the store.
-const MAX_KEPT_RESULT_BYTES: u64 = 8 << 30;
 
 pub(crate) struct Control {
     pub(crate) registry: Registry,
@@ -69,6 +64,8 @@ struct Peer {
     registration: Registration,
     joined: SystemTime,
     vitals: Vitals,
+    /// The stages of which it had copies at its last heartbeat.
+    kept_stages: Vec<StageId>,
     /// As the worker was last told.
     excluded_stores: Vec<usize>,
     outbox: mpsc::Sender<Outgoing>,
@@ -116,12 +113,15 @@ impl Control {
         state.workers_seen += 1;
         let id = WorkerId(state.workers_seen);
         let Registration { cores, grantable_bytes, .. } = registration;
-        let spec = WorkerSpec { id, home: xxh3_64(registration.host.as_bytes()), cores, grantable_bytes };
-        state.directory.add(id, &registration);
+        let machine = xxh3_64(registration.machine.as_bytes());
+        let spec =
+            WorkerSpec { id, home: xxh3_64(registration.host.as_bytes()), machine, cores, grantable_bytes };
+        state.directory.add(id, machine, registration.exchange_address);
         let peer = Peer {
             registration,
             joined: SystemTime::now(),
             vitals: Vitals::default(),
+            kept_stages: Vec::new(),
             excluded_stores: Vec::new(),
             outbox,
             _expel_on_drop: expelled.clone().drop_guard(),
@@ -150,29 +150,44 @@ impl Control {
             suspect_files,
             reaches_peers,
             draining,
+            notice: _,
+            is_short_of_room,
             spooled_bytes,
             stalled,
             kept_stages,
+            mut known_stages,
         } = heartbeat;
         self.storage.add_suspects(suspect_files);
         let reaches_stores = !self.storage.is_cut_off(&unreachable_stores);
         let state = &mut *self.state.lock();
-        state.peers.entry(worker).and_modify(|peer| peer.vitals = vitals);
-        let health =
-            Health { reaches_stores, missed_stores: unreachable_stores.len(), reaches_peers, draining };
+        if let Some(peer) = state.peers.get_mut(&worker) {
+            peer.vitals = vitals;
+            peer.kept_stages.clone_from(&kept_stages);
+        }
+        let health = Health {
+            reaches_stores,
+            missed_stores: unreachable_stores.len(),
+            reaches_peers,
+            draining,
+            is_short_of_room,
+        };
         self.apply(state, Event::Heartbeat { worker, health }, None);
         for attempt in stalled {
             self.apply(state, Event::Stalled { worker, attempt }, None);
         }
         state.send_peer_changes(worker);
         state.send_excluded_stores(worker, &self.storage);
-        // After any uploads that were just ordered, since a draining worker leaves once it has its answer.
+        // After any copies that were just ordered, since a draining worker leaves once it has its answer.
         state.send(worker, Outgoing::Message(ToWorker::Lease { heartbeat: number }));
         let is_over =
             |stage: &StageId| !state.runs.get(&stage.query).is_some_and(|run| run.needs_copies_of(*stage));
         let stages: Vec<_> = kept_stages.into_iter().filter(is_over).collect();
         if !stages.is_empty() {
             state.send(worker, Outgoing::Message(ToWorker::Discard { stages }));
+        }
+        known_stages.retain(|stage| !state.runs.contains_key(&stage.query));
+        if !known_stages.is_empty() {
+            state.send(worker, Outgoing::Message(ToWorker::Forget { stages: known_stages }));
         }
         for (attempt, bytes) in spooled_bytes {
             state.change_run(attempt.query(), |run| run.attempt_spooled(attempt, bytes));
@@ -207,14 +222,12 @@ impl Control {
         self.enforce_limits(state, attempt.query());
     }
 
-    pub(crate) fn finish_upload(
-        &self,
-        worker: WorkerId,
-        attempt: AttemptId,
-        scope: UploadScope,
-        outcome: Result<()>,
-    ) {
-        self.apply(&mut self.state.lock(), Event::Uploaded { worker, attempt, scope, outcome }, None);
+    pub(crate) fn finish_copy(&self, worker: WorkerId, id: u64, outcome: Result<WinnerSet>) {
+        self.apply(&mut self.state.lock(), Event::Copied { worker, id, outcome }, None);
+    }
+
+    pub(crate) fn needs_object(&self, stage: StageId, id: u64) -> bool {
+        self.state.lock().scheduler.needs_object(stage, id)
     }
 
     pub(crate) fn workers(&self) -> Vec<WorkerStatus> {
@@ -263,7 +276,8 @@ impl Control {
         Ok(())
     }
 
-    pub(crate) fn add_stage(&self, stage: Arc<Stage>, horizon: Option<u32>) {
+    pub(crate) fn add_stage(&self, encoded: EncodedStage, horizon: Option<u32>) {
+        let stage = encoded.stage.clone();
         let spec = StageSpec {
             id: stage.id,
             tasks: stage.task_count(),
@@ -273,13 +287,13 @@ impl Control {
             enough_rows: stage.enough_rows,
             horizon,
             affinity: (0..stage.task_count()).map(|task| stage.affinity(task)).collect(),
-            homes: (0..stage.task_count()).map(|task| stage.home(task)).collect(),
+            near: (0..stage.task_count()).map(|task| stage.near(task)).collect(),
             partitions: stage.output.partitions().unwrap_or(0),
             is_reproducible: stage.is_reproducible(),
             splits_input_tasks: stage.splits_input_tasks(),
         };
         let state = &mut *self.state.lock();
-        state.change_run(stage.id.query, |run| run.add_stage(stage));
+        state.change_run(stage.id.query, |run| run.add_stage(encoded));
         self.apply(state, Event::StageAdded(spec), None);
     }
 
@@ -366,17 +380,21 @@ impl Control {
     fn apply(&self, state: &mut State, event: Event, mut report: Option<Report>) {
         for command in state.scheduler.handle(Instant::now(), event) {
             match command {
-                Command::Start { worker, attempt, cause, memory_bytes, priority } => {
+                Command::Start { worker, attempt, cause, memory_bytes, priority, homes } => {
                     state.send_excluded_stores(worker, &self.storage);
-                    state.start(worker, attempt, cause, memory_bytes, priority);
+                    state.start(Start { worker, attempt, cause, memory_bytes, priority, homes });
                 }
-                Command::Upload { worker, attempt, scope } => {
-                    let segments =
-                        state.change_run(attempt.query(), |run| run.unstored_segments(attempt.task));
+                Command::Copy { worker, stage, id, shards, winners, sources, target } => {
+                    tracing::debug!(%worker, %stage, ?shards, winners = winners.len(), ?target, "ordering a copy");
+                    let layout = state.scheduler.layout(stage);
+                    state.send_excluded_stores(worker, &self.storage);
                     state.send_peer_changes(worker);
-                    let upload = ToWorker::Upload { attempt, segments: segments.unwrap_or_default(), scope };
-                    state.send(worker, Outgoing::Message(upload));
+                    state.send_after_log(worker, stage, |version| {
+                        let input = Input { stage, version, layout, holdings: sources };
+                        ToWorker::Copy(CopyOrder { id, input, shards, winners, target })
+                    });
                 }
+                Command::Saved { stage, winners } => state.announce_saved(stage, &winners),
                 Command::Stop { worker, attempt } => {
                     state.send(worker, Outgoing::Message(ToWorker::Stop { attempt }));
                 }
@@ -385,8 +403,8 @@ impl Control {
                     state.attempt_ended(attempt, ending, report.take())
                 }
                 Command::StageComplete { stage, tasks } => {
-                    let homes = state.scheduler.homes(stage);
-                    state.change_run(stage.query, |run| run.complete_stage(stage, tasks, homes));
+                    let layout = state.scheduler.layout(stage);
+                    state.change_run(stage.query, |run| run.complete_stage(stage, tasks, layout));
                 }
                 Command::Withdraw(task) => {
                     tracing::info!(%task, "a task's output is lost");
@@ -424,55 +442,32 @@ impl Control {
 
 /// What the scheduler needs to know of an output.
 fn summarise(manifest: &Manifest) -> Output {
-    let mut unstored = manifest.segments.iter().filter(|segment| segment.is_unstored()).peekable();
-    let has_unstored = unstored.peek().is_some();
-    let holders = unstored.flat_map(|segment| &segment.replicas).map(|replica| replica.worker);
-    let copies = has_unstored.then(|| Copies { replicas: holders.sorted_unstable().dedup().collect() });
-    Output { rows: manifest.rows(), fingerprint: manifest.fingerprint, copies }
+    let Manifest { rows, bytes, fingerprint, .. } = *manifest;
+    Output { rows, fingerprint, bytes, location: manifest.location.clone() }
 }
 
 impl State {
-    fn start(
-        &mut self,
-        worker: WorkerId,
-        attempt: AttemptId,
-        cause: AttemptCause,
-        granted_bytes: u64,
-        priority: Priority,
-    ) {
-        let may_inline = self.held_bytes < INLINE_UNTIL_BYTES;
-        let Some(run) = self.runs.get_mut(&attempt.query()) else { return };
-        let (stage, inline_bytes) = run.attempt_started(attempt);
-        let memory_bytes = run.usable_bytes(attempt, cause, granted_bytes);
-        let seed = run.seed_for(attempt);
-        let keeps_headroom = run.has_run_out_of_memory(attempt.task);
-        run.record.attempt_started(attempt, worker, cause, memory_bytes);
-        if cause == AttemptCause::Recomputation {
-            run.note_recomputation(stage.id);
-        }
-        let inputs = run.inputs_of(&stage);
-        let assignment = Assignment {
-            attempt,
-            task: Default::default(),
-            memory_bytes,
-            keeps_headroom,
-            seed,
-            inline_bytes: if may_inline { inline_bytes } else { 0 },
-            placement: self.placement(&stage),
-            priority,
-        };
+    fn start(&mut self, start: Start) {
+        let worker = start.worker;
+        let Some(run) = self.runs.get_mut(&start.attempt.query()) else { return };
+        let outgoing = start.assign(run, &self.scheduler, self.held_bytes < INLINE_UNTIL_BYTES);
         self.send_peer_changes(worker);
-        self.send(worker, Outgoing::Start(assignment, stage, inputs));
+        self.send(worker, outgoing);
     }
 
-    /// What the coordinator reads may reach a client at once, so it must outlast any number of workers.
-    fn placement(&self, stage: &Stage) -> Placement {
-        if !stage.is_last {
-            Placement::Workers { homes: self.scheduler.homes(stage.id) }
-        } else if stage.output_bytes() <= MAX_KEPT_RESULT_BYTES {
-            Placement::StoreAndProducer
-        } else {
-            Placement::Store
+    /// Sends a message that names winners of `stage`, after the entries of the log that the worker lacks.
+    fn send_after_log(&mut self, worker: WorkerId, stage: StageId, message: impl FnOnce(u32) -> ToWorker) {
+        let Some((news, version)) = self.change_run(stage.query, |run| run.stage_mut(stage).log_for(worker))
+        else {
+            return;
+        };
+        self.send(worker, Outgoing::Messages(news.into_iter().chain([message(version)]).collect()));
+    }
+
+    fn announce_saved(&mut self, stage: StageId, winners: &WinnerSet) {
+        let holders = self.peers.iter().filter(|(_, peer)| peer.kept_stages.contains(&stage));
+        for worker in Vec::from_iter(holders.map(|(&id, _)| id)) {
+            self.send_after_log(worker, stage, |_| ToWorker::Saved { stage, winners: winners.clone() });
         }
     }
 
