@@ -86,7 +86,8 @@ pub(crate) fn check(
     segment: Place,
     partitions: &Range<u32>,
 ) -> Result<Range<u32>> {
-    let is_sealed = |found: &Boundary| *found == Boundary::sealed(segment, found.first, found.last, found.offset);
+    let is_sealed =
+        |found: &Boundary| *found == Boundary::sealed(segment, found.first, found.last, found.offset);
     let are_neighbours = |pair: &[Boundary]| pair[0].last.checked_add(1) == Some(pair[1].first);
     if let (Some(start), Some(end)) = (boundaries.first(), boundaries.last())
         && start.is_start_of(partitions.start)
@@ -117,7 +118,8 @@ mod tests {
     #[test]
     fn a_holder_cannot_pass_off_other_boundaries_as_a_partitions_own() {
         let [two, five, end] = seal(place(0), [(2, 100), (5, 50)])[..] else { panic!("there are three") };
-        let ends = |boundaries: &[Boundary], partitions| check(boundaries, Detail::Ends, place(0), &partitions).ok();
+        let ends =
+            |boundaries: &[Boundary], partitions| check(boundaries, Detail::Ends, place(0), &partitions).ok();
         assert_eq!(ends(&[two, end], 0..9), Some(0..150));
         assert_eq!(ends(&[five, end], 5..6), Some(100..150));
         assert_eq!(ends(&[five], 3..5), Some(100..100));

@@ -55,7 +55,9 @@ impl Exchange {
             let parts = copier.locate(wants).await?;
             let run = copier.merge(&parts).await?;
             if !copier.failed.is_empty() {
-                return Err(ErrorKind::Corrupt.with("every copy of a segment was lost before its attempt ended"));
+                return Err(
+                    ErrorKind::Corrupt.with("every copy of a segment was lost before its attempt ended")
+                );
             }
             Ok(run)
         })
@@ -95,7 +97,8 @@ impl Copier {
         let copies = self.copies.clone();
         for wants in self.wants_in_groups() {
             let parts = self.locate(wants).await?;
-            let (own, foreign): (Vec<_>, Vec<_>) = parts.into_iter().partition(|part| self.finder.is_own(part.origin));
+            let (own, foreign): (Vec<_>, Vec<_>) =
+                parts.into_iter().partition(|part| self.finder.is_own(part.origin));
             for (parts, is_foreign) in [(foreign, true), (own, false)] {
                 for batch in batches(parts, copies.batch_bytes(), weight_of_part) {
                     let _buffer = copies.borrow_buffer(batch.iter().map(weight_of_part).sum()).await;
@@ -171,9 +174,9 @@ impl Copier {
         Ok(parts)
     }
 
-    /// A winner is not lost just because a store is away, so that fails the whole order instead.
+    /// A winner is not lost just because every store is away, so that fails the whole order instead.
     fn give_up(&mut self, Failure { want, error }: Failure) -> Result<()> {
-        if error.kind != ErrorKind::Corrupt {
+        if !self.finder.is_loss(&error) {
             return Err(error);
         }
         self.failed.insert(want.winner);
@@ -250,7 +253,11 @@ fn weight_of_extent(extent: &Extent) -> usize {
 }
 
 /// Cuts `items` into batches that weigh at most `limit`, or else have a single item.
-fn batches<T>(items: impl IntoIterator<Item = T>, limit: usize, weight: fn(&T) -> usize) -> impl Iterator<Item = Vec<T>> {
+fn batches<T>(
+    items: impl IntoIterator<Item = T>,
+    limit: usize,
+    weight: fn(&T) -> usize,
+) -> impl Iterator<Item = Vec<T>> {
     let mut items = items.into_iter().peekable();
     std::iter::from_fn(move || {
         let mut batch = vec![items.next()?];

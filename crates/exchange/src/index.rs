@@ -57,7 +57,8 @@ impl Index {
     pub(crate) fn insert(&mut self, heads: &[PartHead], run: &Arc<Run>) {
         let mut first = 0;
         for head in heads {
-            self.parts.insert(key_of(head), HeldPart { run: run.clone(), entries: first..first + head.entries });
+            self.parts
+                .insert(key_of(head), HeldPart { run: run.clone(), entries: first..first + head.entries });
             first += head.entries;
         }
     }

@@ -76,7 +76,13 @@ fn bytes_between(boundaries: &[Boundary]) -> Option<Range<u32>> {
 
 impl Peers {
     /// Returns whether `worker` now holds the run. Unless its query is short, this waits while the worker makes room.
-    pub(crate) async fn push(&self, worker: WorkerId, stage: StageId, run: &NewRun, priority: Priority) -> bool {
+    pub(crate) async fn push(
+        &self,
+        worker: WorkerId,
+        stage: StageId,
+        run: &NewRun,
+        priority: Priority,
+    ) -> bool {
         let may_wait = priority != Priority::Interactive;
         let verb = Verb::Keep { heads: run.heads.clone(), body_bytes: run.body_bytes(), may_wait };
         let request = &Request { stage, verb };
@@ -106,7 +112,8 @@ impl Peers {
     ) -> Vec<Option<(Vec<Boundary>, Option<Bytes>)>> {
         let parts = wants.iter().copied().map(PartName::of).collect();
         let request = Request { stage, verb: Verb::List { parts, detail, eager_bytes } };
-        let parts = self.ask_for_parts(worker, request, eager_bytes + wants.len() * LISTING_BYTES, priority).await;
+        let parts =
+            self.ask_for_parts(worker, request, eager_bytes + wants.len() * LISTING_BYTES, priority).await;
         let with_data = |(boundaries, data): (Vec<Boundary>, Bytes)| {
             let is_whole = bytes_between(&boundaries)?.len() == data.len();
             Some((boundaries, is_whole.then_some(data)))
@@ -124,7 +131,9 @@ impl Peers {
     ) -> Vec<Option<Bytes>> {
         let ranges = wanted.iter().map(|(want, bytes)| (PartName::of(want), bytes.clone())).collect();
         let answer_bytes = wanted.iter().map(|(_, bytes)| bytes.len()).sum();
-        let parts = self.ask_for_parts(worker, Request { stage, verb: Verb::Read(ranges) }, answer_bytes, priority).await;
+        let parts = self
+            .ask_for_parts(worker, Request { stage, verb: Verb::Read(ranges) }, answer_bytes, priority)
+            .await;
         let data = parts.map(|part| part.map(|(_, data)| data));
         data.zip(wanted).map(|(data, (_, bytes))| data.filter(|data| data.len() == bytes.len())).collect()
     }
@@ -142,9 +151,8 @@ impl Peers {
             Some((Answer::Parts(listings), body)) => (listings, body),
             _ => Default::default(),
         };
-        let mut with_data = move |Listing { boundaries, body_bytes }| {
-            (boundaries, body.split_to(body_bytes.min(body.len())))
-        };
+        let mut with_data =
+            move |Listing { boundaries, body_bytes }| (boundaries, body.split_to(body_bytes.min(body.len())));
         listings.into_iter().map(move |listing| listing.map(&mut with_data)).chain(std::iter::repeat(None))
     }
 }

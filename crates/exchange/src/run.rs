@@ -92,7 +92,12 @@ impl NewRun {
         for (Part { segment, partitions, boundaries }, part) in parts.into_iter().zip(0..) {
             let first_entry = (entries.len() / ENTRY_BYTES) as u32;
             for (pair, entry) in boundaries.windows(2).zip(first_entry..) {
-                extents.push(Extent { part, partition: pair[0].last, bytes: pair[0].offset..pair[1].offset, entry });
+                extents.push(Extent {
+                    part,
+                    partition: pair[0].last,
+                    bytes: pair[0].offset..pair[1].offset,
+                    entry,
+                });
             }
             for &Boundary { first, last, offset, seal } in boundaries {
                 entries.put_u64_le(0);

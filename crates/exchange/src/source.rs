@@ -85,14 +85,18 @@ impl Source {
         for producers in &selection.producers {
             for task in producers.tasks.clone() {
                 let Some(&Some(position)) = latest.by_task.get(task as usize) else {
-                    return Err(ErrorKind::Internal.with(format!("task {} has no winner", input.stage.task(task))));
+                    return Err(
+                        ErrorKind::Internal.with(format!("task {} has no winner", input.stage.task(task)))
+                    );
                 };
                 chosen.push((position, producers.segments.clone()));
             }
         }
         if selection.stage != input.stage || selection.partitions.end > input.layout.partitions {
             let Selection { stage, partitions, .. } = selection;
-            return Err(ErrorKind::Internal.with(format!("the input lacks partitions {partitions:?} of {stage}")));
+            return Err(
+                ErrorKind::Internal.with(format!("the input lacks partitions {partitions:?} of {stage}"))
+            );
         }
         Ok(Self::assemble(log, input, selection.partitions.clone(), chosen))
     }
@@ -105,7 +109,12 @@ impl Source {
     }
 
     /// Some shards of some entries of the log, in the order of their tasks.
-    pub(crate) fn of_shards(log: &Log, input: Input, shards: Range<u32>, winners: &WinnerSet) -> Result<Self> {
+    pub(crate) fn of_shards(
+        log: &Log,
+        input: Input,
+        shards: Range<u32>,
+        winners: &WinnerSet,
+    ) -> Result<Self> {
         winners.max().map(|last| log.get(last)).transpose()?;
         let mut chosen = every_segment_of(winners.iter());
         chosen.sort_by_key(|&(position, _)| log.winners[position as usize].task);

@@ -78,7 +78,9 @@ impl Exchange {
         let download = || async {
             let prefix = Prefix::take(&mut self.storage.get_range(&path, 0..Prefix::BYTES).await?)?;
             let is_small = prefix.data_bytes <= SMALL_OBJECT_BYTES;
-            let has_room = || self.copies.as_ref().is_some_and(|copies| copies.has_room(2 * SMALL_OBJECT_BYTES as usize));
+            let has_room = || {
+                self.copies.as_ref().is_some_and(|copies| copies.has_room(2 * SMALL_OBJECT_BYTES as usize))
+            };
             let data_bytes = if is_small && has_room() { prefix.data_bytes } else { 0 };
             let end = Prefix::BYTES + prefix.index_bytes + data_bytes;
             let bytes = self.storage.get_range(&path, Prefix::BYTES..end).await?;
@@ -96,7 +98,13 @@ impl Exchange {
     }
 
     /// `bytes` are the object's index, with either all of its data or none.
-    async fn index_object(&self, stage: StageId, path: &str, prefix: &Prefix, mut bytes: Bytes) -> Result<Arc<Index>> {
+    async fn index_object(
+        &self,
+        stage: StageId,
+        path: &str,
+        prefix: &Prefix,
+        mut bytes: Bytes,
+    ) -> Result<Arc<Index>> {
         let has_data = bytes.len() as u64 > prefix.index_bytes;
         let heads: Vec<PartHead> = prefix.take_heads(&mut bytes)?;
         let body = match &self.copies {

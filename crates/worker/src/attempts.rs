@@ -11,14 +11,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crossdock_link::MAX_MESSAGE_BYTES;
-use crossdock_protocol::messages::{Assignment, Priority, ToCoordinator, Usage};
+use crossdock_protocol::messages::{Priority, ToCoordinator, Usage};
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Profile, Result};
 use crossdock_resources::{Resources, Scratch};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::mpsc};
 
 use crate::threads::{self, KernelThread};
-use crate::{crashes, memory::Account, stores::Clients, task};
+use crate::{crashes, memory::Account, stages::Work, stores::Clients, task};
 
 /// Plans and expressions are walked recursively. Only the pages that are touched take memory.
 const STACK_BYTES: usize = 32 << 20;
@@ -47,10 +47,11 @@ impl Attempts {
 
     pub(crate) fn start(
         self: &Arc<Self>,
-        assignment: Assignment,
+        work: Work,
         clients: Arc<Clients>,
         outbox: mpsc::Sender<ToCoordinator>,
     ) -> Result<()> {
+        let assignment = &work.assignment;
         let id = assignment.attempt;
         let resources =
             Resources::new(assignment.memory_bytes as usize, self.scratch.clone(), self.io.clone());
@@ -64,7 +65,7 @@ impl Attempts {
         // With its query's name, `top -H` shows whose work is on each core.
         let builder = std::thread::Builder::new().name(id.query().to_string()).stack_size(STACK_BYTES);
         let spawned = builder.spawn(move || {
-            let (outcome, usage) = attempt.run(assignment, clients);
+            let (outcome, usage) = attempt.run(work, clients);
             let profile = attempt.resources.profile();
             drop(attempt);
             attempts.report(id, outcome, usage, profile);
@@ -153,15 +154,15 @@ impl Attempts {
 }
 
 impl Attempt {
-    fn run(&self, assignment: Assignment, clients: Arc<Clients>) -> (Result<Manifest>, Usage) {
+    fn run(&self, work: Work, clients: Arc<Clients>) -> (Result<Manifest>, Usage) {
         let thread = *self.thread.get_or_init(KernelThread::current);
         crashes::expect_on_this_thread();
-        if assignment.priority == Priority::Yielding {
+        if work.assignment.priority == Priority::Yielding {
             thread.yield_to_others();
         }
-        let work = || self.account.charge(|| task::run(assignment, clients, &self.resources));
+        let run = || self.account.charge(|| task::run(work, clients, &self.resources));
         let outcome =
-            catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| Err(describe(panic.as_ref())));
+            catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| Err(describe(panic.as_ref())));
         (outcome, Usage { cpu: threads::own_cpu_time(), ..self.resources.usage() })
     }
 }
@@ -169,7 +170,7 @@ impl Attempt {
 /// A report that is too large to send would end the registration, and with it every other attempt.
 fn check_size(manifest: Manifest) -> Result<Manifest> {
     if crossdock_link::encoded_bytes(&manifest) > MAX_MESSAGE_BYTES / 4 * 3 {
-        return Err(ErrorKind::TooComplex.with("the index of a task's output is too large to send"));
+        return Err(ErrorKind::TooComplex.with("the report of a task's output is too large to send"));
     }
     Ok(manifest)
 }

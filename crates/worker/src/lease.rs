@@ -4,22 +4,19 @@
 //! checked before anything is read. So a worker that is cut off stops by itself, and one that wakes
 //! from a pause stops before it obeys any order that waited in its socket.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use crossdock_link::{MAX_PARTS_UNDER_WAY, Receiver, Sender};
-use crossdock_protocol::messages::{
-    HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker, UploadScope, Vitals,
-};
-use crossdock_protocol::{AttemptId, ErrorKind, Result};
-use crossdock_storage::Priority;
+use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker, Vitals};
+use crossdock_protocol::{CopyOrder, ErrorKind, Result, StageId, WinnerSet};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use crate::send_queue::SendQueue;
-use crate::{Worker, memory, registration::Registered, stalls::Stalls, stores::Stores};
+use crate::{Worker, memory, registration::Registered, stages::Stages, stalls::Stalls, stores::Stores};
 
 /// Far more than a worker's attempts and a lease's heartbeats can fill.
 const OUTBOX_MESSAGES: usize = 4096;
@@ -45,8 +42,9 @@ pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Store
         next_heartbeat: 0,
         unanswered: VecDeque::new(),
         draining_since: None,
-        uploads: JoinSet::new(),
-        task_parts: HashMap::new(),
+        copy_orders: JoinSet::new(),
+        parts: Vec::new(),
+        stages: Stages::default(),
         stalls: Stalls::default(),
     };
     // Sending is apart from the rest, because it blocks for good when the network drops our packets.
@@ -89,17 +87,18 @@ struct Lease<'a> {
     /// Oldest first. Bounded, since the lease lapses if they stay unanswered.
     unanswered: VecDeque<SentHeartbeat>,
     draining_since: Option<Instant>,
-    /// The coordinator orders only a few at a time.
-    uploads: JoinSet<(AttemptId, UploadScope, Result<()>)>,
-    /// What has come of large tasks whose `Start` has not.
-    task_parts: HashMap<AttemptId, Vec<u8>>,
+    /// Each gives its report. The coordinator orders only a few at a time.
+    copy_orders: JoinSet<ToCoordinator>,
+    /// What has come of a large message.
+    parts: Vec<u8>,
+    stages: Stages,
     stalls: Stalls,
 }
 
 struct SentHeartbeat {
     number: u64,
     at: Instant,
-    /// We were draining and had reported every attempt and upload. The answer proves that the coordinator has
+    /// We were draining and had reported every attempt and copy. The answer proves that the coordinator has
     /// those reports and will send no more work.
     is_farewell: bool,
 }
@@ -114,9 +113,8 @@ impl Lease<'_> {
                 () = sleep_until(self.expires_at) => None,
                 _ = ticks.tick() => None,
                 () = self.worker.drain.cancelled(), if self.draining_since.is_none() => None,
-                Some(upload) = self.uploads.join_next() => {
-                    let (attempt, scope, outcome) = upload.map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
-                    self.send(ToCoordinator::Uploaded { attempt, scope, outcome })?;
+                Some(report) = self.copy_orders.join_next() => {
+                    self.send(report.map_err(|error| ErrorKind::Internal.with(error.to_string()))?)?;
                     continue;
                 }
                 message = receiver.receive() => Some(message?),
@@ -143,7 +141,7 @@ impl Lease<'_> {
         self.unanswered.push_back(SentHeartbeat {
             number,
             at: now,
-            is_farewell: draining && attempts.is_idle() && self.uploads.is_empty() && self.has_sent_all(),
+            is_farewell: draining && attempts.is_idle() && self.copy_orders.is_empty() && self.has_sent_all(),
         });
         let heartbeat = Heartbeat {
             number,
@@ -157,9 +155,12 @@ impl Lease<'_> {
             suspect_files: self.stores.clients().storage.take_suspects(),
             reaches_peers: self.worker.port.is_some() && self.stores.membership.peers.are_reachable(),
             draining,
+            notice: None,
+            is_short_of_room: self.stores.membership.copies.is_short_of_room(),
             spooled_bytes: attempts.spooled_bytes(),
             stalled: self.stalls.find(attempts),
             kept_stages: self.stores.membership.copies.stages(),
+            known_stages: self.stages.ids(),
         };
         self.send(ToCoordinator::Heartbeat(heartbeat))?;
         let limit = if attempts.any_abandoned() { RESTART_LIMIT } else { DRAIN_LIMIT };
@@ -178,29 +179,27 @@ impl Lease<'_> {
     fn obey(&mut self, message: ToWorker) -> Result<bool> {
         match message {
             ToWorker::Lease { heartbeat } => return Ok(self.renew(heartbeat)),
-            ToWorker::TaskPart { attempt, bytes } => {
-                self.task_parts.entry(attempt).or_default().extend_from_slice(&bytes);
+            ToWorker::Part { bytes, is_last } => {
+                self.parts.extend_from_slice(&bytes);
                 self.send(ToCoordinator::PartReceived)?;
+                if is_last {
+                    let whole = crossdock_link::decode(&std::mem::take(&mut self.parts))?;
+                    return self.obey(whole);
+                }
             }
             ToWorker::PartReceived => _ = self.receipts.try_send(()),
-            ToWorker::Start(mut assignment) => {
-                if let Some(mut task) = self.task_parts.remove(&assignment.attempt) {
-                    task.extend_from_slice(&assignment.task);
-                    assignment.task = task.into();
-                }
+            ToWorker::Plan { stage, plan } => self.stages.set_plan(stage, plan),
+            ToWorker::Homes { stage, homes } => self.stages.set_homes(stage, homes),
+            ToWorker::Winners { stage, first, winners } => self.stages.extend_log(stage, first, winners)?,
+            ToWorker::Forget { stages } => self.stages.forget(&stages),
+            ToWorker::Start(assignment) => {
+                let work = self.stages.work_for(assignment);
                 self.unanswered.iter_mut().for_each(|sent| sent.is_farewell = false);
-                self.worker.attempts.start(assignment, self.stores.clients(), self.outbox.clone())?;
+                self.worker.attempts.start(work, self.stores.clients(), self.outbox.clone())?;
             }
             ToWorker::Stop { attempt } => self.worker.attempts.stop(attempt),
-            ToWorker::Upload { attempt, segments, scope } => {
-                self.unanswered.iter_mut().for_each(|sent| sent.is_farewell = false);
-                let exchange = self.stores.membership.exchange.with_priority(Priority::Background);
-                let upload = async move {
-                    let outcome = exchange.upload_scope(&segments, &scope).await;
-                    (attempt, scope, outcome)
-                };
-                self.uploads.spawn_on(upload, &self.worker.io);
-            }
+            ToWorker::Copy(order) => self.start_copy(order),
+            ToWorker::Saved { stage, winners } => self.mark_saved(stage, winners),
             ToWorker::Remember { checkpoint, round } => {
                 crate::witness::advance(self.worker, checkpoint)?;
                 self.send(ToCoordinator::Remembered { round })?;
@@ -212,6 +211,24 @@ impl Lease<'_> {
             ToWorker::Welcome(_) => return Err(ErrorKind::Protocol.with("a second welcome")),
         }
         Ok(false)
+    }
+
+    fn start_copy(&mut self, order: CopyOrder) {
+        self.unanswered.iter_mut().for_each(|sent| sent.is_farewell = false);
+        let exchange = self.stores.membership.exchange.clone();
+        let stage = order.input.stage;
+        let log = self.stages.log(stage);
+        let copying = async move {
+            ToCoordinator::Copied { stage, id: order.id, outcome: exchange.copy(order, log).await }
+        };
+        self.copy_orders.spawn_on(copying, &self.worker.io);
+    }
+
+    /// This goes through all of the stage's copies, which would take too long for the control thread.
+    fn mark_saved(&self, stage: StageId, winners: WinnerSet) {
+        let copies = self.stores.membership.copies.clone();
+        let log = self.stages.log(stage);
+        self.worker.io.spawn_blocking(move || copies.mark_saved(stage, &log, &winners, 0..u32::MAX));
     }
 
     fn renew(&mut self, heartbeat: u64) -> bool {

@@ -25,6 +25,7 @@ mod pages;
 mod peers;
 mod registration;
 mod send_queue;
+mod stages;
 mod stalls;
 mod stores;
 mod task;

@@ -4,29 +4,52 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_exchange::{Destination, Exchange, Writer};
+use crossdock_exchange::{Destination, Exchange, Log, Writer};
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Scan, Source, SourceId, Task, WriteTarget};
 use crossdock_protocol::messages::{Assignment, Priority};
-use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Result};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Input, Manifest, Result};
 use crossdock_resources::Resources;
 
+use crate::stages::Work;
 use crate::stores::Clients;
 
 /// When this returns a manifest, the output would outlast this machine.
-pub(crate) fn run(assignment: Assignment, clients: Arc<Clients>, resources: &Resources) -> Result<Manifest> {
-    let Assignment { attempt, task: encoded, seed, inline_bytes, placement, priority, .. } = assignment;
-    let Task { fragment, sources, output } = Task::decode(&encoded)?;
-    drop(encoded);
+pub(crate) fn run(work: Work, clients: Arc<Clients>, resources: &Resources) -> Result<Manifest> {
+    let Work { assignment, plan, homes, logs } = work;
+    let Assignment {
+        attempt,
+        portion,
+        inputs,
+        seed,
+        inline_bytes,
+        placement,
+        layout,
+        reports_sizes,
+        priority,
+        ..
+    } = assignment;
+    let plan = plan.ok_or_else(|| ErrorKind::Internal.with("the worker was not sent the stage's plan"))?;
+    let Task { fragment, sources, output } = Task::decode(&plan, &portion)?;
+    drop((plan, portion));
     crossdock_expression::seed_draws(seed);
     let exchange = clients.exchange.with_priority(match priority {
         Priority::Short => crossdock_storage::Priority::Interactive,
         Priority::Yielding | Priority::Level => crossdock_storage::Priority::Bulk,
     });
-    let destination = Destination { inline_bytes, placement };
+    let destination = Destination { inline_bytes, placement, layout, homes, reports_sizes };
     let mut writer =
         Writer::new(attempt, &fragment.types(), &output, destination, exchange.clone(), resources.clone())?;
-    let leaves = TaskLeaves { attempt, sources, clients, exchange, priority, resources: resources.clone() };
+    let leaves = TaskLeaves {
+        attempt,
+        sources,
+        inputs,
+        logs,
+        clients,
+        exchange,
+        priority,
+        resources: resources.clone(),
+    };
     let rows = crossdock_operators::execute(&fragment, Arc::new(leaves), resources)?;
     for batch in crossdock_operators::check_for_writing(rows, resources) {
         writer.write(&batch?)?;
@@ -37,6 +60,9 @@ pub(crate) fn run(assignment: Assignment, clients: Arc<Clients>, resources: &Res
 struct TaskLeaves {
     attempt: AttemptId,
     sources: BTreeMap<SourceId, Source>,
+    inputs: Vec<Input>,
+    /// There is one for each input.
+    logs: Vec<Log>,
     clients: Arc<Clients>,
     exchange: Exchange,
     priority: Priority,
@@ -56,16 +82,19 @@ impl Leaves for TaskLeaves {
     }
 
     fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
-        let Some(Source::Pieces { pieces, subdivision }) = self.sources.get(&source) else {
+        let Some(Source::Output { selection, subdivision }) = self.sources.get(&source) else {
             return Err(missing(source));
         };
-        let exchange = self.exchange.clone();
-        let rows = crossdock_exchange::read(pieces.clone(), types, exchange, self.resources.clone());
+        let mut inputs = self.inputs.iter().zip(&self.logs);
+        let (input, log) =
+            inputs.find(|(input, _)| input.stage == selection.stage).ok_or_else(|| missing(source))?;
+        let source = crossdock_exchange::Source::new(log, input.clone(), selection)?;
+        let rows = crossdock_exchange::read(source, types, self.exchange.clone(), self.resources.clone());
         Ok(crossdock_exchange::keep_subdivision(rows, subdivision.clone()))
     }
 
     fn fingerprint(&self, source: SourceId) -> Option<u128> {
-        self.sources.get(&source)?.fingerprint(self.attempt.task.stage)
+        self.sources.get(&source)?.fingerprint(self.attempt.task.stage, &self.inputs)
     }
 
     fn write(&self, rows: Batches, target: &WriteTarget) -> Result<Batches> {

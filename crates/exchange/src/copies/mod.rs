@@ -116,19 +116,36 @@ impl Copies {
         self.with_stage(stage, |copies| copies.bytes.clone())
     }
 
-    pub(crate) fn cover(&self, stage: StageId, segment: SegmentKey, partitions: &Range<u32>) -> Option<Cover> {
+    pub(crate) fn cover(
+        &self,
+        stage: StageId,
+        segment: SegmentKey,
+        partitions: &Range<u32>,
+    ) -> Option<Cover> {
         self.stages.lock().get(&stage)?.index.cover(segment, partitions)
     }
 
     /// Makes a run readable, whose body has been stored.
-    pub(crate) fn publish(&self, stage: StageId, heads: Vec<PartHead>, body: &Region, role: Role) -> Result<()> {
+    pub(crate) fn publish(
+        &self,
+        stage: StageId,
+        heads: Vec<PartHead>,
+        body: &Region,
+        role: Role,
+    ) -> Result<()> {
         let run = Arc::new(Run::local(&heads, body)?);
         self.with_stage(stage, |copies| copies.add(heads, run, body.len(), role));
         Ok(())
     }
 
     /// The error is `DiskFull` if there is no room. With `may_wait`, it first waits for any that is being made.
-    pub(crate) async fn keep(self: &Arc<Self>, stage: StageId, run: &NewRun, role: Role, may_wait: bool) -> Result<()> {
+    pub(crate) async fn keep(
+        self: &Arc<Self>,
+        stage: StageId,
+        run: &NewRun,
+        role: Role,
+        may_wait: bool,
+    ) -> Result<()> {
         loop {
             match self.store(stage, run.body.clone()).await {
                 Ok(body) => return self.publish(stage, run.heads.clone(), &body, role),
@@ -146,7 +163,9 @@ impl Copies {
             }
             copies.bytes_of(stage).append(&chunks)
         };
-        tokio::task::spawn_blocking(append).await.map_err(|error| ErrorKind::Internal.with(error.to_string()))?
+        tokio::task::spawn_blocking(append)
+            .await
+            .map_err(|error| ErrorKind::Internal.with(error.to_string()))?
     }
 
     pub(crate) fn has_room(&self, bytes: usize) -> bool {
@@ -219,7 +238,13 @@ impl Copies {
     }
 
     /// Finds a place for what has been downloaded of an object with so many `parts`, and accounts for it.
-    pub(crate) async fn cache_object(self: &Arc<Self>, stage: StageId, path: &str, parts: usize, bytes: Bytes) -> Region {
+    pub(crate) async fn cache_object(
+        self: &Arc<Self>,
+        stage: StageId,
+        path: &str,
+        parts: usize,
+        bytes: Bytes,
+    ) -> Region {
         let mut size = Size::of_run(parts, bytes.len());
         let region = self.store(stage, vec![bytes.clone()]).await.unwrap_or_else(|_| {
             size.index_bytes += std::mem::take(&mut size.stored_bytes);

@@ -122,10 +122,13 @@ impl StageCopies {
     /// These partitions of these attempts are in the store.
     pub(super) fn mark_saved(&mut self, attempts: &HashSet<AttemptKey>, saved: &Range<u32>) {
         let is_all_saved = |kept: &mut KeptRun| {
-            let affected: Vec<_> = kept.unsaved.extract_if(.., |(attempt, _)| attempts.contains(attempt)).collect();
+            let affected: Vec<_> =
+                kept.unsaved.extract_if(.., |(attempt, _)| attempts.contains(attempt)).collect();
             for (attempt, partitions) in affected {
-                let rests = [0..saved.start, saved.end..u32::MAX].map(|outside| overlap(&outside, &partitions));
-                kept.unsaved.extend(rests.into_iter().filter(|rest| !rest.is_empty()).map(|rest| (attempt, rest)));
+                let rests =
+                    [0..saved.start, saved.end..u32::MAX].map(|outside| overlap(&outside, &partitions));
+                kept.unsaved
+                    .extend(rests.into_iter().filter(|rest| !rest.is_empty()).map(|rest| (attempt, rest)));
             }
             kept.unsaved.is_empty()
         };
@@ -153,7 +156,8 @@ impl StageCopies {
                 Some(Box::new(kept))
             }
             Victim::ObjectIndex => {
-                let (_, (slot, size)) = self.objects.extract_if(|_, (_, size)| size.index_bytes > 0).next()?;
+                let (_, (slot, size)) =
+                    self.objects.extract_if(|_, (_, size)| size.index_bytes > 0).next()?;
                 self.usage.evictable.subtract(size);
                 Some(Box::new(slot))
             }

@@ -78,6 +78,14 @@ impl Finder {
         self.exchange.own_id().is_some_and(|own| origin == Origin::Holder(Holder::Worker(own)))
     }
 
+    /// Whether a failure concerns only the output that was wanted. If that is on a lost store and other stores are
+    /// left, it can be made again and kept there.
+    pub(crate) fn is_loss(&self, error: &Error) -> bool {
+        let storage = &self.exchange.storage;
+        let is_some_store_lost = (1..storage.store_count()).contains(&storage.unreadable_store_count());
+        error.kind == ErrorKind::Corrupt || (error.kind == ErrorKind::StoreUnavailable && is_some_store_lost)
+    }
+
     /// For each want, the copies that make it up, in order. Up to `eager_bytes` of data come along from other workers.
     pub(crate) async fn locate(
         &mut self,
@@ -140,17 +148,24 @@ impl Finder {
         searches.reverse();
         while let Some(mut search) = searches.pop() {
             let segment = search.want.segment;
-            let is_tried = |origin| search.tried.contains(&origin) || self.rejected.contains_key(&(segment, origin));
+            let is_tried =
+                |origin| search.tried.contains(&origin) || self.rejected.contains_key(&(segment, origin));
             let Some((origin, end)) = self.origins.next(&self.source, &search.want, is_tried) else {
                 for (_, error) in self.rejected.iter().filter(|((rejected, _), _)| *rejected == segment) {
                     search.note(Some(error.clone()));
                 }
-                outcomes[search.number] = Err(Failure { want: search.want, error: search.error.unwrap_or_else(missing) });
+                outcomes[search.number] =
+                    Err(Failure { want: search.want, error: search.error.unwrap_or_else(missing) });
                 continue;
             };
             if end < search.want.partitions.end {
                 let want = Want { partitions: end..search.want.partitions.end, ..search.want };
-                searches.push(Search { want, tried: search.tried.clone(), error: search.error.clone(), ..search });
+                searches.push(Search {
+                    want,
+                    tried: search.tried.clone(),
+                    error: search.error.clone(),
+                    ..search
+                });
                 search.want.partitions.end = end;
             }
             search.tried.push(origin);
@@ -172,9 +187,13 @@ impl Finder {
         let mut objects = Vec::new();
         for (origin, searches) in round {
             match origin {
-                Origin::Holder(Holder::Worker(worker)) if !self.is_own(origin) => _ = workers.insert(worker, searches),
+                Origin::Holder(Holder::Worker(worker)) if !self.is_own(origin) => {
+                    _ = workers.insert(worker, searches)
+                }
                 Origin::Holder(Holder::Object(id)) => objects.push((spool::copy_path(stage, id), searches)),
-                Origin::Stored(segment) => objects.push((spool::segment_path(segment.within(stage)), searches)),
+                Origin::Stored(segment) => {
+                    objects.push((spool::segment_path(segment.within(stage)), searches))
+                }
                 Origin::Holder(Holder::Worker(_)) | Origin::Inline(_) => here.extend(searches),
             }
         }
@@ -192,7 +211,9 @@ impl Finder {
         let stage = self.source.stage;
         let Want { winner, segment, partitions } = &search.want;
         let cover = match (search.origin(), &self.source.winner(*winner).location.inline) {
-            (Origin::Inline(_), Some(bytes)) => Index::of_standalone(bytes.clone())?.cover(*segment, partitions),
+            (Origin::Inline(_), Some(bytes)) => {
+                Index::of_standalone(bytes.clone())?.cover(*segment, partitions)
+            }
             _ => self.exchange.copies.as_ref().and_then(|copies| copies.cover(stage, *segment, partitions)),
         };
         search.read(stage, cover)
@@ -251,8 +272,10 @@ impl Asker {
             Some(peers) => peers.in_own_order(workers).collect(),
             None => workers.into_iter().collect(),
         };
-        let workers = join_all(workers.into_iter().map(|(worker, searches)| self.ask_worker(worker, searches)));
-        let objects: Vec<_> = objects.into_iter().map(|(path, searches)| self.ask_object(path, searches)).collect();
+        let workers =
+            join_all(workers.into_iter().map(|(worker, searches)| self.ask_worker(worker, searches)));
+        let objects: Vec<_> =
+            objects.into_iter().map(|(path, searches)| self.ask_object(path, searches)).collect();
         let objects = stream::iter(objects).buffer_unordered(OBJECTS_AT_ONCE).collect::<Vec<_>>();
         let (workers, objects) = futures::join!(workers, objects);
         workers.into_iter().chain(objects).flatten().collect()
@@ -263,13 +286,19 @@ impl Asker {
         let wants: Vec<_> = searches.iter().map(|search| &search.want).collect();
         let partitions: usize = wants.iter().map(|want| want.partitions.len()).sum();
         let eager_bytes = (partitions as f64 * self.eager_share) as usize;
-        let listings = peers.list(worker, self.stage, wants, self.detail, eager_bytes, self.exchange.priority).await;
+        let listings =
+            peers.list(worker, self.stage, wants, self.detail, eager_bytes, self.exchange.priority).await;
         let mut listings = listings.into_iter();
         answer_each(searches, |search| {
             let Some((boundaries, data)) = listings.next().flatten() else { return Ok(None) };
             let want = search.want.clone();
             let origin = search.origin();
-            let bytes = boundary::check(&boundaries, self.detail, want.segment.start_in(self.stage), &want.partitions)?;
+            let bytes = boundary::check(
+                &boundaries,
+                self.detail,
+                want.segment.start_in(self.stage),
+                &want.partitions,
+            )?;
             let at = data.map_or(At::Worker(worker), At::Hand);
             let piece = (!bytes.is_empty()).then(|| Piece { want: want.clone(), bytes, origin, at });
             Ok(Some(Located { want, origin, boundaries, pieces: piece.into_iter().collect() }))

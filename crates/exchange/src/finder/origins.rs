@@ -75,7 +75,8 @@ impl Origins {
         let location = &source.winner(winner).location;
         let shard = source.layout.shard_of(want.partitions.start);
         let all = 0..source.layout.shards;
-        let on_worker = |worker, shards: &Range<u32>| (Origin::Holder(Holder::Worker(worker)), shards.clone());
+        let on_worker =
+            |worker, shards: &Range<u32>| (Origin::Holder(Holder::Worker(worker)), shards.clone());
 
         let stray = location.strays.iter().find(|stray| stray.shards.contains(&shard));
         let mut row = [

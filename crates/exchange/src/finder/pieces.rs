@@ -31,7 +31,10 @@ pub(crate) struct Piece {
 pub(super) enum At {
     /// The bytes came with the answer that located them.
     Hand(Bytes),
-    Run { run: Arc<Run>, position: u64 },
+    Run {
+        run: Arc<Run>,
+        position: u64,
+    },
     Worker(WorkerId),
 }
 
@@ -43,11 +46,16 @@ struct ObjectRead {
 
 impl Piece {
     pub(crate) fn slice(&self, bytes: Range<u32>) -> Self {
-        assert!(self.bytes.start <= bytes.start && bytes.end <= self.bytes.end, "a slice lies within its piece");
+        assert!(
+            self.bytes.start <= bytes.start && bytes.end <= self.bytes.end,
+            "a slice lies within its piece"
+        );
         let skipped = bytes.start - self.bytes.start;
         let at = match &self.at {
             At::Hand(all) => At::Hand(all.slice(skipped as usize..skipped as usize + bytes.len())),
-            At::Run { run, position } => At::Run { run: run.clone(), position: position.saturating_add(skipped.into()) },
+            At::Run { run, position } => {
+                At::Run { run: run.clone(), position: position.saturating_add(skipped.into()) }
+            }
             At::Worker(worker) => At::Worker(*worker),
         };
         Self { want: self.want.clone(), bytes, origin: self.origin, at }
@@ -118,14 +126,16 @@ impl Exchange {
         }
         let from_workers = self.peers.iter().flat_map(|peers| {
             peers.in_own_order(std::mem::take(&mut by_worker)).map(move |(worker, numbers)| async move {
-                let wanted = numbers.iter().map(|&number| (&pieces[number].want, pieces[number].bytes.clone()));
+                let wanted =
+                    numbers.iter().map(|&number| (&pieces[number].want, pieces[number].bytes.clone()));
                 let answers = peers.read(worker, stage, wanted.collect(), self.priority).await;
                 let answers = answers.into_iter().map(|bytes| bytes.ok_or_else(missing));
                 numbers.into_iter().zip(answers).collect::<Vec<_>>()
             })
         });
         let from_workers = join_all(from_workers);
-        let reads: Vec<_> = by_object.into_iter().map(|(path, ranges)| self.read_object(path, ranges)).collect();
+        let reads: Vec<_> =
+            by_object.into_iter().map(|(path, ranges)| self.read_object(path, ranges)).collect();
         let from_objects = stream::iter(reads).buffer_unordered(OBJECTS_AT_ONCE).collect::<Vec<_>>();
         let (from_workers, from_objects) = futures::join!(from_workers, from_objects);
 
@@ -133,7 +143,10 @@ impl Exchange {
         for (number, bytes) in from_workers.into_iter().chain(from_objects).flatten() {
             found[number] = Some(bytes);
         }
-        found.into_iter().map(|bytes| bytes.expect("every piece is here, on a worker or in an object")).collect()
+        found
+            .into_iter()
+            .map(|bytes| bytes.expect("every piece is here, on a worker or in an object"))
+            .collect()
     }
 
     async fn read_object(&self, path: &str, pieces: Vec<(usize, Range<u64>)>) -> Vec<(usize, Result<Bytes>)> {
@@ -143,8 +156,12 @@ impl Exchange {
         let mut found = Vec::new();
         for (position, read) in reads.into_iter().enumerate() {
             for (number, range) in read.pieces {
-                let within = (range.start - read.range.start) as usize..(range.end - read.range.start) as usize;
-                found.push((number, answers.as_ref().map(|all| all[position].slice(within)).map_err(Error::clone)));
+                let within =
+                    (range.start - read.range.start) as usize..(range.end - read.range.start) as usize;
+                found.push((
+                    number,
+                    answers.as_ref().map(|all| all[position].slice(within)).map_err(Error::clone),
+                ));
             }
         }
         found

@@ -82,7 +82,8 @@ impl Blocks {
     /// Returns false if nothing is left.
     fn locate_more(&mut self) -> Result<bool> {
         let partitions = self.finder.source.partitions.len().max(1);
-        let wants: Vec<_> = self.wants.by_ref().take((LOCATED_EXTENTS / partitions).clamp(1, LOCATED_SEGMENTS)).collect();
+        let wants: Vec<_> =
+            self.wants.by_ref().take((LOCATED_EXTENTS / partitions).clamp(1, LOCATED_SEGMENTS)).collect();
         if wants.is_empty() {
             return Ok(false);
         }
@@ -127,11 +128,7 @@ impl Blocks {
 
     fn report(&self, Failure { want, error }: Failure) -> Error {
         let segment = want.segment.within(self.finder.source.stage);
-        // With other stores left, the output can be made again and kept there.
-        let storage = &self.finder.exchange.storage;
-        let is_on_lost_store = error.kind == ErrorKind::StoreUnavailable
-            && (1..storage.store_count()).contains(&storage.unreadable_store_count());
-        if error.kind == ErrorKind::Corrupt || is_on_lost_store {
+        if self.finder.is_loss(&error) {
             self.resources.record_unreadable_input(segment.attempt);
         }
         match error.kind {

@@ -108,7 +108,8 @@ impl Prefetcher {
             if !pieces.is_empty() {
                 let exchange = self.exchange.clone();
                 let stage = self.stage;
-                self.under_way.push_back(self.resources.spawn(async move { Ok(exchange.fetch(stage, &pieces).await) }));
+                self.under_way
+                    .push_back(self.resources.spawn(async move { Ok(exchange.fetch(stage, &pieces).await) }));
             }
         }
     }

@@ -22,7 +22,7 @@ const MIN_SEGMENT_BYTES: usize = 8 << 20;
 const MAX_SEGMENT_BYTES: usize = 128 << 20;
 
 /// A partition is hot if it has this many times the average number of rows, and more than a few.
-const HOT_FACTOR: u64 = 3;
+const HOT_FACTOR: u64 = 2;
 const MIN_HOT_ROWS: u64 = 64;
 const MAX_HOT_PARTITIONS: usize = 16;
 
@@ -96,7 +96,8 @@ impl Output {
         if self.transfer.as_ref().is_some_and(|transfer| transfer.task.is_finished()) {
             self.wait_for_transfer()?;
         }
-        let wanted_bytes = (self.partition_rows.len() * EXTENT_BYTES).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+        let wanted_bytes =
+            (self.partition_rows.len() * EXTENT_BYTES).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         if self.open_bytes() >= wanted_bytes.min(self.resources.memory_bytes() / 10) {
             self.send()?;
         }

@@ -25,7 +25,9 @@ use crate::run::NewRun;
 use crate::source::{Source, Want};
 use crate::{Exchange, spool};
 
-/// A hot partition stays with its home unless it has this much in the first segment.
+/// A hot partition stays with its home unless the first segment has this many times the average of its rows, and
+/// they are not tiny.
+const SWAMPING_FACTOR: u64 = 3;
 const MIN_HOT_BYTES: usize = 16 << 10;
 
 /// An output with less than this for each home is not cut up, since a request costs as much as moving several
@@ -76,7 +78,9 @@ impl Placer {
 
     /// Judges by the `first` segment, and its `hot` partitions. `is_all` says that no other will follow.
     pub(super) fn choose_holders(&mut self, first: &ClosedSegment, hot: &[(u32, u64)], is_all: bool) {
-        let Destination { placement: Placement::Workers, layout, homes, .. } = &self.destination else { return };
+        let Destination { placement: Placement::Workers, layout, homes, .. } = &self.destination else {
+            return;
+        };
         let Some(peers) = &self.exchange.peers else { return };
         let stage = self.attempt.task.stage;
         let least_bytes = homes.iter().dedup().unique().count() * MIN_PART_BYTES;
@@ -88,8 +92,9 @@ impl Placer {
         let spare = peers.spare_for(stage, 1);
         let is_suitable = peers.second_copy_test();
         self.holders = homes.iter().map(|&home| if is_suitable(home) { Some(home) } else { spare }).collect();
-        for &(partition, _) in hot {
-            if first.range_of(&(partition..partition + 1)).len() >= MIN_HOT_BYTES {
+        for &(partition, rows) in hot {
+            let would_swamp = rows * u64::from(layout.partitions) > SWAMPING_FACTOR * first.rows as u64;
+            if would_swamp && first.range_of(&(partition..partition + 1)).len() >= MIN_HOT_BYTES {
                 self.holders[layout.shard_of(partition) as usize] = spare;
             }
         }
@@ -146,7 +151,10 @@ impl Placer {
 
     async fn keep(&self, whole: &NewRun) -> bool {
         let Some(copies) = &self.exchange.copies else { return false };
-        if self.destination.placement == Placement::Store || self.exchange.own_id().is_none() || self.kept < self.placed {
+        if self.destination.placement == Placement::Store
+            || self.exchange.own_id().is_none()
+            || self.kept < self.placed
+        {
             return false;
         }
         let may_wait = self.exchange.priority != Priority::Interactive && !self.holders.contains(&None);
@@ -154,7 +162,10 @@ impl Placer {
     }
 
     async fn store(&self, number: u32, run: &NewRun) -> Result<()> {
-        self.exchange.storage.put_chunks(&spool::segment_path(self.attempt.segment(number)), run.standalone()).await
+        self.exchange
+            .storage
+            .put_chunks(&spool::segment_path(self.attempt.segment(number)), run.standalone())
+            .await
     }
 
     /// Sends each holder its shards in one request. Returns those that did not take them.
@@ -179,11 +190,17 @@ impl Placer {
     }
 
     /// Gives the `shards` of a holder that has `failed` to a spare, or else to nobody.
-    async fn replace(&mut self, failed: WorkerId, shards: &[Range<u32>], segment: &ClosedSegment) -> Result<()> {
+    async fn replace(
+        &mut self,
+        failed: WorkerId,
+        shards: &[Range<u32>],
+        segment: &ClosedSegment,
+    ) -> Result<()> {
         let partitions = self.partitions_of(shards);
         let mut successor = None;
         for _ in 0..OFFERS {
-            let spare = self.exchange.peers.as_ref().and_then(|peers| peers.spare_for(self.attempt.task.stage, 1));
+            let spare =
+                self.exchange.peers.as_ref().and_then(|peers| peers.spare_for(self.attempt.task.stage, 1));
             let Some(spare) = spare else { break };
             let mut is_taken = self.send(spare, &segment.run_of(&partitions)).await;
             for earlier in (0..self.placed).filter(|_| spare != failed) {
@@ -209,9 +226,11 @@ impl Placer {
             ..self.location()
         };
         let winners = vec![Winner::new(self.attempt, location)];
-        let source = Source::of_winners(self.attempt.task.stage, self.destination.layout, winners, Vec::new());
+        let source =
+            Source::of_winners(self.attempt.task.stage, self.destination.layout, winners, Vec::new());
         let segment = SegmentKey::of(self.attempt.segment(number));
-        let wants = ranges.iter().map(|partitions| Want { winner: 0, segment, partitions: partitions.clone() });
+        let wants =
+            ranges.iter().map(|partitions| Want { winner: 0, segment, partitions: partitions.clone() });
         let wants = wants.collect();
         self.exchange.collect(source, wants).await
     }

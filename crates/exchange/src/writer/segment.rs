@@ -28,6 +28,7 @@ struct Block {
 
 pub struct ClosedSegment {
     key: SegmentKey,
+    pub rows: usize,
     boundaries: Vec<Boundary>,
     /// The segment's bytes, in order, each slice with the offset at which it ends.
     slices: Vec<(Bytes, usize)>,
@@ -54,7 +55,7 @@ impl OpenSegment {
 
     /// Binds every block to its place, and starts afresh. `contents` is fed enough to tell this segment from any other.
     pub fn close(&mut self, id: SegmentId, contents: &mut Xxh3) -> ClosedSegment {
-        let Self { mut chunks, mut blocks, .. } = std::mem::take(self);
+        let Self { mut chunks, mut blocks, rows, .. } = std::mem::take(self);
         blocks.sort_by_key(|block| block.partition);
         let start = Place::start_of(id);
         let mut place = start;
@@ -65,12 +66,14 @@ impl OpenSegment {
             place = place.after(bytes.len());
         }
         let extents = blocks.chunk_by(|block, next| block.partition == next.partition);
-        let size = |blocks: &[Block]| (blocks[0].partition, blocks.iter().map(|block| block.span.len() as u32).sum());
+        let size = |blocks: &[Block]| {
+            (blocks[0].partition, blocks.iter().map(|block| block.span.len() as u32).sum())
+        };
         let boundaries = boundary::seal(start, extents.map(size));
         for boundary in &boundaries {
             contents.update([boundary.last, boundary.offset].map(u32::to_le_bytes).as_flattened());
         }
-        ClosedSegment { key: SegmentKey::of(id), boundaries, slices: slices(chunks, &blocks) }
+        ClosedSegment { key: SegmentKey::of(id), rows, boundaries, slices: slices(chunks, &blocks) }
     }
 }
 
@@ -78,7 +81,9 @@ fn slices(chunks: Vec<Vec<u8>>, blocks: &[Block]) -> Vec<(Bytes, usize)> {
     let chunks: Vec<Bytes> = chunks.into_iter().map(Bytes::from).collect();
     let mut slices = Vec::new();
     let mut end = 0;
-    for neighbours in blocks.chunk_by(|block, next| block.chunk == next.chunk && block.span.end == next.span.start) {
+    for neighbours in
+        blocks.chunk_by(|block, next| block.chunk == next.chunk && block.span.end == next.span.start)
+    {
         let span = neighbours[0].span.start..neighbours[neighbours.len() - 1].span.end;
         end += span.len();
         slices.push((chunks[neighbours[0].chunk].slice(span), end));

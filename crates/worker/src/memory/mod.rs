@@ -41,6 +41,8 @@ pub(crate) struct Budget {
     pub(crate) page_cache_bytes: u64,
     /// For segments on their way between this worker's disk and the store.
     pub(crate) transfer_bytes: u64,
+    /// For the index of the copies.
+    pub(crate) index_bytes: u64,
     /// Copies of exchange data stay in memory while they and the attempts' reservations fit in this.
     pub(crate) attempts_and_copies_bytes: u64,
     pub(crate) drop_line_bytes: u64,
@@ -64,6 +66,7 @@ impl Budget {
             cache_bytes: usable / 12,
             page_cache_bytes: usable / 4,
             transfer_bytes: usable / 24,
+            index_bytes: bytes / 64,
             attempts_and_copies_bytes: usable * 5 / 8,
             drop_line_bytes: wait_line_bytes.midpoint(bytes),
             stop_line_bytes,
