@@ -55,4 +55,4 @@ So the commit is made again only once both stores have the withdrawal, and an er
 
 A recorded run under faults found one `INSERT` stored twice. Its commit waited for the second store while the first restarted, so the withdrawal failed
 as a conflict. The error said that the commit might have been saved, but kept its kind, and the session repeats a statement after any conflict.
-Now no error that is in doubt is a conflict. The simulation had checked only the hint, and does not yet check the kind.
+Now no error that is in doubt is a conflict. The simulation had checked only the hint. It now counts a conflict as a write that will be repeated, and finds the old code at its third seed.

@@ -42,9 +42,8 @@ coordinator that goes silent together with half of the workers, as when one of t
 looks the same, so there one command is needed before writes go on.
 
 At first a refused connection counted as proof that a process had ended, which spared that command after `kill -9`. A review staged
-a firewall's refusals together with a store that went back, and lost an acknowledged write. Counting only answers mends that, but
-a standby would then need the command whenever the coordinator is killed with half of the workers. So a refusal now only breaks a tie:
-exactly half must have answered, and the first store must be the same. [That case stays open](bugs/a-firewall-between-two-halves.md).
+a firewall's refusals together with a store that went back, and lost an acknowledged write. Letting a refusal break only an exact tie narrowed that, and [still lost a write](bugs/a-firewall-between-two-halves.md).
+So only answers count. A standby whose predecessor is killed with exactly half of the workers serves reads, and takes writes once one of those is back or an operator has said so.
 
 A restore drill once fenced the live cluster, by calling the workers' addresses in the copied root. A successor now calls no worker whose name
 it heard before its claim, and a start from copies hears every name.

@@ -320,7 +320,7 @@ def test_a_replaced_coordinator_that_its_successor_cannot_tell_lets_in_no_droppe
     assert cluster.coordinator.is_running()
 
 
-@pytest.mark.parametrize("remedy", ["they wake", "they end", "recover"])
+@pytest.mark.parametrize("remedy", ["they wake", "they restart", "recover"])
 def test_a_successor_takes_no_write_while_its_predecessor_could_find_half_of_its_workers(start_cluster, remedy):
     cluster = start_cluster(workers=2)
     cluster.query("CREATE VIEW v AS SELECT 1 AS n")
@@ -331,18 +331,48 @@ def test_a_successor_takes_no_write_while_its_predecessor_could_find_half_of_its
     wait_until(lambda: f"{cluster.workers[0].dir}). Start them" in successor.log(), "the successor to say whom it waits for")
     with pytest.raises(psycopg.errors.QueryCanceled):
         cluster.connect(options="-c statement_timeout=1s").execute("DROP VIEW v")
-    {"they wake": cluster.workers[0].resume, "they end": cluster.workers[0].kill, "recover": cluster.recover}[remedy]()
+    if remedy == "they restart":
+        cluster.workers[0].kill()
+    {"they wake": cluster.workers[0].resume, "they restart": cluster.workers[0].start, "recover": cluster.recover}[remedy]()
     cluster.query("DROP VIEW v")
 
 
-@pytest.mark.parametrize("workers", [1, 2, 4])
-def test_a_standby_takes_writes_after_the_coordinator_is_killed_with_up_to_half_of_the_workers(start_cluster, workers):
+@pytest.mark.parametrize("workers", [1, 3, 5])
+def test_a_standby_takes_writes_after_the_coordinator_is_killed_with_under_half_of_the_workers(start_cluster, workers):
     cluster = start_cluster(workers=workers, coordinator_options=["--standby"])
     standby = cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
     cluster.query("CREATE SCHEMA earlier")
     for node in cluster.coordinator, *cluster.workers[:workers // 2]:
         node.kill()
     run_at(standby, cluster, "SET statement_timeout = '10s'; CREATE SCHEMA later")
+
+
+@pytest.mark.parametrize("workers, remedy", [(2, "a worker returns"), (4, "a worker returns"), (2, "recover")])
+def test_a_standby_serves_reads_after_the_coordinator_is_killed_with_half_of_the_workers_and_writes_once_it_is_safe(start_cluster, workers, remedy):
+    cluster = start_cluster(workers=workers, coordinator_options=["--standby"])
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
+    cluster.query("CREATE VIEW v AS SELECT 1 AS n")
+    for node in cluster.coordinator, *cluster.workers[:workers // 2]:
+        node.kill()
+    run_at(standby, cluster, "SET statement_timeout = '10s'; SELECT n FROM v")
+    wait_until(lambda: "may not know that it has been replaced" in standby.log(), "the standby to say why writes wait")
+    {"a worker returns": cluster.workers[0].start, "recover": cluster.recover}[remedy]()
+    run_at(standby, cluster, "SET statement_timeout = '10s'; CREATE SCHEMA later")
+
+
+def test_a_successor_takes_no_write_while_a_firewall_rejects_exactly_half_of_the_workers(start_cluster):
+    """If the store then went back, that half would confirm the old coordinator, which lacks the write."""
+    cluster = start_cluster(workers=2)
+    old, other = cluster.coordinator, cluster.workers[0]
+    cluster.query("CREATE VIEW v AS SELECT 1 AS n")
+    old.pause()
+    successor = start_behind_a_firewall(cluster, [old, other])
+    wait_until(lambda: f"{other.dir}). Start them" in successor.log(), "the successor to wait for the other half")
+    run_at(successor, cluster, "SELECT n FROM v")
+    cluster.host = successor.host
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        cluster.connect(options="-c statement_timeout=5s").execute("DROP VIEW v")
+    assert cluster.value("SELECT n FROM v") == 1
 
 
 @pytest.mark.parametrize("workers, has_new_first_store", [(0, True), (1, False), (3, False)])

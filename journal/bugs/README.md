@@ -4,7 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 
 | | Fixed | A stated limit | Partly fixed | Open |
 |---|---|---|---|---|
-| Lost data | 139 | 2 | 1 | 1 |
+| Lost data | 140 | 2 | 1 | 0 |
 | Security holes | 78 | 0 | 0 | 0 |
 | Wrong answers | 183 | 4 | 1 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
@@ -13,7 +13,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 
 ## Open, or only partly fixed
 
-- [A firewall between two halves, and an old disk, lose a write](a-firewall-between-two-halves.md): lost data, open
 - [A UUID in a Parquet file, or inside an Iceberg column, is read as `bytea`](uuid-in-parquet-is-read-as-bytes.md): lost data, partly fixed
 - [`pg_catalog` gives false owners, memberships and privileges](pg-catalog-gives-false-owners-and-memberships.md): wrong answer, partly fixed
 - [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, partly fixed
@@ -43,6 +42,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 
 ## Fixed: lost data
 
+- [A firewall between two halves, and an old disk, lose a write](a-firewall-between-two-halves.md)
 - [A column that a transaction added and filled was null after the commit](a-new-column-lost-its-values-at-the-commit.md)
 - [A rebuild lost acknowledged inserts if the table had been replaced meanwhile](a-rebuild-displaced-a-table-that-had-been-replaced.md)
 - [A write ended in a plain error, and landed](a-write-landed-after-a-plain-error.md)
@@ -346,6 +346,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [The shell's JSON repeats a key, so a parser loses a column](json-output-repeats-a-key.md)
 - [`jsonb` is grouped, partitioned and sorted inside arrays and rows as text](jsonb-is-compared-as-text.md)
 - [Keys that first appear after the sample are cut from JSON objects](late-json-keys-are-cut-off.md)
+- [Versions that first differ after the sample are read as one number](late-versions-are-merged.md)
 - [The later parts of a large CSV file misread its header](later-parts-of-a-csv-file-misread-its-header.md)
 - [Listings take or leave the wrong files](listings-take-the-wrong-files.md)
 - [Beside a `date`, a function of timestamps cuts the time off a literal](literal-beside-a-date-loses-its-time.md)
@@ -411,7 +412,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [The shell prints values under the wrong names if a table is replaced just then](shell-prints-values-under-the-wrong-names.md)
 - [`SHOW CREATE TABLE` gives a plain `numeric` a scale](show-create-declares-a-scale.md)
 - [A text of 16 letters beside a file of UUIDs is read as a made-up UUID](sixteen-letters-are-read-as-a-uuid.md)
-- [Versions that first differ after the sample are read as one number](late-versions-are-merged.md)
 - [A commit that waits over 30 s for a store gives its tables several dates](slow-commit-gives-its-tables-several-dates.md)
 - [`ILIKE`, `initcap`, `split_part` and others differ from PostgreSQL](small-differences-in-functions.md)
 - [Sorting rows that are in order already loses their finer order](sorting-sorted-rows-loses-their-finer-order.md)
@@ -444,6 +444,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A parameter that is sent as a `uuid` is taken for text](uuid-parameter-is-text.md)
 - [A view's `*` takes in columns that are added later](view-gains-columns-that-are-added-later.md)
 - [A view's `*` goes on without a column that has been dropped](view-goes-on-without-a-dropped-column.md)
+- [A view of a replaced table reads a column that took another's name](view-of-a-replaced-table-goes-by-names.md)
 - [A view takes a renamed column for a whole row, or compares a subquery's columns in another order](view-takes-a-column-for-a-whole-row.md)
 - [`pg_terminate_backend` in a view ends no session, and gives its argument](view-that-ends-sessions-does-nothing.md)
 - [The whole row of a table takes the aliases of its columns](whole-row-takes-the-aliases-of-columns.md)

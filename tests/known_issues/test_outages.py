@@ -4,25 +4,6 @@ import pytest
 from harness import Relay, wait_until
 from test_catching_up import files_of, without_caches
 from test_lost_store import CREATE, INSERT, NO_CACHE, SQUARES, exclude
-from test_replaced_coordinator import answers_given, asking, run_at, start_behind_a_firewall
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="with exactly half of the workers, a refusal counts as an end")
-def test_a_firewall_between_two_halves_and_an_old_disk_lose_no_write(start_cluster, tmp_path):
-    cluster = start_cluster(workers=2)
-    [store], [other, witness], old = cluster.stores, cluster.workers, cluster.coordinator
-    session = cluster.connect()
-    session.execute("CREATE VIEW v AS SELECT 1 AS n")
-    old.pause()
-    backup = store.copy_disk(tmp_path / "backup")
-    successor = start_behind_a_firewall(cluster, [old, other])
-    run_at(successor, cluster, "DROP VIEW v")
-    witness.kill()
-    successor.kill()
-    store.swap_disk(backup).start()
-    old.resume()
-    if "SELECT 1" in answers_given({"a read": asking(session, "SELECT n FROM v")}, within_s=20).values():
-        pytest.fail("the dropped view is back")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a standby cannot tell that it is better placed than a holder that no worker reaches")

@@ -254,16 +254,12 @@ impl Candidate {
 
     /// The writer of the `last` root, unless the compare-and-swap is all the fencing that it can be given.
     fn predecessor<R: AsRef<Head>, V>(&self, survey: &Survey<R, V>, last: &Head) -> Option<Predecessor> {
+        // A first store that was replaced may still be running with that root.
         let has_own_store = survey.is_first_behind() || survey.first.is_moved;
         if self.layout == Layout::Bucket || last.has_resigned || last.workers.is_empty() && !has_own_store {
             return None;
         }
         let address = last.addresses.last()?.clone();
-        Some(Predecessor {
-            coordinator: last.coordinator,
-            address,
-            workers: last.workers.clone(),
-            has_own_store,
-        })
+        Some(Predecessor { coordinator: last.coordinator, address, workers: last.workers.clone() })
     }
 }

@@ -54,8 +54,6 @@ pub struct Predecessor {
     pub address: String,
     /// The workers that its last root listed.
     pub workers: Arc<Roster>,
-    /// Whether its first store was replaced, and may still be running with that root.
-    pub has_own_store: bool,
 }
 
 /// An operator's word that the stores are as they should be, and that no earlier coordinator still runs.

@@ -13,7 +13,6 @@
 //!    forgotten, so they count only if every listed worker answers.
 //! 3. A leader commits nothing that clients can see until it has fenced its predecessors. Each must have resigned or
 //!    been told, or else more than half of its listed workers must have been. That predecessor then fails rule 2.
-//!    If exactly half have been told, a refused connection breaks the tie.
 //!
 //! No wait ends because time has passed. Only an operator's [`Recovery`] overrides a rule.
 //!

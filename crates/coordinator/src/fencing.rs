@@ -11,7 +11,6 @@ use crossdock_commit::PeerEvent;
 use crossdock_protocol::messages::{ToCoordinator, ToWorker};
 use crossdock_protocol::{ErrorKind, Result, Secret};
 use futures::future::join_all;
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::connections::Host;
@@ -55,11 +54,7 @@ async fn keep_calling(host: &Host, address: &str, peer: Peer, secret: &Secret) {
             Ok(Err(error)) => error.kind == ErrorKind::Io,
             Err(_) => true,
         };
-        if !leadership.unfenced_predecessors().is_empty() {
-            if is_refused(address).await {
-                leadership.note(PeerEvent::Refused { address: address.into() });
-            }
-        } else if peer == Peer::Worker || !may_yet_understand {
+        if leadership.unfenced_predecessors().is_empty() && (peer == Peer::Worker || !may_yet_understand) {
             return;
         }
         sleep(pause).await;
@@ -80,9 +75,4 @@ async fn call(host: &Host, address: &str, peer: Peer, secret: &Secret) -> Result
     connection.receiver.receive().await?;
     host.catalog.leadership().note(PeerEvent::CoordinatorInformed { address: address.into() });
     Ok(())
-}
-
-async fn is_refused(address: &str) -> bool {
-    let outcome = timeout(ANSWER_TIMEOUT, TcpStream::connect(address)).await;
-    matches!(outcome, Ok(Err(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused)
 }

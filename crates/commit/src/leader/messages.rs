@@ -57,10 +57,6 @@ pub enum PeerEvent {
     CoordinatorInformed {
         address: String,
     },
-    /// Nothing listens at this address.
-    Refused {
-        address: String,
-    },
     /// This coordinator is stopping. It relies on no quorum from now on, and its next root says that it needs no fencing.
     Resigned,
     /// Another coordinator says that it has replaced this one. It may be running on a copy of the stores, so they decide.

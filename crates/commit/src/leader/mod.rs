@@ -168,7 +168,6 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             }
             PeerEvent::WorkerInformed { name } => self.fence.note_informed_worker(&name),
             PeerEvent::CoordinatorInformed { address } => self.fence.note_informed_coordinator(&address),
-            PeerEvent::Refused { address } => self.fence.note_refusal(address),
             PeerEvent::Resigned => self.has_resigned = true,
             PeerEvent::Challenged => self.challenge(),
         }

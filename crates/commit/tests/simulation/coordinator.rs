@@ -7,7 +7,7 @@ use crossdock_commit::{
     Candidate, Command, CopyStep, Decision, Event, Landing, Layout, Leader, Obstacle, PeerEvent, Slot,
     Stored, Survey, copy_step,
 };
-use crossdock_protocol::{Checkpoint, Result};
+use crossdock_protocol::{Checkpoint, ErrorKind, Result};
 use rand::Rng;
 use uuid::Uuid;
 
@@ -282,7 +282,10 @@ impl World {
         self.trace(format_args!("write {write} ends with {outcome:?} at {shown:?}"));
         match outcome {
             Ok(Landing::Landed) => self.checker.acknowledge(began, write, &shown.writes),
-            Err(error) if may_have_landed(&error) => _ = self.marks.insert("a commit in doubt"),
+            // A session repeats its statement after any conflict.
+            Err(error) if may_have_landed(&error) && error.kind != ErrorKind::Conflict => {
+                _ = self.marks.insert("a commit in doubt")
+            }
             Err(_) => self.checker.failed.push(write),
             Ok(Landing::Withdrawn) => {
                 self.marks.insert("a withdrawal");

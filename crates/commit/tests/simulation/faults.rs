@@ -15,8 +15,10 @@ use crate::world::{COORDINATORS, Peer, World};
 /// It is given a coordinator's machine and a worker, both drawn at random.
 type Fault = fn(&mut World, usize, usize);
 
-const FAULTS: [Fault; 17] = [
-    |world, machine, _| world.tell_leader(world.life(machine), Event::Peer(PeerEvent::Resigned)),
+const RESIGNATION: Fault =
+    |world, machine, _| world.tell_leader(world.life(machine), Event::Peer(PeerEvent::Resigned));
+
+const FAULTS: [Fault; 16] = [
     |world, machine, _| world.start_coordinator(machine),
     |world, machine, _| world.stop_coordinator(machine),
     |world, machine, _| world.wipe_coordinator(machine),
@@ -40,7 +42,8 @@ const CALM_STEPS: usize = 20_000;
 impl World {
     /// Each run leaves out about half of the kinds of fault, so that the others can pile up.
     pub fn storm(&mut self) {
-        let faults: Vec<_> = FAULTS.into_iter().filter(|_| self.rng.random()).collect();
+        let kinds = self.resigns.then_some(RESIGNATION).into_iter().chain(FAULTS);
+        let faults: Vec<_> = kinds.filter(|_| self.rng.random()).collect();
         self.run(300);
         for _ in 0..30 {
             let machine = self.rng.random_range(0..COORDINATORS);

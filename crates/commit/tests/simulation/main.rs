@@ -21,6 +21,15 @@ fn seeds(usual_count: u64) -> Range<u64> {
     number("SEED").map_or(0..number("SEEDS").unwrap_or(usual_count), |seed| seed..seed + 1)
 }
 
+/// Each seed runs without resignations and with them.
+fn worlds() -> impl Iterator<Item = (u64, World)> {
+    seeds(2000).flat_map(|seed| [(seed, false), (seed, true)]).map(|(seed, resigns)| {
+        let mut world = World::new(seed, None);
+        world.resigns = resigns;
+        (seed, world)
+    })
+}
+
 fn run_every_phase(world: &mut World) {
     world.storm();
     world.calm_down();
@@ -32,8 +41,7 @@ fn run_every_phase(world: &mut World) {
 fn no_answer_lacks_an_acknowledged_write_and_calm_brings_progress() {
     let mut reached = BTreeMap::<_, u64>::new();
     let mut violations = Vec::new();
-    for seed in seeds(2000) {
-        let mut world = World::new(seed, None);
+    for (seed, mut world) in worlds() {
         run_every_phase(&mut world);
         violations.extend(world.checker.violation.map(|violation| (seed, violation)));
         for mark in world.marks {
@@ -61,8 +69,7 @@ fn no_answer_lacks_an_acknowledged_write_and_calm_brings_progress() {
 fn withdrawing_commits_loses_no_acknowledged_write_and_calm_brings_progress() {
     let mut has_withdrawn = false;
     let mut violations = Vec::new();
-    for seed in seeds(2000) {
-        let mut world = World::new(seed, None);
+    for (seed, mut world) in worlds() {
         world.withdraws = true;
         run_every_phase(&mut world);
         violations.extend(world.checker.violation.map(|violation| (seed, violation)));

@@ -144,9 +144,8 @@ impl World {
 
     fn call_coordinator(&mut self, caller: Life, machine: usize) {
         let address = address(machine);
-        if matches!(self.coordinators[machine].role, Role::Stopped) {
-            self.messages.push(Message::Event(caller, Event::Peer(PeerEvent::Refused { address })));
-        } else if !self.coordinators[machine].is_paused {
+        let called = &self.coordinators[machine];
+        if !matches!(called.role, Role::Stopped) && !called.is_paused {
             self.tell_leader(self.life(machine), Event::Peer(PeerEvent::Challenged));
             self.messages
                 .push(Message::Event(caller, Event::Peer(PeerEvent::CoordinatorInformed { address })));
@@ -155,9 +154,7 @@ impl World {
 
     fn call_worker(&mut self, caller: Life, worker: usize) {
         if self.workers[worker].process.is_none() {
-            return self
-                .messages
-                .push(Message::Event(caller, Event::Peer(PeerEvent::Refused { address: name(worker) })));
+            return;
         }
         let Some(checkpoint) = self.vet(caller, self.workers[worker].remembered) else { return };
         self.workers[worker].remembered = Some(checkpoint);

@@ -61,6 +61,8 @@ pub struct World {
     pub defect: Option<Defect>,
     /// Whether leaders withdraw proposals that wait for the second store.
     pub withdraws: bool,
+    /// Whether leaders stop in good order too.
+    pub resigns: bool,
     pub layout: Layout,
     /// The second store is always at position 1.
     pub stores: Vec<Store>,
@@ -93,6 +95,7 @@ impl World {
         let mut world = Self {
             defect,
             withdraws: false,
+            resigns: false,
             layout: if rng.random() { Layout::OneStore } else { Layout::Mirrored },
             stores: vec![Store::start(Some(Arc::new(root)), 1), Store::start(None, 2)],
             first_store: 0,
