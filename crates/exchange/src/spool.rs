@@ -1,85 +1,120 @@
-//! Segments in the object store, at `spool/SHARD/QUERY/STAGE/TASK.ATTEMPT.SEGMENT`.
+//! Exchange data in the object store. Each object is one run.
 //!
-//! A query's id holds its coordinator's epoch, so no two attempts ever share a path. S3 limits the
+//! ```text
+//! spool/PREFIX/QUERY/STAGE/TASK.ATTEMPT.SEGMENT    a segment that its producer stored
+//! spool/PREFIX/QUERY/STAGE/ID.saved                what the scheduler's order with that id saved
+//! ```
+//!
+//! A query's id holds its coordinator's epoch, so no two writers ever share a path. S3 limits the
 //! rate of requests for each prefix, and raises that limit only for prefixes that stay busy. So the
-//! path begins with one of a few fixed shards, and not with the query.
+//! path begins with one of a few fixed prefixes, and not with the query.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
-use crossdock_protocol::{ErrorKind, QueryId, Result, Segment, SegmentId, WorkerId};
+use crossdock_protocol::{QueryId, Result, SegmentId, StageId};
 
 use crate::Exchange;
-use crate::block::frame::{self, Place};
-use crate::sources::Wanted;
+use crate::index::Index;
+use crate::run::{Data, PartHead, Prefix, Run};
 
 pub const ROOT: &str = crossdock_storage::wire::SPOOL;
 
-const SHARDS: u64 = 16;
+const PREFIXES: u64 = 16;
+
+/// An object with no more data than this is read whole, together with its index.
+const SMALL_OBJECT_BYTES: u64 = 128 << 10;
+
+/// What an object in the spool is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spooled {
+    Segment(SegmentId),
+    /// The object that the stage's order with this id wrote.
+    Copy(StageId, u64),
+}
+
+impl Spooled {
+    pub fn stage(self) -> StageId {
+        match self {
+            Self::Segment(segment) => segment.attempt.task.stage,
+            Self::Copy(stage, _) => stage,
+        }
+    }
+}
 
 pub fn segment_path(segment: SegmentId) -> String {
     let attempt = segment.attempt;
     let task = attempt.task;
-    let query = task.stage.query;
-    let shard = query.number.wrapping_add(task.number.into()) % SHARDS;
-    let name = format!("{}.{}.{}", task.number, attempt.number, segment.number);
-    format!("{ROOT}/{shard:x}/{query}/{}/{name}", task.stage.number)
+    format!("{}.{}.{}", path_stem(task.stage, task.number.into()), attempt.number, segment.number)
 }
 
-/// Where the part of a segment goes that was on a lost worker.
-pub(crate) fn part_path(segment: SegmentId, worker: WorkerId) -> String {
-    format!("{}.{worker}", segment_path(segment))
+pub fn copy_path(stage: StageId, id: u64) -> String {
+    format!("{}.saved", path_stem(stage, id))
 }
 
-/// The segment that an object is, or is a part of.
-pub fn parse(path: &str) -> Option<SegmentId> {
+fn path_stem(stage: StageId, number: u64) -> String {
+    let prefix = stage.query.number.wrapping_add(number) % PREFIXES;
+    format!("{ROOT}/{prefix:x}/{}/{}/{number}", stage.query, stage.number)
+}
+
+pub fn parse(path: &str) -> Option<Spooled> {
     let parts: Vec<_> = path.split(['/', '.']).collect();
-    let [ROOT, _shard, query, stage, task, attempt, segment, ..] = parts[..] else { return None };
+    let [ROOT, _prefix, query, stage, ref name @ ..] = parts[..] else { return None };
     let stage = query.parse::<QueryId>().ok()?.stage(stage.parse().ok()?);
-    let attempt = stage.task(task.parse().ok()?).attempt(attempt.parse().ok()?);
-    Some(attempt.segment(segment.parse().ok()?))
+    match name {
+        [id, "saved"] => Some(Spooled::Copy(stage, id.parse().ok()?)),
+        [task, attempt, segment, ..] => {
+            let attempt = stage.task(task.parse().ok()?).attempt(attempt.parse().ok()?);
+            Some(Spooled::Segment(attempt.segment(segment.parse().ok()?)))
+        }
+        _ => None,
+    }
 }
 
 impl Exchange {
-    /// Puts segments in the store, from this worker's copies or else from other workers'. The error is
-    /// `Corrupt` if some part is missing or damaged, and `Cancelled` if their stage is discarded meanwhile.
-    pub async fn upload(&self, segments: &[Segment]) -> Result<()> {
-        let copies = self.copies.as_ref().expect("only a worker uploads");
-        for segment in segments {
-            let upload = async {
-                let _buffer = copies.borrow_buffer(segment.size().bytes).await;
-                let chunks = self.gather(segment).await?;
-                self.storage.put_chunks(&segment_path(segment.id), chunks).await
+    /// A worker downloads an object's index once, however many of its tasks read the object.
+    pub(crate) async fn open_object(&self, stage: StageId, path: String) -> Result<Arc<Index>> {
+        let slot = self.copies.as_ref().map(|copies| copies.object_slot(stage, &path)).unwrap_or_default();
+        let download = || async {
+            let prefix = Prefix::take(&mut self.storage.get_range(&path, 0..Prefix::BYTES).await?)?;
+            let is_small = prefix.data_bytes <= SMALL_OBJECT_BYTES;
+            let has_room = || {
+                self.copies.as_ref().is_some_and(|copies| copies.has_room(2 * SMALL_OBJECT_BYTES as usize))
             };
-            let discarded = copies.discarded(segment.id.attempt.task.stage);
-            let outcome = discarded.run_until_cancelled(upload).await;
-            outcome.unwrap_or_else(|| Err(ErrorKind::Cancelled.with("the output is no longer needed")))?;
-        }
-        Ok(())
+            let data_bytes = if is_small && has_room() { prefix.data_bytes } else { 0 };
+            let end = Prefix::BYTES + prefix.index_bytes + data_bytes;
+            let bytes = self.storage.get_range(&path, Prefix::BYTES..end).await?;
+            self.index_object(stage, &path, &prefix, bytes).await
+        };
+        slot.get_or_try_init(download).await.cloned()
     }
 
-    /// From this worker's own copy of the whole, unless there is none or it is damaged.
-    async fn gather(&self, segment: &Segment) -> Result<Vec<Bytes>> {
-        let extents = 0..segment.ends.len();
-        let has_whole = self.find_locally(segment.id, 0..segment.size().bytes).is_some();
-        if has_whole {
-            let whole = segment.piece(extents.clone());
-            let own_copy = self.fetch_checked(whole.iter().map(Wanted::of)).await;
-            if own_copy.is_ok() {
-                return own_copy;
-            }
-        }
-        let parts = segment.pieces_by_replica(extents);
-        let wanted = parts.iter().map(|part| Wanted { may_be_local: !has_whole, ..Wanted::of(part) });
-        self.fetch_checked(wanted).await
+    /// Spares the worker that wrote an object the download of its index. `front` is all that precedes the data.
+    pub(crate) async fn remember_object(&self, stage: StageId, path: &str, mut front: Bytes) -> Result<()> {
+        let Some(copies) = &self.copies else { return Ok(()) };
+        let prefix = Prefix::take(&mut front)?;
+        let slot = copies.object_slot(stage, path);
+        slot.get_or_try_init(|| self.index_object(stage, path, &prefix, front)).await.map(drop)
     }
 
-    /// Damage must not reach the store, since an output's inputs are deleted once it is there.
-    async fn fetch_checked(&self, wanted: impl Iterator<Item = Wanted>) -> Result<Vec<Bytes>> {
-        // A restorer would wait for a buffer, perhaps for the very one that this upload holds.
-        let wanted: Vec<_> = wanted.map(|wanted| Wanted { restore_bytes: None, ..wanted }).collect();
-        let chunks = self.fetch(&wanted).await.map_err(|failure| failure.error)?;
-        for (wanted, chunk) in wanted.iter().zip(&chunks) {
-            frame::check_all(chunk, Place::start_of(wanted.segment).after(wanted.range.start as usize))?;
+    /// `bytes` are the object's index, with either all of its data or none.
+    async fn index_object(
+        &self,
+        stage: StageId,
+        path: &str,
+        prefix: &Prefix,
+        mut bytes: Bytes,
+    ) -> Result<Arc<Index>> {
+        let has_data = bytes.len() as u64 > prefix.index_bytes;
+        let heads: Vec<PartHead> = prefix.take_heads(&mut bytes)?;
+        let body = match &self.copies {
+            Some(copies) => copies.cache_object(stage, path, heads.len(), bytes).await,
+            None => bytes.into(),
+        };
+        let mut run = Run::local(&heads, &body)?;
+        if !has_data {
+            run.data = Data::Object { path: path.to_owned(), start: Prefix::BYTES + prefix.index_bytes };
         }
-        Ok(chunks)
+        Ok(Arc::new(Index::of(&heads, run)))
     }
 }

@@ -12,6 +12,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result, SegmentId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -66,6 +67,26 @@ impl<'a> Frame<'a> {
         }
         let rows = (header >> 96) as usize;
         if rows <= MAX_ROWS { Ok(Self { rows, body }) } else { Err(damaged("it has too many rows")) }
+    }
+}
+
+/// Like a [`Frame`], but it owns its bytes.
+pub(crate) struct Block {
+    bytes: Bytes,
+    rows: usize,
+}
+
+impl Block {
+    pub(crate) fn check(bytes: Bytes, place: Place) -> Result<Self> {
+        Ok(Self { rows: Frame::open(&bytes, place)?.rows, bytes })
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub(crate) fn frame(&self) -> Frame<'_> {
+        Frame { rows: self.rows, body: &self.bytes[HEADER_BYTES..] }
     }
 }
 

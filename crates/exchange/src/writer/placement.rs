@@ -1,174 +1,241 @@
-//! Makes a closed segment outlast its machine.
+//! Makes an attempt's segments outlast its machine.
 //!
-//! The producer keeps the whole segment, and pushes each partition to its home. Some parts go to a
-//! spare worker instead, and their consumer fetches them: a part whose home is on this machine, or has
-//! failed or is full; and a hot partition, which would swamp its home. With no spare either, or no room
-//! for the producer's own copy, the segment goes to the store.
+//! The producer keeps each segment whole, and pushes each shard to its home. Some shards go to a spare worker
+//! instead: one whose home is on this machine, or has failed or is full; and a hot one, which would swamp its home.
+//! An output that is too small to cut up goes whole to a collector. With no spare either, or no room for the
+//! producer's own copy, the output goes to the store.
+//!
+//! The scheduler counts copies by attempt and shard. So when a holder fails, its successor is sent the earlier
+//! segments too, and once one segment must go to the store, they all do.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use crossdock_protocol::messages::Placement;
-use crossdock_protocol::{Replica, Result, Segment, WorkerId};
+use crossdock_protocol::{AttemptId, Layout, Location, Result, Stray, Winner, WorkerId};
+use crossdock_storage::Priority;
 use futures::future::join_all;
+use itertools::Itertools;
 
-use crate::peers::Peers;
+use super::segment::ClosedSegment;
+use crate::boundary::SegmentKey;
+use crate::copies::Role;
+use crate::run::NewRun;
+use crate::source::{Source, Want};
 use crate::{Exchange, spool};
 
-/// A partition is hot if it has this many times the average number of rows, and is not tiny.
-const HOT_FACTOR: u64 = 3;
-const MIN_HOT_BYTES: u32 = 16 << 10;
+/// A hot partition stays with its home unless the first segment has this many times the average of its rows, and
+/// they are not tiny.
+const SWAMPING_FACTOR: u64 = 3;
+const MIN_HOT_BYTES: usize = 16 << 10;
 
-/// A segment with less than this for each home goes to one spare, since a request costs as much as
-/// moving several kilobytes. A consumer then fetches its parts of all of a worker's segments in one.
+/// An output with less than this for each home is not cut up, since a request costs as much as moving several
+/// kilobytes.
 const MIN_PART_BYTES: usize = 12 << 10;
 
-/// How many workers a part is offered to before its segment goes to the store.
-const OFFERS: usize = 3;
+/// How many spares are offered a failed holder's shards before the output goes to the store.
+const OFFERS: usize = 2;
 
-/// Returns `segment` with its copies filled in. With `must_store`, it goes to the store in any case.
-pub(super) async fn place(
+/// Where an attempt's output goes.
+#[derive(Clone, Debug)]
+pub struct Destination {
+    /// If the whole output takes no more than this, it rides in the manifest.
+    pub inline_bytes: u32,
+    pub placement: Placement,
+    pub layout: Layout,
+    /// The home of each shard. It is empty if they have none.
+    pub homes: Arc<[WorkerId]>,
+    /// Whether the manifest should count the rows of every partition.
+    pub reports_sizes: bool,
+}
+
+pub(super) struct Placer {
+    attempt: AttemptId,
+    destination: Destination,
     exchange: Exchange,
-    placement: Placement,
-    must_store: bool,
-    mut segment: Segment,
-    chunks: Vec<Bytes>,
-) -> Result<Segment> {
-    let body = Arc::new(Body::new(chunks));
-    let path = spool::segment_path(segment.id);
-    let store = || exchange.storage.put_chunks(&path, body.chunks.clone());
-    let homes = match &placement {
-        Placement::Workers { homes } => Some(homes),
-        Placement::Store | Placement::StoreAndProducer => None,
-    };
-    let keeping = async {
-        if placement == Placement::Store { None } else { keep(&exchange, &segment, body.clone()).await }
-    };
-    let pushing = async { replicate(&exchange, &segment, homes?, &body).await };
-    let stores_at_once = must_store || homes.is_none();
-    let storing = async { if stores_at_once { store().await } else { Ok(()) } };
-    let (producer, replicas, stored) = futures::join!(keeping, pushing, storing);
-    stored?;
-    let has_two_copies = producer.is_some() && replicas.is_some();
-    if !stores_at_once && !has_two_copies {
-        store().await?;
-    }
-    segment.is_stored = stores_at_once || !has_two_copies;
-    segment.producer = producer;
-    segment.replicas = replicas.unwrap_or_default();
-    Ok(segment)
+    /// For each shard, the worker on another machine that has it of every segment so far.
+    holders: Vec<Option<WorkerId>>,
+    /// How many segments have been placed, and how many of those are kept here and are in the store.
+    placed: u32,
+    kept: u32,
+    stored: u32,
 }
 
-/// Returns this worker's id if it now has a copy.
-async fn keep(exchange: &Exchange, segment: &Segment, body: Arc<Body>) -> Option<WorkerId> {
-    let own_id = exchange.peers.as_ref()?.own_id()?;
-    let copies = exchange.copies.clone()?;
-    let id = segment.id;
-    let kept = tokio::task::spawn_blocking(move || copies.keep(id, &body.chunks)).await;
-    matches!(kept, Ok(Ok(()))).then_some(own_id)
+impl Destination {
+    /// For an output that goes to the store alone.
+    pub fn store(inline_bytes: u32, partitions: u32) -> Self {
+        let layout = Layout { partitions, shards: 1 };
+        Self { inline_bytes, placement: Placement::Store, layout, homes: Arc::default(), reports_sizes: true }
+    }
 }
 
-/// `None` unless every extent now has a copy on another machine.
-async fn replicate(
-    exchange: &Exchange,
-    segment: &Segment,
-    homes: &[WorkerId],
-    body: &Body,
-) -> Option<Vec<Replica>> {
-    let peers = exchange.peers.as_deref()?;
-    let mut replicas = choose_replicas(peers, segment, homes)?;
-    let mut offers = BTreeMap::<WorkerId, Vec<(usize, Range<u32>)>>::new();
-    let mut start = 0;
-    for (index, replica) in replicas.iter().enumerate() {
-        let end = segment.start_of(replica.end as usize).bytes;
-        offers.entry(replica.worker).or_default().push((index, start..end));
-        start = end;
+impl Placer {
+    pub(super) fn new(attempt: AttemptId, destination: Destination, exchange: Exchange) -> Self {
+        let holders = vec![None; destination.layout.shards as usize];
+        Self { attempt, destination, exchange, holders, placed: 0, kept: 0, stored: 0 }
     }
-    let pushes = peers.in_own_order(offers).map(|(worker, runs)| async move {
-        let (indexes, ranges): (Vec<_>, Vec<_>) = runs.into_iter().unzip();
-        let holder = push_to_any(exchange, peers, worker, segment, &ranges, body).await?;
-        Some((holder, indexes))
-    });
-    for pushed in join_all(pushes).await {
-        let (holder, indexes) = pushed?;
-        indexes.into_iter().for_each(|index| replicas[index].worker = holder);
-    }
-    Some(replicas)
-}
 
-/// Returns the worker that took the ranges: `first`, or else a spare.
-async fn push_to_any(
-    exchange: &Exchange,
-    peers: &Peers,
-    first: WorkerId,
-    segment: &Segment,
-    ranges: &[Range<u32>],
-    body: &Body,
-) -> Option<WorkerId> {
-    let chunks: Vec<_> = ranges.iter().flat_map(|range| body.slice(range.clone())).collect();
-    let mut worker = first;
-    for _ in 0..OFFERS {
-        let is_taken = peers.push(worker, segment.id, ranges.to_vec(), &chunks, exchange.priority).await;
-        if is_taken {
-            return Some(worker);
+    /// Judges by the `first` segment, and its `hot` partitions. `is_all` says that no other will follow.
+    pub(super) fn choose_holders(&mut self, first: &ClosedSegment, hot: &[(u32, u64)], is_all: bool) {
+        let Destination { placement: Placement::Workers, layout, homes, .. } = &self.destination else {
+            return;
+        };
+        let Some(peers) = &self.exchange.peers else { return };
+        let stage = self.attempt.task.stage;
+        let least_bytes = homes.iter().dedup().unique().count() * MIN_PART_BYTES;
+        let expected_bytes = if is_all { first.bytes() } else { 4 * first.bytes() };
+        if homes.len() != self.holders.len() || expected_bytes < least_bytes {
+            let sharers = if is_all { least_bytes / expected_bytes } else { 1 };
+            return self.holders.fill(peers.spare_for(stage, sharers));
         }
-        worker = peers.next_spare()?;
-    }
-    None
-}
-
-/// `None` if no worker on another machine takes copies.
-fn choose_replicas(peers: &Peers, segment: &Segment, homes: &[WorkerId]) -> Option<Vec<Replica>> {
-    let spare = peers.next_spare()?;
-    let extents = segment.ends.len();
-    let total = segment.size();
-    let home_count = homes.chunk_by(PartialEq::eq).count();
-    if homes.len() != extents || (total.bytes as usize) < home_count * MIN_PART_BYTES {
-        return Some(vec![Replica { end: extents as u32, worker: spare }]);
-    }
-    let is_suitable = peers.second_copy_test();
-    let mut replicas = Vec::<Replica>::new();
-    for (extent, &home) in homes.iter().enumerate() {
-        let size = segment.size_of(extent..extent + 1);
-        let is_hot = u64::from(size.rows) * extents as u64 > HOT_FACTOR * u64::from(total.rows)
-            && size.bytes >= MIN_HOT_BYTES;
-        let worker = if is_hot || !is_suitable(home) { spare } else { home };
-        let end = extent as u32 + 1;
-        match replicas.last_mut() {
-            Some(last) if last.worker == worker || size.rows == 0 => last.end = end,
-            None if size.rows == 0 => {}
-            _ => replicas.push(Replica { end, worker }),
+        let spare = peers.spare_for(stage, 1);
+        let is_suitable = peers.second_copy_test();
+        self.holders = homes.iter().map(|&home| if is_suitable(home) { Some(home) } else { spare }).collect();
+        for &(partition, rows) in hot {
+            let would_swamp = rows * u64::from(layout.partitions) > SWAMPING_FACTOR * first.rows as u64;
+            if would_swamp && first.range_of(&(partition..partition + 1)).len() >= MIN_HOT_BYTES {
+                self.holders[layout.shard_of(partition) as usize] = spare;
+            }
         }
     }
-    Some(replicas)
-}
 
-/// A segment's bytes, which lie in many chunks.
-struct Body {
-    chunks: Vec<Bytes>,
-    /// Where each chunk ends.
-    ends: Vec<usize>,
-}
+    /// Returns once this segment and all before it would outlast this machine.
+    pub(super) async fn place(mut self, segment: ClosedSegment) -> Result<Self> {
+        let all = 0..self.destination.layout.partitions;
+        let whole = segment.run_of(std::slice::from_ref(&all));
+        let stores_at_once = self.stored > 0 || self.holders.contains(&None);
+        let storing = async { if stores_at_once { self.store(self.placed, &whole).await } else { Ok(()) } };
+        let (is_kept, failed, stored) = futures::join!(self.keep(&whole), self.push(&segment), storing);
+        stored?;
+        for (holder, shards) in failed {
+            self.replace(holder, &shards, &segment).await?;
+        }
+        if stores_at_once || !is_kept || self.holders.contains(&None) {
+            if !stores_at_once {
+                self.store(self.placed, &whole).await?;
+            }
+            drop((whole, segment));
+            for earlier in self.stored..self.placed {
+                self.store(earlier, &self.read_back(earlier, std::slice::from_ref(&all)).await?).await?;
+            }
+            self.stored = self.placed + 1;
+        }
+        self.kept += u32::from(is_kept);
+        self.placed += 1;
+        Ok(self)
+    }
 
-impl Body {
-    fn new(chunks: Vec<Bytes>) -> Self {
-        let mut end = 0;
-        let ends = chunks.iter().map(|chunk| {
-            end += chunk.len();
-            end
+    pub(super) fn location(&self) -> Location {
+        let has_homes = self.destination.homes.len() == self.holders.len();
+        Location {
+            segments: self.placed,
+            inline: None,
+            is_stored: self.stored == self.placed,
+            producer: self.exchange.own_id().filter(|_| self.kept == self.placed),
+            strays: self.strays_from(if has_homes { &self.destination.homes } else { &[] }),
+        }
+    }
+
+    fn strays_from(&self, homes: &[WorkerId]) -> Vec<Stray> {
+        let mut strays = Vec::<Stray>::new();
+        for (&holder, shard) in self.holders.iter().zip(0..) {
+            match strays.last_mut() {
+                _ if holder.is_some() && holder.as_ref() == homes.get(shard as usize) => {}
+                Some(last) if last.holder == holder && last.shards.end == shard => last.shards.end += 1,
+                _ => strays.push(Stray { shards: shard..shard + 1, holder }),
+            }
+        }
+        strays
+    }
+
+    async fn keep(&self, whole: &NewRun) -> bool {
+        let Some(copies) = &self.exchange.copies else { return false };
+        if self.destination.placement == Placement::Store
+            || self.exchange.own_id().is_none()
+            || self.kept < self.placed
+        {
+            return false;
+        }
+        let may_wait = self.exchange.priority != Priority::Interactive && !self.holders.contains(&None);
+        copies.keep(self.attempt.task.stage, whole, Role::Row, may_wait).await.is_ok()
+    }
+
+    async fn store(&self, number: u32, run: &NewRun) -> Result<()> {
+        self.exchange
+            .storage
+            .put_chunks(&spool::segment_path(self.attempt.segment(number)), run.standalone())
+            .await
+    }
+
+    /// Sends each holder its shards in one request. Returns those that did not take them.
+    async fn push(&self, segment: &ClosedSegment) -> Vec<(WorkerId, Vec<Range<u32>>)> {
+        let Some(peers) = &self.exchange.peers else { return Vec::new() };
+        let mut by_holder = BTreeMap::<WorkerId, Vec<Range<u32>>>::new();
+        for Stray { shards, holder } in self.strays_from(&[]) {
+            if let Some(holder) = holder {
+                by_holder.entry(holder).or_default().push(shards);
+            }
+        }
+        let pushes = peers.in_own_order(by_holder).map(|(holder, shards)| async move {
+            let is_taken = self.send(holder, &segment.run_of(&self.partitions_of(&shards))).await;
+            (!is_taken).then_some((holder, shards))
         });
-        Self { ends: ends.collect(), chunks }
+        join_all(pushes).await.into_iter().flatten().collect()
     }
 
-    fn slice(&self, range: Range<u32>) -> impl Iterator<Item = Bytes> {
-        let range = range.start as usize..range.end as usize;
-        let first = self.ends.partition_point(|&end| end <= range.start);
-        self.chunks[first..].iter().zip(&self.ends[first..]).map_while(move |(chunk, &end)| {
-            let start = end - chunk.len();
-            let within = || range.start.saturating_sub(start)..range.end.min(end) - start;
-            (start < range.end).then(|| chunk.slice(within()))
-        })
+    async fn send(&self, holder: WorkerId, run: &NewRun) -> bool {
+        let Some(peers) = &self.exchange.peers else { return false };
+        peers.push(holder, self.attempt.task.stage, run, self.exchange.priority).await
+    }
+
+    /// Gives the `shards` of a holder that has `failed` to a spare, or else to nobody.
+    async fn replace(
+        &mut self,
+        failed: WorkerId,
+        shards: &[Range<u32>],
+        segment: &ClosedSegment,
+    ) -> Result<()> {
+        let partitions = self.partitions_of(shards);
+        let mut successor = None;
+        for _ in 0..OFFERS {
+            let spare =
+                self.exchange.peers.as_ref().and_then(|peers| peers.spare_for(self.attempt.task.stage, 1));
+            let Some(spare) = spare else { break };
+            let mut is_taken = self.send(spare, &segment.run_of(&partitions)).await;
+            for earlier in (0..self.placed).filter(|_| spare != failed) {
+                is_taken = is_taken && self.send(spare, &self.read_back(earlier, &partitions).await?).await;
+            }
+            if is_taken {
+                successor = Some(spare);
+                break;
+            }
+        }
+        for shard in shards.iter().cloned().flatten() {
+            self.holders[shard as usize] = successor;
+        }
+        Ok(())
+    }
+
+    /// Reads some of an earlier segment from this worker's copy, or failing that from its holders.
+    async fn read_back(&self, number: u32, ranges: &[Range<u32>]) -> Result<NewRun> {
+        let location = Location {
+            producer: self.exchange.own_id(),
+            is_stored: number < self.stored,
+            strays: self.strays_from(&[]),
+            ..self.location()
+        };
+        let winners = vec![Winner::new(self.attempt, location)];
+        let source =
+            Source::of_winners(self.attempt.task.stage, self.destination.layout, winners, Vec::new());
+        let segment = SegmentKey::of(self.attempt.segment(number));
+        let wants =
+            ranges.iter().map(|partitions| Want { winner: 0, segment, partitions: partitions.clone() });
+        let wants = wants.collect();
+        self.exchange.collect(source, wants).await
+    }
+
+    fn partitions_of(&self, shards: &[Range<u32>]) -> Vec<Range<u32>> {
+        shards.iter().map(|shards| self.destination.layout.partitions_of(shards.clone())).collect()
     }
 }

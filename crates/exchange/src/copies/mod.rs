@@ -1,0 +1,291 @@
+//! The exchange data that one worker holds: its own segments, and the shards that others push to it or that it gathers.
+//!
+//! Every part is indexed under its own attempt, so a worker need not know who won. Two things limit what it holds:
+//! the room among the `regions`, and the memory for the index. When either runs out, it evicts what is in the store.
+//! When half of either is taken by what is not, it reports that it is short of room, and the scheduler has some saved.
+
+mod stage;
+
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use crossdock_protocol::{ErrorKind, Holding, Result, StageId, WinnerSet};
+use parking_lot::Mutex;
+pub(crate) use stage::Role;
+use stage::{ObjectSlot, Size, StageCopies, Usage, Victim};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio_util::sync::CancellationToken;
+
+use crate::boundary::SegmentKey;
+use crate::index::Cover;
+use crate::regions::{Region, RegionStore, StageBytes};
+use crate::run::{NewRun, PartHead, Run};
+use crate::source::Log;
+
+const LOCK_PATIENCE: Duration = Duration::from_millis(50);
+
+/// A full worker that has seen nothing saved for this long stops making producers wait.
+const ROOM_PATIENCE: Duration = Duration::from_secs(4);
+const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// About what one save holds: a batch, and two parts of its upload.
+const SAVE_BYTES: u64 = 32 << 20;
+const BATCH_BYTES: (usize, usize) = (1 << 20, 16 << 20);
+
+pub struct Copies {
+    regions: Arc<RegionStore>,
+    /// Never locked while a file is read, written or closed.
+    stages: Mutex<HashMap<StageId, StageCopies>>,
+    index_limit_bytes: usize,
+    /// When something first found no room, unless room has been made since.
+    full_since: Mutex<Option<Instant>>,
+    /// Bounds the batches that are in memory on their way from one copy to another, in bytes.
+    buffers: Semaphore,
+    buffer_bytes: usize,
+    saves: Semaphore,
+    max_saves: usize,
+}
+
+impl Copies {
+    /// Copying may hold about `buffer_bytes` of memory, or one segment if that is larger. The index may hold
+    /// `index_bytes`.
+    pub fn new(regions: Arc<RegionStore>, buffer_bytes: u64, index_bytes: u64) -> Arc<Self> {
+        let max_saves = (buffer_bytes / (2 * SAVE_BYTES)).clamp(1, 8) as usize;
+        let buffer_bytes = buffer_bytes.min(1 << 30) as usize;
+        Arc::new(Self {
+            regions,
+            stages: Mutex::default(),
+            index_limit_bytes: index_bytes as usize,
+            full_since: Mutex::default(),
+            buffers: Semaphore::new(buffer_bytes),
+            buffer_bytes,
+            saves: Semaphore::new(max_saves),
+            max_saves,
+        })
+    }
+
+    /// The stages of which anything is held or being copied.
+    ///
+    /// This, [`Self::is_short_of_room`] and [`Self::discard`] do nothing if the lock is not soon free. Its holder may
+    /// have crashed or be waiting for memory, and their caller has heartbeats to send. It asks again with the next one.
+    pub fn stages(&self) -> Vec<StageId> {
+        self.stages.try_lock_for(LOCK_PATIENCE).map_or(Vec::new(), |held| held.keys().copied().collect())
+    }
+
+    /// Whether what may not be evicted takes over half of the room.
+    pub fn is_short_of_room(&self) -> bool {
+        let Some(stages) = self.stages.try_lock_for(LOCK_PATIENCE) else { return false };
+        let Usage { pinned, evictable } = usage_of(&stages);
+        let excess_bytes = pinned.stored_bytes.saturating_sub(evictable.stored_bytes);
+        let is_short = (excess_bytes > 0 && !self.regions.has_room(excess_bytes))
+            || 2 * pinned.index_bytes > self.index_limit_bytes;
+        if !is_short && let Some(mut full_since) = self.full_since.try_lock() {
+            *full_since = None;
+        }
+        is_short
+    }
+
+    /// Closing a large file takes a while, so the caller chooses the thread that drops what is returned.
+    pub fn discard(&self, stages: &[StageId]) -> impl Send + use<> {
+        let mut held = self.stages.try_lock_for(LOCK_PATIENCE);
+        stages.iter().filter_map(|stage| held.as_mut()?.remove(stage)).collect::<Vec<_>>()
+    }
+
+    /// These partitions of these winners are in the store, so their copies may be evicted.
+    pub fn mark_saved(&self, stage: StageId, log: &Log, winners: &WinnerSet, partitions: Range<u32>) {
+        let entries = winners.iter().filter_map(|position| log.get(position).ok());
+        let attempts: HashSet<_> = entries.map(|winner| (winner.task, winner.attempt)).collect();
+        if let Some(copies) = self.stages.lock().get_mut(&stage) {
+            copies.mark_saved(&attempts, &partitions);
+        }
+        *self.full_since.lock() = None;
+    }
+
+    fn with_stage<T>(&self, stage: StageId, work: impl FnOnce(&mut StageCopies) -> T) -> T {
+        work(self.stages.lock().entry(stage).or_insert_with(|| StageCopies::new(self.regions.stage())))
+    }
+
+    pub(crate) fn discarded(&self, stage: StageId) -> CancellationToken {
+        self.with_stage(stage, |copies| copies.discarded.clone())
+    }
+
+    pub(crate) fn bytes_of(&self, stage: StageId) -> StageBytes {
+        self.with_stage(stage, |copies| copies.bytes.clone())
+    }
+
+    pub(crate) fn cover(
+        &self,
+        stage: StageId,
+        segment: SegmentKey,
+        partitions: &Range<u32>,
+    ) -> Option<Cover> {
+        self.stages.lock().get(&stage)?.index.cover(segment, partitions)
+    }
+
+    /// Makes a run readable, whose body has been stored.
+    pub(crate) fn publish(
+        &self,
+        stage: StageId,
+        heads: Vec<PartHead>,
+        body: &Region,
+        role: Role,
+    ) -> Result<()> {
+        let run = Arc::new(Run::local(&heads, body)?);
+        self.with_stage(stage, |copies| copies.add(heads, run, body.len(), role));
+        Ok(())
+    }
+
+    /// The error is `DiskFull` if there is no room. With `may_wait`, it first waits for any that is being made.
+    pub(crate) async fn keep(
+        self: &Arc<Self>,
+        stage: StageId,
+        run: &NewRun,
+        role: Role,
+        may_wait: bool,
+    ) -> Result<()> {
+        loop {
+            match self.store(stage, run.body.clone()).await {
+                Ok(body) => return self.publish(stage, run.heads.clone(), &body, role),
+                Err(_) if may_wait && self.wait_for_room(run.body_bytes()).await => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn store(self: &Arc<Self>, stage: StageId, chunks: Vec<Bytes>) -> Result<Region> {
+        let copies = self.clone();
+        let append = move || {
+            if !copies.make_room(chunks.iter().map(Bytes::len).sum()) {
+                return Err(ErrorKind::DiskFull.with("there is no room for a copy"));
+            }
+            copies.bytes_of(stage).append(&chunks)
+        };
+        tokio::task::spawn_blocking(append)
+            .await
+            .map_err(|error| ErrorKind::Internal.with(error.to_string()))?
+    }
+
+    pub(crate) fn has_room(&self, bytes: usize) -> bool {
+        let Usage { pinned, evictable } = usage_of(&self.stages.lock());
+        pinned.index_bytes + evictable.index_bytes < self.index_limit_bytes && self.regions.has_room(bytes)
+    }
+
+    /// Evicts until there is room for a run of this size, and returns whether there is. It may block on the disk.
+    pub(crate) fn make_room(&self, bytes: usize) -> bool {
+        while !self.has_room(bytes) {
+            let mut stages = self.stages.lock();
+            let victims = [Victim::Run(Role::Row), Victim::Run(Role::Cells), Victim::ObjectIndex];
+            let evict = |victim| stages.values_mut().find_map(|copies| copies.evict(victim));
+            let evicted = victims.into_iter().find_map(evict);
+            drop(stages);
+            if evicted.is_none() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// After a run of this size could not be stored, waits until it is worth trying again. Returns false if it is not.
+    pub(crate) async fn wait_for_room(&self, bytes: usize) -> bool {
+        while self.expects_room(bytes) {
+            tokio::time::sleep(ROOM_POLL_INTERVAL).await;
+            if self.has_room(bytes) || usage_of(&self.stages.lock()).evictable.stored_bytes >= bytes {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Saves are ordered only for a worker that is short of room, and free only what it has pinned.
+    fn expects_room(&self, bytes: usize) -> bool {
+        if !self.is_short_of_room() {
+            return false;
+        }
+        let pinned_bytes = usage_of(&self.stages.lock()).pinned.stored_bytes;
+        let is_saving = self.saves.available_permits() < self.max_saves;
+        let waited = self.full_since.lock().get_or_insert_with(Instant::now).elapsed();
+        let would_fit = bytes <= pinned_bytes || self.regions.has_room(bytes - pinned_bytes);
+        would_fit && (is_saving || waited < ROOM_PATIENCE)
+    }
+
+    /// How much a copy should move at once.
+    pub(crate) fn batch_bytes(&self) -> usize {
+        (self.buffer_bytes / 3).clamp(BATCH_BYTES.0, BATCH_BYTES.1)
+    }
+
+    pub(crate) async fn borrow_buffer(&self, bytes: usize) -> SemaphorePermit<'_> {
+        let permits = bytes.min(self.buffer_bytes) as u32;
+        self.buffers.acquire_many(permits).await.expect("the semaphore is never closed")
+    }
+
+    pub(crate) async fn turn_to_save(&self) -> SemaphorePermit<'_> {
+        self.saves.acquire().await.expect("the semaphore is never closed")
+    }
+
+    pub(crate) fn add_saved_object(&self, stage: StageId, holding: Holding) {
+        self.with_stage(stage, |copies| copies.saved.push(holding));
+    }
+
+    pub(crate) fn saved_objects(&self, stage: StageId) -> Vec<Holding> {
+        self.stages.lock().get(&stage).map_or(Vec::new(), |copies| copies.saved.clone())
+    }
+
+    pub(crate) fn object_slot(&self, stage: StageId, path: &str) -> ObjectSlot {
+        self.with_stage(stage, |copies| copies.objects.entry(path.to_owned()).or_default().0.clone())
+    }
+
+    /// Finds a place for what has been downloaded of an object with so many `parts`, and accounts for it.
+    pub(crate) async fn cache_object(
+        self: &Arc<Self>,
+        stage: StageId,
+        path: &str,
+        parts: usize,
+        bytes: Bytes,
+    ) -> Region {
+        let mut size = Size::of_run(parts, bytes.len());
+        let region = self.store(stage, vec![bytes.clone()]).await.unwrap_or_else(|_| {
+            size.index_bytes += std::mem::take(&mut size.stored_bytes);
+            bytes.into()
+        });
+        let mut stages = self.stages.lock();
+        let Usage { pinned, evictable } = usage_of(&stages);
+        let fits = pinned.index_bytes + evictable.index_bytes + size.index_bytes <= self.index_limit_bytes;
+        let Some(copies) = stages.get_mut(&stage) else { return region };
+        match copies.objects.get_mut(path) {
+            Some((_, charged)) if fits => {
+                charged.add(size);
+                copies.usage.evictable.add(size);
+            }
+            _ => _ = copies.objects.remove(path),
+        }
+        region
+    }
+}
+
+fn usage_of(stages: &HashMap<StageId, StageCopies>) -> Usage {
+    let mut total = Usage::default();
+    for copies in stages.values() {
+        total.pinned.add(copies.usage.pinned);
+        total.evictable.add(copies.usage.evictable);
+    }
+    total
+}
+
+#[cfg(test)]
+mod tests {
+    use crossdock_resources::Scratch;
+
+    use super::*;
+
+    #[test]
+    fn a_heartbeat_does_not_wait_for_a_lock_that_a_crashed_thread_holds() {
+        let copies = Copies::new(RegionStore::new(Scratch::new(std::env::temp_dir(), 0)), 0, 0);
+        std::mem::forget(copies.stages.lock());
+        assert!(copies.stages().is_empty());
+        assert!(!copies.is_short_of_room());
+        drop(copies.discard(&[]));
+    }
+}

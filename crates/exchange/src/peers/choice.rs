@@ -1,0 +1,42 @@
+//! Chooses among the workers in the directory.
+
+use crossdock_protocol::messages::PeerStatus;
+use crossdock_protocol::{StageId, WorkerId};
+
+use super::Peers;
+
+/// More producers than this would swamp the link of the collector that they share.
+const MAX_SHARERS: usize = 32;
+
+impl Peers {
+    /// Tells whether a copy on a given worker would outlast this worker's machine.
+    pub(crate) fn second_copy_test(&self) -> impl Fn(WorkerId) -> bool + use<> {
+        let directory = self.directory();
+        let own = self.own_id.and_then(|id| directory.get(id)).filter(|_| self.are_reachable());
+        let own_machine = own.map(|own| own.peer.machine);
+        move |worker| match (own_machine, directory.get(worker)) {
+            (Some(machine), Some(contact)) => contact.peer.machine != machine && contact.takes_copies(),
+            _ => false,
+        }
+    }
+
+    /// A worker for second copies that have no home, or cannot go there. It stays the same for a stage while it is
+    /// well. About as many neighbouring workers as there are `sharers` choose the same one.
+    pub(crate) fn spare_for(&self, stage: StageId, sharers: usize) -> Option<WorkerId> {
+        let mut workers = self.well_workers();
+        // Groups have a power of two of members, so that producers which disagree on the size still agree on some spares.
+        let group = 1 << sharers.min(MAX_SHARERS).min(workers.len().isqrt()).max(1).ilog2();
+        let own = workers.partition_point(|&worker| Some(worker) < self.own_id);
+        let turn = stage.query.number as usize + stage.number as usize;
+        let first = ((own / group + 1) * group + turn).checked_rem(workers.len())?;
+        workers.rotate_left(first);
+        let is_suitable = self.second_copy_test();
+        workers.into_iter().find(|&worker| is_suitable(worker))
+    }
+
+    pub(crate) fn well_workers(&self) -> Vec<WorkerId> {
+        let directory = self.directory();
+        let well = directory.iter().filter(|contact| contact.peer.status == PeerStatus::Well);
+        well.map(|contact| contact.peer.id).collect()
+    }
+}
