@@ -12,13 +12,13 @@ use crossdock_link::{Listener, MAX_MESSAGE_BYTES, MAX_PARTS_UNDER_WAY, Receiver,
 use crossdock_protocol::messages::{
     Assignment, LEASE, Registration, Stores, ToCoordinator, ToWorker, Usage, Welcome,
 };
-use crossdock_protocol::{AttemptId, Checkpoint, ClusterId, Error, ErrorKind, Result, Secret, WorkerId};
+use crossdock_protocol::{Checkpoint, ClusterId, Error, ErrorKind, Result, Secret, WorkerId};
 use crossdock_resources::essential;
 use crossdock_scheduler::TICK;
-use futures::StreamExt;
 use futures::channel::mpsc::UnboundedSender;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;

@@ -359,6 +359,9 @@ pub fn heartbeat(spooled_bytes: Vec<(AttemptId, u64)>) -> ToCoordinator {
         spooled_bytes,
         stalled: Vec::new(),
         kept_stages: Vec::new(),
+        known_stages: Vec::new(),
+        notice: None,
+        is_short_of_room: false,
     };
     ToCoordinator::Heartbeat(heartbeat)
 }
