@@ -11,7 +11,7 @@ use crossdock_protocol::{ErrorKind, Manifest, QueryId, Result, StageId, WorkerId
 use crate::division::divide;
 use crate::estimate::{Estimate, row_bytes};
 use crate::flow::Flow;
-use crate::leaf::{Leaf, Series};
+use crate::leaf::Leaf;
 use crate::narrowing::narrow;
 use crate::output::StageOutput;
 use crate::shortlisting::add_shortlists;
@@ -40,6 +40,8 @@ pub struct StageGraph {
     finished: BTreeMap<StageId, Arc<StageOutput>>,
     /// Exchanges whose keys already filter the other side of their join.
     pub(crate) reducers: BTreeSet<SourceId>,
+    /// By the leaf that a sort reads: the exchange with a sample of its keys, until the ranges are chosen.
+    pub(crate) presamples: BTreeMap<SourceId, Relation>,
     pub(crate) table_estimates: Arc<HashMap<TableRef, TableEstimate>>,
     pub(crate) shared_sizes: Vec<Estimate>,
     newly_started: Vec<Arc<Stage>>,
@@ -79,6 +81,7 @@ impl StageGraph {
             finished: BTreeMap::new(),
             newly_started: Vec::new(),
             reducers: BTreeSet::new(),
+            presamples: BTreeMap::new(),
             table_estimates: query.estimates,
             shared_sizes: Vec::new(),
             has_client: true,
@@ -187,7 +190,8 @@ impl StageGraph {
     /// output can then be deleted.
     pub fn release(&mut self) -> Vec<StageId> {
         let mut needed: BTreeSet<_> = self.running.values().flat_map(|stage| stage.inputs.clone()).collect();
-        let (mut pending, mut seen): (Vec<_>, _) = (self.root.iter().collect(), BTreeSet::new());
+        let (mut pending, mut seen): (Vec<_>, _) =
+            (self.root.iter().chain(self.presamples.values()).collect(), BTreeSet::new());
         while let Some(relation) = pending.pop() {
             for node in relation.nodes() {
                 match node {
@@ -215,6 +219,7 @@ impl StageGraph {
             let rows = (stage.size.rows as u64).div_ceil(stage.task_count().into());
             let manifest = Arc::new(Manifest { rows, ..Manifest::default() });
             output.measure(&vec![manifest; stage.task_count() as usize], u64::MAX);
+            output.is_estimated = true;
             self.publish(output);
         }
         Ok(stages)
@@ -262,10 +267,9 @@ impl StageGraph {
         Some(Relation::Exchange { source, types: types.clone() })
     }
 
-    /// A series is dealt out like any other leaf, so until a task is spelled out it poses as an exchange.
-    pub(crate) fn add_series(&mut self, series: Series) -> SourceId {
+    pub(crate) fn add_leaf(&mut self, leaf: Leaf) -> SourceId {
         let source = self.new_source();
-        self.leaves.insert(source, Leaf::Series(series));
+        self.leaves.insert(source, leaf);
         source
     }
 
@@ -349,6 +353,7 @@ fn empty_output(stage: &Stage, decoded_bytes: u64) -> StageOutput {
         partition_bytes: Vec::new(),
         homes: Arc::new([]),
         units: Vec::new(),
+        is_estimated: false,
         hot: BTreeMap::new(),
         sample: Vec::new(),
     }

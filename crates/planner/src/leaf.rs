@@ -57,6 +57,13 @@ impl Leaf {
         }
     }
 
+    /// Returns at least `count` evenly spaced splits, if there are that many.
+    pub fn thinned(&self, count: usize) -> Self {
+        let Self::Files { splits, row_bytes, .. } = self else { return self.clone() };
+        let splits: Arc<[_]> = splits.iter().step_by((splits.len() / count).max(1)).cloned().collect();
+        Self::Files { rows: splits.iter().map(|split| split.rows).sum(), splits, row_bytes: *row_bytes }
+    }
+
     pub fn work_bytes(&self) -> u64 {
         match self {
             Self::Output(output) => output.decoded_bytes,

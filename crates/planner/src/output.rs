@@ -18,6 +18,8 @@ pub(crate) struct StageOutput {
     pub ordered: bool,
     /// Set if each task kept only so many rows, the first in some order.
     pub top_rows: Option<u64>,
+    /// Whether the stage has not really run, because this is for `EXPLAIN`.
+    pub is_estimated: bool,
     pub size: Estimate,
     pub decoded_bytes: u64,
     /// About the work in each partition. It is empty unless the output is partitioned.

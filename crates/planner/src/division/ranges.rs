@@ -14,6 +14,10 @@ use crate::output::StageOutput;
 
 /// Returns the bounds of about `count` ranges of equal size. A key that is a range's worth by itself gets its own.
 pub(crate) fn choose_bounds(output: &StageOutput, count: u64) -> Vec<Bytes> {
+    if output.is_estimated {
+        // `EXPLAIN` has no sample, and shows only how many ranges there would be.
+        return vec![Bytes::new(); count as usize - 1];
+    }
     let samples = output.sample.iter().map(|(key, rows)| (key, *rows)).sorted_unstable().collect_vec();
     let total_of = |equal: &[(&Bytes, u64)]| equal.iter().map(|(_, rows)| rows).sum::<u64>();
     let (keys, weights): (Vec<_>, Vec<_>) =

@@ -8,6 +8,7 @@ mod bloom;
 mod grouping;
 mod join;
 mod order;
+mod presampling;
 mod reduction;
 
 use arrow::datatypes::DataType;
@@ -34,7 +35,8 @@ impl StageGraph {
             }
             Relation::Values(_) | Relation::PreviousRound { .. } => Some(Flow::single(self.bytes(relation))),
             &mut Relation::Series { start, step, count } => {
-                let source = self.add_series(Series { start, step, count });
+                // A series is dealt out like any other leaf, so until a task gets its portion it poses as an exchange.
+                let source = self.add_leaf(Leaf::Series(Series { start, step, count }));
                 *relation = Relation::Exchange { source, types: vec![DataType::Int64] };
                 self.place(relation)
             }

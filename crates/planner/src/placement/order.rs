@@ -2,11 +2,12 @@
 //!
 //! A large sort takes three stages. The first computes the rows and samples their keys. The second runs where
 //! those rows lie, and partitions them by ranges that the sample suggests. The third sorts each range. Rows that
-//! turn out to be few skip the second stage, and one task sorts them.
+//! turn out to be few skip the second stage, and one task sorts them. For a whole table the first stage
+//! only samples, and the second reads the table itself: see `presampling`.
 
-use bytes::Bytes;
 use crossdock_plan::{Partitioning, Relation, SortKey};
 
+use super::presampling::whole_leaf;
 use super::{reads_series, side_by_side, take};
 use crate::StageGraph;
 use crate::division::choose_bounds;
@@ -19,7 +20,7 @@ const MAX_TOP_ROWS: u64 = 100_000;
 const MAX_GATHERED_TASKS: u64 = 2;
 
 /// With this many sampled keys for each, ranges differ in size by about a tenth.
-const SAMPLES_PER_RANGE: u64 = 48;
+pub(super) const SAMPLES_PER_RANGE: u64 = 48;
 const MIN_SAMPLES_PER_TASK: u64 = 16;
 const MAX_SAMPLES_PER_TASK: u64 = 1024;
 
@@ -48,18 +49,21 @@ impl StageGraph {
                     return self.place(relation);
                 }
                 Partitioning::Sampled { .. } => {
-                    let count = self.shape.ranges_for(tasks, held_bytes);
-                    // `EXPLAIN` has no sample, and shows only how many ranges there would be.
-                    let bounds = match output.sample.is_empty() {
-                        true => vec![Bytes::new(); count as usize - 1],
-                        false => choose_bounds(&output, count),
-                    };
+                    let bounds = choose_bounds(&output, self.shape.ranges_for(tasks, held_bytes));
                     self.cut(input, flow, Partitioning::Range { keys: keys.clone(), bounds });
                     return None;
                 }
                 _ if limit.is_some() && output.top_rows == *limit => return gathered(flow),
                 _ => {}
             }
+        }
+        let is_large = limit.is_none() && !keys.is_empty() && tasks > MAX_GATHERED_TASKS;
+        if let Some(leaf) =
+            whole_leaf(self, input).filter(|leaf| is_large || self.presamples.contains_key(leaf))
+        {
+            let count = self.shape.ranges_for(tasks, self.bytes_to_hold(input));
+            self.partition_by_presample(input, flow, leaf, keys, count);
+            return None;
         }
         if keys.is_empty() || tasks == 1 {
             return self.gather(input, flow).and_then(gathered);

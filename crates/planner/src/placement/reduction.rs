@@ -7,6 +7,7 @@
 
 use crossdock_plan::{Expression, Join, JoinKey, JoinKind, Relation, Side};
 
+use super::presampling::whole_leaf;
 use super::{bloom, take};
 use crate::StageGraph;
 
@@ -54,7 +55,9 @@ impl StageGraph {
         let pays =
             target.bloom_words.is_none_or(|words| pays(words.saturating_mul(2 * bloom::BYTES_PER_WORD)));
         let has_moved = matches!(relation, Relation::Exchange { .. } | Relation::Shared { .. });
-        (pays && bytes > self.shape.task_bytes && !has_moved).then_some(target)
+        let is_being_sampled =
+            whole_leaf(self, relation).is_some_and(|leaf| self.presamples.contains_key(&leaf));
+        (pays && bytes > self.shape.task_bytes && !has_moved && !is_being_sampled).then_some(target)
     }
 
     /// The `selective` side must be a finished stage.

@@ -142,6 +142,7 @@ impl Tables {
             }) {
                 break;
             }
+            crossdock_expression::seed_draws(number.into());
             let portion = stage.portion(number);
             let task = Task::decode(&stage.plan().encode().unwrap(), &portion.encode().unwrap()).unwrap();
             assert_eq!(task, stage.plan().with(portion), "a task changed on the wire");
