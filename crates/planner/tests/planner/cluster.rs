@@ -207,7 +207,9 @@ struct TaskLeaves {
 impl Leaves for TaskLeaves {
     fn scan(&self, scan: &Scan, _: KeyFilters) -> Result<Batches> {
         let Source::Files(splits) = self.sources[&scan.source].clone() else { panic!("a scan needs files") };
-        let table = self.tables.0[&scan.source].clone();
+        let number = scan.table.name[1..].parse().unwrap();
+        let columns: Vec<_> = scan.columns.iter().map(|column| column.field_id as usize).collect();
+        let table = self.tables.0[&SourceId(number)].project(&columns).unwrap();
         Ok(Box::new(
             splits
                 .into_iter()

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::*;
+use crossdock_planner::ClusterShape;
 use itertools::Itertools;
 use rand::prelude::*;
 
@@ -16,12 +17,15 @@ const WIDTH: usize = 3;
 /// A relation with more rows is cut down, so that joins of joins stay small.
 const MAX_ROWS: usize = 3000;
 
-const STRATEGIES: [&str; 4] = ["broadcast", "merged", "split hot", "must stay whole"];
+/// With later seeds, the cluster changes after the first stages and has hardly any memory.
+const STEADY_SEEDS: u64 = 2000;
+
+const STRATEGIES: [&str; 5] = ["broadcast", "merged", "split hot", "must stay whole", "subdivided"];
 
 #[test]
 fn any_plan_means_the_same_on_any_cluster() {
     let threads = (0..8).map(|thread| {
-        std::thread::spawn(move || (0..250).flat_map(|seed| check(seed * 8 + thread)).collect_vec())
+        std::thread::spawn(move || (0..400).flat_map(|seed| check(seed * 8 + thread)).collect_vec())
     });
     let used: BTreeSet<_> =
         threads.collect_vec().into_iter().flat_map(|thread| thread.join().unwrap()).collect();
@@ -39,7 +43,15 @@ fn check(seed: u64) -> Vec<&'static str> {
     let shape =
         tiny_shape(*[1, 3, 16].choose(&mut rng).unwrap(), *[0, 2000, 1 << 30].choose(&mut rng).unwrap());
 
-    let (mut expected, mut run) = (tables.in_one_task(&query), tables.distributed(&query, shape));
+    let changed = ClusterShape {
+        cores: *[1, 16, 64].choose(&mut rng).unwrap(),
+        attempt_memory_bytes: *[2000, 8000].choose(&mut rng).unwrap(),
+        ..shape
+    };
+    let later = if seed < STEADY_SEEDS { shape } else { changed };
+
+    let mut expected = tables.in_one_task(&query);
+    let mut run = tables.on_changing_cluster(&query, shape, later);
     if !ordered {
         expected.sort();
         run.rows.sort();

@@ -22,7 +22,7 @@ fn a_large_sort_is_even_and_stable_whatever_its_keys() {
         |row| Some(if row % 2 == 0 { 2000 } else { row }),
         |_| None,
     ];
-    for (number, pattern) in patterns.into_iter().enumerate() {
+    for (index, pattern) in patterns.into_iter().enumerate() {
         for (descending, nulls_first, is_filtered) in iproduct!([false, true], [false, true], [false, true]) {
             let mut tables = Tables::default();
             let rows = tables.scan(4000, 2, |row, column| [pattern(row as i64), Some(row as i64)][column]);
@@ -30,8 +30,8 @@ fn a_large_sort_is_even_and_stable_whatever_its_keys() {
             let rows = if is_filtered { filter(rows, less(column(1), number(5000))) } else { rows };
             let query = query(sort(rows, vec![SortKey { column: 0, descending, nulls_first }], None));
             let run = tables.distributed(&query, ClusterShape { task_bytes: 3200, ..tiny_shape(8, 0) });
-            assert_eq!(run.rows, tables.in_one_task(&query), "pattern {number}");
-            assert!(run.largest_task_rows <= 4000 / 10, "pattern {number}: {}", run.largest_task_rows);
+            assert_eq!(run.rows, tables.in_one_task(&query), "pattern {index}");
+            assert!(run.largest_task_rows <= 4000 / 10, "pattern {index}: {}", run.largest_task_rows);
         }
     }
 }
