@@ -15,10 +15,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use arrow::datatypes::{DataType, Field, Schema};
 use clap::Parser;
-use crossdock_exchange::{Destination, Exchange, Writer, read};
+use crossdock_exchange::{Destination, Exchange, Log, Source, Writer, read};
 use crossdock_plan::{BATCH_ROWS, Partitioning};
-use crossdock_protocol::messages::Placement;
-use crossdock_protocol::{Epoch, Manifest, QueryId};
+use crossdock_protocol::{Epoch, Input, Layout, Producers, QueryId, Selection, Winner};
 use crossdock_resources::{Resources, Scratch};
 use crossdock_store::TestStore;
 use parquet::arrow::ProjectionMask;
@@ -71,13 +70,14 @@ fn main() -> Result<()> {
     let key = sorted.partition_point(|&column| column < columns[0]);
     let partitioning = Partitioning::Hash { columns: vec![key], count: options.partitions };
 
+    let stage = QueryId { epoch: Epoch(1), number: 1 }.stage(0);
     let manifests = phase("write", options.threads, splits.len(), |number, timer| {
         let (path, metadata, row_groups) = splits[number].clone();
         let mask = ProjectionMask::roots(metadata.parquet_schema(), sorted.clone());
         let batches = ParquetRecordBatchReaderBuilder::new_with_metadata(File::open(path)?, metadata);
         let batches = batches.with_projection(mask).with_row_groups(row_groups).with_batch_size(BATCH_ROWS);
-        let attempt = QueryId { epoch: Epoch(1), number: 1 }.stage(0).task(number as u32).attempt(0);
-        let destination = Destination { inline_bytes: 0, placement: Placement::Store };
+        let attempt = stage.task(number as u32).attempt(0);
+        let destination = Destination::store(0, options.partitions);
         let mut writer = Writer::new(
             attempt,
             &types,
@@ -92,17 +92,31 @@ fn main() -> Result<()> {
         }
         Ok(timer.time(|| writer.finish())?)
     })?;
-    let segments = || manifests.iter().flat_map(|manifest| &manifest.segments);
+    let mut log = Log::default();
+    log.extend((0..).zip(&manifests).map(|(task, manifest)| Winner {
+        task,
+        attempt: 0,
+        location: manifest.location.clone(),
+    }));
+    let layout = Layout { partitions: options.partitions, shards: 1 };
+    let input = Input { stage, version: log.version(), layout, holdings: Vec::new() };
     let rows_read = phase("read", options.threads, options.partitions as usize, |number, timer| {
-        let pieces = segments().filter_map(|segment| segment.piece(number..number + 1)).collect();
-        let batches = read(pieces, &types, Exchange::new(storage.clone()), resources());
+        let partitions = number as u32..number as u32 + 1;
+        let selection = Selection { stage, partitions, producers: vec![Producers::whole(0..log.version())] };
+        let batches = read(
+            Source::new(&log, input.clone(), &selection)?,
+            &types,
+            Exchange::new(storage.clone()),
+            resources(),
+        );
         timer.time(|| batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64>>())
     })?;
-    let (rows, bytes): (u64, u64) =
-        (manifests.iter().map(Manifest::rows).sum(), manifests.iter().map(Manifest::bytes).sum());
+    let rows: u64 = manifests.iter().map(|manifest| manifest.rows).sum();
+    let bytes: u64 = manifests.iter().map(|manifest| manifest.bytes).sum();
+    let segments: u32 = manifests.iter().map(|manifest| manifest.location.segments).sum();
     ensure!(rows_read.iter().sum::<u64>() == rows, "rows were lost");
     let (gigabytes, each) = (bytes as f64 / 1e9, bytes as f64 / rows as f64);
-    println!("{rows} rows, {gigabytes:.2} GB, {each:.1} bytes a row, {} segments", segments().count());
+    println!("{rows} rows, {gigabytes:.2} GB, {each:.1} bytes a row, {segments} segments");
     Ok(())
 }
 

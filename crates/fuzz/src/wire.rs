@@ -35,7 +35,10 @@ pub fn run(input: &[u8]) -> bool {
         1 => postgres(bytes, true),
         2 => postcard::from_bytes::<ToWorker>(bytes).is_ok(),
         3 => postcard::from_bytes::<ToCoordinator>(bytes).is_ok(),
-        _ => crossdock_plan::Task::decode(bytes).is_ok(),
+        _ => {
+            let portion = postcard::take_from_bytes::<crossdock_plan::StagePlan>(bytes).map(|(_, rest)| rest);
+            portion.is_ok_and(|portion| crossdock_plan::Task::decode(bytes, portion).is_ok())
+        }
     }
 }
 

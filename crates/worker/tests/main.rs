@@ -6,12 +6,14 @@ use std::thread::JoinHandle;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 use crossdock_link::{Connection, Listener};
-use crossdock_plan::{Aggregate, AggregatePhase, Expression, ExpressionKind, Partitioning, Relation, Task};
+use crossdock_plan::{
+    Aggregate, AggregatePhase, Expression, ExpressionKind, Partitioning, Portion, Relation, StagePlan, Task,
+};
 use crossdock_protocol::messages::{
     Assignment, Heartbeat, Placement, Priority, Registration, Stores, ToCoordinator, ToWorker, Welcome,
 };
 use crossdock_protocol::{
-    AttemptId, Checkpoint, ClusterId, Epoch, ErrorKind, Manifest, QueryId, Result, Secret, WorkerId,
+    AttemptId, Checkpoint, ClusterId, Epoch, ErrorKind, Layout, Manifest, QueryId, Result, Secret, WorkerId,
 };
 use crossdock_worker::{Ending, WorkerConfig};
 use tokio_util::sync::CancellationToken;
@@ -77,8 +79,13 @@ impl Link {
         self.0.sender.send(&message).await.unwrap();
     }
 
-    async fn start(&mut self, number: u32, task: Bytes) {
-        self.send(ToWorker::Start(assignment(number, task))).await;
+    async fn start(&mut self, number: u32, plan: Bytes) {
+        self.start_as(assignment(number), plan).await;
+    }
+
+    async fn start_as(&mut self, assignment: Assignment, plan: Bytes) {
+        self.send(ToWorker::Plan { stage: assignment.attempt.task.stage, plan }).await;
+        self.send(ToWorker::Start(assignment)).await;
     }
 
     /// The next message. A heartbeat is answered with a lease.
@@ -105,24 +112,27 @@ impl Link {
 }
 
 fn attempt(number: u32) -> AttemptId {
-    QueryId { epoch: Epoch(1), number: 1 }.stage(0).task(number).attempt(0)
+    QueryId { epoch: Epoch(1), number: 1 }.stage(number).task(0).attempt(0)
 }
 
-fn assignment(number: u32, task: Bytes) -> Assignment {
+fn assignment(number: u32) -> Assignment {
     Assignment {
         attempt: attempt(number),
-        task,
+        portion: Portion::default().encode().unwrap(),
+        inputs: Vec::new(),
         memory_bytes: 64 << 20,
         keeps_headroom: false,
         seed: 0,
         inline_bytes: 1 << 20,
         placement: Placement::Store,
+        layout: Layout::WHOLE,
+        reports_sizes: false,
         priority: Priority::Short,
     }
 }
 
 fn encode(fragment: Relation) -> Bytes {
-    Task { fragment, sources: BTreeMap::new(), output: Partitioning::Whole }.encode().unwrap()
+    StagePlan(Task { fragment, sources: BTreeMap::new(), output: Partitioning::Whole }).encode().unwrap()
 }
 
 fn series(count: u64) -> Relation {
@@ -151,7 +161,7 @@ async fn a_bad_task_or_a_panic_fails_only_its_attempt() {
     link.start(2, encode(grouped(series(1), vec![99]))).await;
     assert!(link.outcome_of(2).await.unwrap_err().message.contains("panicked"));
     link.start(3, encode(series(10))).await;
-    assert_eq!(link.outcome_of(3).await.unwrap().rows(), 10);
+    assert_eq!(link.outcome_of(3).await.unwrap().rows, 10);
 }
 
 /// The output takes over 50 MiB, and is allowed to ride in its manifest.
@@ -163,16 +173,16 @@ async fn a_manifest_that_is_too_large_to_send_fails_only_its_attempt() {
     let draw = Expression { kind, operands: Vec::new(), data_type: DataType::Float64 };
     let fragment = Relation::Project { input: Box::new(series(8_500_000)), columns: vec![draw] };
     let output = Partitioning::Hash { columns: vec![0], count: 2048 };
-    let task = Task { fragment, sources: BTreeMap::new(), output }.encode().unwrap();
-    link.send(ToWorker::Start(Assignment {
-        memory_bytes: 900 << 20,
-        inline_bytes: u32::MAX,
-        ..assignment(1, task)
-    }))
+    let task = StagePlan(Task { fragment, sources: BTreeMap::new(), output }).encode().unwrap();
+    let layout = Layout { partitions: 2048, shards: 1 };
+    link.start_as(
+        Assignment { memory_bytes: 900 << 20, inline_bytes: u32::MAX, layout, ..assignment(1) },
+        task,
+    )
     .await;
     assert_eq!(link.outcome_of(1).await.unwrap_err().kind, ErrorKind::TooComplex);
     link.start(2, encode(series(10))).await;
-    assert_eq!(link.outcome_of(2).await.unwrap().rows(), 10);
+    assert_eq!(link.outcome_of(2).await.unwrap().rows, 10);
 }
 
 #[tokio::test]

@@ -58,12 +58,6 @@ impl Directory {
     pub(super) fn iter(&self) -> impl Iterator<Item = &Contact> {
         self.0.values()
     }
-
-    /// Everyone, in the order of their ids, from just after `id` round to `id` itself.
-    pub(super) fn after(&self, id: WorkerId) -> impl Iterator<Item = &Contact> {
-        let later = self.0.range(WorkerId(id.0 + 1)..);
-        later.chain(self.0.range(..=id)).map(|(_, contact)| contact)
-    }
 }
 
 impl Contact {

@@ -271,12 +271,6 @@ impl Peers {
         }
     }
 
-    pub(crate) async fn until_unwell(&self, worker: WorkerId) {
-        let is_well = |contact: &Contact| contact.peer.status == PeerStatus::Well;
-        let mut directory = self.directory.subscribe();
-        let _ = directory.wait_for(|directory| !directory.get(worker).is_some_and(is_well)).await;
-    }
-
     async fn ping(&self, contact: &Contact) -> io::Result<()> {
         self.send::<()>(contact, Kind::Ping, &(), &[]).await.map(drop)
     }

@@ -169,7 +169,7 @@ mod tests {
     }
 
     fn tiers(regions: &[Region]) -> String {
-        regions.iter().map(|region| if region.in_memory().is_some() { 'm' } else { 'd' }).collect()
+        regions.iter().map(|region| if region.borrow().is_some() { 'm' } else { 'd' }).collect()
     }
 
     #[test]

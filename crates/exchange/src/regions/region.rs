@@ -40,13 +40,8 @@ impl Region {
         }
     }
 
-    /// Like [`Self::read`], but `None` if that would need the disk.
-    pub(crate) fn in_memory(&self) -> Option<Bytes> {
-        self.whole_in_memory().map(|whole| self.cut(&whole))
-    }
-
-    /// Like [`Self::in_memory`], but it never copies. The result keeps the whole append in memory, so the caller must
-    /// not hold it across a wait.
+    /// Like [`Self::read`], but it never copies, and is `None` if it would need the disk. The result keeps the whole
+    /// append in memory, so the caller must not hold it across a wait.
     pub(crate) fn borrow(&self) -> Option<Bytes> {
         self.whole_in_memory().map(|whole| whole.slice(self.range.clone()))
     }

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
+use bytes::Bytes;
 use crossdock_protocol::messages::Placement;
 use crossdock_protocol::{AttemptId, ErrorKind, Fingerprint, Location, Manifest, Result};
 use crossdock_resources::{AbortOnDropHandle, Resources};
@@ -136,10 +137,8 @@ impl Output {
     fn place_the_rest(&mut self) -> Result<Location> {
         if let Some(segment) = self.close_segment() {
             let is_all = self.segments == 1;
-            if is_all && segment.bytes() <= self.destination.inline_bytes as usize {
-                let run = segment.run_of(std::slice::from_ref(&(0..self.destination.layout.partitions)));
-                let inline = Some(run.standalone().concat().into());
-                return Ok(Location { segments: 1, inline, ..Location::default() });
+            if is_all && let Some(bytes) = self.inline(&segment) {
+                return Ok(Location { segments: 1, inline: Some(bytes), ..Location::default() });
             }
             self.start_transfer(segment, 0, is_all)?;
         }
@@ -147,6 +146,16 @@ impl Output {
             return Ok(Location::default());
         }
         Ok(self.take_placer()?.location())
+    }
+
+    /// The segment with its index, if they may ride in the manifest.
+    fn inline(&self, segment: &ClosedSegment) -> Option<Bytes> {
+        let most_bytes = self.destination.inline_bytes as usize;
+        if segment.bytes() > most_bytes {
+            return None;
+        }
+        let run = segment.run_of(std::slice::from_ref(&(0..self.destination.layout.partitions)));
+        (run.body_bytes() <= most_bytes).then(|| run.standalone().concat().into())
     }
 
     fn close_segment(&mut self) -> Option<ClosedSegment> {

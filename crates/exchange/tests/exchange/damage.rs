@@ -6,22 +6,22 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use arrow::array::{Int64Array, RecordBatch};
-use crossdock_exchange::spool;
+use crossdock_exchange::{Source, spool};
 use crossdock_plan::Partitioning;
-use crossdock_protocol::{ErrorKind, Extent, Manifest, Piece};
+use crossdock_protocol::{ErrorKind, Input, Layout, Location, Producers, Selection, Winner};
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 use crossdock_store::TestStore;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::{ROOMY, attempt, batch, read_like, write};
+use crate::{ROOMY, STAGE, Written, attempt, batch, log_of, read_like, write};
 
 struct Spooled {
     store: TestStore,
     storage: Storage,
     rows: RecordBatch,
     /// Of two attempts that wrote the same rows, as one segment each.
-    manifests: [Manifest; 2],
+    manifests: [Written; 2],
 }
 
 impl Spooled {
@@ -34,26 +34,32 @@ impl Spooled {
         let manifests =
             [0, 1].map(|number| write(attempt(number), &rows, &Partitioning::Whole, &storage, &resources));
         let spooled = Self { store, storage, rows, manifests };
-        assert!(read_like(&spooled.rows, [spooled.piece()], &spooled.storage).unwrap() == spooled.rows);
+        assert!(read_like(&spooled.rows, spooled.source(), &spooled.storage).unwrap() == spooled.rows);
         spooled
     }
 
-    fn file(&self, attempt: usize) -> PathBuf {
-        self.store.folder().join("objects").join(spool::segment_path(self.manifests[attempt].segments[0].id))
+    fn file(&self, number: u32) -> PathBuf {
+        self.store.folder().join("objects").join(spool::segment_path(attempt(number).segment(0)))
     }
 
-    fn piece(&self) -> Piece {
-        self.manifests[0].pieces().next().unwrap()
+    fn source(&self) -> Source {
+        self.manifests[0].whole()
     }
 
     #[track_caller]
-    fn assert_corrupt(&self, piece: Piece) {
-        let error = read_like(&self.rows, [piece], &self.storage).map(|rows| rows.num_rows()).unwrap_err();
+    fn assert_corrupt(&self, source: Source) {
+        let error = read_like(&self.rows, source, &self.storage).map(|rows| rows.num_rows()).unwrap_err();
         assert_eq!(error.kind, ErrorKind::Corrupt, "{error}");
     }
 }
 
-fn blocks(mut segment: &[u8]) -> Vec<&[u8]> {
+/// All of an object that precedes its blocks.
+fn index(object: &[u8]) -> &[u8] {
+    &object[..40 + u64::from_le_bytes(object[8..16].try_into().unwrap()) as usize]
+}
+
+fn blocks(object: &[u8]) -> Vec<&[u8]> {
+    let mut segment = &object[index(object).len()..];
     let mut blocks = Vec::new();
     while let Some(length) = segment.get(8..12) {
         blocks.push(segment.split_off(..u32::from_le_bytes(length.try_into().unwrap()) as usize).unwrap());
@@ -68,10 +74,10 @@ fn a_segment_that_is_missing_or_cut_short_is_an_error() {
     let between_blocks = sound.len() - blocks(&sound).last().unwrap().len();
     for length in [sound.len() - 1, between_blocks, 5, 0] {
         fs::write(spooled.file(0), &sound[..length]).unwrap();
-        spooled.assert_corrupt(spooled.piece());
+        spooled.assert_corrupt(spooled.source());
     }
     fs::remove_file(spooled.file(0)).unwrap();
-    spooled.assert_corrupt(spooled.piece());
+    spooled.assert_corrupt(spooled.source());
 }
 
 #[test]
@@ -84,9 +90,11 @@ fn sound_blocks_in_the_wrong_place_are_an_error() {
     let repeated = [&blocks[..1], &blocks[..]].concat().concat();
     let other_attempts = fs::read(spooled.file(1)).unwrap();
     let zeros_after_a_power_cut = [blocks[0], &vec![0; sound.len()]].concat();
-    for bytes in [swapped, repeated, other_attempts, zeros_after_a_power_cut] {
+    let other_blocks = self::blocks(&other_attempts).concat();
+    let wrong_data = [swapped, repeated, other_blocks, zeros_after_a_power_cut];
+    for bytes in wrong_data.map(|data| [index(&sound), &data].concat()).into_iter().chain([other_attempts]) {
         fs::write(spooled.file(0), bytes).unwrap();
-        spooled.assert_corrupt(spooled.piece());
+        spooled.assert_corrupt(spooled.source());
     }
 }
 
@@ -94,31 +102,51 @@ fn sound_blocks_in_the_wrong_place_are_an_error() {
 fn a_changed_byte_anywhere_is_an_error() {
     let spooled = Spooled::new();
     let sound = fs::read(spooled.file(0)).unwrap();
-    for position in (0..32).chain((32..sound.len()).step_by(9973)).chain([sound.len() - 1]) {
+    for position in (0..160).chain((160..sound.len()).step_by(9973)).chain([sound.len() - 1]) {
         let mut bytes = sound.clone();
         bytes[position] ^= 0x10;
         fs::write(spooled.file(0), bytes).unwrap();
-        spooled.assert_corrupt(spooled.piece());
+        spooled.assert_corrupt(spooled.source());
     }
 }
 
 #[test]
-fn a_piece_must_hold_exactly_what_it_claims() {
+fn an_output_must_hold_all_that_the_log_claims() {
     let spooled = Spooled::new();
-    let Extent { bytes, rows } = spooled.piece().size;
+    let stored = &spooled.manifests[0].location;
     let sound = fs::read(spooled.file(0)).unwrap();
-    let last_block = blocks(&sound).last().unwrap().len() as u32;
-    for (bytes, rows) in [
-        (bytes, rows + 1),
-        (bytes, rows - 1),
-        (bytes, 0),
-        (bytes - 1, rows),
-        (bytes - last_block, rows),
-        (0, rows),
-    ] {
-        spooled.assert_corrupt(Piece { size: Extent { bytes, rows }, ..spooled.piece() });
+    let between_blocks = sound.len() - blocks(&sound).last().unwrap().len();
+    let inline = |length| Location {
+        inline: Some(sound[..length].to_vec().into()),
+        segments: 1,
+        ..Location::default()
+    };
+    let claiming = |location| {
+        Source::of_winners(STAGE, Layout::WHOLE, vec![Winner::new(attempt(0), location)], Vec::new())
+    };
+    assert!(
+        read_like(&spooled.rows, claiming(inline(sound.len())), &spooled.storage).unwrap() == spooled.rows
+    );
+    for length in [0, index(&sound).len(), between_blocks, sound.len() - 1] {
+        spooled.assert_corrupt(claiming(inline(length)));
     }
-    for length in [0, sound.len() - last_block as usize] {
-        spooled.assert_corrupt(Piece { inline: Some(sound[..length].to_vec().into()), ..spooled.piece() });
+    spooled.assert_corrupt(claiming(Location { segments: 2, ..stored.clone() }));
+    spooled.assert_corrupt(claiming(Location { is_stored: false, ..stored.clone() }));
+}
+
+#[test]
+fn a_task_without_a_winner_is_never_an_empty_input() {
+    let log = log_of(&[0, 2].map(|task| Winner::new(STAGE.task(task).attempt(0), Location::default())));
+    let select = |version, tasks, partitions| {
+        let input = Input { stage: STAGE, version, layout: Layout::WHOLE, holdings: Vec::new() };
+        Source::new(
+            &log,
+            input,
+            &Selection { stage: STAGE, partitions, producers: vec![Producers::whole(tasks)] },
+        )
+    };
+    assert!(select(2, 2..3, 0..1).is_ok());
+    for (version, tasks, partitions) in [(2, 0..3, 0..1), (1, 2..3, 0..1), (3, 0..1, 0..1), (2, 0..1, 1..2)] {
+        assert!(select(version, tasks, partitions).is_err());
     }
 }

@@ -25,15 +25,15 @@ fn bits_per_row(columns: Vec<ArrayRef>, partitions: Option<u32>) -> f64 {
     let numbers: ArrayRef = Arc::new(UInt32Array::from_iter_values(0..ROWS as u32));
     let numbered = batch([columns.clone(), vec![numbers]].concat());
     let manifest = write(attempt(0), &numbered, &partitioning, &storage, &resources);
-    let found = read_like(&numbered, manifest.pieces(), &storage).unwrap();
+    let found = read_like(&numbered, manifest.whole(), &storage).unwrap();
     assert_eq!(found.num_rows(), ROWS);
     assert!(found == take_record_batch(&numbered, found.column(columns.len())).unwrap());
 
     let rows = batch(columns);
     let manifest = write(attempt(1), &rows, &partitioning, &storage, &resources);
-    let found = read_like(&rows, manifest.pieces(), &storage).unwrap();
+    let found = read_like(&rows, manifest.whole(), &storage).unwrap();
     assert_eq!(found.column(0).null_count(), rows.column(0).null_count());
-    manifest.bytes() as f64 * 8.0 / ROWS as f64
+    manifest.bytes as f64 * 8.0 / ROWS as f64
 }
 
 fn draw<T>(mut value: impl FnMut(&mut SmallRng) -> T) -> Vec<T> {

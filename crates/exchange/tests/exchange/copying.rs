@@ -1,0 +1,145 @@
+//! The coordinator's orders to gather and to save, and the eviction of what is saved.
+
+use crossdock_exchange::spool::{self, Spooled};
+use crossdock_protocol::CopyTarget::{Keep, Store};
+use crossdock_protocol::{ErrorKind, Holder, Layout};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::cluster::{Cluster, LAYOUT, Setup, USUAL, random_rows};
+use crate::{STAGE, log_of};
+
+#[test]
+fn a_lost_homes_shard_is_copied_alone_and_saves_the_output_when_a_producer_goes_too() {
+    for target in [Keep, Store] {
+        let mut cluster = Cluster::new(&[USUAL; 5], false);
+        let bytes = cluster.write().bytes;
+        let before = cluster.read(4);
+        cluster.kill(2);
+        assert_eq!(cluster.copy(4, 2..3, 0, target), Ok(vec![]));
+        let stored = cluster.io.wait(cluster.storage.list(spool::ROOT)).unwrap();
+        assert!(stored.iter().map(|object| object.bytes).sum::<u64>() < bytes / 3);
+        cluster.kill(0);
+        assert!(cluster.read(3) == before);
+    }
+}
+
+#[test]
+fn a_winner_with_no_copy_left_fails_alone() {
+    for target in [Keep, Store] {
+        let mut cluster = Cluster::new(&[USUAL; 5], false);
+        cluster.write_in(2);
+        [0, 3].into_iter().for_each(|worker| cluster.kill(worker));
+        assert_eq!(cluster.unreadable(4), STAGE.task(0).attempt(0));
+        assert_eq!(cluster.copy(4, 0..4, 0, target), Ok(vec![0]));
+
+        [1, 2].into_iter().for_each(|worker| cluster.kill(worker));
+        let half = cluster.rows.slice(0, cluster.rows.num_rows() / 2);
+        cluster.log.push(cluster.attempt(STAGE.task(0).attempt(1), 4, &half).winner);
+        cluster.read(4);
+    }
+}
+
+#[test]
+fn damage_is_never_reported_as_copied() {
+    for target in [Keep, Store] {
+        let mut cluster = Cluster::new(&[USUAL; 5], false);
+        cluster.write();
+        cluster.damage(0);
+        assert_eq!(cluster.copy(0, 0..4, 0, target), Ok(vec![]));
+        (1..4).for_each(|worker| cluster.kill(worker));
+        cluster.read(4);
+
+        let mut cluster = Cluster::new(&[USUAL; 5], false);
+        cluster.write();
+        [0, 2].into_iter().for_each(|worker| cluster.damage(worker));
+        assert_eq!(cluster.copy(0, 0..4, 0, target), Ok(vec![0]));
+        cluster.holdings.last_mut().unwrap().winners.insert(0);
+        cluster.unreadable(4);
+    }
+}
+
+#[test]
+fn one_object_holds_a_shard_of_every_winner_and_the_sweeper_knows_whose_it_is() {
+    let mut cluster = Cluster::new(&[USUAL; 5], false);
+    cluster.write_in(20);
+    let before = cluster.read(4);
+    for home in 0..4 {
+        assert_eq!(cluster.copy(home as usize, home..home + 1, 0, Store), Ok(vec![]));
+    }
+    let names: Vec<_> = cluster.stored_paths().iter().map(|path| spool::parse(path)).collect();
+    assert_eq!(names, [1, 2, 3, 4].map(|id| Some(Spooled::Copy(STAGE, id))));
+    (0..4).for_each(|worker| cluster.kill(worker));
+    assert!(cluster.read(4) == before);
+}
+
+#[test]
+fn saving_lets_an_output_pass_through_workers_that_can_hold_a_fraction_of_it() {
+    for setup in [Setup { disk_bytes: 1 << 20, ..USUAL }, Setup { index_bytes: 8 << 10, ..USUAL }] {
+        let mut cluster = Cluster::new(&[setup; 4], false);
+        cluster.rows = random_rows(800_000);
+        let mut saved = 0;
+        for _ in 0..80 {
+            assert!(!cluster.write_next_of(80).location.is_stored);
+            if cluster.nodes.iter().any(|node| node.copies.is_short_of_room()) {
+                (0..4).for_each(|home| {
+                    drop(cluster.copy(home as usize, home..home + 1, saved, Store).unwrap())
+                });
+                saved = cluster.log.len();
+                for node in &cluster.nodes {
+                    node.copies.mark_saved(
+                        STAGE,
+                        &log_of(&cluster.log),
+                        &(0..saved as u32).collect(),
+                        0..u32::MAX,
+                    );
+                    assert!(!node.copies.is_short_of_room());
+                }
+            }
+        }
+        assert!(saved > 60, "only {saved} outputs were saved");
+        cluster.read(1);
+
+        cluster.holdings.retain(|holding| matches!(holding.holder, Holder::Worker(_)));
+        cluster.unreadable(1);
+        for node in &cluster.nodes {
+            node.copies.discard(&[STAGE]);
+            assert_eq!(node.scratch.used_bytes(), 0);
+        }
+    }
+}
+
+#[test]
+fn a_worker_without_room_fails_to_gather_and_can_still_save() {
+    let mut cluster = Cluster::new(&[USUAL, USUAL, USUAL, USUAL, Setup { disk_bytes: 0, ..USUAL }], false);
+    cluster.write();
+    assert_eq!(cluster.copy(4, 0..4, 0, Keep).unwrap_err().kind, ErrorKind::DiskFull);
+    assert_eq!(cluster.copy(4, 0..4, 0, Store), Ok(vec![]));
+    (0..4).for_each(|worker| cluster.kill(worker));
+    cluster.read(4);
+}
+
+#[test]
+fn overlapping_copies_of_copies_give_the_same_rows_in_the_same_order() {
+    for seed in 0..12 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let mut cluster = Cluster::new(&[USUAL; 7], false);
+        cluster.layout = Layout { partitions: random.random_range(4..40), ..LAYOUT };
+        cluster.rows = random_rows([60, 6000, 60_000][seed as usize % 3]);
+        cluster.write_in(6);
+        let before = cluster.read(6);
+        for victim in 0..6 {
+            cluster.kill(victim);
+            let middle = random.random_range(1..4);
+            for shards in [0..random.random_range(middle..=4), middle..4] {
+                let target = if random.random_bool(0.15) { Store } else { Keep };
+                assert_eq!(
+                    cluster.copy(random.random_range(victim + 1..7), shards.clone(), 0, target),
+                    Ok(vec![])
+                );
+                // The next victim must not have the only copy.
+                assert_eq!(cluster.copy((victim + 2).min(6), shards, 0, target), Ok(vec![]));
+            }
+            assert!(cluster.read(random.random_range(victim + 1..7)) == before, "seed {seed}");
+        }
+    }
+}
