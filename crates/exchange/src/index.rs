@@ -27,6 +27,7 @@ struct HeldPart {
 pub(crate) struct Cover(Vec<(HeldPart, Range<u32>)>);
 
 /// What an index says of some partitions of a segment. Nothing in it has been checked.
+#[derive(Default)]
 pub(crate) struct Found {
     pub(crate) boundaries: Vec<Boundary>,
     pub(crate) spans: Vec<Span>,
@@ -96,7 +97,7 @@ fn key_of(head: &PartHead) -> (SegmentKey, u32, u32) {
 impl Cover {
     /// It may block on the disk.
     pub(crate) fn read(self) -> Result<Found> {
-        let mut found = Found { boundaries: Vec::new(), spans: Vec::new() };
+        let mut found = Found::default();
         for (HeldPart { run, entries }, partitions) in self.0 {
             let entries = run.entries_of(entries.start as usize..entries.end as usize, &partitions)?;
             let first = entries.first().ok_or_else(damaged_index)?;

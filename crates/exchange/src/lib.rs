@@ -22,6 +22,7 @@ mod peers;
 mod reader;
 mod regions;
 mod requests;
+mod restore;
 mod run;
 mod source;
 pub mod spool;

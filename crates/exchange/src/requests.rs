@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use crossdock_protocol::{StageId, WorkerId};
 use crossdock_storage::Priority;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 
@@ -18,9 +19,10 @@ use crate::peers::{self, Call, Peers, Service};
 use crate::regions::{Region, StageBytes};
 use crate::run::{NewRun, PartHead};
 use crate::source::Want;
+use crate::spool::Object;
 
-/// A full worker keeps one push waiting for this long, which is well within its caller's timeout.
-const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
+/// A worker keeps a call waiting for this long at most, which is well within the caller's timeout.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 /// About what two boundaries take in an answer.
 const LISTING_BYTES: usize = 32;
@@ -39,6 +41,8 @@ enum Verb {
     List { parts: Vec<PartName>, detail: Detail, eager_bytes: usize },
     /// Each part comes with the range of its segment's bytes that is wanted.
     Read(Vec<(PartName, Range<u32>)>),
+    /// The worker should download those of the objects that have at most `most_bytes`.
+    Restore { objects: Vec<Object>, most_bytes: u64 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,9 +53,9 @@ struct PartName {
 
 #[derive(Serialize, Deserialize)]
 enum Answer {
-    Kept,
-    /// The worker had no room, but has some now or expects to.
-    SendAgain,
+    Done,
+    /// The worker is still restoring, or it had no room and expects to have some.
+    AskAgain,
     Full,
     /// There is one for each part that was asked for, which is `None` if the worker lacks it.
     Parts(Vec<Option<Listing>>),
@@ -70,8 +74,8 @@ impl PartName {
     }
 }
 
-fn bytes_between(boundaries: &[Boundary]) -> Option<Range<u32>> {
-    Some(boundaries.first()?.offset..boundaries.last()?.offset)
+fn bytes_between(boundaries: &[Boundary]) -> Range<u32> {
+    boundaries.first().zip(boundaries.last()).map_or(0..0, |(start, end)| start.offset..end.offset)
 }
 
 impl Peers {
@@ -89,14 +93,31 @@ impl Peers {
         loop {
             let body = run.body.iter().cloned().map(Region::from).collect();
             match self.call(worker, Call { request, body, answer_bytes: 0, priority }).await {
-                Some((Answer::Kept, _)) => return true,
-                Some((Answer::SendAgain, _)) => {}
+                Some((Answer::Done, _)) => return true,
+                Some((Answer::AskAgain, _)) => {}
                 Some(_) => {
                     self.record_refusal(worker);
                     return false;
                 }
                 None => return false,
             }
+        }
+    }
+
+    /// Returns once `worker` has what it will ever have of `objects`, or is no longer worth waiting for.
+    pub(crate) async fn restore(
+        &self,
+        worker: WorkerId,
+        stage: StageId,
+        objects: Vec<Object>,
+        most_bytes: u64,
+        priority: Priority,
+    ) {
+        let request = &Request { stage, verb: Verb::Restore { objects, most_bytes } };
+        // A worker that has lost the store would keep trying it for minutes.
+        while self.well_workers().contains(&worker) {
+            let call = self.call(worker, Call { request, body: Vec::new(), answer_bytes: 0, priority });
+            let Some((Answer::AskAgain, _)) = call.await else { break };
         }
     }
 
@@ -115,10 +136,10 @@ impl Peers {
         let parts =
             self.ask_for_parts(worker, request, eager_bytes + wants.len() * LISTING_BYTES, priority).await;
         let with_data = |(boundaries, data): (Vec<Boundary>, Bytes)| {
-            let is_whole = bytes_between(&boundaries)?.len() == data.len();
-            Some((boundaries, is_whole.then_some(data)))
+            let is_whole = bytes_between(&boundaries).len() == data.len();
+            (boundaries, is_whole.then_some(data))
         };
-        parts.take(wants.len()).map(|part| part.and_then(with_data)).collect()
+        parts.take(wants.len()).map(|part| part.map(with_data)).collect()
     }
 
     /// For each want that `worker` has: exactly as many bytes as its range asks for.
@@ -159,12 +180,13 @@ impl Peers {
 
 /// Serves until it is dropped, which closes every connection. `exchange` must be a worker's.
 pub async fn serve(listener: Arc<TcpListener>, exchange: Exchange) {
-    let peers = exchange.peers.expect("a worker has peers");
-    let copies = exchange.copies.expect("a worker has copies");
-    peers::serve(listener, peers, CopyService { copies }).await;
+    let peers = exchange.peers.clone().expect("a worker has peers");
+    let copies = exchange.copies.clone().expect("a worker has copies");
+    peers::serve(listener, peers, CopyService { exchange, copies }).await;
 }
 
 struct CopyService {
+    exchange: Exchange,
     copies: Arc<Copies>,
 }
 
@@ -181,13 +203,18 @@ impl Service for CopyService {
         let mut regions = Vec::new();
         let answer = match verb {
             Verb::Keep { heads, body_bytes, may_wait } => match body {
-                Some(body) if self.copies.publish(stage, heads, &body, Role::Cells).is_ok() => Answer::Kept,
-                None if may_wait && self.is_room_coming(body_bytes).await => Answer::SendAgain,
+                Some(body) if self.copies.publish(stage, heads, &body, Role::Cells).is_ok() => Answer::Done,
+                None if may_wait && self.is_room_coming(body_bytes).await => Answer::AskAgain,
                 _ => Answer::Full,
             },
             Verb::List { parts, detail, mut eager_bytes } => {
                 let list = |part| self.list(stage, part, detail, &mut eager_bytes, &mut regions);
                 Answer::Parts(parts.iter().map(list).collect())
+            }
+            Verb::Restore { objects, most_bytes } => {
+                let restore = |object: Object| self.exchange.restore(stage, object.path(stage), most_bytes);
+                let all = tokio::time::timeout(LONGEST_WAIT, join_all(objects.into_iter().map(restore)));
+                if all.await.is_ok() { Answer::Done } else { Answer::AskAgain }
             }
             Verb::Read(ranges) => {
                 let read = |(part, bytes): &(PartName, Range<u32>)| {
@@ -203,11 +230,12 @@ impl Service for CopyService {
 
 impl CopyService {
     async fn is_room_coming(&self, bytes: usize) -> bool {
-        tokio::time::timeout(WAIT_FOR_ROOM, self.copies.wait_for_room(bytes)).await.unwrap_or(true)
+        tokio::time::timeout(LONGEST_WAIT, self.copies.wait_for_room(bytes)).await.unwrap_or(true)
     }
 
     fn find(&self, stage: StageId, part: &PartName) -> Option<Found> {
-        self.copies.cover(stage, part.segment, &part.partitions)?.read().ok()
+        // An index that cannot be read gives no boundaries, which the caller reports as damage.
+        Some(self.copies.cover(stage, part.segment, &part.partitions)?.read().unwrap_or_default())
     }
 
     fn list(
@@ -219,7 +247,7 @@ impl CopyService {
         body: &mut Vec<Region>,
     ) -> Option<Listing> {
         let mut found = self.find(stage, part)?;
-        let bytes = bytes_between(&found.boundaries)?;
+        let bytes = bytes_between(&found.boundaries);
         let mut body_bytes = 0;
         if bytes.len() <= *eager_bytes {
             body.extend(found.regions(&bytes)?);

@@ -13,8 +13,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crossdock_protocol::{QueryId, Result, SegmentId, StageId};
+use serde::{Deserialize, Serialize};
 
 use crate::Exchange;
+use crate::boundary::SegmentKey;
 use crate::index::Index;
 use crate::run::{Data, PartHead, Prefix, Run};
 
@@ -31,6 +33,22 @@ pub enum Spooled {
     Segment(SegmentId),
     /// The object that the stage's order with this id wrote.
     Copy(StageId, u64),
+}
+
+/// Names an object within its stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum Object {
+    Segment(SegmentKey),
+    Copy(u64),
+}
+
+impl Object {
+    pub(crate) fn path(self, stage: StageId) -> String {
+        match self {
+            Self::Segment(segment) => segment_path(segment.within(stage)),
+            Self::Copy(id) => copy_path(stage, id),
+        }
+    }
 }
 
 impl Spooled {

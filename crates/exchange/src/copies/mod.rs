@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Holding, Result, StageId, WinnerSet};
 use parking_lot::Mutex;
-pub(crate) use stage::Role;
 use stage::{ObjectSlot, Size, StageCopies, Usage, Victim};
+pub(crate) use stage::{Restoration, Role};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
 
@@ -216,6 +216,11 @@ impl Copies {
         (self.buffer_bytes / 3).clamp(BATCH_BYTES.0, BATCH_BYTES.1)
     }
 
+    /// About the size of the largest segment that a worker like this one writes.
+    pub(crate) fn largest_download_bytes(&self) -> u64 {
+        2 * self.buffer_bytes as u64
+    }
+
     pub(crate) async fn borrow_buffer(&self, bytes: usize) -> SemaphorePermit<'_> {
         let permits = bytes.min(self.buffer_bytes) as u32;
         self.buffers.acquire_many(permits).await.expect("the semaphore is never closed")
@@ -231,6 +236,21 @@ impl Copies {
 
     pub(crate) fn saved_objects(&self, stage: StageId) -> Vec<Holding> {
         self.stages.lock().get(&stage).map_or(Vec::new(), |copies| copies.saved.clone())
+    }
+
+    /// Calls `start` unless it has been called for this path before.
+    pub(crate) fn restoration(
+        &self,
+        stage: StageId,
+        path: String,
+        start: impl FnOnce() -> Restoration,
+    ) -> Restoration {
+        self.with_stage(stage, |copies| copies.restorations.entry(path).or_insert_with(start).clone())
+    }
+
+    /// Whether more of the stage's output is likely to be read from the store.
+    pub(crate) fn is_overflowing(&self, stage: StageId) -> bool {
+        self.is_short_of_room() || self.stages.lock().get(&stage).is_some_and(|copies| copies.has_evicted)
     }
 
     pub(crate) fn object_slot(&self, stage: StageId, path: &str) -> ObjectSlot {

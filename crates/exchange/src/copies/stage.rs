@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crossdock_protocol::Holding;
+use futures::future::{BoxFuture, Shared};
 use tokio::sync::OnceCell;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -23,10 +24,15 @@ pub(crate) enum Role {
     Row,
     /// It has shards that this worker's own tasks are likely to read.
     Cells,
+    /// It is an object from the store, which this worker serves to its readers.
+    Restored,
 }
 
 /// The index of an object, once a reader has downloaded it.
 pub(crate) type ObjectSlot = Arc<OnceCell<Arc<Index>>>;
+
+/// The download of an object, for which any number of callers can wait.
+pub(crate) type Restoration = Shared<BoxFuture<'static, ()>>;
 
 /// The numbers of a task and of its attempt.
 pub(crate) type AttemptKey = (u32, u32);
@@ -42,6 +48,8 @@ pub(super) struct StageCopies {
     pub(super) objects: HashMap<String, (ObjectSlot, Size)>,
     /// The objects that this worker has written.
     pub(super) saved: Vec<Holding>,
+    pub(super) restorations: HashMap<String, Restoration>,
+    pub(super) has_evicted: bool,
     pub(super) usage: Usage,
     pub(super) discarded: CancellationToken,
     _discard_on_drop: DropGuard,
@@ -104,6 +112,8 @@ impl StageCopies {
             evictable_cells: Vec::new(),
             objects: HashMap::new(),
             saved: Vec::new(),
+            restorations: HashMap::new(),
+            has_evicted: false,
             usage: Usage::default(),
             _discard_on_drop: discarded.clone().drop_guard(),
             discarded,
@@ -113,6 +123,10 @@ impl StageCopies {
     pub(super) fn add(&mut self, heads: Vec<PartHead>, run: Arc<Run>, stored_bytes: usize, role: Role) {
         self.index.insert(&heads, &run);
         let size = Size::of_run(heads.len(), stored_bytes);
+        if role == Role::Restored {
+            self.usage.evictable.add(size);
+            return self.evictable(role).push(KeptRun { run, heads, role, size, unsaved: Vec::new() });
+        }
         self.usage.pinned.add(size);
         let name = |head: &PartHead| ((head.segment.task, head.segment.attempt), head.partitions.clone());
         let unsaved = heads.iter().map(name).collect();
@@ -142,7 +156,7 @@ impl StageCopies {
     fn evictable(&mut self, role: Role) -> &mut Vec<KeptRun> {
         match role {
             Role::Row => &mut self.evictable_rows,
-            Role::Cells => &mut self.evictable_cells,
+            Role::Cells | Role::Restored => &mut self.evictable_cells,
         }
     }
 
@@ -153,6 +167,7 @@ impl StageCopies {
                 let kept = self.evictable(role).pop()?;
                 self.index.remove(&kept.heads, &kept.run);
                 self.usage.evictable.subtract(kept.size);
+                self.has_evicted = true;
                 Some(Box::new(kept))
             }
             Victim::ObjectIndex => {

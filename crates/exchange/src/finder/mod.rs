@@ -11,19 +11,24 @@ mod pieces;
 
 use std::collections::{BTreeMap, HashMap};
 
-use crossdock_protocol::{Error, ErrorKind, Holder, Result, StageId, WorkerId};
+use crossdock_protocol::{Error, ErrorKind, Result, StageId, WorkerId};
 use crossdock_resources::spawn;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use itertools::Itertools;
 pub(crate) use origins::Origin;
 use origins::Origins;
 pub(crate) use pieces::Piece;
 use pieces::{At, OBJECTS_AT_ONCE, as_damage, missing};
 
+use crate::Exchange;
 use crate::boundary::{self, Boundary, Detail, SegmentKey};
 use crate::index::{Cover, Index, overlap};
 use crate::source::{Source, Want};
-use crate::{Exchange, spool};
+use crate::spool::Object;
+
+/// A reader that wants this much of an object asks the store itself, and not a restorer.
+const LARGE_READ_BYTES: u64 = 1 << 20;
 
 pub(crate) struct Finder {
     pub(crate) exchange: Exchange,
@@ -64,18 +69,25 @@ type Reply = Result<Option<Located>>;
 
 impl Finder {
     pub(crate) fn new(source: Source, exchange: Exchange) -> Self {
-        let origins = Origins::new(&source, exchange.own_id());
+        let origins = Origins::new(&source, &exchange);
         Self { exchange, source, origins, rejected: HashMap::new() }
     }
 
     /// The copy that `piece` is in will not be used for its segment again.
     pub(crate) fn reject(&mut self, piece: &Piece, error: Error) {
-        self.origins.suspect(piece.origin);
+        self.suspect(piece.origin, &piece.want, &error);
         self.rejected.insert((piece.want.segment, piece.origin), error);
     }
 
+    fn suspect(&mut self, origin: Origin, want: &Want, error: &Error) {
+        if self.origins.suspect(origin) {
+            let segment = want.segment.within(self.source.stage);
+            tracing::warn!(%segment, ?origin, %error, "trying another copy of exchange data");
+        }
+    }
+
     pub(crate) fn is_own(&self, origin: Origin) -> bool {
-        self.exchange.own_id().is_some_and(|own| origin == Origin::Holder(Holder::Worker(own)))
+        self.exchange.own_id().is_some_and(|own| origin == Origin::Worker(own))
     }
 
     /// Whether a failure concerns only the output that was wanted. If that is on a lost store and other stores are
@@ -109,6 +121,9 @@ impl Finder {
                     (_, Err(_)) => {}
                     (Ok(Some(located)), Ok(all)) => all.push(located),
                     (reply, Ok(_)) => {
+                        if let Err(error) = &reply {
+                            self.suspect(search.origin(), &search.want, error);
+                        }
                         search.note(reply.err());
                         searches.push(search);
                     }
@@ -183,21 +198,28 @@ impl Finder {
     ) -> Vec<(Search, Reply)> {
         let stage = self.source.stage;
         let mut here = Vec::new();
-        let mut workers = BTreeMap::new();
+        let mut workers = BTreeMap::<WorkerId, Questions>::new();
         let mut objects = Vec::new();
         for (origin, searches) in round {
             match origin {
-                Origin::Holder(Holder::Worker(worker)) if !self.is_own(origin) => {
-                    _ = workers.insert(worker, searches)
+                Origin::Worker(worker) if !self.is_own(origin) => {
+                    workers.entry(worker).or_default().searches.extend(searches)
                 }
-                Origin::Holder(Holder::Object(id)) => objects.push((spool::copy_path(stage, id), searches)),
-                Origin::Stored(segment) => {
-                    objects.push((spool::segment_path(segment.within(stage)), searches))
+                Origin::Restorer(worker) => {
+                    let questions = workers.entry(worker).or_default();
+                    let objects = searches
+                        .iter()
+                        .filter_map(|search| self.origins.restorable(&self.source, &search.want));
+                    questions.to_restore = objects.unique().collect();
+                    questions.searches.extend(searches);
                 }
-                Origin::Holder(Holder::Worker(_)) | Origin::Inline(_) => here.extend(searches),
+                Origin::Object(object) => objects.push((object.path(stage), searches)),
+                Origin::Worker(_) | Origin::Inline(_) => here.extend(searches),
             }
         }
-        let asker = Asker { exchange: self.exchange.clone(), stage, detail, eager_share };
+        let readers = u64::from(self.source.layout.partitions) / self.source.partitions.len().max(1) as u64;
+        let restorable_bytes = readers * LARGE_READ_BYTES;
+        let asker = Asker { exchange: self.exchange.clone(), stage, detail, eager_share, restorable_bytes };
         let has_requests = !workers.is_empty() || !objects.is_empty();
         let requests = has_requests.then(|| spawn(asker.ask_all(workers, objects)));
         let mut replies = answer_each(here, |search| self.look_here(search));
@@ -254,18 +276,26 @@ impl Search {
     }
 }
 
+/// What one round asks of one worker.
+#[derive(Default)]
+struct Questions {
+    to_restore: Vec<Object>,
+    searches: Vec<Search>,
+}
+
 /// Makes one round's requests, on the I/O threads.
 struct Asker {
     exchange: Exchange,
     stage: StageId,
     detail: Detail,
     eager_share: f64,
+    restorable_bytes: u64,
 }
 
 impl Asker {
     async fn ask_all(
         self,
-        workers: BTreeMap<WorkerId, Vec<Search>>,
+        workers: BTreeMap<WorkerId, Questions>,
         objects: Vec<(String, Vec<Search>)>,
     ) -> Vec<(Search, Reply)> {
         let workers: Vec<_> = match &self.exchange.peers {
@@ -273,7 +303,7 @@ impl Asker {
             None => workers.into_iter().collect(),
         };
         let workers =
-            join_all(workers.into_iter().map(|(worker, searches)| self.ask_worker(worker, searches)));
+            join_all(workers.into_iter().map(|(worker, questions)| self.ask_worker(worker, questions)));
         let objects: Vec<_> =
             objects.into_iter().map(|(path, searches)| self.ask_object(path, searches)).collect();
         let objects = stream::iter(objects).buffer_unordered(OBJECTS_AT_ONCE).collect::<Vec<_>>();
@@ -281,8 +311,14 @@ impl Asker {
         workers.into_iter().chain(objects).flatten().collect()
     }
 
-    async fn ask_worker(&self, worker: WorkerId, searches: Vec<Search>) -> Vec<(Search, Reply)> {
+    async fn ask_worker(&self, worker: WorkerId, questions: Questions) -> Vec<(Search, Reply)> {
+        let Questions { to_restore, searches } = questions;
         let Some(peers) = &self.exchange.peers else { return answer_each(searches, |_| Ok(None)) };
+        if !to_restore.is_empty() {
+            peers
+                .restore(worker, self.stage, to_restore, self.restorable_bytes, self.exchange.priority)
+                .await;
+        }
         let wants: Vec<_> = searches.iter().map(|search| &search.want).collect();
         let partitions: usize = wants.iter().map(|want| want.partitions.len()).sum();
         let eager_bytes = (partitions as f64 * self.eager_share) as usize;

@@ -2,12 +2,16 @@
 
 use std::collections::HashSet;
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use crossdock_protocol::{Holder, Holding, Stray, WorkerId};
 use itertools::{Itertools, chain};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::boundary::SegmentKey;
+use crate::Exchange;
+use crate::peers::Peers;
 use crate::source::{Source, Want};
+use crate::spool::Object;
 
 /// A reader whose partitions are spread over more homes than this asks the producers, which have them in one piece.
 const FEW_HOMES: usize = 4;
@@ -17,9 +21,19 @@ const FEW_HOMES: usize = 4;
 pub(crate) enum Origin {
     /// The entry at this position of the log.
     Inline(u32),
-    Holder(Holder),
-    /// The object that the producer itself wrote.
-    Stored(SegmentKey),
+    Worker(WorkerId),
+    /// A worker that is first asked to download an object.
+    Restorer(WorkerId),
+    Object(Object),
+}
+
+impl From<Holder> for Origin {
+    fn from(holder: Holder) -> Self {
+        match holder {
+            Holder::Worker(worker) => Self::Worker(worker),
+            Holder::Object(id) => Self::Object(Object::Copy(id)),
+        }
+    }
 }
 
 pub(super) struct Origins {
@@ -28,12 +42,16 @@ pub(super) struct Origins {
     other_workers: Vec<Holding>,
     objects: Vec<Holding>,
     is_wide: bool,
+    /// It is `None` if the reader does better to ask the store itself.
+    restoring_peers: Option<Arc<Peers>>,
+    restorers: OnceLock<Vec<WorkerId>>,
     /// These have failed us once, and so are tried last.
     suspects: HashSet<Origin>,
 }
 
 impl Origins {
-    pub(super) fn new(source: &Source, own: Option<WorkerId>) -> Self {
+    pub(super) fn new(source: &Source, exchange: &Exchange) -> Self {
+        let own = exchange.own_id();
         let is_object = |holding: &Holding| matches!(holding.holder, Holder::Object(_));
         let (objects, workers): (Vec<_>, Vec<_>) = source.holdings.iter().cloned().partition(is_object);
         let (own_holdings, other_workers): (Vec<_>, Vec<_>) =
@@ -41,7 +59,19 @@ impl Origins {
         let homes = other_workers.iter().unique_by(|holding| holding.shards.start);
         let is_wide = source.partitions == (0..source.layout.partitions)
             || homes.unique_by(|holding| holding.holder).count() > FEW_HOMES;
-        Self { own, own_holdings, other_workers, objects, is_wide, suspects: HashSet::new() }
+        let is_one_of_many = 4 * source.partitions.len() < source.layout.partitions as usize;
+        let pays_for_each_range = !exchange.storage.reads_many_ranges_at_once();
+        let restoring_peers = exchange.peers.clone().filter(|_| is_one_of_many && pays_for_each_range);
+        Self {
+            own,
+            own_holdings,
+            other_workers,
+            objects,
+            is_wide,
+            restoring_peers,
+            restorers: OnceLock::new(),
+            suspects: HashSet::new(),
+        }
     }
 
     /// Adds objects that were written after the reader was given its holdings.
@@ -53,8 +83,9 @@ impl Origins {
         }
     }
 
-    pub(super) fn suspect(&mut self, origin: Origin) {
-        self.suspects.insert(origin);
+    /// Returns whether the suspicion is new.
+    pub(super) fn suspect(&mut self, origin: Origin) -> bool {
+        self.suspects.insert(origin)
     }
 
     /// The best copy of the first wanted partition that has not been tried, and where its partitions end.
@@ -69,14 +100,32 @@ impl Origins {
         Some((origin, source.layout.partitions_of(shards).end))
     }
 
+    /// An object that has every shard of the wanted segment.
+    pub(super) fn restorable(&self, source: &Source, want: &Want) -> Option<Object> {
+        let has_all = |object: &&Holding| {
+            object.shards == (0..source.layout.shards) && object.winners.contains(want.winner)
+        };
+        match self.objects.iter().find(has_all) {
+            Some(&Holding { holder: Holder::Object(id), .. }) => Some(Object::Copy(id)),
+            _ => source.winner(want.winner).location.is_stored.then_some(Object::Segment(want.segment)),
+        }
+    }
+
+    /// All readers choose the same worker, by rendezvous hashing.
+    fn restorer(&self, source: &Source, want: &Want) -> Option<Origin> {
+        let peers = self.restoring_peers.as_ref()?;
+        let seed = xxh3_64(self.restorable(source, want)?.path(source.stage).as_bytes());
+        let workers = self.restorers.get_or_init(|| peers.well_workers()).iter().copied();
+        workers.max_by_key(|worker| xxh3_64_with_seed(&worker.0.to_le_bytes(), seed)).map(Origin::Restorer)
+    }
+
     /// Each copy comes with the shards that it has. A copy may come twice.
     fn best_first(&self, source: &Source, want: &Want) -> impl Iterator<Item = (Origin, Range<u32>)> {
         let &Want { winner, segment, .. } = want;
         let location = &source.winner(winner).location;
         let shard = source.layout.shard_of(want.partitions.start);
         let all = 0..source.layout.shards;
-        let on_worker =
-            |worker, shards: &Range<u32>| (Origin::Holder(Holder::Worker(worker)), shards.clone());
+        let on_worker = |worker, shards: &Range<u32>| (Origin::Worker(worker), shards.clone());
 
         let stray = location.strays.iter().find(|stray| stray.shards.contains(&shard));
         let mut row = [
@@ -88,11 +137,11 @@ impl Origins {
             row.reverse();
         }
         let row = row.into_iter().flatten();
-        let own = self.own.map(|own| Origin::Holder(Holder::Worker(own)));
+        let own = self.own.map(Origin::Worker);
         let prefers_row = self.is_wide || stray.is_some();
         let held = move |holding: &Holding| {
             let has_it = holding.shards.contains(&shard) && holding.winners.contains(winner);
-            has_it.then(|| (Origin::Holder(holding.holder), holding.shards.clone()))
+            has_it.then(|| (holding.holder.into(), holding.shards.clone()))
         };
         chain!(
             location.inline.is_some().then(|| (Origin::Inline(winner), all.clone())),
@@ -101,8 +150,9 @@ impl Origins {
             row.clone().filter(move |_| prefers_row),
             self.other_workers.iter().filter_map(held),
             row,
+            std::iter::once_with(|| Some((self.restorer(source, want)?, 0..source.layout.shards))).flatten(),
             self.objects.iter().filter_map(held),
-            location.is_stored.then_some((Origin::Stored(segment), all)),
+            location.is_stored.then_some((Origin::Object(Object::Segment(segment)), all)),
         )
     }
 }

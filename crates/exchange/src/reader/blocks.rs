@@ -107,8 +107,6 @@ impl Blocks {
     /// The copy that failed is likely to fail again, so the later pieces in it are looked for elsewhere too.
     fn turn_to_other_copies(&mut self, rest: Piece, error: Error) -> Result<()> {
         let origin = rest.origin;
-        let segment = rest.want.segment.within(self.finder.source.stage);
-        tracing::warn!(%segment, %error, "trying another copy of exchange data");
         self.finder.reject(&rest, error);
         let unread: Vec<_> = [rest].into_iter().chain(self.pieces.by_ref()).collect();
         let doubtful: Vec<_> = unread.iter().filter(|piece| piece.origin == origin).cloned().collect();

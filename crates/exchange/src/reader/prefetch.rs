@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use crossdock_protocol::{Holder, Result, StageId};
+use crossdock_protocol::{Result, StageId};
 use crossdock_resources::{AbortOnDropHandle, Resources};
 
 use crate::Exchange;
@@ -72,7 +72,7 @@ impl Prefetcher {
             } else {
                 remote_bytes += piece.bytes.len();
             }
-            if matches!(piece.origin, Origin::Holder(Holder::Object(_))) {
+            if matches!(piece.origin, Origin::Object(_)) {
                 self.next_fetch_bytes = self.most_fetch_bytes;
             }
         }

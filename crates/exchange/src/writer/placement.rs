@@ -85,7 +85,11 @@ impl Placer {
         let stage = self.attempt.task.stage;
         let least_bytes = homes.iter().dedup().unique().count() * MIN_PART_BYTES;
         let expected_bytes = if is_all { first.bytes() } else { 4 * first.bytes() };
-        if homes.len() != self.holders.len() || expected_bytes < least_bytes {
+        // A collector's objects would have a little for every reader, and a home's have much for a few.
+        let is_overflowing =
+            || self.exchange.copies.as_ref().is_some_and(|copies| copies.is_overflowing(stage));
+        if homes.len() != self.holders.len() || (expected_bytes < least_bytes && !is_overflowing()) {
+            self.destination.homes = Arc::default();
             let sharers = if is_all { least_bytes / expected_bytes } else { 1 };
             return self.holders.fill(peers.spare_for(stage, sharers));
         }

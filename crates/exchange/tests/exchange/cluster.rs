@@ -33,9 +33,16 @@ pub struct Setup {
     pub disk_bytes: u64,
     pub index_bytes: u64,
     pub secret: &'static str,
+    pub reaches_the_store: bool,
 }
 
-pub const USUAL: Setup = Setup { machine: None, disk_bytes: 1 << 30, index_bytes: 1 << 20, secret: "shared" };
+pub const USUAL: Setup = Setup {
+    machine: None,
+    disk_bytes: 1 << 30,
+    index_bytes: 1 << 20,
+    secret: "shared",
+    reaches_the_store: true,
+};
 
 pub struct Node {
     pub exchange: Exchange,
@@ -70,6 +77,10 @@ pub fn sorted_keys(rows: &RecordBatch) -> Vec<i64> {
     keys
 }
 
+fn unreachable_store(io: &Resources) -> Storage {
+    io.wait(async { Storage::connect(&["http://127.0.0.1:1".into()], &Secret::new("shared")) }).unwrap()
+}
+
 impl Cluster {
     pub fn new(setups: &[Setup], encrypted: bool) -> Self {
         let storage = Storage::in_memory();
@@ -86,8 +97,8 @@ impl Cluster {
             let peers = Peers::new(BulkLinks::new(&Secret::new(setup.secret), encrypted), Epoch(3), Some(id));
             let scratch = Scratch::new(folder.path().into(), setup.disk_bytes);
             let copies = Copies::new(RegionStore::new(scratch.clone()), 1 << 20, setup.index_bytes);
-            let exchange =
-                Exchange::new(storage.clone()).with_peers(peers.clone()).with_copies(copies.clone());
+            let storage = if setup.reaches_the_store { storage.clone() } else { unreachable_store(&io) };
+            let exchange = Exchange::new(storage).with_peers(peers.clone()).with_copies(copies.clone());
             let listener = Arc::new(listener);
             let server = Some(io.spawn(serve(listener.clone(), exchange.clone())));
             nodes.push(Node { exchange, peers, copies, scratch, listener, server, folder });

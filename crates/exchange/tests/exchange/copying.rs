@@ -1,12 +1,67 @@
 //! The coordinator's orders to gather and to save, and the eviction of what is saved.
 
+use std::time::{Duration, Instant};
+
 use crossdock_exchange::spool::{self, Spooled};
 use crossdock_protocol::CopyTarget::{Keep, Store};
-use crossdock_protocol::{ErrorKind, Holder, Layout};
+use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus};
+use crossdock_protocol::{ErrorKind, Holder, Layout, WorkerId};
+use crossdock_resources::Resources;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::cluster::{Cluster, LAYOUT, Setup, USUAL, random_rows};
-use crate::{STAGE, log_of};
+use crate::{ROOMY, STAGE, log_of, read_from};
+
+/// Far less than a worker goes on trying a store that does not answer.
+const SOON: Duration = Duration::from_secs(10);
+
+/// The rows of one partition, as `worker` reads them.
+fn count(cluster: &Cluster, worker: usize, partition: u32) -> usize {
+    let source = cluster.source(partition..partition + 1);
+    read_from(&cluster.rows, source, &cluster.nodes[worker].exchange, Resources::standalone(ROOMY))
+        .unwrap()
+        .num_rows()
+}
+
+#[test]
+fn a_lost_producers_output_is_saved_from_its_homes_and_later_restored_whole() {
+    let mut cluster = Cluster::new(&[USUAL; 6], false);
+    cluster.write();
+    cluster.kill(0);
+    assert_eq!(cluster.copy(1, 0..4, 0, Store), Ok(vec![]));
+    (1..4).for_each(|worker| cluster.kill(worker));
+    let first = count(&cluster, 4, 0);
+
+    // Whichever worker restored it now serves it, so the store is not asked again.
+    cluster.io.wait(cluster.storage.delete_prefix(spool::ROOT)).unwrap();
+    let others: usize = (1..8).map(|partition| count(&cluster, 5, partition)).sum();
+    assert_eq!(first + others, cluster.rows.num_rows());
+}
+
+#[test]
+fn a_reader_does_not_wait_for_a_restorer_that_has_lost_the_store() {
+    let mut cluster = Cluster::new(
+        &[USUAL, USUAL, USUAL, USUAL, USUAL, Setup { reaches_the_store: false, ..USUAL }],
+        false,
+    );
+    cluster.write();
+    assert_eq!(cluster.copy(0, 0..4, 0, Store), Ok(vec![]));
+    (0..4).for_each(|worker| cluster.kill(worker));
+    let reader = &cluster.nodes[4];
+    // It does not list itself, so the other worker is the restorer of every object.
+    reader.peers.update(&[PeerChange::Left(WorkerId(4))]);
+    let address = cluster.nodes[5].listener.local_addr().unwrap();
+    let cut_off = Peer { id: WorkerId(5), address, machine: 5, status: PeerStatus::Retiring };
+    let began = Instant::now();
+    std::thread::scope(|scope| {
+        let reading = scope.spawn(|| count(&cluster, 4, 0));
+        std::thread::sleep(Duration::from_millis(500));
+        assert!(!reading.is_finished(), "the restorer was not asked");
+        reader.peers.update(&[PeerChange::Updated(cut_off)]);
+        assert!(reading.join().unwrap() > 0);
+    });
+    assert!(began.elapsed() < SOON);
+}
 
 #[test]
 fn a_lost_homes_shard_is_copied_alone_and_saves_the_output_when_a_producer_goes_too() {

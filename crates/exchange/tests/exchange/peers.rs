@@ -233,7 +233,9 @@ fn a_reader_whose_holder_is_lost_half_way_goes_on_from_the_same_row() {
     let mut batches = read(&cluster);
     let first = batches.by_ref().take(3).collect_vec();
     cluster.kill(1);
-    assert!(undisturbed.len() > 30 && first.into_iter().chain(batches).eq(undisturbed));
+    let rows: usize = undisturbed.iter().map(|batch| batch.num_rows()).sum();
+    assert!(rows > 250_000, "{rows} rows may all have been fetched ahead");
+    assert!(first.into_iter().chain(batches).eq(undisturbed));
 }
 
 #[test]
