@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::DataType;
+use crossdock_batch::{BatchStream, flattened, from_flat};
 use crossdock_expression::{StopCheck, stoppable};
 use crossdock_operators::{KeyFilters, Leaves, RowStore, execute};
 use crossdock_plan::{Batches, Query, Relation, Scan, SharedId, SourceId, WriteTarget};
@@ -55,7 +56,7 @@ pub(crate) fn run(handle: &QueryHandle, query: Query, slot: OwnedSemaphorePermit
 /// the query before the allocator has to abandon it.
 fn watched(mut relation: Relation, shared: &Shared, resources: &Resources) -> Result<Batches> {
     read_shared_as_exchanges(&mut relation);
-    let mut batches = execute(&relation, Arc::new(shared.clone()), resources)?;
+    let mut batches = flattened(execute(&relation, Arc::new(shared.clone()), resources)?);
     let resources = resources.clone();
     Ok(Box::new(std::iter::from_fn(move || {
         let (meter, resources) = (Meter::start(), resources.clone());
@@ -85,12 +86,12 @@ fn read_shared_as_exchanges(relation: &mut Relation) {
 struct Shared(Vec<Arc<RowStore>>);
 
 impl Leaves for Shared {
-    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<Batches> {
+    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<BatchStream> {
         not_here()
     }
 
-    fn exchange(&self, source: SourceId, _: &[DataType]) -> Result<Batches> {
-        self.0.get(source.0 as usize).map_or_else(not_here, |rows| Ok(rows.read()))
+    fn exchange(&self, source: SourceId, _: &[DataType]) -> Result<BatchStream> {
+        self.0.get(source.0 as usize).map_or_else(not_here, |rows| Ok(from_flat(rows.read())))
     }
 
     fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {
@@ -98,6 +99,6 @@ impl Leaves for Shared {
     }
 }
 
-fn not_here() -> Result<Batches> {
+fn not_here<T>() -> Result<T> {
     Err(ErrorKind::Internal.with("a query that needs workers was run on the coordinator"))
 }

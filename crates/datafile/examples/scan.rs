@@ -37,7 +37,7 @@ fn main() -> Result<()> {
             Vec::new(),
             resources.clone(),
         )? {
-            rows += batch?.num_rows();
+            rows += batch?.rows();
         }
         seconds += start.elapsed().as_secs_f64();
         resources.wait(storage.delete(&path))?;

@@ -29,7 +29,8 @@ use std::sync::Arc;
 
 pub use cache::{Cache, TableCache};
 pub use checksums::ChecksumWriter;
-use crossdock_plan::{Batches, FileFormat, FileSplit, KeyFilter, Scan};
+use crossdock_batch::{BatchStream, from_flat};
+use crossdock_plan::{FileFormat, FileSplit, KeyFilter, Scan};
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, Result};
 use crossdock_resources::Resources;
 use crossdock_storage::{Priority, Storage};
@@ -120,11 +121,11 @@ impl Reader {
         splits: Vec<FileSplit>,
         key_filters: Vec<(usize, Arc<dyn KeyFilter>)>,
         resources: Resources,
-    ) -> Result<Batches> {
+    ) -> Result<BatchStream> {
         let reader = self.with_access(&scan.files.access);
         if let FileFormat::Text(format) = &scan.files.format {
-            return text::Scanner::open(reader.storage, scan, format, splits, resources);
+            return text::Scanner::open(reader.storage, scan, format, splits, resources).map(from_flat);
         }
-        Ok(Box::new(scan::Scanner::new(reader, scan, splits, key_filters, resources)?))
+        Ok(from_flat(Box::new(scan::Scanner::new(reader, scan, splits, key_filters, resources)?)))
     }
 }

@@ -3,7 +3,9 @@
 use std::slice;
 
 use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, new_empty_array};
-use crossdock_plan::{Expression, ExpressionKind, batch_of, schema_of};
+use arrow::buffer::BooleanBuffer;
+use crossdock_batch::{Batch, Column};
+use crossdock_plan::{Expression, ExpressionKind, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{Reservation, Resources};
 use datafusion_common::ScalarValue;
@@ -35,16 +37,17 @@ impl Projection {
 
     /// Functions whose results can far outgrow their arguments, such as `repeat`, share
     /// `room_bytes`. They fail with `OutOfMemory` before allocating more: try fewer rows.
-    pub fn evaluate(&self, batch: &RecordBatch, room_bytes: usize) -> Result<Vec<ArrayRef>> {
-        let (program, rows) = (&self.0, batch.num_rows());
+    pub fn evaluate(&self, batch: &Batch, room_bytes: usize) -> Result<Vec<Column>> {
+        let (program, rows) = (&self.0, batch.rows());
         if rows == 0 {
             return Ok(program
                 .outputs
                 .iter()
-                .map(|id| new_empty_array(&program.nodes[id.0].data_type))
+                .map(|id| new_empty_array(&program.nodes[id.0].data_type).into())
                 .collect());
         }
         let room = Room::new(room_bytes);
+        let batch = batch.flatten()?;
         let mut evaluation = Evaluation::new(program, batch.columns(), rows, &room);
         let mut is_given = vec![false; program.nodes.len()];
         // Results may share their bytes, as when many a `CASE` picks one long text, but whoever stores them copies each.
@@ -59,13 +62,13 @@ impl Projection {
                 copies.take(bytes.min(largest_bytes), "a row of long values")?;
                 largest_bytes = largest_bytes.max(bytes);
             }
-            room.broadcast(value, rows)
+            room.broadcast(value, rows).map(Column::Flat)
         };
         program.outputs.iter().map(output).collect()
     }
 
     /// For one row that needs more room than a whole batch is given. It may have whatever `memory` can.
-    pub fn evaluate_large_row(&self, row: &RecordBatch, memory: &Reservation) -> Result<Vec<ArrayRef>> {
+    pub fn evaluate_large_row(&self, row: &Batch, memory: &Reservation) -> Result<Vec<Column>> {
         self.evaluate(row, memory.most() / COPIES_OF_A_VALUE)
     }
 }
@@ -87,16 +90,20 @@ impl Evaluator {
     }
 
     pub fn evaluate(&self, batch: &RecordBatch) -> Result<ArrayRef> {
-        let rows = batch.num_rows();
+        self.evaluate_batch(&batch.clone().into())?.flatten()
+    }
+
+    pub fn evaluate_batch(&self, batch: &Batch) -> Result<Column> {
+        let rows = batch.rows();
         match self.projection.evaluate(batch, UNRESERVED_BYTES) {
             Ok(mut columns) => Ok(columns.swap_remove(0)),
             Err(error) if error.kind == ErrorKind::OutOfMemory && rows > 1 => {
-                let first = self.evaluate(&batch.slice(0, rows / 2))?;
-                let second = self.evaluate(&batch.slice(rows / 2, rows - rows / 2))?;
-                if first.get_buffer_memory_size() + second.get_buffer_memory_size() > UNRESERVED_BYTES {
+                let first = self.evaluate_batch(&batch.slice(0, rows / 2))?;
+                let second = self.evaluate_batch(&batch.slice(rows / 2, rows - rows / 2))?;
+                if first.memory_bytes() + second.memory_bytes() > UNRESERVED_BYTES {
                     return Err(error);
                 }
-                Ok(arrow::compute::concat(&[&first, &second])?)
+                Column::concat(&[first, second])
             }
             Err(error) if error.kind == ErrorKind::OutOfMemory => {
                 Ok(self.evaluate_large_row(batch)?.swap_remove(0))
@@ -105,7 +112,7 @@ impl Evaluator {
         }
     }
 
-    fn evaluate_large_row(&self, row: &RecordBatch) -> Result<Vec<ArrayRef>> {
+    fn evaluate_large_row(&self, row: &Batch) -> Result<Vec<Column>> {
         match &self.resources {
             Some(resources) => self.projection.evaluate_large_row(row, &resources.reservation("a condition")),
             None => self.projection.evaluate(row, LONE_ROW_BYTES),
@@ -114,8 +121,12 @@ impl Evaluator {
 
     /// Which rows make a predicate true. Never null.
     pub fn select(&self, batch: &RecordBatch) -> Result<BooleanArray> {
-        let value = Value::column(self.evaluate(batch)?);
-        Ok(BooleanArray::new(value.rows_that_are(true, batch.num_rows()), None))
+        Ok(self.select_batch(&batch.clone().into())?.into())
+    }
+
+    /// For each selected row, whether it makes a predicate true.
+    pub fn select_batch(&self, batch: &Batch) -> Result<BooleanBuffer> {
+        Ok(Value::column(self.evaluate_batch(batch)?.flatten()?).rows_that_are(true, batch.rows()))
     }
 }
 
@@ -137,12 +148,13 @@ pub fn fold(expression: &Expression) -> Expression {
 }
 
 fn constant_value(expression: &Expression) -> Result<ScalarValue> {
-    let one_row = batch_of(&schema_of([]), Vec::new(), 1)?;
+    let one_row = Batch::new(&schema_of([]), Vec::new(), 1);
     // The result of a cast takes the place of a constant that is about as large.
     let is_cast = matches!(expression.kind, ExpressionKind::Cast { .. });
     let room_bytes = if is_cast { LONE_ROW_BYTES } else { FOLDED_BYTES };
     let mut columns = Projection::new(slice::from_ref(expression))?.evaluate(&one_row, room_bytes)?;
-    only_value(columns.swap_remove(0))
+    let value = columns.swap_remove(0).flatten()?;
+    only_value(value)
 }
 
 /// A column of one row as a constant. A nested one keeps the column's buffers, which were made for many rows.

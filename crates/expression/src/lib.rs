@@ -27,6 +27,7 @@ pub use cast::{
     parse_numeric, parsing_bytes, refuse_finer_times, refuse_invalid_values, shown, time_tz, unwrapped,
     write_date, write_timestamp, zone_abbreviation, zone_label, zone_spelling,
 };
+pub use crossdock_batch::{take, trimmed};
 pub use evaluator::{Evaluator, Projection, fold, only_value};
 pub use functions::seed_draws;
 pub use functions::{
@@ -37,7 +38,6 @@ pub use functions::{
 };
 pub use kernels::membership::pack_long_list;
 pub use kernels::places::places;
-pub use kernels::take::{take, trimmed};
 pub use kernels::temporal::{add_interval, interval_length};
 pub use kernels::text::unshared_bytes;
 pub use program::HOLDS_OR_FAILS;

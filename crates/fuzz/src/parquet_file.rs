@@ -1,6 +1,7 @@
 //! Another program's Parquet file: its footer, its statistics and indexes, and every column.
 
 use arrow::array::RecordBatch;
+use crossdock_batch::flattened;
 use crossdock_datafile::Reader;
 use crossdock_expression::canonical_type;
 use crossdock_plan::{BinaryOperator, Expression, FileSplit, Scan, SourceId, TableColumn, TableRef};
@@ -80,7 +81,10 @@ fn read(input: &[u8]) -> Result<()> {
     let read = |scan: &Scan| {
         let batches =
             reader.scan(scan, vec![FileSplit::whole(file.clone(), 0)], Vec::new(), resources.clone())?;
-        batches.take(MAX_BATCHES).map(|batch| batch.inspect(rows::check_valid)).collect::<Result<Vec<_>>>()
+        flattened(batches)
+            .take(MAX_BATCHES)
+            .map(|batch| batch.inspect(rows::check_valid))
+            .collect::<Result<Vec<_>>>()
     };
     let batches = read(&scan)?;
     // A filter brings in the page indexes, the Bloom filters, and the decoding of only some rows.

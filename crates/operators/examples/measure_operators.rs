@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Decimal128Array, Int32Array, Int64Array, RecordBatch, StringViewArray};
 use arrow::datatypes::DataType;
+use crossdock_batch::BatchStream;
 use crossdock_operators::{KeyFilters, Leaves, execute};
 use crossdock_plan::{
     AggregateCall, BATCH_ROWS, Batches, Expression, Frame, FrameBound, FrameUnits, Join, JoinKey, JoinKind,
@@ -41,12 +42,12 @@ const SPARSE: u32 = 5;
 struct Inputs(Vec<Vec<RecordBatch>>);
 
 impl Leaves for Inputs {
-    fn exchange(&self, source: SourceId, _: &[DataType]) -> Result<Batches> {
-        Ok(Box::new(self.0[source.0 as usize].clone().into_iter().map(Ok)))
+    fn exchange(&self, source: SourceId, _: &[DataType]) -> Result<BatchStream> {
+        Ok(Box::new(self.0[source.0 as usize].clone().into_iter().map(|batch| Ok(batch.into()))))
     }
 
     /// Tests each batch, as a scan would, and then drops it.
-    fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<Batches> {
+    fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<BatchStream> {
         for batch in &self.0[scan.source.0 as usize] {
             key_filters
                 .iter()
@@ -227,7 +228,7 @@ fn main() -> Result<()> {
         for _ in 0..7 {
             let start = thread_nanoseconds();
             execute(&plan, inputs.clone(), &Resources::standalone(share_mib << 20))?
-                .try_for_each(|batch| batch.map(drop))?;
+                .try_for_each(|batch| batch?.columns().map(drop))?;
             times.push((thread_nanoseconds() - start) as f64 / ROWS as f64);
         }
         times.sort_by(f64::total_cmp);

@@ -1,12 +1,11 @@
 //! Measuring, copying and cutting batches, for operators that hold on to rows.
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN, RecordBatch, UInt32Array,
-};
+use arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, RecordBatch, UInt32Array};
 use arrow::compute::{concat, concat_batches};
-use arrow::datatypes::{ByteViewType, DataType};
+use arrow::datatypes::DataType;
+pub(crate) use crossdock_batch::column_bytes;
+use crossdock_batch::{ARRAY_OVERHEAD_BYTES, Batch, BatchStream, take, trimmed};
 use crossdock_exchange::block::own_strings;
-use crossdock_expression::{take, trimmed};
 use crossdock_plan::{BATCH_ROWS, Batches, batch_of};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
@@ -21,46 +20,9 @@ pub(crate) fn batch_bytes(resources: &Resources) -> usize {
     BATCH_BYTES.min(resources.memory_bytes() / 16)
 }
 
-/// Roughly what an array costs beyond its buffers.
-const ARRAY_OVERHEAD_BYTES: usize = 160;
-
-/// A boolean takes one bit in its list, but several bytes whenever the list is gathered or encoded.
-const MIN_ELEMENT_BYTES: usize = 4;
-
 /// What the batch would take if it had buffers of its own, as it has after [`detach`].
 pub(crate) fn bytes_of(batch: &RecordBatch) -> usize {
     batch.columns().iter().map(|column| column_bytes(column)).sum()
-}
-
-pub fn column_bytes(column: &dyn Array) -> usize {
-    let rows = column.len();
-    let values = match column.data_type() {
-        DataType::Utf8View => view_bytes(column.as_string_view()),
-        DataType::BinaryView => view_bytes(column.as_binary_view()),
-        DataType::Boolean => rows / 8,
-        DataType::List(_) => {
-            let list = column.as_list::<i32>();
-            let (first, last) = (list.offsets()[0] as usize, list.offsets()[rows] as usize);
-            4 * rows
-                + column_bytes(&list.values().slice(first, last - first))
-                    .max(MIN_ELEMENT_BYTES * (last - first))
-        }
-        DataType::Map(..) => {
-            let map = column.as_map();
-            let (first, last) = (map.offsets()[0] as usize, map.offsets()[rows] as usize);
-            4 * rows + column_bytes(&map.entries().slice(first, last - first))
-        }
-        DataType::Struct(_) => column.as_struct().columns().iter().map(|field| column_bytes(field)).sum(),
-        other => {
-            other.primitive_width().map_or_else(|| column.get_buffer_memory_size(), |width| width * rows)
-        }
-    };
-    ARRAY_OVERHEAD_BYTES + values + rows / 8
-}
-
-fn view_bytes<T: ByteViewType>(views: &GenericByteViewArray<T>) -> usize {
-    let all_inline = views.data_buffers().is_empty();
-    size_of::<u128>() * views.len() + if all_inline { 0 } else { views.total_buffer_bytes_used() }
 }
 
 /// About what each row adds to [`bytes_of`].
@@ -165,9 +127,15 @@ pub(crate) fn split(batch: RecordBatch, limit_bytes: usize) -> Vec<RecordBatch> 
 }
 
 /// The same rows, with very large batches cut up. Rows may share a long string, which an encoder or a key copies for each.
-pub(crate) fn bounded(input: Batches) -> Batches {
-    Box::new(input.flat_map(|batch| match batch {
-        Ok(batch) => split(batch, 2 * BATCH_BYTES).into_iter().map(Ok).collect(),
+pub(crate) fn bounded(input: BatchStream) -> BatchStream {
+    let cut = |batch: Batch| {
+        if batch.rows() <= BATCH_ROWS && batch.flat_bytes_are_within(2 * BATCH_BYTES) {
+            return Ok(vec![batch]);
+        }
+        Ok(split(batch.flatten()?, 2 * BATCH_BYTES).into_iter().map(Batch::from).collect())
+    };
+    Box::new(input.flat_map(move |batch| match batch.and_then(cut) {
+        Ok(parts) => parts.into_iter().map(Ok).collect(),
         Err(error) => vec![Err(error)],
     }))
 }

@@ -4,7 +4,8 @@
 
 use std::sync::Arc;
 
-use crossdock_plan::{Batches, Relation};
+use crossdock_batch::BatchStream;
+use crossdock_plan::Relation;
 use crossdock_protocol::Result;
 
 use crate::pipeline::{Pipeline, stream};
@@ -13,11 +14,11 @@ use crate::spill::RowStore;
 const GROWTH: usize = 4;
 const MAX_BLOCK_ROWS: usize = 1 << 22;
 
-pub(crate) fn open(input: &Relation, body: &Relation, pipeline: &Pipeline) -> Result<Batches> {
-    let mut rows = pipeline.first_input().open(input)?;
+pub(crate) fn open(input: &Relation, body: &Relation, pipeline: &Pipeline) -> Result<BatchStream> {
+    let mut rows = pipeline.first_input().open_flat(input)?;
     let (schema, body) = (input.schema(), body.clone());
     let pipeline = pipeline.first_input().after(input);
-    let mut output: Batches = Box::new(std::iter::empty());
+    let mut output: BatchStream = Box::new(std::iter::empty());
     let mut wanted_rows = 1;
     // The rows that the input gave before it failed may be all that is needed.
     let mut failure = None;

@@ -1,7 +1,8 @@
 //! Passes each row through several projections.
 
 use arrow::datatypes::SchemaRef;
-use crossdock_plan::{Batches, Expression, batch_of};
+use crossdock_batch::{Batch, BatchStream};
+use crossdock_plan::Expression;
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
@@ -9,11 +10,11 @@ use crate::pipeline::stream;
 use crate::project::Computation;
 
 pub(crate) fn open(
-    mut input: Batches,
+    mut input: BatchStream,
     projections: &[Vec<Expression>],
     schema: SchemaRef,
     resources: &Resources,
-) -> Result<Batches> {
+) -> Result<BatchStream> {
     let computations = projections.iter().map(|columns| Computation::new(columns, resources));
     let mut computations = computations.collect::<Result<Vec<_>>>()?;
     // The current batch, once for each projection that has yet to start on it.
@@ -27,7 +28,7 @@ pub(crate) fn open(
                 turn = 0;
             }
             match computations[turn].next(&mut std::iter::from_fn(|| pending[turn].take().map(Ok)))? {
-                Some((rows, columns)) => return batch_of(&schema, columns, rows.num_rows()).map(Some),
+                Some((rows, columns)) => return Ok(Some(Batch::new(&schema, columns, rows.rows()))),
                 None => turn += 1,
             }
         }

@@ -5,6 +5,7 @@
 //! allocation that finds no memory costs the worker a restart, so such a row must be refused before it is copied.
 
 use arrow::array::ArrayRef;
+use crossdock_batch::BatchStream;
 use crossdock_plan::Batches;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::Resources;
@@ -67,6 +68,16 @@ impl LargeRows {
             .with_hint("Make rows smaller, or give workers more --memory."))
     }
 
+    pub fn checking_encoded(mut self, input: BatchStream) -> BatchStream {
+        Box::new(input.map(move |batch| {
+            let batch = batch?;
+            if batch.rows() <= FEW_ROWS {
+                self.check(batch.flatten()?.columns())?;
+            }
+            Ok(batch)
+        }))
+    }
+
     pub fn checking(mut self, input: Batches) -> Batches {
         Box::new(input.map(move |batch| {
             let batch = batch?;
@@ -77,6 +88,6 @@ impl LargeRows {
 }
 
 /// The same rows, or an error at one that is too large to be written to the exchange.
-pub fn check_for_writing(rows: Batches, resources: &Resources) -> Batches {
-    LargeRows::written(resources).checking(rows)
+pub fn check_for_writing(rows: BatchStream, resources: &Resources) -> BatchStream {
+    LargeRows::written(resources).checking_encoded(rows)
 }

@@ -30,11 +30,14 @@ mod window;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use crossdock_batch::BatchStream;
 use crossdock_plan::{Batches, KeyFilter, Relation, Scan, SourceId, WriteTarget};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
-pub use crate::batch::{column_bytes, detach_column};
+pub use crossdock_batch::column_bytes;
+
+pub use crate::batch::detach_column;
 pub use crate::large_rows::check_for_writing;
 pub use crate::spill::RowStore;
 
@@ -43,9 +46,9 @@ pub type KeyFilters = Vec<(usize, Arc<dyn KeyFilter>)>;
 
 /// The world outside a plan. A leaf may be opened more than once, or never.
 pub trait Leaves: Send + Sync {
-    fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<Batches>;
+    fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<BatchStream>;
 
-    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches>;
+    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<BatchStream>;
 
     /// A number that is the same for two tasks of a stage only if `source` gives them the same rows in
     /// the same order. They then share what a join builds from those. `None` shares nothing.
@@ -58,6 +61,6 @@ pub trait Leaves: Send + Sync {
 
 /// The rows of `relation`, in batches that are never empty. No work is done before the first pull.
 /// What each operator does is recorded in the profile of `resources`.
-pub fn execute(relation: &Relation, leaves: Arc<dyn Leaves>, resources: &Resources) -> Result<Batches> {
+pub fn execute(relation: &Relation, leaves: Arc<dyn Leaves>, resources: &Resources) -> Result<BatchStream> {
     pipeline::Pipeline::new(leaves, resources.clone()).profiled().open(relation)
 }

@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::RecordBatch;
+use crossdock_batch::{Batch, BatchStream, flattened, from_flat};
 use crossdock_expression::{StopCheck, stoppable};
 use crossdock_plan::{Batches, KeyFilter, Relation, Scan};
 use crossdock_protocol::{ErrorKind, Result};
@@ -59,28 +59,35 @@ impl Pipeline {
         Self { previous_round: Some(rows), ..self.clone() }
     }
 
-    pub fn open(&self, relation: &Relation) -> Result<Batches> {
+    pub fn open(&self, relation: &Relation) -> Result<BatchStream> {
         self.open_filtered(relation, Vec::new())
+    }
+
+    /// For an operator that works only on flat columns.
+    pub fn open_flat(&self, relation: &Relation) -> Result<Batches> {
+        self.open(relation).map(flattened)
     }
 
     /// Rows that fail one of `filters` may be left out. Only operators for which that is the same
     /// as leaving out rows of their input pass the filters on.
-    pub fn open_filtered(&self, relation: &Relation, filters: Vec<PromisedFilter>) -> Result<Batches> {
+    pub fn open_filtered(&self, relation: &Relation, filters: Vec<PromisedFilter>) -> Result<BatchStream> {
         self.guarded(relation, || self.open_operator(relation, filters))
     }
 
-    fn open_operator(&self, relation: &Relation, filters: Vec<PromisedFilter>) -> Result<Batches> {
+    fn open_operator(&self, relation: &Relation, filters: Vec<PromisedFilter>) -> Result<BatchStream> {
         let resources = &self.resources;
         let schema = relation.schema();
         let below = self.first_input();
         match relation {
             Relation::Scan(scan) => self.open_scan(scan, filters),
-            Relation::Values(rows) => values::open(rows, schema),
-            Relation::Series { start, step, count } => series::open(*start, *step, *count, schema),
+            Relation::Values(rows) => values::open(rows, schema).map(from_flat),
+            Relation::Series { start, step, count } => {
+                series::open(*start, *step, *count, schema).map(from_flat)
+            }
             Relation::Shared { .. } => Err(ErrorKind::Internal.with("a shared relation was not planned")),
             Relation::Exchange { source, types } => self.leaves.exchange(*source, types),
             Relation::PreviousRound { .. } => match &self.previous_round {
-                Some(rows) => Ok(rows.read()),
+                Some(rows) => Ok(from_flat(rows.read())),
                 None => Err(ErrorKind::Internal.with("a previous round outside a recursion")),
             },
             Relation::Filter { input, predicate } => {
@@ -95,7 +102,7 @@ impl Pipeline {
                 expand::open(below.open(input)?, projections, schema, resources)
             }
             Relation::Unnest { input, lists, series, ordinal } => {
-                unnest::open(below.open(input)?, lists, series, *ordinal, schema)
+                unnest::open(below.open_flat(input)?, lists, series, *ordinal, schema).map(from_flat)
             }
             Relation::Join(plan) => join::open(plan, filters, false, self),
             Relation::Aggregate(plan) => {
@@ -106,16 +113,20 @@ impl Pipeline {
                     }
                     input => below.open_filtered(input, filters)?,
                 };
-                aggregate::open(input, plan, schema, resources)
+                aggregate::open(flattened(input), plan, schema, resources).map(from_flat)
             }
-            Relation::Window(plan) => window::open(below.open(&plan.input)?, plan, schema, resources),
-            Relation::Shortlist(plan) => shortlist::open(below.open(&plan.input)?, plan, resources),
+            Relation::Window(plan) => {
+                window::open(below.open_flat(&plan.input)?, plan, schema, resources).map(from_flat)
+            }
+            Relation::Shortlist(plan) => {
+                shortlist::open(below.open_flat(&plan.input)?, plan, resources).map(from_flat)
+            }
             Relation::Sort { input, keys, limit } => {
-                sort::open(below.open(input)?, keys, *limit, schema, resources)
+                sort::open(below.open_flat(input)?, keys, *limit, schema, resources).map(from_flat)
             }
             Relation::Limit { input, skip, fetch } => limit::open(below.open(input)?, *skip, *fetch),
             Relation::LimitBy { input, counts } => {
-                limit::open_by(below.open(input)?, below.after(input).open(counts)?)
+                limit::open_by(below.open(input)?, below.after(input).open_flat(counts)?)
             }
             Relation::Union(inputs) => {
                 let mut pipeline = below;
@@ -126,15 +137,20 @@ impl Pipeline {
                 }
                 union::open(branches)
             }
-            Relation::Recursion(plan) => recursion::open(plan, schema, self),
+            Relation::Recursion(plan) => recursion::open(plan, schema, self).map(from_flat),
             Relation::InBlocks { input, body } => blocks::open(input, body, self),
-            Relation::Write { input, target } => self
-                .leaves
-                .write(LargeRows::encoded(resources).checking(batch::bounded(below.open(input)?)), target),
+            Relation::Write { input, target } => {
+                let rows = flattened(batch::bounded(below.open(input)?));
+                self.leaves.write(LargeRows::encoded(resources).checking(rows), target).map(from_flat)
+            }
         }
     }
 
-    fn guarded(&self, relation: &Relation, open: impl FnOnce() -> Result<Batches>) -> Result<Batches> {
+    fn guarded(
+        &self,
+        relation: &Relation,
+        open: impl FnOnce() -> Result<BatchStream>,
+    ) -> Result<BatchStream> {
         self.resources.check()?;
         let operator = match self.position {
             Some(position) => self.resources.as_operator(position, open)?,
@@ -153,7 +169,7 @@ impl Pipeline {
 
     /// The scan starts at the first pull, when its filters are known. Until then a stand-in keeps
     /// its place in the memory share.
-    fn open_scan(&self, scan: &Scan, filters: Vec<PromisedFilter>) -> Result<Batches> {
+    fn open_scan(&self, scan: &Scan, filters: Vec<PromisedFilter>) -> Result<BatchStream> {
         let (scan, leaves) = (scan.clone(), self.leaves.clone());
         let stand_in = self.resources.reservation("scan");
         Ok(deferred(move || {
@@ -195,14 +211,19 @@ pub(crate) fn move_filters(
     filters.into_iter().filter_map(moved).collect()
 }
 
+/// A stream of batches, whether encoded or flat.
+type Stream<T> = Box<dyn Iterator<Item = Result<T>> + Send>;
+
 /// Calls `start` at the first pull. For an operator that reads all its input before it emits.
-pub(crate) fn deferred(start: impl FnOnce() -> Result<Batches> + Send + 'static) -> Batches {
+pub(crate) fn deferred<T: Send + 'static>(
+    start: impl FnOnce() -> Result<Stream<T>> + Send + 'static,
+) -> Stream<T> {
     let start = || start().unwrap_or_else(|error| Box::new(std::iter::once(Err(error))));
     Box::new(std::iter::once_with(start).flatten())
 }
 
 /// Makes a stream of a function that returns `None` at the end.
-pub(crate) fn stream(mut next: impl FnMut() -> Result<Option<RecordBatch>> + Send + 'static) -> Batches {
+pub(crate) fn stream<T>(mut next: impl FnMut() -> Result<Option<T>> + Send + 'static) -> Stream<T> {
     Box::new(std::iter::from_fn(move || next().transpose()))
 }
 
@@ -210,21 +231,21 @@ pub(crate) fn stream(mut next: impl FnMut() -> Result<Option<RecordBatch>> + Sen
 /// and files as soon as it ends.
 struct Guard {
     position: Option<usize>,
-    operator: Option<Batches>,
+    operator: Option<BatchStream>,
     name: &'static str,
     resources: Resources,
     check: StopCheck,
 }
 
 impl Guard {
-    fn pull(&mut self) -> Option<Result<RecordBatch>> {
+    fn pull(&mut self) -> Option<Result<Batch>> {
         loop {
             let operator = self.operator.as_mut()?;
             let next = |()| {
                 self.resources.during(self.name, || stoppable(&self.check, || operator.next().transpose()))
             };
             match self.resources.check().and_then(next) {
-                Ok(Some(batch)) if batch.num_rows() == 0 => {}
+                Ok(Some(batch)) if batch.rows() == 0 => {}
                 Ok(Some(batch)) => return Some(Ok(batch)),
                 ended => {
                     self.operator = None;
@@ -236,7 +257,7 @@ impl Guard {
 }
 
 impl Iterator for Guard {
-    type Item = Result<RecordBatch>;
+    type Item = Result<Batch>;
 
     fn next(&mut self) -> Option<Self::Item> {
         let Some(position) = self.position else { return self.pull() };
@@ -244,7 +265,7 @@ impl Iterator for Guard {
         resources.as_operator(position, || {
             let next = self.pull();
             if let Some(Ok(batch)) = &next {
-                resources.record_output(batch.num_rows());
+                resources.record_output(batch.rows());
             }
             next
         })

@@ -2,24 +2,25 @@
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
+use crossdock_batch::{Batch, BatchStream, Column, flatten_all};
 use crossdock_expression::Projection;
-use crossdock_plan::{Batches, Expression, batch_of};
+use crossdock_plan::{Batches, Expression};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{Reservation, Resources};
 
-use crate::batch::{BATCH_BYTES, column_bytes};
+use crate::batch::BATCH_BYTES;
 use crate::pipeline::stream;
 
 pub(crate) fn open(
-    mut input: Batches,
+    mut input: BatchStream,
     columns: &[Expression],
     schema: SchemaRef,
     resources: &Resources,
-) -> Result<Batches> {
+) -> Result<BatchStream> {
     let mut computation = Computation::new(columns, resources)?;
     Ok(stream(move || {
         let Some((rows, columns)) = computation.next(&mut input)? else { return Ok(None) };
-        batch_of(&schema, columns, rows.num_rows()).map(Some)
+        Ok(Some(Batch::new(&schema, columns, rows.rows())))
     }))
 }
 
@@ -29,7 +30,7 @@ pub(crate) fn open(
 pub(crate) struct Computation {
     projection: Projection,
     resources: Resources,
-    unread: Option<RecordBatch>,
+    unread: Option<Batch>,
     /// A volatile expression is not tried again after it has failed, or it would be drawn until it passes.
     is_volatile: bool,
     /// Halved when a slice proves too wide or fails, and slowly raised again.
@@ -72,16 +73,15 @@ impl Computation {
     /// The next few rows of `input`, and the expressions' values for them.
     pub fn next(
         &mut self,
-        input: &mut impl Iterator<Item = Result<RecordBatch>>,
-    ) -> Result<Option<(RecordBatch, Vec<ArrayRef>)>> {
+        input: &mut impl Iterator<Item = Result<Batch>>,
+    ) -> Result<Option<(Batch, Vec<Column>)>> {
         self.large_row = None;
         let Some(batch) = self.unread.take().map(Ok).or_else(|| input.next()).transpose()? else {
             return Ok(None);
         };
         loop {
             self.resources.check()?;
-            let (rows, all_rows) =
-                (batch.num_rows().min(self.slice_rows).min(self.most_rows), batch.num_rows());
+            let (rows, all_rows) = (batch.rows().min(self.slice_rows).min(self.most_rows), batch.rows());
             let slice = if rows == all_rows { batch.clone() } else { batch.slice(0, rows) };
             let columns = match self.projection.evaluate(&slice, BATCH_BYTES) {
                 Err(error) if rows > 1 && (error.kind == ErrorKind::OutOfMemory || !self.is_volatile) => {
@@ -97,10 +97,16 @@ impl Computation {
         }
     }
 
-    fn evaluate_large_row(&mut self, row: &RecordBatch) -> Result<Vec<ArrayRef>> {
+    /// [`Self::next`] for an operator that works only on flat columns.
+    pub fn next_flat(&mut self, input: &mut Batches) -> Result<Option<(RecordBatch, Vec<ArrayRef>)>> {
+        let next = self.next(&mut input.map(|batch| batch.map(Batch::from)))?;
+        next.map(|(rows, columns)| Ok((rows.flatten()?, flatten_all(&columns)?))).transpose()
+    }
+
+    fn evaluate_large_row(&mut self, row: &Batch) -> Result<Vec<Column>> {
         let memory = self.large_row.insert(self.resources.reservation("an expression"));
         let columns = self.projection.evaluate_large_row(row, memory)?;
-        memory.resize(columns.iter().map(|column| column_bytes(column)).sum())?;
+        memory.resize(columns.iter().map(Column::flat_bytes).sum())?;
         Ok(columns)
     }
 }

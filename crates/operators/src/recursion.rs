@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use arrow::array::{Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
+use crossdock_batch::{BatchStream, from_flat};
 use crossdock_keys::KeyEncoder;
 use crossdock_plan::{
     Aggregate, AggregatePhase, Batches, Join, JoinKey, JoinKind, Recursion, Relation, Scan, Side, SourceId,
@@ -31,7 +32,7 @@ pub(crate) fn open(plan: &Recursion, output: SchemaRef, pipeline: &Pipeline) -> 
     let resources = &pipeline.resources;
     let mut rounds = Rounds {
         large_rows: LargeRows::held(resources),
-        rows: pipeline.first_input().open(&plan.seed)?,
+        rows: pipeline.first_input().open_flat(&plan.seed)?,
         step: plan.step.clone(),
         round: RowStore::new(schema.clone(), "recursion", resources),
         seen: plan.distinct.then(|| Seen::new(plan.seed.types(), schema.clone(), resources)).transpose()?,
@@ -108,7 +109,7 @@ impl Rounds {
             }
             let next_round = RowStore::new(self.schema.clone(), "recursion", &self.pipeline.resources);
             let previous = Arc::new(std::mem::replace(&mut self.round, next_round));
-            self.rows = self.pipeline.with_previous_round(previous).open(&self.step)?;
+            self.rows = self.pipeline.with_previous_round(previous).open_flat(&self.step)?;
             self.rows_are_new = false;
         }
     }
@@ -208,18 +209,19 @@ impl Seen {
             phase: AggregatePhase::Complete,
         };
         let leaves = SpilledLeaves([candidates, self.spill.clone()]);
-        Pipeline::new(Arc::new(leaves), self.resources.clone()).open(&Relation::Aggregate(Box::new(distinct)))
+        Pipeline::new(Arc::new(leaves), self.resources.clone())
+            .open_flat(&Relation::Aggregate(Box::new(distinct)))
     }
 }
 
 struct SpilledLeaves([Spill; 2]);
 
 impl Leaves for SpilledLeaves {
-    fn exchange(&self, source: SourceId, _: &[DataType]) -> Result<Batches> {
-        Ok(self.0[source.0 as usize].read())
+    fn exchange(&self, source: SourceId, _: &[DataType]) -> Result<BatchStream> {
+        Ok(from_flat(self.0[source.0 as usize].read()))
     }
 
-    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<Batches> {
+    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<BatchStream> {
         Err(ErrorKind::Internal.with("spilled rows are not a table"))
     }
 

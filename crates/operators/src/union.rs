@@ -1,8 +1,8 @@
 //! One input after another.
 
-use crossdock_plan::Batches;
+use crossdock_batch::BatchStream;
 use crossdock_protocol::Result;
 
-pub(crate) fn open(inputs: Vec<Batches>) -> Result<Batches> {
+pub(crate) fn open(inputs: Vec<BatchStream>) -> Result<BatchStream> {
     Ok(Box::new(inputs.into_iter().flatten()))
 }

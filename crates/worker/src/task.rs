@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use crossdock_batch::{BatchStream, from_flat};
 use crossdock_exchange::{Destination, Exchange, Writer};
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Scan, Source, SourceId, Task, WriteTarget};
@@ -29,7 +30,7 @@ pub(crate) fn run(assignment: Assignment, clients: Arc<Clients>, resources: &Res
     let leaves = TaskLeaves { attempt, sources, clients, exchange, priority, resources: resources.clone() };
     let rows = crossdock_operators::execute(&fragment, Arc::new(leaves), resources)?;
     for batch in crossdock_operators::check_for_writing(rows, resources) {
-        writer.write(&batch?)?;
+        writer.write(&batch?.flatten()?)?;
     }
     writer.finish()
 }
@@ -44,7 +45,7 @@ struct TaskLeaves {
 }
 
 impl Leaves for TaskLeaves {
-    fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<Batches> {
+    fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<BatchStream> {
         let Some(Source::Files(splits)) = self.sources.get(&scan.source) else {
             return Err(missing(scan.source));
         };
@@ -55,12 +56,18 @@ impl Leaves for TaskLeaves {
         reader.scan(scan, splits.clone(), key_filters, self.resources.clone())
     }
 
-    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
+    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<BatchStream> {
         let Some(Source::Pieces { pieces, range }) = self.sources.get(&source) else {
             return Err(missing(source));
         };
         let exchange = self.exchange.clone();
-        Ok(crossdock_exchange::read(pieces.clone(), range.clone(), types, exchange, self.resources.clone()))
+        Ok(from_flat(crossdock_exchange::read(
+            pieces.clone(),
+            range.clone(),
+            types,
+            exchange,
+            self.resources.clone(),
+        )))
     }
 
     fn fingerprint(&self, source: SourceId) -> Option<u128> {

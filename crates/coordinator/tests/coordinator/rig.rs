@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Int64Type};
+use crossdock_batch::{BatchStream, from_flat};
 use crossdock_coordinator::{Coordinator, CoordinatorConfig, Pinned, QueryControl, Results, Tuning};
 use crossdock_exchange::{Destination, Exchange, Writer, spool};
 use crossdock_operators::{KeyFilters, Leaves};
@@ -252,7 +253,7 @@ impl Puppet {
             )?;
             let leaves = Arc::new(Exchanges(task, storage, resources.clone()));
             crossdock_operators::execute(&fragment, leaves, &resources)?
-                .try_for_each(|batch| writer.write(&batch?))?;
+                .try_for_each(|batch| writer.write(&batch?.flatten()?))?;
             writer.finish()
         };
         tokio::task::spawn_blocking(work).await.unwrap()
@@ -323,14 +324,20 @@ fn seven() -> RecordBatch {
 struct Exchanges(Task, Storage, Resources);
 
 impl Leaves for Exchanges {
-    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
+    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<BatchStream> {
         let Source::Pieces { pieces, range } = self.0.sources[&source].clone() else { unreachable!() };
-        Ok(crossdock_exchange::read(pieces, range, types, Exchange::new(self.1.clone()), self.2.clone()))
+        Ok(from_flat(crossdock_exchange::read(
+            pieces,
+            range,
+            types,
+            Exchange::new(self.1.clone()),
+            self.2.clone(),
+        )))
     }
 
     /// Every scan finds one row, which holds 7.
-    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<Batches> {
-        Ok(Box::new(std::iter::once(Ok(seven()))))
+    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<BatchStream> {
+        Ok(Box::new(std::iter::once(Ok(seven().into()))))
     }
 
     fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {

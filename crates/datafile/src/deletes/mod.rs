@@ -9,6 +9,7 @@ mod positions;
 
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
+use crossdock_batch::flattened;
 use crossdock_plan::{Batches, Expression, FileSplit, Scan, SourceId, TableColumn, TableFiles, TableRef};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
@@ -93,6 +94,6 @@ impl Source {
             filter,
             output: (0..columns.len()).collect(),
         };
-        self.reader.scan(&scan, splits, Vec::new(), self.resources.clone())
+        self.reader.scan(&scan, splits, Vec::new(), self.resources.clone()).map(flattened)
     }
 }

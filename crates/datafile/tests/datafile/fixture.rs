@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::compute::{concat_batches, filter_record_batch};
 use arrow::datatypes::{DataType, Int32Type};
+use crossdock_batch::{BatchStream, flattened};
 use crossdock_datafile::Reader;
 use crossdock_expression::{Evaluator, canonical_type, cast};
 use crossdock_plan::*;
@@ -169,9 +170,9 @@ impl File {
     }
 }
 
-pub fn gather(scan: &Scan, batches: Batches) -> Result<RecordBatch> {
+pub fn gather(scan: &Scan, batches: BatchStream) -> Result<RecordBatch> {
     let schema = schema_of(scan.output.iter().map(|&column| scan.columns[column].data_type.clone()));
-    Ok(concat_batches(&schema, &batches.collect::<Result<Vec<_>>>()?)?)
+    Ok(concat_batches(&schema, &flattened(batches).collect::<Result<Vec<_>>>()?)?)
 }
 
 /// `value` is converted to the type of `left`.

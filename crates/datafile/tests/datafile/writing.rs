@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::compute::{concat_batches, sort_to_indices, take_record_batch};
+use crossdock_batch::flattened;
 use crossdock_datafile::{Reader, WrittenFile, transform, write};
 use crossdock_plan::BinaryOperator::Equal;
 use crossdock_plan::{FileSplit, PartitionKey, Transform, WriteTarget};
@@ -25,6 +26,7 @@ fn write_and_read_back(partitioning: Vec<PartitionKey>, memory_bytes: usize) -> 
     let batches = source
         .reader
         .scan(&scan, vec![source.whole.clone()], Vec::new(), Resources::standalone(ROOMY))
+        .map(flattened)
         .unwrap();
     let target = WriteTarget {
         folder: storage.url_of("tables"),

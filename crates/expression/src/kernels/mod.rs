@@ -7,7 +7,6 @@ pub mod decimal;
 pub mod membership;
 pub mod numeric;
 pub mod places;
-pub mod take;
 pub mod temporal;
 pub mod text;
 

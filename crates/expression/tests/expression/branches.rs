@@ -131,7 +131,8 @@ fn equal_expressions_are_computed_once_unless_they_are_volatile() {
     let random = Expression { kind, operands: vec![], data_type: DataType::Float64 };
     let test = Expression::predicate(Expression::column(0, Int32), Less, Expression::column(1, Int32));
     let projection = Projection::new(&[test.clone(), test, random.clone(), random]).unwrap();
-    let columns = projection.evaluate(&batch(&columns_of(&[[Some(1); 3]; 9])), 0).unwrap();
+    let columns = projection.evaluate(&batch(&columns_of(&[[Some(1); 3]; 9])).into(), 0).unwrap();
+    let columns = crossdock_batch::flatten_all(&columns).unwrap();
     assert!(Arc::ptr_eq(&columns[0], &columns[1]));
     assert_ne!(&columns[2], &columns[3]);
 }

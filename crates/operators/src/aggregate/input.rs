@@ -123,7 +123,7 @@ impl Input {
             return Ok(Some(chunk));
         }
         let next = match &mut self.computation {
-            Some(computation) => computation.next(&mut self.batches)?,
+            Some(computation) => computation.next_flat(&mut self.batches)?,
             None => self.batches.next().transpose()?.map(|batch| (batch.clone(), batch.columns().to_vec())),
         };
         let Some((batch, columns)) = next else { return Ok(None) };

@@ -27,6 +27,7 @@ use std::sync::Arc;
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
+use crossdock_batch::{BatchStream, flattened, from_flat};
 use crossdock_plan::{Batches, Join, Side};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
@@ -62,7 +63,7 @@ pub(crate) fn open(
     filters: Vec<PromisedFilter>,
     number_build_rows: bool,
     pipeline: &Pipeline,
-) -> Result<Batches> {
+) -> Result<BatchStream> {
     let shape = Arc::new(Shape::new(plan, number_build_rows, &pipeline.resources)?);
     let (build_side, probe_side) = (plan.build, plan.build.other());
     // Dropping a row early must not turn a row of the other side into an unmatched one that is kept.
@@ -88,8 +89,10 @@ pub(crate) fn open(
     probe_filters.extend(promises.iter().map(|(_, promise)| promise.clone()));
 
     let open_side = |side, filters| match side {
-        Side::Left => pipeline.first_input().open_filtered(&plan.left, filters),
-        Side::Right => pipeline.first_input().after(&plan.left).open_filtered(&plan.right, filters),
+        Side::Left => pipeline.first_input().open_filtered(&plan.left, filters).map(flattened),
+        Side::Right => {
+            pipeline.first_input().after(&plan.left).open_filtered(&plan.right, filters).map(flattened)
+        }
     };
     let inputs = Inputs {
         build_side,
@@ -109,7 +112,7 @@ pub(crate) fn open(
         probe: None,
         ready: Vec::new().into_iter(),
     };
-    Ok(stream(move || join.next()))
+    Ok(from_flat(stream(move || join.next())))
 }
 
 /// `None` if the table cannot be shared. A search among ranges changes it while probing, and so does a

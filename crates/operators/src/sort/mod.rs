@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use crossdock_batch::{flattened, from_flat};
 use crossdock_keys::KeyEncoder;
 use crossdock_plan::{BATCH_ROWS, Batches, SortKey};
 use crossdock_protocol::Result;
@@ -31,7 +32,9 @@ pub(crate) fn open(
     schema: SchemaRef,
     resources: &Resources,
 ) -> Result<Batches> {
-    let Some(&first_key) = keys.first() else { return limit::open(input, 0, limit) };
+    let Some(&first_key) = keys.first() else {
+        return limit::open(from_flat(input), 0, limit).map(flattened);
+    };
     let types: Vec<_> = schema.fields().iter().map(|field| field.data_type().clone()).collect();
     let sorting = Sorting {
         encoder: KeyEncoder::sorting(keys, &types)?,

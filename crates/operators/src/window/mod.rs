@@ -183,11 +183,11 @@ impl Windowing {
 
     /// The next rows, and their arguments.
     fn read(&mut self) -> Result<Option<(RecordBatch, Vec<ArrayRef>)>> {
-        match self.arguments.next(&mut self.input) {
+        match self.arguments.next_flat(&mut self.input) {
             Err(_) if self.arguments.has_unread_rows() && !self.derived.is_deferring => {
                 self.derived.is_deferring = true;
                 self.arguments.retry_with(&self.derived.arguments())?;
-                self.arguments.next(&mut self.input)
+                self.arguments.next_flat(&mut self.input)
             }
             outcome => outcome,
         }

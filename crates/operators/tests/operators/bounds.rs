@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, StringViewArray};
 use arrow::datatypes::DataType::{self, Int64, Utf8View};
+use crossdock_batch::{Batch, BatchStream};
 use crossdock_operators::{KeyFilters, Leaves, execute};
 use crossdock_plan::{
     AggregateCall, BATCH_ROWS, Batches, BinaryOperator, Expression, ExpressionKind, Frame, FrameBound,
@@ -67,7 +68,7 @@ fn generated(thousands: u32) -> Relation {
 }
 
 impl Leaves for Generated {
-    fn exchange(&self, source: SourceId, _: &[DataType]) -> Result<Batches> {
+    fn exchange(&self, source: SourceId, _: &[DataType]) -> Result<BatchStream> {
         let (rows, text_bytes) = (source.0 as usize * 1000, self.text_bytes);
         let step = BATCH_ROWS.min((1 << 19) / text_bytes);
         Ok(Box::new((0..rows).step_by(step).map(move |start| {
@@ -79,11 +80,11 @@ impl Leaves for Generated {
                 Arc::new(Int64Array::from_value(1, keys.len())),
                 Arc::new(StringViewArray::from_iter_values(text)),
             ];
-            batch_of(&schema_of(TYPES), columns, keys.len())
+            batch_of(&schema_of(TYPES), columns, keys.len()).map(Batch::from)
         })))
     }
 
-    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<Batches> {
+    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<BatchStream> {
         unreachable!("these tests only read exchanges")
     }
 
@@ -140,7 +141,7 @@ fn check_memory(plan: &Relation, text_bytes: usize, expected_rows: usize, spills
     let before = LIVE_BYTES.get();
     PEAK_BYTES.set(before);
     let batches = execute(plan, Arc::new(Generated { text_bytes }), &resources).unwrap();
-    let rows: usize = batches.map(|batch| batch.unwrap().num_rows()).sum();
+    let rows: usize = batches.map(|batch| batch.unwrap().flatten().unwrap().num_rows()).sum();
     let (peak, usage) = ((PEAK_BYTES.get() - before) as u64, resources.usage());
     println!("{} KiB were allocated, and {} reserved", peak >> 10, usage.peak_memory_bytes >> 10);
     assert_eq!((rows, usage.spilled_bytes > 0), (expected_rows, spills));

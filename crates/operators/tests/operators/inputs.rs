@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use arrow::array::{Array, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::DataType;
+use crossdock_batch::testing::Scrambler;
+use crossdock_batch::{BatchStream, flattened};
 use crossdock_operators::{KeyFilters, Leaves, execute};
 use crossdock_plan::{BATCH_ROWS, Batches, Relation, Scan, SourceId, TableColumn, TableRef, WriteTarget};
 use crossdock_protocol::Result;
@@ -36,6 +38,8 @@ pub struct Inputs {
     batches: Vec<Vec<RecordBatch>>,
     /// For each input, after key filters.
     rows_read: Arc<Vec<AtomicUsize>>,
+    /// Each scan gives its batches other encodings.
+    next_seed: AtomicUsize,
 }
 
 pub struct Outcome {
@@ -46,14 +50,19 @@ pub struct Outcome {
 
 impl Inputs {
     pub fn new(batches: Vec<Vec<RecordBatch>>) -> Arc<Self> {
-        Arc::new(Self { rows_read: Arc::new(batches.iter().map(|_| AtomicUsize::new(0)).collect()), batches })
+        let next_seed = AtomicUsize::new(batches.iter().flatten().map(RecordBatch::num_rows).sum());
+        Arc::new(Self {
+            next_seed,
+            rows_read: Arc::new(batches.iter().map(|_| AtomicUsize::new(0)).collect()),
+            batches,
+        })
     }
 
     pub fn run(self: &Arc<Self>, plan: &Relation, memory_bytes: usize) -> Result<Outcome> {
         self.rows_read.iter().for_each(|rows| rows.store(0, Relaxed));
         let resources = Resources::standalone(memory_bytes);
         let mut rows = Vec::new();
-        for batch in execute(plan, self.clone(), &resources)? {
+        for batch in flattened(execute(plan, self.clone(), &resources)?) {
             let batch = batch?;
             assert!((1..=BATCH_ROWS).contains(&batch.num_rows()));
             assert_eq!(batch.schema(), plan.schema());
@@ -65,8 +74,9 @@ impl Inputs {
 }
 
 impl Leaves for Inputs {
-    fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<Batches> {
+    fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<BatchStream> {
         let (source, rows_read) = (scan.source.0 as usize, self.rows_read.clone());
+        let mut scrambler = Scrambler::new(self.next_seed.fetch_add(1, Relaxed) as u64);
         Ok(Box::new(self.batches[source].clone().into_iter().map(move |mut batch| {
             for (column, filter) in &key_filters {
                 batch = filter_record_batch(&batch, &filter.may_match(batch.column(*column))?)?;
@@ -78,11 +88,11 @@ impl Leaves for Inputs {
                 }
             }
             rows_read[source].fetch_add(batch.num_rows(), Relaxed);
-            Ok(batch)
+            Ok(scrambler.batch(&batch))
         })))
     }
 
-    fn exchange(&self, _: SourceId, _: &[DataType]) -> Result<Batches> {
+    fn exchange(&self, _: SourceId, _: &[DataType]) -> Result<BatchStream> {
         unreachable!("these tests only scan")
     }
 

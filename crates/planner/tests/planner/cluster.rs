@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::{cast, concat_batches};
 use arrow::datatypes::{DataType, Int64Type};
+use crossdock_batch::{BatchStream, flattened, from_flat};
 use crossdock_exchange::{Destination, Exchange};
 use crossdock_operators::{KeyFilters, Leaves, execute};
 use crossdock_plan::*;
@@ -162,7 +163,7 @@ impl Tables {
         storage: &Storage,
     ) -> Batches {
         let leaves = TaskLeaves { tables: self.clone(), sources, storage: storage.clone() };
-        execute(fragment, Arc::new(leaves), &resources()).unwrap()
+        flattened(execute(fragment, Arc::new(leaves), &resources()).unwrap())
     }
 
     /// A split's byte range stands for its rows.
@@ -190,21 +191,27 @@ struct TaskLeaves {
 }
 
 impl Leaves for TaskLeaves {
-    fn scan(&self, scan: &Scan, _: KeyFilters) -> Result<Batches> {
+    fn scan(&self, scan: &Scan, _: KeyFilters) -> Result<BatchStream> {
         let Source::Files(splits) = self.sources[&scan.source].clone() else { panic!("a scan needs files") };
         let table = self.tables.0[&scan.source].clone();
         Ok(Box::new(
             splits
                 .into_iter()
-                .map(move |split| Ok(table.slice(split.range.start as usize, split.rows as usize))),
+                .map(move |split| Ok(table.slice(split.range.start as usize, split.rows as usize).into())),
         ))
     }
 
-    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
+    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<BatchStream> {
         let Source::Pieces { pieces, range } = self.sources[&source].clone() else {
             panic!("an exchange needs pieces")
         };
-        Ok(crossdock_exchange::read(pieces, range, types, Exchange::new(self.storage.clone()), resources()))
+        Ok(from_flat(crossdock_exchange::read(
+            pieces,
+            range,
+            types,
+            Exchange::new(self.storage.clone()),
+            resources(),
+        )))
     }
 
     fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, Schema};
+use crossdock_batch::{BatchStream, flattened};
 use crossdock_expression::zone_label;
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Query, Relation, Rows, Scan, SourceId, SqlType, WriteTarget};
@@ -117,7 +118,7 @@ fn execute(query: Query) -> Result<RecordBatch> {
             Arc::new(NoLeaves),
             &Resources::standalone(MEMORY_BYTES),
         )?;
-        results.push(concat_batches(&relation.schema(), &batches.collect::<Result<Vec<_>>>()?)?);
+        results.push(concat_batches(&relation.schema(), &flattened(batches).collect::<Result<Vec<_>>>()?)?);
     }
     Ok(results.pop().unwrap())
 }
@@ -133,11 +134,11 @@ fn answer(batch: &RecordBatch, is_number: Vec<bool>) -> Result<Answer> {
 struct NoLeaves;
 
 impl Leaves for NoLeaves {
-    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<Batches> {
+    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<BatchStream> {
         unreachable!("every table is in memory")
     }
 
-    fn exchange(&self, _: SourceId, _: &[DataType]) -> Result<Batches> {
+    fn exchange(&self, _: SourceId, _: &[DataType]) -> Result<BatchStream> {
         unreachable!("there is one stage")
     }
 

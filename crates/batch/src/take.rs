@@ -6,10 +6,12 @@ use arrow::array::{
     Array, ArrayRef, ArrowPrimitiveType, AsArray, ListArray, MapArray, PrimitiveArray, StructArray,
     new_null_array,
 };
-use arrow::buffer::OffsetBuffer;
+use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::compute::interleave;
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::error::ArrowError;
+
+use crate::flags::{flags_of, only_if_any};
 
 /// Like Arrow's `take`, which allocates the average list for every index, nulls included. One long list among
 /// a few short ones would then take gigabytes, whichever of them are picked.
@@ -53,4 +55,29 @@ pub fn trimmed(array: &ArrayRef) -> ArrayRef {
         }
         _ => array.clone(),
     }
+}
+
+/// The value at each of `rows`.
+pub fn take_values<T: Copy>(values: &[T], rows: &[u32]) -> Vec<T> {
+    rows.iter().map(|&row| values[row as usize]).collect()
+}
+
+/// The flag at each of `rows`.
+pub fn take_flags(flags: &BooleanBuffer, rows: &[u32]) -> BooleanBuffer {
+    let bytes = flags.values();
+    let offset = flags.offset();
+    if flags.len() <= u32::BITS as usize {
+        // A few flags fit in a register, and shifts of it can be vectorised.
+        let all = flags.bit_chunks().remainder_bits() as u32;
+        return flags_of(rows, |row| all.wrapping_shr(row) & 1 == 1);
+    }
+    flags_of(rows, |row| {
+        let bit = offset + row as usize;
+        bytes[bit / 8] >> (bit % 8) & 1 == 1
+    })
+}
+
+/// The nulls among `rows`, if there are any.
+pub fn take_nulls(nulls: Option<&NullBuffer>, rows: &[u32]) -> Option<NullBuffer> {
+    only_if_any(Some(NullBuffer::new(take_flags(nulls?.inner(), rows))))
 }
