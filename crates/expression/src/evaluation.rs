@@ -7,19 +7,22 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, UInt32Array};
+use arrow::array::{BooleanArray, BooleanBufferBuilder};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_batch::{Batch, Column, Entries, set_rows};
+use crossdock_plan::UnaryOperator;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use hashbrown::HashMap;
 use itertools::Itertools;
 
 use crate::cast::{cast, cast_bytes, try_cast};
-use crate::kernels::{self, Room, choose::choose, text::variable_bytes};
-use crate::program::{Node, NodeId, Operation, Program};
+use crate::dictionaries::{self, Verdicts};
+use crate::kernels::{self, Room, choose::choose, narrow, text::variable_bytes};
+use crate::program::{Inputs, Node, NodeId, Operation, Program};
 use crate::repeats::Repeats;
 use crate::stop;
-use crate::take;
-use crate::value::Value;
+use crate::value::{Value, valid_rows};
 
 /// Even a cheap branch is run on its own rows when fewer than one in this many reach it.
 const SPARSE: usize = 16;
@@ -29,77 +32,175 @@ const DATA_EXCEPTION: &str = "22";
 
 pub(crate) struct Evaluation<'a> {
     program: &'a Program,
+    verdicts: &'a Verdicts,
     source: Source<'a>,
     rows: usize,
     /// The values of nodes that are read more than once.
-    computed: Vec<Option<Value>>,
+    computed: HashMap<NodeId, Column>,
+    /// The flat forms of those values, once a kernel has needed them.
+    flattened: HashMap<NodeId, Value>,
     room: &'a Room,
     /// Some caller will run this again if it fails, so nothing below needs to.
     speculating: bool,
 }
 
 enum Source<'a> {
-    Batch(&'a [ArrayRef]),
-    Subset { parent: &'a Evaluation<'a>, rows: UInt32Array },
+    Batch(&'a Batch),
+    Subset {
+        parent: &'a Evaluation<'a>,
+        rows: &'a [u32],
+    },
+    /// Some entries of the only column that an expression reads.
+    Entries(&'a Column),
+}
+
+impl Source<'_> {
+    /// The entries of an input column, if it is dictionary-encoded.
+    fn entries(&self, column: usize) -> Option<&Entries> {
+        match self {
+            Self::Batch(batch) => match batch.stored_columns().get(column)? {
+                Column::Dictionary(dictionary) => Some(dictionary.entries()),
+                _ => None,
+            },
+            Self::Subset { parent, .. } => parent.source.entries(column),
+            Self::Entries(_) => None,
+        }
+    }
+
+    fn column(&self, index: usize) -> Result<Column> {
+        match self {
+            Self::Batch(batch) if index < batch.stored_columns().len() => batch.column(index),
+            Self::Batch(_) => Err(misfit()),
+            Self::Subset { parent, rows } => parent.source.column(index)?.take(rows),
+            Self::Entries(column) => Ok((*column).clone()),
+        }
+    }
 }
 
 impl<'a> Evaluation<'a> {
-    pub fn new(program: &'a Program, columns: &'a [ArrayRef], rows: usize, room: &'a Room) -> Self {
-        let computed = vec![None; program.nodes.len()];
-        Self { program, source: Source::Batch(columns), rows, computed, room, speculating: false }
+    pub fn new(program: &'a Program, verdicts: &'a Verdicts, batch: &'a Batch, room: &'a Room) -> Self {
+        Self {
+            program,
+            verdicts,
+            source: Source::Batch(batch),
+            rows: batch.rows(),
+            computed: HashMap::new(),
+            flattened: HashMap::new(),
+            room,
+            speculating: false,
+        }
     }
 
-    pub fn value(&mut self, id: NodeId) -> Result<Value> {
-        if let Some(value) = self.known(id)? {
-            return Ok(value);
-        }
+    /// An evaluation of the same program over other rows.
+    fn over<'b>(&'b self, source: Source<'b>, rows: usize) -> Evaluation<'b> {
+        Evaluation { source, rows, computed: HashMap::new(), flattened: HashMap::new(), ..*self }
+    }
+
+    fn subset<'b>(&'b self, rows: &'b [u32]) -> Evaluation<'b> {
+        self.over(Source::Subset { parent: self, rows }, rows.len())
+    }
+
+    pub fn value(&mut self, id: NodeId) -> Result<Column> {
         let node = &self.program.nodes[id.0];
-        let mut value = self.compute(node)?;
-        if *value.data_type() != node.data_type {
-            value = value.map(|array| cast(array, &node.data_type))?;
-        }
+        let value = match (self.known(id)?, self.only_dictionary(node)) {
+            (Some(value), _) => Ok(value),
+            (None, Some(input)) => self.compute_on_entries(id, input),
+            (None, None) => self.compute(node),
+        };
+        self.remember(id, value?)
+    }
+
+    /// Gives a value its node's type, and keeps it if it will be read again.
+    #[inline(never)]
+    fn remember(&mut self, id: NodeId, value: Column) -> Result<Column> {
+        let node = &self.program.nodes[id.0];
+        let value = converted(value, &node.data_type)?;
         if node.uses > 1 {
-            self.computed[id.0] = Some(value.clone());
+            self.computed.entry(id).or_insert_with(|| value.clone());
         }
         Ok(value)
     }
 
-    /// A node's value if it is an input, or was computed here or for a superset of these rows.
-    fn known(&self, id: NodeId) -> Result<Option<Value>> {
-        if let Some(value) = &self.computed[id.0] {
-            return Ok(Some(value.clone()));
-        }
-        let node = &self.program.nodes[id.0];
-        match (&self.source, &node.operation) {
-            (_, Operation::Literal(value)) => Ok(Some(value.clone())),
-            (Source::Batch(columns), Operation::Column(index)) => {
-                let column = columns.get(*index).map(|column| cast(column, &node.data_type));
-                Ok(column.transpose()?.map(Value::column))
+    /// A node's value if it was computed here or for a superset of these rows.
+    fn known(&self, id: NodeId) -> Result<Option<Column>> {
+        match (self.computed.get(&id), &self.source) {
+            (Some(value), _) => Ok(Some(value.clone())),
+            (None, Source::Subset { parent, rows }) => {
+                parent.known(id)?.map(|value| value.take(rows)).transpose()
             }
-            (Source::Batch(_), _) => Ok(None),
-            (Source::Subset { parent, rows }, _) => {
-                parent.known(id)?.map(|value| gather(value, rows)).transpose()
+            (None, _) => Ok(None),
+        }
+    }
+
+    /// The only column that a node depends on, if the node is best computed on that column's entries.
+    fn only_dictionary(&self, node: &Node) -> Option<usize> {
+        let Inputs::One(input) = node.inputs else { return None };
+        let entries = self.source.entries(input).filter(|_| !node.operands.is_empty())?;
+        dictionaries::are_cheaper_than_rows(entries, self.rows, &node.data_type).then_some(input)
+    }
+
+    #[inline(never)]
+    fn compute_on_entries(&self, id: NodeId, input: usize) -> Result<Column> {
+        let Column::Dictionary(input) = self.source.column(input)? else { return Err(misfit()) };
+        let compute = |entries: Column| self.over(Source::Entries(&entries), entries.len()).value(id);
+        match self.program.nodes[id.0].data_type {
+            DataType::Boolean => self.verdicts.test(id, &input, compute),
+            _ => dictionaries::evaluate(&input, self.room, compute),
+        }
+    }
+
+    fn compute(&mut self, node: &Node) -> Result<Column> {
+        match &node.operation {
+            Operation::Column(index) => self.source.column(*index),
+            Operation::Literal(value) => Ok(value.clone().into_column(self.rows)),
+            Operation::Connective { decisive } => self.connective(&node.operands, *decisive),
+            Operation::Case => self.case(node),
+            Operation::Coalesce => self.coalesce(node),
+            Operation::HoldsOrFails => {
+                let mut verdicts = BooleanBufferBuilder::new(self.rows);
+                self.holds_or_fails(node.operands[0], 0..self.rows as u32, &mut verdicts)?;
+                Ok(booleans(verdicts.finish(), None))
+            }
+            _ => {
+                let mut operands = Vec::with_capacity(node.operands.len());
+                for &id in &node.operands {
+                    operands.push(self.value(id)?);
+                }
+                self.apply_in_any_encoding(node, operands)
             }
         }
     }
 
-    fn compute(&mut self, node: &Node) -> Result<Value> {
-        match &node.operation {
-            Operation::Connective { decisive } => return self.connective(&node.operands, *decisive),
-            Operation::Case => return self.case(node),
-            Operation::Coalesce => return self.coalesce(node),
-            Operation::HoldsOrFails => {
-                let mut verdicts = BooleanBufferBuilder::new(self.rows);
-                self.holds_or_fails(node.operands[0], 0..self.rows as u32, &mut verdicts)?;
-                return Ok(Value::column(Arc::new(BooleanArray::from(verdicts.finish()))));
+    /// This is kept out of line, so that its locals take no stack at each level of a deep expression.
+    #[inline(never)]
+    fn apply_in_any_encoding(&mut self, node: &Node, mut operands: Vec<Column>) -> Result<Column> {
+        stop::check()?;
+        for operand in &mut operands {
+            if matches!(operand, Column::Dictionary(codes) if is_narrow(codes.entries().column())) {
+                *operand = operand.without_dictionary()?;
             }
-            _ => {}
         }
-        let operands = node.operands.iter().map(|&id| self.value(id)).collect::<Result<Vec<_>>>()?;
-        match self.apply_to_distinct_values(node, &operands)? {
-            Some(value) => Ok(value),
-            None => self.apply(node, &operands, self.rows),
+        if let Some(result) = apply_encoded(node, &operands) {
+            return Ok(result);
         }
+        let operands = node.operands.iter().zip(&operands).map(|(&id, operand)| self.flat(id, operand));
+        let operands = operands.collect::<Result<Vec<_>>>()?;
+        let result = match self.apply_to_distinct_values(node, &operands)? {
+            Some(value) => value,
+            None => self.apply(node, &operands, self.rows)?,
+        };
+        Ok(result.into_column(self.rows))
+    }
+
+    fn flat(&mut self, id: NodeId, column: &Column) -> Result<Value> {
+        if let Some(value) = self.flattened.get(&id) {
+            return Ok(value.clone());
+        }
+        let value = Value::of(column)?;
+        if self.program.nodes[id.0].uses > 1 {
+            self.flattened.insert(id, value.clone());
+        }
+        Ok(value)
     }
 
     /// `None` unless the operation is costly, and its only varying operand has few distinct values.
@@ -132,7 +233,6 @@ impl<'a> Evaluation<'a> {
 
     fn apply(&self, node: &Node, operands: &[Value], rows: usize) -> Result<Value> {
         let data_type = &node.data_type;
-        stop::check()?;
         match (&node.operation, operands) {
             (Operation::Unary(operator), [operand]) => operand.map(|array| kernels::unary(*operator, array)),
             (Operation::Binary(operator), [left, right]) => {
@@ -148,13 +248,9 @@ impl<'a> Evaluation<'a> {
                 others.iter().try_fold(first.clone(), |best, other| {
                     stop::check()?;
                     let beaten = kernels::binary(*relation, other, &best, &DataType::Boolean, self.room)?;
-                    let replaced = &beaten.rows_that_are(true, rows) | &!&best.valid(rows);
-                    self.overlay(
-                        Some(best.map(|array| cast(array, data_type))?),
-                        &replaced,
-                        other.clone(),
-                        node,
-                    )
+                    let replaced = &beaten.rows_that_are(true, rows)? | &!&best.valid(rows);
+                    let best = converted(best.into_column(rows), data_type)?;
+                    Value::of(&self.overlay(Some(best), &replaced, other.clone().into_column(rows), node)?)
                 })
             }
             (Operation::InSet(set), [operand]) => operand.map(|array| set.contains(array)),
@@ -162,17 +258,17 @@ impl<'a> Evaluation<'a> {
                 kernels::text::like(text, pattern, *ignore_case)
             }
             (Operation::Call(call), operands) => call.invoke(operands, rows, self.room),
-            _ => Err(ErrorKind::Internal.with("an expression does not fit its operands or its input")),
+            _ => Err(misfit()),
         }
     }
 
     /// A node's value for the `wanted` rows. What it holds for the others means nothing.
-    fn value_where(&mut self, id: NodeId, wanted: &BooleanBuffer) -> Result<Value> {
+    fn value_where(&mut self, id: NodeId, wanted: &BooleanBuffer) -> Result<Column> {
         let (node, count) = (&self.program.nodes[id.0], wanted.count_set_bits());
         if count == 0 {
-            return Ok(Value::null(&node.data_type));
+            return Ok(self.null(node));
         }
-        if count == self.rows || self.computed[id.0].is_some() || (node.cheap && node.operands.is_empty()) {
+        if count == self.rows || self.computed.contains_key(&id) || (node.cheap && node.operands.is_empty()) {
             return self.value(id);
         }
         if node.cheap && count * SPARSE > self.rows {
@@ -183,17 +279,12 @@ impl<'a> Evaluation<'a> {
                 return attempt;
             }
         }
-        let rows: Vec<u32> = wanted.set_indices_u32().collect();
-        let mut positions = vec![0; self.rows];
-        for (position, &row) in rows.iter().enumerate() {
-            positions[row as usize] = position as u32;
-        }
-        let source = Source::Subset { parent: self, rows: rows.into() };
-        let value = Evaluation { source, rows: count, computed: vec![None; self.computed.len()], ..*self }
-            .value(id)?;
-        // Copying a nested value to rows that do not want it could take any amount of memory.
-        let nulls = node.data_type.is_nested().then(|| NullBuffer::new(wanted.clone()));
-        gather(value, &UInt32Array::new(positions.into(), nulls))
+        let rows = set_rows(wanted);
+        spread(self.subset(&rows).value(id)?, &rows, wanted)
+    }
+
+    fn null(&self, node: &Node) -> Column {
+        Value::null(&node.data_type).into_column(self.rows)
     }
 
     /// Halves `rows` until each one that fails is alone.
@@ -203,12 +294,9 @@ impl<'a> Evaluation<'a> {
         rows: Range<u32>,
         verdicts: &mut BooleanBufferBuilder,
     ) -> Result<()> {
-        let source = Source::Subset { parent: self, rows: UInt32Array::from_iter_values(rows.clone()) };
-        let computed = vec![None; self.computed.len()];
-        match (Evaluation { source, rows: rows.len(), computed, speculating: false, ..*self })
-            .value(condition)
-        {
-            Ok(value) => verdicts.append_buffer(&value.rows_that_are(true, rows.len())),
+        let numbers: Vec<_> = rows.clone().collect();
+        match (Evaluation { speculating: false, ..self.subset(&numbers) }).value(condition) {
+            Ok(value) => verdicts.append_buffer(&value.rows_that_are(true)?),
             Err(error) if !error.kind.sqlstate().starts_with(DATA_EXCEPTION) => return Err(error),
             Err(_) if rows.len() <= 1 => verdicts.append_n(rows.len(), true),
             Err(_) => {
@@ -220,29 +308,27 @@ impl<'a> Evaluation<'a> {
         Ok(())
     }
 
-    fn connective(&mut self, operands: &[NodeId], decisive: bool) -> Result<Value> {
+    fn connective(&mut self, operands: &[NodeId], decisive: bool) -> Result<Column> {
         let mut open = BooleanBuffer::new_set(self.rows);
         let mut nulls = None;
         for &operand in operands {
             let value = self.value_where(operand, &open)?;
-            open &= &!&value.rows_that_are(decisive, self.rows);
-            nulls = NullBuffer::union(nulls.as_ref(), value.nulls(self.rows).as_ref());
+            open &= &!&value.rows_that_are(decisive)?;
+            nulls = NullBuffer::union(nulls.as_ref(), value.nulls().as_ref());
             if open.count_set_bits() == 0 {
                 break;
             }
         }
         let nulls = nulls.map(|nulls| NullBuffer::new(nulls.inner() | &!&open));
-        Ok(Value::column(Arc::new(BooleanArray::new(if decisive { !&open } else { open }, nulls))))
+        Ok(booleans(if decisive { !&open } else { open }, nulls))
     }
 
-    fn case(&mut self, node: &Node) -> Result<Value> {
+    fn case(&mut self, node: &Node) -> Result<Column> {
         let mut open = BooleanBuffer::new_set(self.rows);
         let mut result = None;
         for branch in node.operands.chunks(2) {
             let taken = match branch {
-                [condition, _] => {
-                    &self.value_where(*condition, &open)?.rows_that_are(true, self.rows) & &open
-                }
+                [condition, _] => &self.value_where(*condition, &open)?.rows_that_are(true)? & &open,
                 _ => open.clone(),
             };
             if taken.count_set_bits() > 0 {
@@ -251,39 +337,84 @@ impl<'a> Evaluation<'a> {
                 open ^= &taken;
             }
         }
-        Ok(result.unwrap_or_else(|| Value::null(&node.data_type)))
+        Ok(result.unwrap_or_else(|| self.null(node)))
     }
 
-    fn coalesce(&mut self, node: &Node) -> Result<Value> {
+    fn coalesce(&mut self, node: &Node) -> Result<Column> {
         let mut open = BooleanBuffer::new_set(self.rows);
         let mut result = None;
         for &operand in &node.operands {
             let value = self.value_where(operand, &open)?;
-            let nulls = value.nulls(self.rows);
+            let nulls = value.nulls();
             result = Some(self.overlay(result, &open, value, node)?);
             let Some(nulls) = nulls else { break };
             open &= &!nulls.inner();
         }
-        Ok(result.unwrap_or_else(|| Value::null(&node.data_type)))
+        Ok(result.unwrap_or_else(|| self.null(node)))
     }
 
     /// Puts a branch's `value` into its `rows` of the result so far.
     fn overlay(
         &self,
-        result: Option<Value>,
+        result: Option<Column>,
         rows: &BooleanBuffer,
-        value: Value,
+        value: Column,
         node: &Node,
-    ) -> Result<Value> {
-        let value = value.map(|array| cast(array, &node.data_type))?;
+    ) -> Result<Column> {
+        let value = converted(value, &node.data_type)?;
         let Some(result) = result else { return Ok(value) };
         let count = rows.count_set_bits();
         self.room.take_for_repeating(&value, count)?;
         self.room.take_for_repeating(&result, rows.len() - count)?;
-        choose(rows, &value, &result).map(Value::column)
+        choose(rows, &value, &result)
     }
 }
 
-fn gather(value: Value, rows: &UInt32Array) -> Result<Value> {
-    if value.constant { Ok(value) } else { Ok(Value::column(take(&value.array, rows)?)) }
+fn is_narrow(column: &Column) -> bool {
+    matches!(column, Column::Narrow(_) | Column::Templated(_))
+}
+
+/// `None` if the operands have to be flattened.
+fn apply_encoded(node: &Node, operands: &[Column]) -> Option<Column> {
+    match (&node.operation, operands) {
+        _ if !operands.iter().any(is_narrow) => None,
+        (Operation::Unary(UnaryOperator::IsNull), [operand]) => Some(booleans(!&valid_rows(operand), None)),
+        (Operation::Unary(UnaryOperator::IsNotNull), [operand]) => Some(booleans(valid_rows(operand), None)),
+        (Operation::Unary(UnaryOperator::Negate), [operand]) => narrow::negate(operand),
+        (Operation::Binary(operator), [left, right]) => {
+            narrow::binary(*operator, left, right, &node.data_type)
+        }
+        (Operation::Cast { .. }, [operand]) => narrow::cast(operand, &node.data_type),
+        _ => None,
+    }
+}
+
+/// Moves each of `values` to its place among `rows`, which are those set in `wanted`.
+#[inline(never)]
+fn spread(values: Column, rows: &[u32], wanted: &BooleanBuffer) -> Result<Column> {
+    let mut positions = vec![0; wanted.len()];
+    for (position, &row) in rows.iter().enumerate() {
+        positions[row as usize] = position as u32;
+    }
+    if !values.data_type().is_nested() || matches!(values, Column::Constant(_)) {
+        return values.take(&positions);
+    }
+    // Copying a nested value to rows that do not want it could take any amount of memory.
+    let entries = Entries::new(values.without_dictionary()?);
+    Column::dictionary(entries, positions.into(), Some(NullBuffer::new(wanted.clone()))).without_dictionary()
+}
+
+fn converted(column: Column, data_type: &DataType) -> Result<Column> {
+    if column.data_type() == data_type {
+        return Ok(column);
+    }
+    Ok(Value::of(&column)?.map(|array| cast(array, data_type))?.into_column(column.len()))
+}
+
+fn booleans(values: BooleanBuffer, nulls: Option<NullBuffer>) -> Column {
+    Column::Flat(Arc::new(BooleanArray::new(values, nulls)))
+}
+
+fn misfit() -> Error {
+    ErrorKind::Internal.with("an expression does not fit its operands or its input")
 }

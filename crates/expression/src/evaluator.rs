@@ -10,6 +10,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{Reservation, Resources};
 use datafusion_common::ScalarValue;
 
+use crate::dictionaries::Verdicts;
 use crate::evaluation::Evaluation;
 use crate::kernels::Room;
 use crate::kernels::text::variable_bytes;
@@ -28,17 +29,21 @@ const COPIES_OF_A_VALUE: usize = 3;
 const FOLDED_BYTES: usize = 64 << 10;
 
 /// Several expressions over the same rows. What they have in common is computed once.
-pub struct Projection(Program);
+pub struct Projection {
+    program: Program,
+    verdicts: Verdicts,
+}
 
 impl Projection {
     pub fn new(expressions: &[Expression]) -> Result<Self> {
-        Program::compile(expressions).map(Self)
+        Ok(Self { program: Program::compile(expressions)?, verdicts: Verdicts::default() })
     }
 
     /// Functions whose results can far outgrow their arguments, such as `repeat`, share
     /// `room_bytes`. They fail with `OutOfMemory` before allocating more: try fewer rows.
     pub fn evaluate(&self, batch: &Batch, room_bytes: usize) -> Result<Vec<Column>> {
-        let (program, rows) = (&self.0, batch.rows());
+        let program = &self.program;
+        let rows = batch.rows();
         if rows == 0 {
             return Ok(program
                 .outputs
@@ -47,8 +52,8 @@ impl Projection {
                 .collect());
         }
         let room = Room::new(room_bytes);
-        let batch = batch.flatten()?;
-        let mut evaluation = Evaluation::new(program, batch.columns(), rows, &room);
+
+        let mut evaluation = Evaluation::new(program, &self.verdicts, batch, &room);
         let mut is_given = vec![false; program.nodes.len()];
         // Results may share their bytes, as when many a `CASE` picks one long text, but whoever stores them copies each.
         // So all but the largest must fit here. An input column is free the first time.
@@ -58,11 +63,16 @@ impl Projection {
             let value = evaluation.value(id)?;
             let is_repeated = std::mem::replace(&mut is_given[id.0], true);
             if is_repeated || !matches!(program.nodes[id.0].operation, Operation::Column(_)) {
-                let bytes = variable_bytes(&value, 1);
+                let bytes = match &value {
+                    Column::Flat(_) | Column::Constant(_) => variable_bytes(&Value::of(&value)?, 1),
+                    encoded if encoded.data_type().is_primitive() => 0,
+                    encoded => encoded.flat_bytes().saturating_sub(rows * size_of::<u128>()),
+                };
                 copies.take(bytes.min(largest_bytes), "a row of long values")?;
                 largest_bytes = largest_bytes.max(bytes);
             }
-            room.broadcast(value, rows).map(Column::Flat)
+            room.take_for_repeating(&value, rows)?;
+            Ok(value)
         };
         program.outputs.iter().map(output).collect()
     }
@@ -126,7 +136,7 @@ impl Evaluator {
 
     /// For each selected row, whether it makes a predicate true.
     pub fn select_batch(&self, batch: &Batch) -> Result<BooleanBuffer> {
-        Ok(Value::column(self.evaluate_batch(batch)?.flatten()?).rows_that_are(true, batch.rows()))
+        self.evaluate_batch(batch)?.rows_that_are(true)
     }
 }
 

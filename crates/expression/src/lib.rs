@@ -6,10 +6,12 @@
 //!
 //! An [`Evaluator`] or a [`Projection`] compiles its expressions into a `program`, and an `evaluation` runs
 //! that over a batch. Operators are in `kernels`, and whatever is called by name is in `functions`.
+//! Narrow columns have kernels of their own, `dictionaries` are evaluated on their entries, and the rest is flattened.
 //! Work that runs under [`stoppable`] can be stopped even in the middle of one call.
 
 pub mod aggregate;
 mod cast;
+mod dictionaries;
 mod evaluation;
 mod evaluator;
 mod functions;

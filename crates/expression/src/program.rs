@@ -29,6 +29,27 @@ pub(crate) struct Node {
     pub uses: usize,
     /// Computing it for rows that do not need it costs less than picking out those that do.
     pub cheap: bool,
+    pub inputs: Inputs,
+}
+
+/// What a node's value depends on.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Inputs {
+    None,
+    /// One column, by its place in the batch.
+    One(usize),
+    /// Several columns, or a volatile function.
+    Many,
+}
+
+impl Inputs {
+    fn and(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::None, inputs) | (inputs, Self::None) => inputs,
+            _ if self == other => self,
+            _ => Self::Many,
+        }
+    }
 }
 
 pub(crate) enum Operation {
@@ -128,11 +149,17 @@ impl<'a> Compiler<'a> {
             }
             _ => true,
         };
+        let mut inputs = match &operation {
+            Operation::Column(index) => Inputs::One(*index),
+            Operation::Call(call) if call.is_volatile() => Inputs::Many,
+            _ => Inputs::None,
+        };
         for operand in &operands {
+            inputs = inputs.and(self.nodes[operand.0].inputs);
             self.nodes[operand.0].uses += 1;
             cheap &= self.nodes[operand.0].cheap;
         }
-        self.nodes.push(Node { operation, operands, data_type, uses: 0, cheap });
+        self.nodes.push(Node { operation, operands, data_type, uses: 0, cheap, inputs });
         NodeId(self.nodes.len() - 1)
     }
 }

@@ -1,8 +1,9 @@
 //! The operand of a kernel: a column, or one constant that stands for every row.
 
-use arrow::array::{Array, ArrayRef, AsArray, Datum, PrimitiveArray, UInt32Array, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, Datum, PrimitiveArray, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{ArrowPrimitiveType, DataType};
+use crossdock_batch::Column;
 use crossdock_protocol::{ErrorKind, Result};
 
 /// An empty string with a real address. `""` has none, and `memcmp` takes 200 ns to read nothing there.
@@ -22,6 +23,14 @@ impl Datum for Value {
 }
 
 impl Value {
+    /// Flattens every encoding but a constant.
+    pub fn of(column: &Column) -> Result<Self> {
+        match column {
+            Column::Constant(constant) => Ok(Self::constant(constant.value().clone())),
+            other => other.flatten().map(Self::column),
+        }
+    }
+
     pub fn column(array: ArrayRef) -> Self {
         Self { array, constant: false }
     }
@@ -52,11 +61,12 @@ impl Value {
         Ok(Self { array: kernel(&self.array)?, constant: self.constant })
     }
 
+    pub fn into_column(self, rows: usize) -> Column {
+        if self.constant { Column::constant(self.array, rows) } else { Column::Flat(self.array) }
+    }
+
     pub fn into_array(self, rows: usize) -> Result<ArrayRef> {
-        if !self.constant || rows == 1 {
-            return Ok(self.array);
-        }
-        Ok(arrow::compute::take(&self.array, &UInt32Array::from(vec![0; rows]), None)?)
+        self.into_column(rows).flatten()
     }
 
     pub fn nulls(&self, rows: usize) -> Option<NullBuffer> {
@@ -71,17 +81,8 @@ impl Value {
     }
 
     /// The rows in which this boolean is `wanted`, and so not null.
-    pub fn rows_that_are(&self, wanted: bool, rows: usize) -> BooleanBuffer {
-        let Some(booleans) = self.array.as_boolean_opt() else { return BooleanBuffer::new_unset(rows) };
-        if self.constant {
-            let all = booleans.is_valid(0) && booleans.value(0) == wanted;
-            return if all { BooleanBuffer::new_set(rows) } else { BooleanBuffer::new_unset(rows) };
-        }
-        let matching = if wanted { booleans.values().clone() } else { !booleans.values() };
-        match booleans.nulls() {
-            Some(nulls) => &matching & nulls.inner(),
-            None => matching,
-        }
+    pub fn rows_that_are(&self, wanted: bool, rows: usize) -> Result<BooleanBuffer> {
+        self.clone().into_column(rows).rows_that_are(wanted)
     }
 
     pub fn values<T: ArrowPrimitiveType>(&self) -> Result<&[T::Native]> {
@@ -90,6 +91,11 @@ impl Value {
             ErrorKind::Internal.with(format!("expected {}, found {}", T::DATA_TYPE, self.data_type()))
         })
     }
+}
+
+/// The rows that are not null.
+pub(crate) fn valid_rows(column: &Column) -> BooleanBuffer {
+    column.nulls().map_or_else(|| BooleanBuffer::new_set(column.len()), NullBuffer::into_inner)
 }
 
 /// The two operands of a kernel that is null wherever either is. Neither is a null constant.

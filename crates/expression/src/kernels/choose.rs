@@ -6,16 +6,33 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, downc
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::interleave;
 use arrow::datatypes::{ArrowPrimitiveType, DataType};
+use crossdock_batch::Column;
 use crossdock_protocol::Result;
 
-use crate::value::Value;
+use super::narrow;
+use crate::value::{Value, valid_rows};
 
 /// `chosen` where `mask` is set and `other` elsewhere. Both have the same type.
-pub fn choose(mask: &BooleanBuffer, chosen: &Value, other: &Value) -> Result<ArrayRef> {
+pub fn choose(mask: &BooleanBuffer, chosen: &Column, other: &Column) -> Result<Column> {
+    let has_nulls = chosen.nulls().is_some() || other.nulls().is_some();
+    let nulls = has_nulls.then(|| NullBuffer::new(blend(mask, &valid_rows(chosen), &valid_rows(other))));
+    match narrow::choose(mask, chosen, other, nulls.clone()) {
+        Some(column) => Ok(column),
+        None => choose_flat(mask, &Value::of(chosen)?, &Value::of(other)?, nulls).map(Column::Flat),
+    }
+}
+
+fn blend(mask: &BooleanBuffer, chosen: &BooleanBuffer, other: &BooleanBuffer) -> BooleanBuffer {
+    &(chosen & mask) | &(other & &!mask)
+}
+
+fn choose_flat(
+    mask: &BooleanBuffer,
+    chosen: &Value,
+    other: &Value,
+    nulls: Option<NullBuffer>,
+) -> Result<ArrayRef> {
     let rows = mask.len();
-    let blend = |chosen: BooleanBuffer, other: BooleanBuffer| &(&chosen & mask) | &(&other & &!mask);
-    let has_nulls = chosen.nulls(rows).is_some() || other.nulls(rows).is_some();
-    let nulls = has_nulls.then(|| NullBuffer::new(blend(chosen.valid(rows), other.valid(rows))));
     macro_rules! primitive {
         ($primitive:ty) => {
             Ok(Arc::new(primitives::<$primitive>(mask, chosen, other, nulls)))
@@ -24,7 +41,7 @@ pub fn choose(mask: &BooleanBuffer, chosen: &Value, other: &Value) -> Result<Arr
     downcast_primitive! {
         chosen.data_type() => (primitive),
         DataType::Boolean => {
-            let values = blend(chosen.rows_that_are(true, rows), other.rows_that_are(true, rows));
+            let values = blend(mask, &chosen.rows_that_are(true, rows)?, &other.rows_that_are(true, rows)?);
             Ok(Arc::new(BooleanArray::new(values, nulls)))
         }
         _ => {

@@ -5,6 +5,7 @@ pub mod choose;
 mod compare;
 pub mod decimal;
 pub mod membership;
+pub mod narrow;
 pub mod numeric;
 pub mod places;
 pub mod temporal;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::kernels::boolean;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use crossdock_batch::Column;
 use crossdock_plan::{BinaryOperator, Numeric, UnaryOperator, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
@@ -48,17 +50,9 @@ impl Room {
 
     /// Call this before putting `value` into that many rows. A repeated string is not copied then, but will
     /// be by whoever stores it.
-    pub fn take_for_repeating(&self, value: &Value, rows: usize) -> Result<()> {
-        match value.constant {
-            true => self.take(text::variable_bytes(value, rows.saturating_sub(1)), "a constant"),
-            false => Ok(()),
-        }
-    }
-
-    /// A column of `value`.
-    pub fn broadcast(&self, value: Value, rows: usize) -> Result<ArrayRef> {
-        self.take_for_repeating(&value, rows)?;
-        value.into_array(rows)
+    pub fn take_for_repeating(&self, value: &Column, rows: usize) -> Result<()> {
+        let Column::Constant(_) = value else { return Ok(()) };
+        self.take(text::variable_bytes(&Value::of(value)?, rows.saturating_sub(1)), "a constant")
     }
 }
 
@@ -106,7 +100,7 @@ pub(crate) fn binary(
     let is_null = |value: &Value| value.is_null_constant() || value.data_type().is_null();
     let array: ArrayRef = match operator {
         IsDistinctFrom | IsNotDistinctFrom => {
-            let equal = binary(Equal, left, right, result, room)?.rows_that_are(true, pair.rows());
+            let equal = binary(Equal, left, right, result, room)?.rows_that_are(true, pair.rows())?;
             let same = &equal | &!&(&left.valid(pair.rows()) | &right.valid(pair.rows()));
             Arc::new(arrow::array::BooleanArray::new(
                 if operator == IsDistinctFrom { !&same } else { same },

@@ -3,6 +3,7 @@
 
 mod branches;
 mod decimals;
+mod encodings;
 mod long_calls;
 mod numerics;
 mod sums;

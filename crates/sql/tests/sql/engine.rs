@@ -5,10 +5,13 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, Schema};
+use crossdock_batch::testing::Scrambler;
 use crossdock_batch::{BatchStream, flattened};
 use crossdock_expression::zone_label;
 use crossdock_operators::{KeyFilters, Leaves};
-use crossdock_plan::{Batches, Query, Relation, Rows, Scan, SourceId, SqlType, WriteTarget};
+use crossdock_plan::{
+    BATCH_ROWS, Batches, Query, Relation, Rows, Scan, SourceId, SqlType, WriteTarget, batch_of,
+};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_sql::{
@@ -104,18 +107,23 @@ fn rows_of(bound: Bound) -> Result<RecordBatch> {
 }
 
 fn execute(query: Query) -> Result<RecordBatch> {
-    fn supply(relation: &mut Relation, shared: &[RecordBatch]) {
-        if let Relation::Shared { id, .. } = relation {
-            *relation = Relation::Values(Rows(shared[id.0].clone()));
-        }
-        relation.inputs_mut().into_iter().for_each(|input| supply(input, shared));
+    /// Makes an exchange of each set of constant rows.
+    fn supply(relation: &mut Relation, shared: &[RecordBatch], sources: &mut Vec<RecordBatch>) {
+        let rows = match relation {
+            Relation::Shared { id, .. } => shared[id.0].clone(),
+            Relation::Values(Rows(rows)) => rows.clone(),
+            _ => return relation.inputs_mut().into_iter().for_each(|input| supply(input, shared, sources)),
+        };
+        *relation = Relation::Exchange { source: SourceId(sources.len() as u32), types: relation.types() };
+        sources.push(batch_of(&relation.schema(), rows.columns().to_vec(), rows.num_rows()).unwrap());
     }
     let mut results = Vec::new();
     for mut relation in query.shared.into_iter().chain([query.root]) {
-        supply(&mut relation, &results);
+        let mut sources = Vec::new();
+        supply(&mut relation, &results, &mut sources);
         let batches = crossdock_operators::execute(
             &relation,
-            Arc::new(NoLeaves),
+            Arc::new(ScrambledRows(sources)),
             &Resources::standalone(MEMORY_BYTES),
         )?;
         results.push(concat_batches(&relation.schema(), &flattened(batches).collect::<Result<Vec<_>>>()?)?);
@@ -131,15 +139,20 @@ fn answer(batch: &RecordBatch, is_number: Vec<bool>) -> Result<Answer> {
     })
 }
 
-struct NoLeaves;
+/// Gives every batch a random encoding.
+struct ScrambledRows(Vec<RecordBatch>);
 
-impl Leaves for NoLeaves {
+impl Leaves for ScrambledRows {
     fn scan(&self, _: &Scan, _: KeyFilters) -> Result<BatchStream> {
         unreachable!("every table is in memory")
     }
 
-    fn exchange(&self, _: SourceId, _: &[DataType]) -> Result<BatchStream> {
-        unreachable!("there is one stage")
+    fn exchange(&self, source: SourceId, _: &[DataType]) -> Result<BatchStream> {
+        let rows = self.0[source.0 as usize].clone();
+        let mut scrambler = Scrambler::new((rows.get_array_memory_size() + rows.num_rows()) as u64);
+        Ok(Box::new((0..rows.num_rows()).step_by(BATCH_ROWS).map(move |first| {
+            Ok(scrambler.batch(&rows.slice(first, BATCH_ROWS.min(rows.num_rows() - first))))
+        })))
     }
 
     fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {
