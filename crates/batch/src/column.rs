@@ -8,6 +8,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::DataType;
 use crossdock_protocol::Result;
 
+use crate::compress::{compress, filter_nulls};
 use crate::flags::{only_if_any, slice_nulls};
 use crate::integers::{Integers, Narrow, is_narrowable};
 use crate::size::{ARRAY_OVERHEAD_BYTES, column_bytes, largest_row_bytes, rows_bytes};
@@ -63,6 +64,13 @@ impl Column {
     pub fn narrow(data_type: DataType, integers: Integers) -> Self {
         assert!(is_narrowable(&data_type), "{data_type} cannot be narrow");
         Self::Narrow(Narrow { data_type, integers })
+    }
+
+    pub fn narrow_if_possible(array: ArrayRef) -> Self {
+        match Integers::of(&array) {
+            Some(integers) => Self::narrow(array.data_type().clone(), integers),
+            None => Self::Flat(array),
+        }
     }
 
     pub fn templated(template: Arc<Template>, numbers: Integers) -> Self {
@@ -180,6 +188,23 @@ impl Column {
                 entries: entries.clone(),
                 codes: take_values(codes, rows).into(),
                 nulls: take_nulls(nulls.as_ref(), rows),
+            }),
+        })
+    }
+
+    /// The rows whose flag is set, in the same encoding.
+    pub fn filter(&self, flags: &BooleanBuffer) -> Result<Self> {
+        Ok(match self {
+            Self::Flat(array) => Self::Flat(arrow::compute::filter(array, &flags.clone().into())?),
+            Self::Constant(constant) => Self::constant(constant.value.clone(), flags.count_set_bits()),
+            Self::Narrow(narrow) => Self::narrow(narrow.data_type.clone(), narrow.integers.filter(flags)),
+            Self::Templated(Templated { template, numbers }) => {
+                Self::templated(template.clone(), numbers.filter(flags))
+            }
+            Self::Dictionary(Dictionary { entries, codes, nulls }) => Self::Dictionary(Dictionary {
+                entries: entries.clone(),
+                codes: compress(codes, flags).into(),
+                nulls: filter_nulls(nulls.as_ref(), flags),
             }),
         })
     }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray};
-use arrow::buffer::{NullBuffer, ScalarBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{
     ArrowNativeType, ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Int32Type, Int64Type,
     Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
 
+use crate::compress::{compress, filter_nulls};
 use crate::flags::{only_if_any, slice_nulls};
 use crate::take::{take_nulls, take_values};
 
@@ -266,6 +267,11 @@ impl Integers {
             nulls,
             bounds: self.bounds,
         }
+    }
+
+    pub fn filter(&self, flags: &BooleanBuffer) -> Self {
+        let values = with_values!(self, |values| compress(values, flags).into());
+        Self { values, nulls: filter_nulls(self.nulls(), flags), bounds: self.bounds }
     }
 
     pub fn slice(&self, first: usize, rows: usize) -> Self {

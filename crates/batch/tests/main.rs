@@ -5,7 +5,7 @@ use std::mem::discriminant;
 
 use arrow::array::{Array, ArrayRef, BooleanArray, StringViewArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::{concat, filter_record_batch, take};
+use arrow::compute::{concat, filter, filter_record_batch, take};
 use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::TimeUnit::Microsecond;
 use crossdock_batch::testing::Scrambler;
@@ -70,6 +70,10 @@ fn columns_are_cut_picked_and_joined_as_flat_ones_are() {
                 &column.take(&picks).unwrap(),
                 &take(&array, &UInt32Array::from(picks), None).unwrap(),
             );
+
+            let share = [0.03, 0.5, 0.97][seed as usize % 3];
+            let flags = BooleanBuffer::collect_bool(rows + 3, |_| rng.random_bool(share)).slice(3, rows);
+            assert_holds(&column.filter(&flags).unwrap(), &filter(&array, &flags.into()).unwrap());
 
             let other = scrambler.values(data_type, first);
             let joined = Column::concat(&[column, scrambler.column(&other)]).unwrap();

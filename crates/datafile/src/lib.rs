@@ -126,6 +126,6 @@ impl Reader {
         if let FileFormat::Text(format) = &scan.files.format {
             return text::Scanner::open(reader.storage, scan, format, splits, resources).map(from_flat);
         }
-        Ok(from_flat(Box::new(scan::Scanner::new(reader, scan, splits, key_filters, resources)?)))
+        Ok(Box::new(scan::Scanner::new(reader, scan, splits, key_filters, resources)?))
     }
 }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array, UInt32Builder, new_null_array};
+use arrow::array::{Array, UInt32Array, UInt32Builder, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::{concat, filter, take};
-use crossdock_plan::TableColumn;
+use crossdock_batch::{Column, Entries, compress, filter_nulls};
+use crossdock_plan::{BATCH_ROWS, TableColumn};
 use crossdock_protocol::Result;
 use parquet::basic::Encoding;
 
@@ -23,6 +23,8 @@ use crate::memory::Held;
 const VALUE_BYTES: usize = 16;
 /// Values are picked out one by one if fewer than one in this many are wanted.
 const SPARSE: usize = 8;
+/// A dictionary of so few identifiers stays one, since each then comes several times in a batch.
+const FEW_ENTRIES: usize = BATCH_ROWS / 4;
 
 pub(crate) struct Decoder {
     pages: Pages,
@@ -31,7 +33,7 @@ pub(crate) struct Decoder {
     calendar: Option<LegacyCalendar>,
     has_flags: bool,
     rows: usize,
-    dictionary: Option<ArrayRef>,
+    dictionary: Option<Arc<Entries>>,
     page: Page,
     held_for_dictionary: Held,
     held_for_page: Held,
@@ -101,7 +103,7 @@ impl Decoder {
         Ok((bytes / value_bytes.max(1)).clamp(1, self.page.end_row - first))
     }
 
-    pub fn read(&mut self, rows: &Rows) -> Result<ArrayRef> {
+    pub fn read(&mut self, rows: &Rows) -> Result<Column> {
         let (mut parts, mut row, end) = (Vec::new(), rows.first, rows.first + rows.count);
         self.batch_bytes = 0;
         while row < end {
@@ -109,13 +111,19 @@ impl Decoder {
             let count = end.min(self.page.end_row) - row;
             let wanted = rows.wanted.as_ref().map(|wanted| wanted.slice(row - rows.first, count));
             let part = self.read_from_page(count, wanted)?;
-            parts.push(converted(self.plain.widened(part), &self.column, self.calendar)?);
+            parts.push(self.converted(part)?);
             row += count;
         }
-        match <[_; 1]>::try_from(parts) {
-            Ok([only]) => Ok(only),
-            Err(parts) => Ok(concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?),
+        Column::concat(&parts)
+    }
+
+    /// Values keep their encoding if the file has them as the table does.
+    fn converted(&self, values: Column) -> Result<Column> {
+        let is_shifted = self.calendar.is_some() || self.column.scan.zone_of_local_times.is_some();
+        if *values.data_type() == self.column.data_type && !is_shifted {
+            return Ok(values);
         }
+        converted(values.flatten()?, &self.column, self.calendar).map(Column::Flat)
     }
 
     /// Pages that end before `row` are not decompressed.
@@ -154,7 +162,15 @@ impl Decoder {
         self.held_for_dictionary.grow_to(header.decompressed_bytes + header.values * VALUE_BYTES)?;
         self.pages.begin_decompressing(header)?;
         self.plain.begin_page(header.values);
-        self.dictionary = Some(self.plain.read(&mut self.pages, header.values, None)?);
+        let entries = self.read_plain(header.values, None)?;
+        self.dictionary = Some(Entries::new(match &entries {
+            // Entries of 32 bits keep a large dictionary in the processor's cache.
+            Column::Narrow(narrow) => {
+                Column::narrow(entries.data_type().clone(), narrow.integers().clone().narrowest())
+            }
+            Column::Templated(_) if entries.len() <= FEW_ENTRIES => Column::Flat(entries.flatten()?),
+            _ => entries,
+        }));
         Ok(())
     }
 
@@ -198,16 +214,15 @@ impl Decoder {
         Ok(())
     }
 
-    fn read_from_page(&mut self, count: usize, wanted: Option<BooleanBuffer>) -> Result<ArrayRef> {
+    fn read_from_page(&mut self, count: usize, wanted: Option<BooleanBuffer>) -> Result<Column> {
         let nulls = self.page.advance(count);
         let few = wanted.as_ref().filter(|wanted| wanted.count_set_bits() < count / SPARSE);
         let Some(indices) = &mut self.page.indices else {
             self.batch_bytes += self.plain.expected_bytes(&self.pages, count);
             self.held_for_page.grow_to(self.batch_bytes)?;
-            let picked = few.filter(|_| nulls.is_none()).map(|few| self.plain.pick(&mut self.pages, few));
-            return match picked.transpose()?.flatten() {
-                Some(picked) => Ok(picked),
-                None => only_wanted(self.plain.read(&mut self.pages, count, nulls)?, wanted),
+            return match few {
+                Some(few) if nulls.is_none() => self.pick_plain(few),
+                _ => only_wanted(self.read_plain(count, nulls)?, wanted),
             };
         };
         let indices = indices.read(count - nulls.as_ref().map_or(0, NullBuffer::null_count))?;
@@ -217,28 +232,59 @@ impl Decoder {
         }
     }
 
+    fn read_plain(&mut self, count: usize, nulls: Option<NullBuffer>) -> Result<Column> {
+        match self.plain.read_templated(&mut self.pages, count, &nulls)? {
+            Some(column) => Ok(column),
+            None => self.plain.read(&mut self.pages, count, nulls),
+        }
+    }
+
+    /// The result's encoding and bounds do not depend on whether the page is cached, so a task's output does not either.
+    fn pick_plain(&mut self, wanted: &BooleanBuffer) -> Result<Column> {
+        let picked = match self.plain.pick(&mut self.pages, wanted)? {
+            Some(picked) => picked,
+            None => self.plain.read(&mut self.pages, wanted.len(), None)?.filter(wanted)?,
+        };
+        Ok(Column::narrow_if_possible(picked.flatten()?))
+    }
+
     /// The index under a null is zero.
-    fn look_up(&self, indices: UInt32Array, wanted: Option<BooleanBuffer>) -> Result<ArrayRef> {
-        let Some(dictionary) = self.dictionary.as_ref().filter(|dictionary| !dictionary.is_empty()) else {
+    fn look_up(&self, indices: UInt32Array, wanted: Option<BooleanBuffer>) -> Result<Column> {
+        let Some(dictionary) = self.dictionary.as_ref().filter(|dictionary| !dictionary.column().is_empty())
+        else {
             if indices.null_count() < indices.len() {
                 return Err(stray_index());
             }
-            return only_wanted(new_null_array(&self.column.data_type, indices.len()), wanted);
+            return only_wanted(new_null_array(&self.column.data_type, indices.len()).into(), wanted);
         };
         // A page has fewer than 2^31 values, and baseline x86 compares only signed numbers in bulk.
-        let last = dictionary.len() as u32 - 1;
+        let last = dictionary.column().len() as u32 - 1;
         if indices.values().iter().fold(0, |stray, &index| stray | index | last.wrapping_sub(index)) >> 31
             != 0
         {
             return Err(stray_index());
         }
-        Ok(take(dictionary, &only_wanted(Arc::new(indices), wanted)?, None)?)
+        let (_, codes, nulls) = indices.into_parts();
+        let column = match wanted {
+            Some(wanted) => Column::dictionary(
+                dictionary.clone(),
+                compress(&codes, &wanted).into(),
+                filter_nulls(nulls.as_ref(), &wanted),
+            ),
+            None => Column::dictionary(dictionary.clone(), codes, nulls),
+        };
+        // A number is as small as its code, and operators can compute on it.
+        let holds_strings =
+            matches!(dictionary.column(), Column::Flat(entries) if !entries.data_type().is_primitive());
+        if holds_strings { Ok(column) } else { column.without_dictionary() }
     }
 }
 
-fn only_wanted(array: ArrayRef, wanted: Option<BooleanBuffer>) -> Result<ArrayRef> {
-    let Some(wanted) = wanted else { return Ok(array) };
-    Ok(filter(&array, &BooleanArray::from(wanted))?)
+fn only_wanted(column: Column, wanted: Option<BooleanBuffer>) -> Result<Column> {
+    match wanted {
+        Some(wanted) => column.filter(&wanted),
+        None => Ok(column),
+    }
 }
 
 /// The index of each wanted row. `indices` has none for the nulls.

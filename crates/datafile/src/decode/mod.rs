@@ -2,7 +2,7 @@
 //!
 //! The common case, a flat column with plain or dictionary pages under zstd, Snappy or no
 //! compression, has a decoder of our own. It streams through a page instead of holding it, and
-//! skips what is not wanted. The `parquet` crate decodes
+//! skips what is not wanted. It gives narrow, templated and dictionary-encoded columns. The `parquet` crate decodes
 //! everything else. `journal/parquet-decoder.md` has the measurements.
 
 mod evolution;
@@ -10,6 +10,7 @@ mod expansion;
 mod flat;
 mod header;
 mod hybrid;
+mod identifiers;
 mod inflate;
 mod library;
 mod page_cache;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array};
 use arrow::buffer::BooleanBuffer;
+use crossdock_batch::Column;
 use crossdock_expression::{canonical_type, cast, cast_exactly, refuse_finer_times};
 use crossdock_plan::{TableColumn, with_zone};
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -45,7 +47,7 @@ pub(crate) struct Rows {
     pub wanted_count: usize,
 }
 
-pub(crate) enum Column {
+pub(crate) enum ColumnDecoder {
     /// The file is older than the column.
     Missing(TableColumn),
     /// Each row's number in the file, given that of the row group's first.
@@ -55,18 +57,18 @@ pub(crate) enum Column {
     Reopening(Box<reopening::Decoder>),
     /// The file has another type, of which only some values fit. Any other fails with this message.
     Checked {
-        decoder: Box<Column>,
+        decoder: Box<ColumnDecoder>,
         mismatch: String,
     },
     /// See [`validation`].
     Validated {
-        decoder: Box<Column>,
+        decoder: Box<ColumnDecoder>,
         column: TableColumn,
         is_text: bool,
     },
 }
 
-impl Column {
+impl ColumnDecoder {
     /// Unless the column is flat, it is decoded `piece_rows` at a time, however many are asked for.
     pub fn open(
         fetcher: &Fetcher,
@@ -130,25 +132,25 @@ impl Column {
         }
     }
 
-    pub fn read(&mut self, rows: &Rows) -> Result<ArrayRef> {
+    pub fn read(&mut self, rows: &Rows) -> Result<Column> {
         match self {
-            Self::Missing(column) => defaults(column, rows.wanted_count),
+            Self::Missing(column) => defaults(column, rows.wanted_count).map(Column::Flat),
             Self::Position(group_start) => {
                 let position = |row: usize| (*group_start + (rows.first + row) as u64) as i64;
-                Ok(Arc::new(match &rows.wanted {
+                Ok(Column::Flat(Arc::new(match &rows.wanted {
                     Some(wanted) => Int64Array::from_iter_values(wanted.set_indices().map(position)),
                     None => Int64Array::from_iter_values((0..rows.count).map(position)),
-                }))
+                })))
             }
             Self::Flat(decoder) => decoder.read(rows),
-            Self::Library(decoder) => decoder.read(rows),
-            Self::Reopening(decoder) => decoder.read(rows),
+            Self::Library(decoder) => decoder.read(rows).map(Column::Flat),
+            Self::Reopening(decoder) => decoder.read(rows).map(Column::Flat),
             Self::Checked { decoder, mismatch } => decoder.read(rows).map_err(|error| match error.kind {
                 ErrorKind::OutOfRange => ErrorKind::TypeMismatch.with(error.message).context(mismatch),
                 _ => error,
             }),
             Self::Validated { decoder, column, is_text } => {
-                validation::validated(decoder.read(rows)?, column, *is_text)
+                validation::validated(decoder.read(rows)?.flatten()?, column, *is_text).map(Column::Flat)
             }
         }
     }

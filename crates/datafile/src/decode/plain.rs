@@ -2,21 +2,20 @@
 
 use std::sync::Arc;
 
-use arrow::array::{
-    ArrayData, ArrayRef, AsArray, BinaryViewArray, Decimal128Array, StringViewArray, make_array,
-};
+use arrow::array::{ArrayData, ArrayRef, BinaryViewArray, StringViewArray, make_array};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
-use arrow::datatypes::{ArrowNativeType, DataType, Int32Type, Int64Type};
+use arrow::datatypes::{ArrowNativeType, DataType};
 use bytemuck::Pod;
+use crossdock_batch::{Column, Integers, Width, expand, is_narrowable};
 use crossdock_protocol::{Error, Result};
 use parquet::basic::Type as PhysicalType;
 use parquet::schema::types::ColumnDescriptor;
 
 use super::damaged;
+use super::identifiers::{Identifiers, LENGTH_BYTES};
 use super::pages::{Pages, too_short};
 use crate::memory::Held;
 
-const LENGTH_BYTES: usize = 4;
 /// A view holds a string of up to this length by itself.
 const INLINE_BYTES: usize = 12;
 const VIEW_BYTES: usize = 16;
@@ -34,6 +33,7 @@ pub(super) struct Plain {
     /// Bytes that were read past the last string, from a page that is not in memory.
     carried: Vec<u8>,
     held_for_long_strings: Held,
+    identifiers: Identifiers,
 }
 
 #[derive(Clone, Copy)]
@@ -92,6 +92,7 @@ impl Plain {
             left: 0,
             carried: Vec::new(),
             held_for_long_strings,
+            identifiers: Identifiers::default(),
         })
     }
 
@@ -105,34 +106,57 @@ impl Plain {
         (pages.remaining() + self.carried.len()).div_ceil(self.left.max(1)) * count.min(self.left)
     }
 
-    /// The next `count` rows, of which those in `nulls` take no room in the page. Decimals stay as
-    /// narrow as they are stored: a dictionary of 16-byte values would not fit the processor's cache.
-    pub fn read(&mut self, pages: &mut Pages, count: usize, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+    /// The next `count` rows, of which those in `nulls` take no room in the page.
+    pub fn read(&mut self, pages: &mut Pages, count: usize, nulls: Option<NullBuffer>) -> Result<Column> {
         let values = count - nulls.as_ref().map_or(0, NullBuffer::null_count);
-        let array = match self.layout {
-            Layout::Four => self.reinterpreted(spread(numbers::<i32>(pages, values)?, &nulls), nulls)?,
-            Layout::Eight => self.reinterpreted(spread(numbers::<i64>(pages, values)?, &nulls), nulls)?,
+        let column = match self.layout {
+            Layout::Four => self.column_of(numbers::<i32>(pages, values)?, nulls)?,
+            Layout::Eight => self.column_of(numbers::<i64>(pages, values)?, nulls)?,
+            Layout::BigEndian(width @ ..=8) => {
+                let value = |bytes| i64::from_be_bytes(bytes) >> (64 - 8 * width);
+                self.column_of(overlapping(pages, values, width, value)?, nulls)?
+            }
             Layout::BigEndian(width) => {
-                let bytes = numbers::<u8>(pages, values * width)?;
-                let widen = |value: &[u8]| {
-                    value[1..]
-                        .iter()
-                        .fold(i128::from(value[0] as i8), |sum, &byte| sum << 8 | i128::from(byte))
-                };
-                self.reinterpreted(spread(bytes.chunks_exact(width).map(widen).collect(), &nulls), nulls)?
+                let value = |bytes| i128::from_be_bytes(bytes) >> (128 - 8 * width);
+                let wide =
+                    self.reinterpreted(spread(overlapping(pages, values, width, value)?, &nulls), nulls)?;
+                Column::narrow_if_possible(wide)
             }
             Layout::Strings => {
                 let (views, bytes) = self.strings(pages, values)?;
-                self.string_array(spread(views, &nulls), bytes, nulls)?
+                Column::Flat(self.string_array(spread(views, &nulls), bytes, nulls)?)
             }
         };
         self.left -= values;
-        Ok(array)
+        Ok(column)
+    }
+
+    /// Like [`Self::read`], but gives `None`, with nothing consumed, unless the rows are strings that fit a template.
+    pub fn read_templated(
+        &mut self,
+        pages: &mut Pages,
+        rows: usize,
+        nulls: &Option<NullBuffer>,
+    ) -> Result<Option<Column>> {
+        let count = rows - nulls.as_ref().map_or(0, NullBuffer::null_count);
+        let stride = self.identifiers.stride(pages.remaining() + self.carried.len(), self.left, count);
+        let Some(stride) = stride.filter(|_| self.data_type == DataType::Utf8View) else { return Ok(None) };
+        let length = count * stride;
+        if pages.in_memory().is_none() {
+            let missing = length.saturating_sub(self.carried.len());
+            pages.read_onto(&mut self.carried, missing)?;
+        }
+        let bytes = &pages.in_memory().unwrap_or(&self.carried)[..length];
+        let Some((template, numbers)) = self.identifiers.parse(bytes, stride) else { return Ok(None) };
+        pages.skip(self.drop_carried(length))?;
+        self.carried.shrink_to_fit();
+        self.left -= count;
+        Ok(Some(Column::templated(template, Integers::measured(spread(numbers, nulls), nulls.clone()))))
     }
 
     /// Passes as many values as `wanted` has flags, and copies out only those that are set. `None`, with
     /// nothing consumed, unless the page is in memory.
-    pub fn pick(&mut self, pages: &mut Pages, wanted: &BooleanBuffer) -> Result<Option<ArrayRef>> {
+    pub fn pick(&mut self, pages: &mut Pages, wanted: &BooleanBuffer) -> Result<Option<Column>> {
         let Some(page) = pages.in_memory() else { return Ok(None) };
         let (mut picked, mut position, mut next) = (Vec::new(), 0, 0);
         let mut pass = |values: usize| {
@@ -149,9 +173,9 @@ impl Plain {
         pages.skip(position)?;
         let (left, count) = (self.left - wanted.len(), wanted.count_set_bits());
         self.left = count;
-        let array = self.read(&mut Pages::of_bytes(picked.into()), count, None)?;
+        let column = self.read(&mut Pages::of_bytes(picked.into()), count, None)?;
         self.left = left;
-        Ok(Some(array))
+        Ok(Some(column))
     }
 
     pub fn skip(&mut self, pages: &mut Pages, values: usize) -> Result<()> {
@@ -184,18 +208,13 @@ impl Plain {
         length - self.carried.drain(..length.min(self.carried.len())).len()
     }
 
-    /// Gives what [`Self::read`] returned the type that the file declares.
-    pub fn widened(&self, array: ArrayRef) -> ArrayRef {
-        let decimals: Decimal128Array = match (array.data_type(), &self.data_type) {
-            (DataType::Int32, DataType::Decimal128(..)) => {
-                array.as_primitive::<Int32Type>().unary(i128::from)
-            }
-            (DataType::Int64, DataType::Decimal128(..)) => {
-                array.as_primitive::<Int64Type>().unary(i128::from)
-            }
-            _ => return array,
-        };
-        Arc::new(decimals.with_data_type(self.data_type.clone()))
+    /// `values` has none for the nulls.
+    fn column_of<T: Width + Pod>(&self, values: Vec<T>, nulls: Option<NullBuffer>) -> Result<Column> {
+        let values = spread(values, &nulls);
+        match is_narrowable(&self.data_type) {
+            true => Ok(Column::narrow(self.data_type.clone(), Integers::measured(values, nulls))),
+            false => self.reinterpreted(values, nulls).map(Column::Flat),
+        }
     }
 
     fn reinterpreted<T: ArrowNativeType>(
@@ -203,12 +222,8 @@ impl Plain {
         values: Vec<T>,
         nulls: Option<NullBuffer>,
     ) -> Result<ArrayRef> {
-        let data_type = match (self.layout, &self.data_type) {
-            (Layout::Four, DataType::Decimal128(..)) => DataType::Int32,
-            (Layout::Eight, DataType::Decimal128(..)) => DataType::Int64,
-            (_, data_type) => data_type.clone(),
-        };
-        let data = ArrayData::builder(data_type).len(values.len()).add_buffer(Buffer::from_vec(values));
+        let data =
+            ArrayData::builder(self.data_type.clone()).len(values.len()).add_buffer(Buffer::from_vec(values));
         Ok(make_array(data.nulls(nulls).build()?))
     }
 
@@ -347,21 +362,26 @@ fn numbers<T: Pod>(pages: &mut Pages, count: usize) -> Result<Vec<T>> {
     Ok(values)
 }
 
+/// Reads values of `width` bytes. `value` is given each one's bytes and some that follow, which is one load.
+fn overlapping<T, const N: usize>(
+    pages: &mut Pages,
+    count: usize,
+    width: usize,
+    value: impl Fn([u8; N]) -> T,
+) -> Result<Vec<T>> {
+    pages.check_room(count * width)?;
+    let mut bytes = Vec::with_capacity(count * width + N);
+    pages.read_onto(&mut bytes, count * width)?;
+    bytes.extend([0; N]);
+    Ok((0..count)
+        .map(|index| value(bytes[index * width..].first_chunk().copied().unwrap_or([0; N])))
+        .collect())
+}
+
 /// Puts each value at its row, and zeros at the nulls.
-pub(super) fn spread<T: Copy + Default>(values: Vec<T>, nulls: &Option<NullBuffer>) -> Vec<T> {
-    let Some(nulls) = nulls else { return values };
-    let (mut rows, mut values) = (vec![T::default(); nulls.len()], values.as_slice());
-    for (rows, mut word) in rows.chunks_mut(64).zip(nulls.inner().bit_chunks().iter_padded()) {
-        let (these, rest) = values.split_at(word.count_ones() as usize);
-        values = rest;
-        if these.len() == rows.len() {
-            rows.copy_from_slice(these);
-            continue;
-        }
-        for &value in these {
-            rows[word.trailing_zeros() as usize] = value;
-            word &= word - 1;
-        }
+pub(super) fn spread<T: Pod>(values: Vec<T>, nulls: &Option<NullBuffer>) -> Vec<T> {
+    match nulls {
+        Some(nulls) => expand(values, nulls.inner()),
+        None => values,
     }
-    rows
 }

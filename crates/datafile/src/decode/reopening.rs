@@ -12,7 +12,7 @@ use crossdock_expression::unshared_bytes;
 use crossdock_plan::TableColumn;
 use crossdock_protocol::Result;
 
-use super::{Column, Rows};
+use super::{ColumnDecoder, Rows};
 use crate::Footer;
 use crate::fetch::{Blocks, Fetcher, ReadAhead};
 use crate::memory::{Held, Memory};
@@ -83,7 +83,7 @@ impl Decoder {
 
     fn decode_run(&self, first_row: usize) -> Result<Run> {
         let fetcher = Fetcher::new(&self.blocks, &self.memory, &self.footer, self.group, self.ahead);
-        let mut column = Column::open(&fetcher, self.field, &self.column, self.piece_rows)?;
+        let mut column = ColumnDecoder::open(&fetcher, self.field, &self.column, self.piece_rows)?;
         let group_rows = self.footer.row_groups()[self.group].num_rows() as usize;
         let mut held = self.memory.hold(0)?;
         let mut pieces = Vec::new();
@@ -92,7 +92,7 @@ impl Decoder {
         while first < group_rows && (pieces.is_empty() || bytes < self.run_bytes) {
             self.blocks.resources().check()?;
             let count = column.rows_within(first, self.piece_rows.min(group_rows - first), self.run_bytes)?;
-            let piece = column.read(&Rows { first, count, wanted: None, wanted_count: count })?;
+            let piece = column.read(&Rows { first, count, wanted: None, wanted_count: count })?.flatten()?;
             bytes += unshared_bytes(&piece);
             held.grow_to(bytes)?;
             pieces.push(piece);

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::FilterBuilder;
-use crossdock_plan::{BATCH_ROWS, FileSplit, TableColumn, batch_of};
+use crossdock_batch::{Batch, Column};
+use crossdock_plan::{BATCH_ROWS, FileSplit, TableColumn};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use parquet::basic::{Encoding, Type as PhysicalType};
 use parquet::file::metadata::ColumnChunkMetaData;
@@ -20,7 +20,9 @@ use super::indexes::Narrowed;
 use super::summary::{Summary, SummaryBuilder};
 use super::{Job, TestKind};
 use crate::Footer;
-use crate::decode::{Column, FILLED_LEAF_BYTES, PAGE_CRC_MISMATCH, Rows, all_leaves, leaves, reopening};
+use crate::decode::{
+    ColumnDecoder, FILLED_LEAF_BYTES, PAGE_CRC_MISMATCH, Rows, all_leaves, leaves, reopening,
+};
 use crate::deletes::Deletes;
 use crate::fetch::{Blocks, Fetcher, ReadAhead};
 use crate::footer::range_of;
@@ -49,7 +51,7 @@ pub(super) struct Selected {
 pub(super) struct Group {
     selected: Selected,
     /// By their place among the scan's columns.
-    columns: BTreeMap<usize, Column>,
+    columns: BTreeMap<usize, ColumnDecoder>,
     /// Those of them that cut a batch short where their values are long.
     bulky: Vec<usize>,
     batch_rows: usize,
@@ -172,7 +174,7 @@ impl Group {
         let open = |(column, field): (usize, Option<usize>)| {
             let described = selected.split.in_file(&job.columns[column]);
             let piece_rows = piece_rows(batch_rows, bulky.contains(&column));
-            Ok((column, Column::open(&fetcher, field, &described, piece_rows)?))
+            Ok((column, ColumnDecoder::open(&fetcher, field, &described, piece_rows)?))
         };
         let mut columns: BTreeMap<_, _> = tested.into_iter().map(open).collect::<Result<_>>()?;
         if defers {
@@ -215,7 +217,7 @@ impl Group {
     }
 
     /// What passes of the next batch of rows, which may be nothing. `None` at the end of the group.
-    pub fn read(&mut self, job: &Job, deletes: &mut Deletes) -> Result<Option<RecordBatch>> {
+    pub fn read(&mut self, job: &Job, deletes: &mut Deletes) -> Result<Option<Batch>> {
         let mut later_batches = self.next_row / self.batch_rows..self.batches.len();
         let Some(batch) = later_batches.find(|&batch| self.batches.value(batch)) else { return Ok(None) };
         let first = self.next_row.max(batch * self.batch_rows);
@@ -255,7 +257,7 @@ impl Group {
         }
         match outcome {
             Ok(batch) => {
-                self.has_given_rows |= batch.num_rows() > 0;
+                self.has_given_rows |= batch.rows() > 0;
                 Ok(Some(batch))
             }
             Err(error) if error.kind == ErrorKind::Corrupt => {
@@ -267,7 +269,7 @@ impl Group {
     }
 
     fn is_reopening(&self) -> bool {
-        self.columns.values().any(|column| matches!(column, Column::Reopening(_)))
+        self.columns.values().any(|column| matches!(column, ColumnDecoder::Reopening(_)))
     }
 
     /// Closes every column's decoder. From here on only one is open at a time.
@@ -279,7 +281,7 @@ impl Group {
             let described = split.in_file(&job.columns[column]);
             let piece_rows = piece_rows(self.batch_rows, self.bulky.contains(&column));
             let decoder = reopening::Decoder::new(&fetcher, field, &described, piece_rows, run_bytes);
-            (column, Column::Reopening(Box::new(decoder)))
+            (column, ColumnDecoder::Reopening(Box::new(decoder)))
         };
         self.columns = self.selected.fields(job).into_iter().map(reopening).collect();
         // A batch must end wherever a column's run does.
@@ -308,40 +310,39 @@ impl Group {
         Ok(Rows { first, count, wanted: wanted.filter(|_| wanted_count < count), wanted_count })
     }
 
-    fn read_rows(&mut self, mut rows: Rows, job: &Job) -> Result<RecordBatch> {
+    fn read_rows(&mut self, mut rows: Rows, job: &Job) -> Result<Batch> {
         job.resources.record_input(rows.count as u64, 0);
         if rows.wanted_count == 0 {
-            return Ok(RecordBatch::new_empty(job.schema.clone()));
+            return Ok(RecordBatch::new_empty(job.schema.clone()).into());
         }
         // Each of these holds exactly the wanted rows.
         let mut decoded = BTreeMap::new();
         for (position, &test) in self.selected.tests.iter().enumerate() {
             let test = &job.tests[test];
-            let arrays = gather(&mut self.columns, &mut decoded, &test.columns, &rows)?;
+            let columns = gather(&mut self.columns, &mut decoded, &test.columns, &rows)?;
             if let Some(summary) = self.summary.as_mut().filter(|_| position == 0) {
-                summary.add(&arrays[0]);
+                summary.add(&columns[0].flatten()?);
             }
             let passed = match &test.kind {
                 TestKind::Predicate { evaluator, schema, .. } => {
-                    evaluator.select(&batch_of(schema, arrays, rows.wanted_count)?)?
+                    evaluator.select_batch(&Batch::new(schema, columns, rows.wanted_count))?
                 }
-                TestKind::Keys(keys) => keys.may_match(&arrays[0])?,
+                TestKind::Keys(keys) => keys.may_match(&columns[0].flatten()?)?.into_parts().0,
             };
-            match passed.true_count() {
-                0 => return Ok(RecordBatch::new_empty(job.schema.clone())),
+            match passed.count_set_bits() {
+                0 => return Ok(RecordBatch::new_empty(job.schema.clone()).into()),
                 count if count == rows.wanted_count => continue,
                 count => rows.wanted_count = count,
             }
             let later_tests = &self.selected.tests[position + 1..];
             decoded.retain(|column, _| Selected::needed(job, later_tests).any(|needed| needed == *column));
-            let filter = FilterBuilder::new(&passed).build();
-            for array in decoded.values_mut() {
-                *array = filter.filter(array)?;
+            for column in decoded.values_mut() {
+                *column = column.filter(&passed)?;
             }
             rows.wanted = Some(narrowed(rows.wanted.as_ref(), &passed));
         }
-        let arrays = gather(&mut self.columns, &mut decoded, &job.output, &rows)?;
-        batch_of(&job.schema, arrays, rows.wanted_count)
+        let columns = gather(&mut self.columns, &mut decoded, &job.output, &rows)?;
+        Ok(Batch::new(&job.schema, columns, rows.wanted_count))
     }
 }
 
@@ -383,11 +384,11 @@ pub(super) fn naming_file(error: Error, file: &FileId) -> Error {
 }
 
 fn gather(
-    columns: &mut BTreeMap<usize, Column>,
-    decoded: &mut BTreeMap<usize, ArrayRef>,
+    columns: &mut BTreeMap<usize, ColumnDecoder>,
+    decoded: &mut BTreeMap<usize, Column>,
     wanted: &[usize],
     rows: &Rows,
-) -> Result<Vec<ArrayRef>> {
+) -> Result<Vec<Column>> {
     for (index, column) in columns.iter_mut().filter(|(index, _)| wanted.contains(index)) {
         if !decoded.contains_key(index) {
             decoded.insert(*index, column.read(rows)?);
@@ -397,12 +398,12 @@ fn gather(
 }
 
 /// `passed` has one flag for each row that was wanted.
-fn narrowed(wanted: Option<&BooleanBuffer>, passed: &BooleanArray) -> BooleanBuffer {
+fn narrowed(wanted: Option<&BooleanBuffer>, passed: &BooleanBuffer) -> BooleanBuffer {
     let Some(wanted) = wanted else {
-        return passed.values().clone();
+        return passed.clone();
     };
     debug_assert_eq!(wanted.count_set_bits(), passed.len());
-    let mut flag_words = passed.values().bit_chunks().iter_padded();
+    let mut flag_words = passed.bit_chunks().iter_padded();
     // The next flags, from the lowest bit up.
     let mut flags = 0_u128;
     let mut flag_count = 0;

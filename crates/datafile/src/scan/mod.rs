@@ -3,22 +3,23 @@
 mod group;
 mod indexes;
 mod prefetch;
+mod remnants;
 mod summary;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::BatchCoalescer;
 use arrow::datatypes::SchemaRef;
-use crossdock_expression::{Evaluator, unshared_bytes};
-use crossdock_plan::{BATCH_ROWS, Expression, FileSplit, KeyFilter, Scan, TableColumn, schema_of};
+use crossdock_batch::Batch;
+use crossdock_expression::Evaluator;
+use crossdock_plan::{Expression, FileSplit, KeyFilter, Scan, TableColumn, schema_of};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::Resources;
-use group::{BATCH_BYTES, Group, Selected};
+use group::{Group, Selected};
 pub use indexes::RARE_VALUE_BYTES;
 use prefetch::Prefetcher;
+use remnants::Remnants;
 
 use crate::cache::ScanKind;
 use crate::deletes::Deletes;
@@ -48,7 +49,7 @@ enum TestKind {
     /// The evaluator sees only the test's columns.
     Predicate {
         predicate: Expression,
-        evaluator: Evaluator,
+        evaluator: Box<Evaluator>,
         schema: SchemaRef,
     },
     Keys(Arc<dyn KeyFilter>),
@@ -59,10 +60,7 @@ pub(crate) struct Scanner {
     deletes: Deletes,
     prefetcher: Prefetcher,
     current: Option<Group>,
-    /// Gathers what a selective filter leaves of each batch.
-    remnants: BatchCoalescer,
-    /// What they take. The rows that pass may be far longer than the others.
-    remnant_bytes: usize,
+    remnants: Remnants,
 }
 
 impl Scanner {
@@ -83,7 +81,7 @@ impl Scanner {
             }),
         );
         let schema = schema_of(scan.output.iter().map(|&column| scan.columns[column].data_type.clone()));
-        let remnants = BatchCoalescer::new(schema.clone(), BATCH_ROWS);
+        let remnants = Remnants::new(schema.clone());
         let memory = Memory::new(resources.reservation("a scan"));
         let deletes = Deletes::new(&reader, scan, &splits, &resources, &memory);
         let (columns, output) = (scan.columns.clone(), scan.output.clone());
@@ -94,21 +92,13 @@ impl Scanner {
         };
         let blocks = Blocks::new(reader, resources.clone(), kind);
         let job = Job { blocks, resources, memory, columns, tests, output, schema };
-        Ok(Self {
-            job,
-            deletes,
-            prefetcher: Prefetcher::new(splits),
-            current: None,
-            remnants,
-            remnant_bytes: 0,
-        })
+        Ok(Self { job, deletes, prefetcher: Prefetcher::new(splits), current: None, remnants })
     }
 
-    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+    fn next_batch(&mut self) -> Result<Option<Batch>> {
         loop {
             self.job.resources.check()?;
-            if let Some(batch) = self.remnants.next_completed_batch() {
-                self.remnant_bytes = 0;
+            if let Some(batch) = self.remnants.next_finished() {
                 return Ok(Some(batch));
             }
             let Some(group) = &mut self.current else {
@@ -120,18 +110,8 @@ impl Scanner {
             };
             self.prefetcher.advance(&self.job)?;
             match group.read(&self.job, &mut self.deletes)? {
-                Some(batch) if batch.num_rows() == 0 => {}
-                Some(batch) if batch.num_rows() * 4 >= group.latest_rows() && self.remnants.is_empty() => {
-                    return Ok(Some(batch));
-                }
-                Some(batch) => {
-                    self.remnant_bytes += batch.columns().iter().map(unshared_bytes).sum::<usize>();
-                    self.remnants.push_batch(batch)?;
-                    let are_many = self.remnants.get_buffered_rows() * 2 >= group.latest_rows();
-                    if are_many || self.remnant_bytes >= BATCH_BYTES {
-                        self.remnants.finish_buffered_batch()?;
-                    }
-                }
+                Some(batch) if batch.rows() == 0 => {}
+                Some(batch) => self.remnants.push(batch, group.latest_rows())?,
                 None => self.finish_group()?,
             }
         }
@@ -142,12 +122,12 @@ impl Scanner {
             self.prefetcher.note_finished(&group);
             group.finish(&self.job);
         }
-        Ok(self.remnants.finish_buffered_batch()?)
+        self.remnants.finish()
     }
 }
 
 impl Iterator for Scanner {
-    type Item = Result<RecordBatch>;
+    type Item = Result<Batch>;
 
     fn next(&mut self) -> Option<Self::Item> {
         self.next_batch().transpose()
@@ -231,6 +211,13 @@ impl Test {
         )?
         .with_resources(resources);
         let schema = schema_of(columns.iter().map(|&column| scan.columns[column].data_type.clone()));
-        Ok(Self { columns, kind: TestKind::Predicate { predicate: predicate.clone(), evaluator, schema } })
+        Ok(Self {
+            columns,
+            kind: TestKind::Predicate {
+                predicate: predicate.clone(),
+                evaluator: Box::new(evaluator),
+                schema,
+            },
+        })
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::datatypes::{DataType, Int64Type};
+use crossdock_batch::Column;
 use crossdock_plan::BinaryOperator::*;
 use crossdock_plan::{Expression, FileSplit, KeyFilter, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
@@ -48,6 +49,57 @@ fn every_codec_page_format_and_selection_gives_the_rows_that_were_written() {
                 for filter in [None, Some(one_row), Expression::all_of([late, small, file.column("flag")])] {
                     file.check(&file.scan(filter));
                 }
+            }
+        }
+    }
+}
+
+#[test]
+fn columns_keep_an_encoding_for_as_long_as_their_values_allow() {
+    const ROWS: i64 = 70_000;
+    let serial = |row: i64| (row % 7 != 0).then(|| format!("parcel-{:012X}", row * 0x9e37_79b9));
+    // These have a serial number's length on average, so the size of their page does not give them away.
+    let with_misfits = |row: i64| match row {
+        40_001 => Some("shorter than 19".to_owned()),
+        40_002 => Some("much longer than 19 ...".to_owned()),
+        _ => serial(row),
+    };
+    let prices =
+        Decimal128Array::from_iter((0..ROWS).map(|row| (row % 5 != 0).then_some(i128::from(row - 900))));
+    let columns: [(&str, ArrayRef); 4] = [
+        ("serial", Arc::new(StringArray::from_iter((0..ROWS).map(serial)))),
+        ("misfits", Arc::new(StringArray::from_iter((0..ROWS).map(with_misfits)))),
+        ("few", Arc::new(StringArray::from_iter((0..ROWS).map(|row| serial(row % 100))))),
+        ("price", Arc::new(prices.with_precision_and_scale(30, 2).unwrap())),
+    ];
+    let rows = RecordBatch::try_from_iter(columns).unwrap();
+    // A large page is read whole under Snappy, and as a stream under zstd.
+    for codec in [Compression::SNAPPY, Compression::ZSTD(Default::default())] {
+        for has_dictionaries in [false, true] {
+            let properties = WriterProperties::builder()
+                .set_compression(codec)
+                .set_dictionary_enabled(has_dictionaries)
+                .set_dictionary_page_size_limit(1 << 30)
+                .set_data_page_row_count_limit(1 << 20)
+                .set_data_page_size_limit(1 << 30);
+            let file = File::new(&rows, encode(&rows, properties));
+            let scan = file.scan(None);
+            file.check(&scan);
+            file.check(&file.scan(Some(compare(file.column("serial"), Equal, serial(50_000).as_deref()))));
+
+            let batches =
+                file.reader.scan(&scan, vec![file.whole.clone()], Vec::new(), Resources::standalone(ROOMY));
+            let first = batches.unwrap().next().unwrap().unwrap();
+            match (has_dictionaries, first.stored_columns()) {
+                (
+                    false,
+                    [Column::Templated(_), Column::Templated(_), Column::Templated(_), Column::Narrow(_)],
+                ) => {}
+                (
+                    true,
+                    [Column::Templated(_), Column::Dictionary(_), Column::Dictionary(_), Column::Narrow(_)],
+                ) => {}
+                _ => panic!("unexpected encodings in {:?}", first.slice(0, 1)),
             }
         }
     }
