@@ -195,14 +195,14 @@ class Node:
 
 class Cluster:
     """Stores, a coordinator and workers. `store_urls` names S3 services to use instead of our stores.
-    With a `network`, each node is on a host of its own there."""
+    With a `network`, each node is on a host of its own there. Without `reuse`, every query really runs."""
 
     def __init__(self, folder, workers=2, cores=2, memory_mib=512, stores=1, store_urls=None,
-                 coordinator_options=(), worker_options=(), environment=None, network=None):
+                 coordinator_options=(), worker_options=(), environment=None, network=None, reuse=False):
         self.dir, self.nodes, self.workers = Path(folder), [], []
         self.cores, self.memory_mib, self.worker_options = cores, memory_mib, worker_options
         self.secret, self.password = secrets.token_hex(24), secrets.token_hex(12)
-        self.environment = (base_environment() | (environment or {})
+        self.environment = (base_environment() | {"CROSSDOCK_RESULT_CACHE": "on" if reuse else "off"} | (environment or {})
                             | {"CROSSDOCK_SECRET": self.secret, "CROSSDOCK_PASSWORD": self.password})
         self._hosts, self._session, self._spare_connections = network, None, []
         self._network = network.subnet if network else f"127.{128 + secrets.randbelow(127)}.{secrets.randbelow(256)}"

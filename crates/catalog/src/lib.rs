@@ -49,6 +49,7 @@ mod names;
 mod outline;
 mod partitions;
 mod past_types;
+mod proofs;
 mod provenance;
 mod readmission;
 mod repair;

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{Codec, DeleteFile, FileFormat, FileSplit, PartitionKey, Scan, TableColumn, TableFiles};
@@ -19,9 +20,9 @@ use crate::version::{CONCURRENT_READS, ListedManifest, ManifestList, Version};
 
 /// Up to this many files, their footers are read and each row group is a split. With more, there
 /// are enough files to share out, and the workers skip row groups for themselves.
-const MAX_FOOTERS: usize = 1024;
+pub(crate) const MAX_FOOTERS: usize = 1024;
 /// Footers are small, so it is the round trips that take the time.
-const CONCURRENT_FOOTERS: usize = 256;
+pub(crate) const CONCURRENT_FOOTERS: usize = 256;
 const BLIND_SPLIT_BYTES: u64 = 256 << 20;
 const TEXT_SPLIT_BYTES: u64 = 16 << 20;
 
@@ -61,6 +62,13 @@ impl Table {
     /// The same through all of a table's versions and names.
     pub fn uuid(&self) -> uuid::Uuid {
         self.version.uuid
+    }
+
+    /// Within this process, two tables with the same serial have the same files. A part of a table has none.
+    pub fn version_serial(&self) -> Option<u64> {
+        static SERIALS: AtomicU64 = AtomicU64::new(0);
+        let serial = || *self.version.serial.get_or_init(|| SERIALS.fetch_add(1, Relaxed));
+        matches!(*self.subset, Subset::All).then(serial)
     }
 
     /// Whether rows that are written for one are right for the other, which may be a later version.

@@ -29,6 +29,8 @@ pub(crate) const CONCURRENT_READS: usize = 32;
 #[derive(Default)]
 pub(crate) struct Version {
     pub uuid: Uuid,
+    /// See [`crate::Table::version_serial`].
+    pub serial: std::sync::OnceLock<u64>,
     pub snapshot_id: Option<i64>,
     pub format: FileFormat,
     /// Whether a text file that is not compressed may be cut at any line break.

@@ -14,6 +14,8 @@ use crossdock_protocol::{ErrorKind, Result, UserId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::reuse::Cache;
+
 /// Larger charges leave a margin, so that a user who is at the limit can still look and cancel.
 const SMALL_BYTES: usize = 256 << 10;
 const MARGIN_DIVISOR: usize = 8;
@@ -32,6 +34,8 @@ struct Line {
 
 pub(crate) struct Pool {
     limit_bytes: usize,
+    /// It has what the clients leave free.
+    pub(crate) cache: Cache,
     max_wait: Duration,
     held: Mutex<Held>,
     lines: Mutex<HashMap<UserId, Weak<Line>>>,
@@ -65,7 +69,13 @@ pub struct Charge {
 
 impl Pool {
     pub(crate) fn new(limit_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { limit_bytes, max_wait: MAX_WAIT, held: Mutex::default(), lines: Mutex::default() })
+        Arc::new(Self {
+            limit_bytes,
+            cache: Cache::new(limit_bytes),
+            max_wait: MAX_WAIT,
+            held: Mutex::default(),
+            lines: Mutex::default(),
+        })
     }
 
     pub(crate) fn allowance(self: &Arc<Self>, user: UserId) -> Allowance {
@@ -165,6 +175,11 @@ impl Charge {
         self.resize_leaving(bytes, |own| if bytes > SMALL_BYTES { own / MARGIN_DIVISOR } else { 0 })
     }
 
+    /// For memory that a query can do without. It is refused long before it could make another charge fail.
+    pub(crate) fn resize_if_plentiful(&mut self, bytes: usize) -> bool {
+        self.resize_leaving(bytes, |own| own).is_ok()
+    }
+
     /// `margin` is given all that the user would then hold.
     fn resize_leaving(&mut self, bytes: usize, margin: impl Fn(usize) -> usize) -> Result<()> {
         if bytes == self.bytes {
@@ -197,6 +212,8 @@ impl Charge {
         }
         held.by_all = held.by_all + bytes - self.bytes;
         self.bytes = bytes;
+        let pool = &self.allowance.pool;
+        pool.cache.fit_into(pool.limit_bytes.saturating_sub(held.by_all));
     }
 }
 
@@ -211,6 +228,25 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
+
+    #[test]
+    fn the_cache_gives_way_to_clients() {
+        let pool = Pool::new(80 << 20);
+        let key = crate::Key::builder("test").finish().unwrap();
+        pool.cache.insert(key, Arc::new(()), 8 << 20);
+        let charge = |user, mib: usize| pool.allowance(UserId(user)).charge(mib << 20).unwrap();
+        let mut charges = vec![charge(1, 36), charge(2, 20), charge(3, 11)];
+        assert!(pool.cache.get::<()>(&key).is_some());
+
+        charges.push(charge(4, 6));
+        assert!(pool.cache.get::<()>(&key).is_none());
+        pool.cache.insert(key, Arc::new(()), 8 << 20);
+        assert!(pool.cache.get::<()>(&key).is_none());
+
+        charges.clear();
+        pool.cache.insert(key, Arc::new(()), 8 << 20);
+        assert!(pool.cache.get::<()>(&key).is_some());
+    }
 
     #[tokio::test]
     async fn a_result_waits_for_other_sessions_however_long_but_not_for_its_own() {

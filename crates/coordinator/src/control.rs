@@ -35,8 +35,7 @@ use crate::registry::Registry;
 use crate::run::Run;
 use crate::{Floor, WorkerStatus};
 
-/// Queries that are running or queued. Past this they are refused, unless their user has only a few.
-const MAX_QUERIES: usize = 1000;
+/// A user who has fewer queries in flight than this is let in even when the queue is full.
 const FEW_QUERIES: usize = 4;
 
 /// What all queries' manifests, inline outputs and lists of files may take. Past the first, outputs
@@ -50,6 +49,7 @@ const MAX_KEPT_RESULT_BYTES: u64 = 8 << 30;
 pub(crate) struct Control {
     pub(crate) registry: Registry,
     pub(crate) storage: Storage,
+    max_queries: usize,
     /// Signalled when some exchange data may have become garbage.
     pub(crate) garbage: watch::Sender<()>,
     /// With its invariants broken the scheduler might pick two winners. A successor starts clean.
@@ -79,7 +79,7 @@ struct Peer {
 }
 
 impl Control {
-    pub(crate) fn new(epoch: Epoch, peers: Arc<Peers>, storage: Storage) -> Self {
+    pub(crate) fn new(epoch: Epoch, peers: Arc<Peers>, storage: Storage, max_queries: usize) -> Self {
         let state = State {
             scheduler: Scheduler::new(Instant::now()),
             peers: BTreeMap::new(),
@@ -91,6 +91,7 @@ impl Control {
         Self {
             registry: Registry::new(epoch),
             storage,
+            max_queries,
             garbage: watch::Sender::default(),
             state: EssentialMutex::new(state),
         }
@@ -249,7 +250,7 @@ impl Control {
         // A cancel marks the record and then takes this lock, so it cannot slip between.
         record.check()?;
         let own = || state.runs.values().filter(|run| run.record.user_id == record.user_id).count();
-        if state.runs.len() >= MAX_QUERIES && own() >= FEW_QUERIES {
+        if state.runs.len() >= self.max_queries && own() >= FEW_QUERIES {
             let message = format!("the queue is full: {} queries are running or waiting", state.runs.len());
             return Err(ErrorKind::Overloaded.with(message).with_hint("Try again in a moment."));
         }
@@ -320,11 +321,19 @@ impl Control {
 
     /// Returns whether this was the query's ending. Only the first counts.
     pub(crate) fn end(&self, record: &Arc<Record>, outcome: Result<()>) -> bool {
-        let ended = self.registry.end(record, outcome);
+        let ended = self.registry.end_statement(record, outcome);
         if ended {
-            self.stop_run(&mut self.state.lock(), record.id);
+            self.stop_unless_followed(record);
         }
         ended
+    }
+
+    /// The run of a query that has ended goes on while identical queries wait for its result.
+    pub(crate) fn stop_unless_followed(&self, record: &Record) {
+        if !record.has_followers() {
+            record.run_ended.cancel();
+            self.stop_run(&mut self.state.lock(), record.id);
+        }
     }
 
     /// Fails every query, now and from now on.

@@ -42,7 +42,7 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
     handle.coordinator.0.tenure.note_use();
     let permits = pass_gates(handle).await;
     let turn = wait_for_turn(handle, &query, &tables).await?;
-    let (files, shape) = (scouting::files(&query, &tables).await?, shape(handle));
+    let (files, shape) = (handle.files_of(&query, &tables).await?, shape(handle));
     let plan_bytes = files.values().map(|splits| size_of_val(splits.as_slice()) as u64).sum();
     let usual_limit = (u64::from(shape.cores) * SPOOL_BYTES_PER_CORE).max(MIN_SPOOL_BYTES);
     let run = Run::new(
@@ -58,7 +58,7 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
 }
 
 /// `None` if none of the user's groups limits its queries at once.
-async fn pass_gates(handle: &QueryHandle) -> Option<Permits> {
+pub(crate) async fn pass_gates(handle: &QueryHandle) -> Option<Permits> {
     let limits = handle.record.limits.get().filter(|limits| !limits.gates.is_empty())?;
     handle.record.set_queued(true);
     Some(limits.pass_gates().await)

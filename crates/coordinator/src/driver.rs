@@ -24,13 +24,10 @@ use crate::{Coordinator, QueryHandle, StageStatus, explain, planning};
 /// About how much of a result waits in the spool for its client. It is seconds' worth for the fastest.
 const AHEAD_BYTES: u64 = 2 << 30;
 
-/// What a scout brings back may become part of the plan, and so be sent with every task.
-const MAX_SCOUTED_BYTES: u64 = 256 << 10;
-
 pub(crate) struct Driver {
     pub(crate) coordinator: Coordinator,
     pub(crate) backlog: Backlog,
-    record: Arc<Record>,
+    pub(crate) record: Arc<Record>,
     news: Arc<Notify>,
     cores: u32,
     describer: Arc<Mutex<Describer>>,
@@ -110,12 +107,12 @@ impl Driver {
     }
 
     /// The rows of the last stage of a plan that has no client. `None` if they are too large.
-    pub(crate) async fn rows_of(&self, last: &Stage) -> Result<Option<RecordBatch>> {
+    pub(crate) async fn rows_of(&self, last: &Stage, most_bytes: u64) -> Result<Option<RecordBatch>> {
         self.winners(last.id).await?;
         let mut recovery = Recovery::default();
         loop {
             let outputs = self.until(|run| run.output_of(last.id)).await?;
-            if outputs.iter().map(|output| output.decoded_bytes).sum::<u64>() > MAX_SCOUTED_BYTES {
+            if outputs.iter().map(|output| output.decoded_bytes).sum::<u64>() > most_bytes {
                 self.control().release(last.id);
                 return Ok(None);
             }

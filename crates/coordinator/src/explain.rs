@@ -143,6 +143,11 @@ impl OperatorStatus {
 fn text(stages: &[StageStatus], status: Option<&QueryStatus>) -> Vec<String> {
     let mut lines: Vec<_> =
         stages.iter().flat_map(|stage| stage.lines(status.is_some() && stage.tasks > 0)).collect();
+    lines.extend(
+        status
+            .and_then(|status| status.reuse.description())
+            .map(|reused| format!("Reused {reused}. SET result_cache = off to measure all the work")),
+    );
     lines.extend(status.map(|status| {
         format!(
             "Query {}: rows {}, time {}, queued {}, CPU {}, spooled {}, spilled {}",
@@ -163,6 +168,7 @@ fn json(stages: &[StageStatus], status: Option<&QueryStatus>) -> Value {
     let mut query = json!({"stages": stages.collect::<Value>()});
     if let Some(status) = status {
         query["query_id"] = status.id.to_string().into();
+        query["reused"] = status.reuse.description().into();
         query["rows"] = status.result_rows.into();
         query["elapsed_seconds"] = status.elapsed.as_secs_f64().into();
         query["queued_seconds"] = status.queued.as_secs_f64().into();

@@ -11,15 +11,18 @@ use crossdock_plan::Query;
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 
 use crate::control::Control;
 use crate::delivery::Delivering;
-use crate::distributed;
 use crate::record::Record;
+use crate::reuse::results;
 use crate::rows::{Backlog, Rows};
+use crate::scouting::{self, Files};
 use crate::{
     Allowance, Charge, Coordinator, ExplainFormat, Limits, Pinned, QueryDetail, Tuning, explain, local,
 };
+use crate::{Key, distributed};
 
 /// One statement. Dropping it before it has ended cancels it.
 pub struct QueryHandle {
@@ -29,13 +32,53 @@ pub struct QueryHandle {
     pub(crate) backlog: Backlog,
     plan_charge: Arc<OnceLock<Charge>>,
     will_meet_hidden_rows: AtomicBool,
+    /// The query's files, if they were listed in order to look for its result.
+    pub(crate) listed_files: Arc<Mutex<Option<Files>>>,
+    /// False of the handle that a shared run holds, which may outlast the statement.
+    is_owner: bool,
 }
 
 impl QueryHandle {
     pub(crate) fn new(coordinator: Coordinator, record: Arc<Record>, allowance: Allowance) -> Self {
         let (backlog, plan_charge) = (Backlog::new(allowance), Arc::default());
         let will_meet_hidden_rows = AtomicBool::new(false);
-        Self { coordinator, record, tuning: Tuning::default(), backlog, plan_charge, will_meet_hidden_rows }
+        Self {
+            coordinator,
+            record,
+            tuning: Tuning::default(),
+            backlog,
+            plan_charge,
+            will_meet_hidden_rows,
+            listed_files: Arc::default(),
+            is_owner: true,
+        }
+    }
+
+    /// Returns a second handle, which can be dropped without cancelling the statement.
+    pub(crate) fn for_its_run(&self) -> Self {
+        Self {
+            coordinator: self.coordinator.clone(),
+            record: self.record.clone(),
+            tuning: self.tuning,
+            backlog: self.backlog.clone(),
+            plan_charge: self.plan_charge.clone(),
+            will_meet_hidden_rows: AtomicBool::new(false),
+            listed_files: self.listed_files.clone(),
+            is_owner: false,
+        }
+    }
+
+    pub(crate) async fn files_of(&self, query: &Query, tables: &Pinned) -> Result<Files> {
+        let listed = self.listed_files.lock().take();
+        match listed {
+            Some(files) => Ok(files),
+            None => scouting::files(query, tables).await,
+        }
+    }
+
+    /// Lets the query use what others have computed. `plan_key` is its [`Key::of_plan`].
+    pub fn allow_reuse(&self, plan_key: Option<Key>) {
+        self.record.plan_key.get_or_init(|| plan_key);
     }
 
     pub fn id(&self) -> QueryId {
@@ -116,7 +159,8 @@ impl QueryHandle {
     }
 
     /// The query starts when its results are first polled, and ends when they do.
-    pub fn run(self, query: Query, tables: Pinned) -> Results {
+    pub fn run(self, query: impl Into<Arc<Query>>, tables: Pinned) -> Results {
+        let query = query.into();
         self.record.may_quote_hidden_rows.store(self.will_meet_hidden_rows.load(Relaxed), Relaxed);
         let (control, _charges) = (self.control(), (self.backlog.clone(), self.plan_charge.clone()));
         let opened = async move {
@@ -154,15 +198,22 @@ impl QueryHandle {
         format: ExplainFormat,
     ) -> Result<Vec<String>> {
         let local_plan = if local::suits(&query) { explain::on_the_coordinator(&query) } else { Vec::new() };
-        let record = self.record.clone();
-        self.run(query, tables).try_for_each(async |_| Ok(())).await?;
-        let QueryDetail { status, stages } = record.detail();
+        let handle = self.for_its_run();
+        let query = Arc::new(query);
+        self.run(query.clone(), tables.clone()).try_for_each(async |_| Ok(())).await?;
+        let QueryDetail { status, mut stages } = handle.record.detail();
+        if status.reuse.result_of.is_some() {
+            stages = distributed::preview(&handle, Arc::unwrap_or_clone(query), &tables).await?;
+        }
         Ok(format.render(if stages.is_empty() { &local_plan } else { &stages }, Some(&status)))
     }
 }
 
 impl Drop for QueryHandle {
     fn drop(&mut self) {
+        if !self.is_owner || self.record.has_ended() {
+            return;
+        }
         let abandoned = ErrorKind::Cancelled.with("the client abandoned the query");
         self.coordinator.0.control.end(&self.record, Err(abandoned));
     }
@@ -172,10 +223,15 @@ impl Drop for QueryHandle {
 enum Source {
     Local(Rows),
     Workers(Box<Delivering>),
+    Reusable(results::Batches),
 }
 
 impl Source {
-    async fn open(handle: &QueryHandle, query: Query, tables: Pinned) -> Result<Self> {
+    async fn open(handle: &QueryHandle, query: Arc<Query>, tables: Pinned) -> Result<Self> {
+        if let Some(&Some(plan)) = handle.record.plan_key.get() {
+            return Box::pin(results::open(handle, plan, query, tables)).await.map(Self::Reusable);
+        }
+        let query = Arc::unwrap_or_clone(query);
         if local::suits(&query)
             && let Some(slot) = local::slot(&handle.coordinator).await
         {
@@ -189,6 +245,7 @@ impl Source {
         match self {
             Self::Local(rows) => rows.next().await,
             Self::Workers(delivering) => delivering.next().await,
+            Self::Reusable(batches) => batches.try_next().await,
         }
     }
 }

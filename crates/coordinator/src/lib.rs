@@ -9,6 +9,7 @@
 //!   from stage to stage, and then reads the result.
 //!
 //! `allowance` bounds the memory that clients hold here, and `meter` measures what nothing reserves.
+//! `reuse` lets a query use what another has computed.
 //! `limits` are those of a user's groups, and `load` remembers how busy the cluster has been.
 //! `run` holds a query's manifests, and `directory` tells workers about each other.
 //! `record` and `registry` remember what happened, and `janitor` deletes what is no longer needed.
@@ -36,6 +37,7 @@ mod meter;
 mod planning;
 mod record;
 mod registry;
+mod reuse;
 mod rows;
 mod run;
 mod scouting;
@@ -74,9 +76,10 @@ pub use load::Load;
 pub use meter::Meter;
 use parking_lot::Mutex;
 pub use planning::{STATEMENT_STACK_BYTES, planning};
+pub use reuse::{Cache, Key, KeyBuilder};
 pub use standby::{ClientAddresses, Lease};
 pub use status::{
-    AttemptStatus, OperatorStatus, QueryDetail, QueryState, QueryStatus, StageStatus, WorkerStatus,
+    AttemptStatus, OperatorStatus, QueryDetail, QueryState, QueryStatus, Reuse, StageStatus, WorkerStatus,
 };
 use tenure::Tenure;
 use tokio::sync::Semaphore;
@@ -100,6 +103,10 @@ pub struct CoordinatorConfig {
     pub spool_limit_bytes: Option<u64>,
     /// What all clients' messages, statements, plans and unread rows may take together.
     pub client_memory_bytes: usize,
+    /// How many queries may be running or queued. Past this they are refused, unless their user has only a few.
+    pub max_queries: usize,
+    /// What the setting `result_cache` is, unless a session changes it.
+    pub reuses_results: bool,
     /// The latest revision that is given up, because the stores were put back to a backup.
     pub restore_revision: Option<u64>,
     /// By which other coordinators reach this one. It is the host of `address`, unless that stands for all.
@@ -110,7 +117,7 @@ pub struct CoordinatorConfig {
 pub type Pinned = HashMap<TableRef, Arc<Table>>;
 
 /// Overrides of the usual sizes, for one query.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
 pub struct Tuning {
     pub task_bytes: Option<u64>,
     pub broadcast_bytes: Option<u64>,
@@ -130,6 +137,8 @@ struct Parts {
     spool_limit_bytes: Option<u64>,
     admission: admission::Admission,
     client_memory: Arc<allowance::Pool>,
+    reuses_results: bool,
+    shared_runs: reuse::shared_runs::SharedRuns<reuse::results::Outcome>,
     control: Arc<Control>,
     scratch: Arc<Scratch>,
     local_slots: Arc<Semaphore>,
@@ -156,6 +165,8 @@ impl Coordinator {
             secret,
             spool_limit_bytes,
             client_memory_bytes,
+            max_queries,
+            reuses_results,
             restore_revision,
             host_name,
         } = config;
@@ -189,7 +200,7 @@ impl Coordinator {
 
         let peers = Peers::new(links, catalog.epoch(), None);
         let exchange = Exchange::new(storage.clone()).with_peers(peers.clone());
-        let control = Arc::new(Control::new(catalog.epoch(), peers, storage.clone()));
+        let control = Arc::new(Control::new(catalog.epoch(), peers, storage.clone(), max_queries));
         let stores = Stores { urls: stores, identities: storage.identities() };
         let tenure = Arc::new(Tenure::new(catalog.clone(), control.clone()));
         let host = Arc::new(Host {
@@ -223,6 +234,8 @@ impl Coordinator {
             spool_limit_bytes,
             admission: admission::Admission::new(),
             client_memory: allowance::Pool::new(client_memory_bytes),
+            reuses_results,
+            shared_runs: reuse::shared_runs::SharedRuns::new(control.clone()),
             control,
             scratch: Scratch::new(folder, local::SPILL_BYTES),
             local_slots: Arc::new(Semaphore::new(local::SLOTS)),
@@ -317,6 +330,15 @@ impl Coordinator {
 
     pub fn allowance(&self, user: UserId) -> Allowance {
         self.0.client_memory.allowance(user)
+    }
+
+    pub fn cache(&self) -> &Cache {
+        &self.0.client_memory.cache
+    }
+
+    /// See [`CoordinatorConfig::reuses_results`].
+    pub fn reuses_results(&self) -> bool {
+        self.0.reuses_results
     }
 
     pub fn storage(&self) -> &Storage {

@@ -13,9 +13,9 @@ use crossdock_scheduler::{AttemptCause, AttemptState};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::Limits;
 use crate::run::spooled_bytes;
-use crate::{AttemptStatus, QueryDetail, QueryState, QueryStatus, StageStatus};
+use crate::{AttemptStatus, QueryDetail, QueryState, QueryStatus, Reuse, StageStatus};
+use crate::{Key, Limits};
 
 /// Later attempts are counted in their stage's totals, but not listed.
 const MAX_LISTED_ATTEMPTS: u32 = 50_000;
@@ -42,6 +42,8 @@ pub(crate) struct Record {
     pub(crate) withholds_error: AtomicBool,
     pub(crate) may_quote_hidden_rows: AtomicBool,
     pub(crate) is_kept: AtomicBool,
+    /// Set if the query may reuse work, to its [`Key::of_plan`].
+    pub(crate) plan_key: OnceLock<Option<Key>>,
     user: Arc<str>,
     sql: Arc<str>,
     submitted: (SystemTime, Instant),
@@ -49,6 +51,8 @@ pub(crate) struct Record {
     /// The statement's error, if it failed after this query had succeeded, as when its commit is refused.
     late_failure: OnceLock<Error>,
     failed: CancellationToken,
+    /// Its run is over. That comes later than its own end if it was cancelled while it had followers.
+    pub(crate) run_ended: CancellationToken,
     progress: Mutex<Progress>,
 }
 
@@ -65,6 +69,9 @@ struct Progress {
     attempts: u32,
     spooled_bytes: u64,
     result_rows: u64,
+    reuse: Reuse,
+    /// How many identical queries wait for this one's run.
+    followers: usize,
     stages: BTreeMap<u32, StageStatus>,
     /// Where each running attempt is in its stage's list.
     listed: HashMap<AttemptId, usize>,
@@ -81,11 +88,13 @@ impl Record {
             withholds_error: AtomicBool::new(false),
             may_quote_hidden_rows: AtomicBool::new(false),
             is_kept: AtomicBool::new(true),
+            plan_key: OnceLock::new(),
             sql: shortened(sql, MAX_TEXT_BYTES).into(),
             submitted: (SystemTime::now(), Instant::now()),
             ending: OnceLock::new(),
             late_failure: OnceLock::new(),
             failed: CancellationToken::new(),
+            run_ended: CancellationToken::new(),
             progress: Mutex::default(),
         }
     }
@@ -163,6 +172,31 @@ impl Record {
 
     pub(crate) fn set_queued(&self, queued: bool) {
         self.progress.lock().set_queued(queued, self.age());
+    }
+
+    /// Reused states could show in the order of a confidential query's rows.
+    pub(crate) fn may_reuse_states(&self) -> bool {
+        self.plan_key.get().is_some() && !self.is_confidential.load(Relaxed)
+    }
+
+    pub(crate) fn note_reuse(&self, note: impl FnOnce(&mut Reuse)) {
+        note(&mut self.progress.lock().reuse);
+    }
+
+    pub(crate) fn add_follower(&self) {
+        self.progress.lock().followers += 1;
+    }
+
+    pub(crate) fn remove_follower(&self) {
+        self.progress.lock().followers -= 1;
+    }
+
+    pub(crate) fn has_followers(&self) -> bool {
+        self.progress.lock().followers > 0
+    }
+
+    pub(crate) fn has_attempts(&self) -> bool {
+        self.progress.lock().attempts > 0
     }
 
     pub(crate) fn add_result_rows(&self, rows: usize) {
@@ -289,6 +323,7 @@ impl Record {
             usage: stages().map(|stage| stage.usage).fold(Usage::default(), combined),
             spooled_bytes: progress.spooled_bytes,
             result_rows: progress.result_rows,
+            reuse: progress.reuse,
             is_confidential: self.is_confidential.load(Relaxed),
             error: error
                 .map(|error| if self.withholds_error.load(Relaxed) { error.withheld() } else { error }),

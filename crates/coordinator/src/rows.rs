@@ -72,7 +72,7 @@ impl Backlog {
         account.settle()
     }
 
-    fn add(&self, batch: &RecordBatch) -> Result<()> {
+    pub(crate) fn add(&self, batch: &RecordBatch) -> Result<()> {
         let bytes: usize = batch.columns().iter().map(|column| column_bytes(column)).sum();
         let mut account = self.account.lock();
         account.batches_bytes -= account.batches_bytes / BATCHES_ON_THEIR_WAY;

@@ -73,6 +73,7 @@ pub struct QueryStatus {
     pub usage: Usage,
     pub spooled_bytes: u64,
     pub result_rows: u64,
+    pub reuse: Reuse,
     pub error: Option<Error>,
     /// Whether it reads what its user may not, so that its plan and its counts would give that away.
     pub is_confidential: bool,
@@ -86,7 +87,44 @@ impl QueryStatus {
         }
         let progress = if self.state == QueryState::Finished { 1.0 } else { 0.0 };
         let usage = Usage::default();
-        Self { tasks: 0, committed_tasks: 0, attempts: 0, progress, usage, spooled_bytes: 0, ..self }
+        Self {
+            tasks: 0,
+            committed_tasks: 0,
+            attempts: 0,
+            progress,
+            usage,
+            spooled_bytes: 0,
+            reuse: Reuse::default(),
+            ..self
+        }
+    }
+}
+
+/// What a query has taken from others.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Reuse {
+    /// The query that computed this one's whole result.
+    pub result_of: Option<QueryId>,
+    /// Whether that query was still running when this one came.
+    pub is_shared_run: bool,
+    /// The splits whose partial aggregates were kept already, and all those whose are kept now.
+    pub reused_splits: u32,
+    pub aggregated_splits: u32,
+}
+
+impl Reuse {
+    /// Returns `None` if nothing was reused.
+    pub fn description(self) -> Option<String> {
+        match self {
+            Self { result_of: Some(query), is_shared_run: true, .. } => {
+                Some(format!("the run of query {query}"))
+            }
+            Self { result_of: Some(query), .. } => Some(format!("the result of query {query}")),
+            Self { reused_splits: 0, .. } => None,
+            Self { reused_splits, aggregated_splits, .. } => {
+                Some(format!("partial aggregates of {reused_splits} of {aggregated_splits} row groups"))
+            }
+        }
     }
 }
 

@@ -94,6 +94,16 @@ pub struct CoordinatorOptions {
     /// What clients' statements and unread rows may take together, and one user half of [default: half of the machine's]
     #[arg(long, env = "CROSSDOCK_CLIENT_MEMORY", value_name = "SIZE", value_parser = parse_bytes)]
     client_memory: Option<u64>,
+    /// How many PostgreSQL clients may be logged in at once
+    #[arg(long, env = "CROSSDOCK_MAX_SESSIONS", value_name = "COUNT", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(1..))]
+    max_sessions: u32,
+    /// How many queries may be running or queued. A user who has fewer than four is let in regardless
+    #[arg(long, env = "CROSSDOCK_MAX_QUERIES", value_name = "COUNT", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    max_queries: u32,
+    /// Whether queries reuse each other's results and partial aggregates, unless their session sets result_cache
+    #[arg(long, env = "CROSSDOCK_RESULT_CACHE", value_name = "on|off", default_value = "on", hide_possible_values = true,
+        action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+    result_cache: bool,
     // Writes resume a median of 4.8 s after a coordinator fails, with nobody there to restart it. Off because
     // it needs a second coordinator, and its lease costs about $1.40 a day on S3. Turn it on when two
     // coordinators run on different machines. See journal/the-standby.md.
@@ -173,6 +183,8 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         folder: dir,
         stores: options.stores.store,
         secret: node.secret.clone(),
+        max_queries: options.max_queries as usize,
+        reuses_results: options.result_cache,
         spool_limit_bytes: options.spool_limit,
         restore_revision: options.restore_revision,
         host_name: coordinate::host_name(host),
@@ -189,6 +201,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         tls,
         token_secret: options.standby.then(|| node.secret.clone()),
         history_retention: Duration::from_hours(24 * u64::from(options.history_days)),
+        max_sessions: options.max_sessions as usize,
         handover: Handover::new(&node.secret),
     };
     crossdock_resources::limit_blocking_work(MIN_STATEMENT_BYTES.max(config.client_memory_bytes / 2));

@@ -32,7 +32,7 @@ function linkedAttempts(query) {
 
 const heading = query => h("header.title",
   h("h1", query.id), state(query.state),
-  h("span.muted", `${query.user} · ${moment(query.submitted)}`),
+  h("span.muted", `${query.user} · ${moment(query.submitted)}${query.reused ? ` · reused ${query.reused}` : ""}`),
   h("code", withoutComments(query.sql).replace(/\s+/g, " ").slice(0, 300)),
   isInFlight(query) && [meter(query.progress), h("button.danger", { onclick: () => cancel(query.id) }, "Cancel query")]);
 

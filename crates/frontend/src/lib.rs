@@ -38,6 +38,8 @@ pub struct FrontendConfig {
     pub token_secret: Option<Secret>,
     /// How long the audit trail is kept.
     pub history_retention: std::time::Duration,
+    /// How many PostgreSQL clients may be logged in at once.
+    pub max_sessions: usize,
     pub handover: Handover,
 }
 
@@ -61,7 +63,7 @@ pub fn serve(config: FrontendConfig, coordinator: Coordinator) -> BoxFuture<'sta
         let FrontendConfig { host, postgres_port, http_port, flight_port, tls, handover, .. } = config;
         tracing::info!(%host, postgres_port, http_port, flight_port, tls = tls.is_some(), "serving clients");
         tokio::join!(
-            postgres::serve(postgres, database.clone(), tls.clone(), &handover.postgres),
+            postgres::serve(postgres, database.clone(), tls.clone(), &handover.postgres, config.max_sessions),
             flight::serve(flight, database.clone(), tls.clone(), &handover.flight),
             http::serve(http, database, tls, &handover),
         );

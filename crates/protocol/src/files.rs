@@ -115,6 +115,11 @@ impl Access {
         self.read(|current| current.table_folder.as_deref().is_some_and(is_in)).unwrap_or(true)
     }
 
+    pub fn is_to_same_own_table(&self, other: &Self) -> bool {
+        let folder = |access: &Self| access.read(|current| current.table_folder.clone()).flatten();
+        folder(self).is_some_and(|own| Some(own) == folder(other))
+    }
+
     pub fn covers_history(&self) -> bool {
         self.read(|current| current.covers_history).unwrap_or(false)
     }

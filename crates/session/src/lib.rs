@@ -14,6 +14,7 @@ mod database;
 mod groups;
 mod pending_commits;
 mod pg_catalog;
+mod plan_cache;
 mod query;
 mod relations;
 mod revocation;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::datatypes::DataType;
 use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle, planning};
-use crossdock_plan::{Assignment, FileFormat, Origin, TableColumn, TableRef};
+use crossdock_plan::{Assignment, FileFormat, Origin, Query, TableColumn, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, blocking_with_permit, spawn};
 use crossdock_sql::{
@@ -141,13 +141,11 @@ impl Session {
 
     pub(crate) async fn select(&self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Rows> {
         let (handle, deadline) = self.begin_query(statement)?;
-        let (bound, pinned) = handle
-            .attend(self.bind_as(&handle, statement, parameters, None, self.shows_exact_numbers))
-            .await?;
-        let (query, columns) =
-            (Some(handle.id()), Column::zip(bound.column_names, bound.column_types, bound.sql_types));
+        let (plan, pinned) = handle.attend(self.plan(&handle, statement, parameters)).await?;
+        let query = Some(handle.id());
+        let columns = plan.columns.clone();
         let held = (deadline, self.backend.clone());
-        let batches = handle.run(bound.query, pinned).inspect(move |_| {
+        let batches = handle.run(plan.query.clone(), pinned).inspect(move |_| {
             let _held_until_the_last_row = &held;
         });
         let rows = Rows { command: "SELECT", columns, query, batches: batches.boxed() };
@@ -166,7 +164,7 @@ impl Session {
     ) -> Result<Rows> {
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
-            let plan = self.bind_as(&handle, statement, parameters, None, self.shows_exact_numbers).await?;
+            let plan = self.plan(&handle, statement, parameters).await?;
             if handle.is_confidential() && !self.is_administrator() {
                 let message = "permission denied: the plan would show what a view hides";
                 return Err(ErrorKind::Forbidden
@@ -175,10 +173,11 @@ impl Session {
             }
             Ok(plan)
         });
-        let (bound, pinned) = plan.await?;
+        let (plan, pinned) = plan.await?;
+        let query = Query::clone(&plan.query);
         let lines = match analyze {
-            true => handle.explain_analyze(bound.query, pinned, format).await?,
-            false => handle.explain(bound.query, pinned, format).await?,
+            true => handle.explain_analyze(query, pinned, format).await?,
+            false => handle.explain(query, pinned, format).await?,
         };
         Ok(Rows::of_batch("EXPLAIN", TableBuilder::new(&lines).text(PLAN_COLUMN, String::clone).finish()?))
     }
@@ -305,17 +304,42 @@ impl Session {
         parameters: Vec<ScalarValue>,
         result_types: Option<Vec<Assignment>>,
     ) -> Result<(Bound, Pinned)> {
-        self.bind_as(handle, statement, parameters, result_types, false).await
+        let (mut context, pinned, rows_charge) = self.context_for(handle, statement, parameters).await?;
+        context.result_types = result_types;
+        let (bound, (), _, charge) = self.bind_in(statement, context, rows_charge, |_| ()).await?;
+        handle.hold(charge);
+        if handle.is_confidential() && bound.may_quote_hidden_rows {
+            handle.withhold_quoted_rows();
+        }
+        Ok((bound, pinned))
     }
 
-    pub(crate) async fn bind_as(
+    /// Also returns what `inspect` makes of the plan, and the charge for the plan and the context's rows.
+    pub(crate) async fn bind_in<T: Send + 'static>(
+        &self,
+        statement: &Statement,
+        context: Context,
+        rows_charge: Charge,
+        inspect: fn(&Bound) -> T,
+    ) -> Result<(Bound, T, Context, Charge)> {
+        let statement = statement.clone();
+        // If the closure dropped the context, the freed bytes would be subtracted from the plan's measured size.
+        let bind = move || {
+            let bound = statement.planned(&context, crossdock_sql::bind)?;
+            Ok((inspect(&bound), bound, context))
+        };
+        let ((found, bound, context), mut charge) = planning(&self.allowance(), bind).await?;
+        charge.resize(charge.bytes() + rows_charge.bytes())?;
+        Ok((bound, found, context, charge))
+    }
+
+    /// Pins the tables of a query that is about to run, and checks that the user may read them.
+    pub(crate) async fn context_for(
         &self,
         handle: &QueryHandle,
         statement: &Statement,
         parameters: Vec<ScalarValue>,
-        result_types: Option<Vec<Assignment>>,
-        shows_exact_numbers: bool,
-    ) -> Result<(Bound, Pinned)> {
+    ) -> Result<(Context, Pinned, Charge)> {
         let pin = self.pin_tables(statement, parameters, Facts::default());
         let (mut context, pinned, rows_charge) = with_outage_patience(OUTAGE_PATIENCE, pin).await?;
         self.note_reads(&context);
@@ -331,18 +355,7 @@ impl Session {
         }
         let names = context.tables.keys().chain(pinned.keys()).chain(context.known_as.values());
         names.for_each(|name| self.catalog.note_read(name));
-        context.result_types = result_types;
-        context.shows_exact_numbers = shows_exact_numbers;
-        let statement = statement.clone();
-        // The context comes back too, since freeing it there would hide as much of the plan from the count.
-        let bind = move || Ok((statement.planned(&context, crossdock_sql::bind)?, context));
-        let ((bound, _), mut charge) = planning(&self.allowance(), bind).await?;
-        charge.resize(charge.bytes() + rows_charge.bytes())?;
-        handle.hold(charge);
-        if is_confidential && bound.may_quote_hidden_rows {
-            handle.withhold_quoted_rows();
-        }
-        Ok((bound, pinned))
+        Ok((context, pinned, rows_charge))
     }
 
     /// Gathers what binding needs. A table is pinned once, however often the statement and its

@@ -91,7 +91,8 @@ impl Outcome {
 
 impl Session {
     pub(crate) fn new(database: Database, user: User, wanted_pid: Option<i32>) -> Self {
-        let (settings, canceller) = (Settings::new(&user), Canceller::default());
+        let settings = Settings::new(&user, database.coordinator().reuses_results());
+        let canceller = Canceller::default();
         Self {
             catalog: database.transaction(&user),
             seat: Seat::default(),

@@ -69,6 +69,7 @@ const DEFINITIONS: &[Definition] = &[
     define("lock_timeout", "0", Accepts::Amount(MILLISECONDS)),
     define("max_identifier_length", "63", Accepts::Nothing),
     define("max_index_keys", "32", Accepts::Nothing),
+    define("result_cache", "on", Accepts::Switch),
     define("search_path", "\"$user\", public", Accepts::Schemas),
     define("server_encoding", "UTF8", Accepts::Nothing),
     define("server_version", SERVER_VERSION, Accepts::Nothing),
@@ -108,8 +109,16 @@ pub(crate) struct Settings {
 }
 
 impl Settings {
-    pub fn new(user: &User) -> Self {
-        Self { at_login: [("session_authorization", user.name.to_string())].into(), ..Self::default() }
+    pub fn new(user: &User, reuses_results: bool) -> Self {
+        let at_login = [
+            ("session_authorization", user.name.to_string()),
+            ("result_cache", switch(reuses_results).to_owned()),
+        ];
+        Self { at_login: at_login.into(), ..Self::default() }
+    }
+
+    pub fn reuses_results(&self) -> bool {
+        self.get("result_cache") == switch(true)
     }
 
     pub fn take_time_zone_of(&mut self, other: &Self) {

@@ -156,6 +156,7 @@ fn queries(queries: &[QueryStatus]) -> Result<RecordBatch> {
         .integer("result_rows", |query| query.result_rows)
         .optional_text("sqlstate", |query| Some(query.error.as_ref()?.kind.sqlstate()))
         .optional_text("error", |query| query.error.as_ref())
+        .optional_text("reused", |query| query.reuse.description())
         .finish()
 }
 

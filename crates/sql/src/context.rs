@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
@@ -34,6 +35,8 @@ pub struct Context {
     /// When the transaction began.
     pub now: DateTime<Utc>,
     pub statement_time: DateTime<Utc>,
+    /// The binder sets this when it uses either time. Clones share it.
+    pub clock_read: Arc<AtomicBool>,
     pub user: String,
     /// For `current_schema`. The caller has already written a schema before each name that is not in `public`.
     pub search_path: Vec<String>,
@@ -51,8 +54,85 @@ pub struct Context {
     pub shows_exact_numbers: bool,
 }
 
+impl Context {
+    pub(crate) fn read_clock(&self, time: fn(&Self) -> DateTime<Utc>) -> DateTime<Utc> {
+        self.clock_read.store(true, Relaxed);
+        time(self)
+    }
+
+    pub fn was_clock_read(&self) -> bool {
+        self.clock_read.load(Relaxed)
+    }
+
+    /// Whether a plan that was made in this context, without reading the clock, is right and good in `other` too.
+    pub fn plans_like(&self, other: &Self) -> bool {
+        // Every field is named, so that a new one cannot be forgotten.
+        let Self {
+            tables,
+            known_as,
+            resolved_columns,
+            rights,
+            parameters,
+            parameter_types,
+            defaults,
+            now: _,
+            statement_time: _,
+            clock_read: _,
+            user,
+            search_path,
+            time_zone,
+            zone_abbreviation,
+            zone_of_literals,
+            result_types,
+            may_omit_last_columns,
+            shows_exact_numbers,
+        } = other;
+        let has_like_table =
+            |(name, table): (_, &Table)| self.tables.get(name).is_some_and(|own| own.plans_like(table));
+        self.tables.len() == tables.len()
+            && tables.iter().all(has_like_table)
+            && self.known_as == *known_as
+            && self.resolved_columns == *resolved_columns
+            && self.rights == *rights
+            && self.parameters == *parameters
+            && self.parameter_types == *parameter_types
+            && self.defaults == *defaults
+            && self.user == *user
+            && self.search_path == *search_path
+            && self.time_zone == *time_zone
+            && self.zone_abbreviation == *zone_abbreviation
+            && self.zone_of_literals == *zone_of_literals
+            && self.result_types.is_none()
+            && result_types.is_none()
+            && self.may_omit_last_columns == *may_omit_last_columns
+            && self.shows_exact_numbers == *shows_exact_numbers
+    }
+}
+
+impl Table {
+    /// Statistics cannot make a plan wrong. They count once the table has doubled or halved.
+    fn plans_like(&self, other: &Self) -> bool {
+        match (self, other) {
+            (
+                Self::Stored { columns, statistics, files },
+                Self::Stored { columns: other_columns, statistics: other_statistics, files: other_files },
+            ) => {
+                columns == other_columns
+                    && files.format == other_files.format
+                    && files.access.is_to_same_own_table(&other_files.access)
+                    && statistics.rows.abs_diff(other_statistics.rows)
+                        <= statistics.rows.min(other_statistics.rows)
+            }
+            (Self::View(view), Self::View(other)) => {
+                view.text == other.text && view.zone_of_literals == other.zone_of_literals
+            }
+            _ => false,
+        }
+    }
+}
+
 /// A column that a relation had when a view of it was written.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ResolvedColumn {
     pub name: String,
     pub type_name: String,
@@ -60,7 +140,7 @@ pub struct ResolvedColumn {
     pub present_name: Option<String>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct ReadRights {
     /// Whether a view, or with `None` the statement itself, may read a table. For a pair that is missing, the table does not exist.
     pub may_read: HashMap<(Option<TableRef>, TableRef), bool>,

@@ -7,6 +7,7 @@
 //! - `late_materialization`: which values of the first key do the rows of a wide top-N have?
 //! - `values`: what is the value of a subquery that a scan's column is compared with?
 //! - `key_ranges`: between which values do the keys of a join's small side lie?
+//! - `partial_aggregates`: what are an aggregate's states for the row groups that no earlier query has aggregated?
 //! - `trial`: do a few row groups give all the rows that a `LIMIT` wants of a join or a `DISTINCT`?
 
 mod descent;
@@ -14,6 +15,7 @@ mod first_rows;
 mod key_ranges;
 mod late_materialization;
 mod lookups;
+mod partial_aggregates;
 mod trial;
 mod values;
 
@@ -31,6 +33,9 @@ use futures::future::try_join_all;
 use crate::Pinned;
 use crate::admission::FEW_FILES;
 use crate::driver::Driver;
+
+/// What a scout brings back may become part of the plan, and so be sent with every task.
+const MAX_SCOUTED_BYTES: u64 = 256 << 10;
 
 pub(crate) type Files = HashMap<SourceId, Vec<FileSplit>>;
 
@@ -74,6 +79,7 @@ pub(crate) async fn plan(
     scouts.find_values(&mut query).await?;
     scouts.find_key_ranges(&query).await?;
     scouts.try_few_splits(&query).await?;
+    scouts.reuse_partial_aggregates(&mut query).await?;
     let lookups = lookups::find_lookups(&query, &scouts.files, tables);
     let (id, files, stages) = (driver.query(), scouts.files, scouts.stages);
     driver
@@ -111,9 +117,18 @@ impl Scouts<'_> {
 
     /// The rows of `root`, unless they are large.
     async fn ask(&mut self, root: Relation, files: Files) -> Result<Option<RecordBatch>> {
+        self.ask_for_at_most(MAX_SCOUTED_BYTES, root, files).await
+    }
+
+    async fn ask_for_at_most(
+        &mut self,
+        bytes: u64,
+        root: Relation,
+        files: Files,
+    ) -> Result<Option<RecordBatch>> {
         let graph = self.graph(root, files).await?.without_client();
         let (last, stages) = self.driver.run_until_result(graph).await?;
         self.stages = stages;
-        self.driver.rows_of(&last).await
+        self.driver.rows_of(&last, bytes).await
     }
 }

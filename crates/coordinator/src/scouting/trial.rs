@@ -69,7 +69,7 @@ impl Scouts<'_> {
         join.scans().filter(|scan| self.files[&scan.source].len() > 1).count() > 1
     }
 
-    fn rows_of(&self, scan: &Scan) -> u64 {
+    pub(super) fn rows_of(&self, scan: &Scan) -> u64 {
         rows_in(&self.files[&scan.source])
     }
 

@@ -100,7 +100,7 @@ fn has_at_most_one_row(relation: &Relation) -> bool {
 }
 
 /// `place` counts in the order of [`Query::nodes`].
-fn replace(query: &mut Query, place: usize, replacement: Relation) {
+pub(super) fn replace(query: &mut Query, place: usize, replacement: Relation) {
     let mut pending: Vec<_> = query.shared.iter_mut().chain([&mut query.root]).rev().collect();
     for _ in 0..place {
         let inputs = pending.pop().map(Relation::inputs_mut).unwrap_or_default();

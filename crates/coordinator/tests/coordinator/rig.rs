@@ -48,6 +48,8 @@ pub fn config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
         checkpoint_file: crossdock_resources::CheckpointFile::open(folder.path()).unwrap(),
         stores: vec![store.url()],
         client_memory_bytes: 8 << 30,
+        max_queries: 1000,
+        reuses_results: false,
         secret: TestStore::secret(),
         spool_limit_bytes: Some(1 << 30),
     }

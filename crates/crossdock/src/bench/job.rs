@@ -73,6 +73,7 @@ impl MainJob {
     /// Also returns whether the kill came in time.
     async fn run_and_maybe_kill(&mut self, kill: Option<Kill>) -> Result<(Run, bool)> {
         let mut client = self.cluster.connect().await?;
+        super::set_reuse(&mut client, false).await?;
         let backend = client.backend();
         let (started, mut has_killed) = (Instant::now(), false);
         let strike = async {

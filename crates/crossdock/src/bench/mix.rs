@@ -33,7 +33,7 @@ pub(super) struct Traffic {
     /// At each rate. The first burst comes after 10 s, and then one every 20 s
     #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..=3600))]
     seconds: u32,
-    // This and the next three change what is measured, and have no gain of their own. They are off so that
+    // This and the next four change what is measured, and have no gain of their own. They are off so that
     // the plain command is the mix of docs/benchmarks.md. Turn this one on to test the caches. See
     // journal/the-table-cache.md.
     /// Add lookups by ids that no table is sorted by, text search and month-wide joins
@@ -51,6 +51,10 @@ pub(super) struct Traffic {
     /// The share of queries that are cancelled or abandoned on the way. They are left out of the latencies
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = value_parser!(u32).range(0..=90))]
     give_up: u32,
+    // Turn it on to measure dashboards, for which it saves most of the work. See journal/reusing-work.md.
+    /// Let the queries reuse each other's results, as they do by default outside benchmarks
+    #[arg(long)]
+    reuse: bool,
 }
 
 /// A query that was answered.
@@ -68,7 +72,7 @@ pub(super) async fn curve(
     traffic: &Traffic,
     mut run_job: impl AsyncFnMut() -> Result<Duration>,
 ) -> Result<Value> {
-    let analysts = Arc::new(Mutex::new(connect_analysts(admin, traffic.users).await?));
+    let analysts = Arc::new(Mutex::new(connect_analysts(admin, traffic).await?));
     let mut mix = if traffic.heavier { Mix::heavier(data, 1) } else { Mix::new(data, 1) };
     let mut answers = HashMap::new();
     let mut points = Vec::new();
@@ -98,7 +102,9 @@ pub(super) async fn curve(
     Ok(points.into())
 }
 
-async fn connect_analysts(admin: &mut Client, users: Option<u32>) -> Result<Vec<Client>> {
+async fn connect_analysts(admin: &mut Client, traffic: &Traffic) -> Result<Vec<Client>> {
+    let users = traffic.users;
+    let server = admin.backend().with_options(&format!("-c result_cache={}", traffic.reuse));
     let password = format!("{:032x}", rand::random::<u128>());
     for number in 0..users.unwrap_or(0) {
         let name = user_name(number);
@@ -107,8 +113,8 @@ async fn connect_analysts(admin: &mut Client, users: Option<u32>) -> Result<Vec<
     let mut analysts = Vec::new();
     for number in 0..users.unwrap_or(0).max(Mix::CONNECTIONS as u32) {
         analysts.push(match users {
-            Some(users) => admin.backend().reconnect_as(&user_name(number % users), &password).await?,
-            None => admin.backend().reconnect().await?,
+            Some(users) => server.reconnect_as(&user_name(number % users), &password).await?,
+            None => server.reconnect().await?,
         });
     }
     Ok(analysts)

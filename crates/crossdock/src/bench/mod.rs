@@ -117,6 +117,11 @@ fn percentile(times: &[Duration], percent: usize) -> Duration {
 }
 
 /// To the millisecond.
+/// Unless a benchmark says that it measures reuse, each of its queries must really run.
+async fn set_reuse(client: &mut crate::client::Client, is_on: bool) -> Result<()> {
+    client.rows(&format!("SET result_cache = {is_on}")).await.map(drop)
+}
+
 fn seconds(time: Duration) -> f64 {
     time.as_millis() as f64 / 1000.0
 }

@@ -56,6 +56,7 @@ pub(super) async fn run_mix(cluster: Cluster, traffic: mix::Traffic) -> Result<(
     let run_job = async || {
         let answer = answer.clone().context("the job was not meant to run")?;
         let mut client = backend.reconnect().await?;
+        super::set_reuse(&mut client, false).await?;
         let started = Instant::now();
         // Checking millions of rows takes a core, which the analysts' connections must not wait for.
         spawn(async move { reconcile(&mut client, &answer).await })
@@ -103,6 +104,7 @@ async fn wait_for_a_beat(config: &Config, options: &Options) -> Result<(Client, 
         let beat = (now.as_secs() + 1).next_multiple_of(options.every);
         tokio::time::sleep(Duration::from_secs(beat) - now).await;
         let mut client = Client::connect(config.clone()).await?;
+        super::set_reuse(&mut client, false).await?;
         let workers = client.active_workers().await?;
         if workers >= options.workers {
             return Ok((client, beat, workers));

@@ -212,6 +212,13 @@ impl Backend {
         Client::connect(Config::clone(&self.config)).await
     }
 
+    /// Later connections also have these settings, which are given as in libpq's `options`.
+    pub fn with_options(mut self, options: &str) -> Self {
+        let options = format!("{} {options}", self.config.get_options().unwrap_or_default());
+        Arc::make_mut(&mut self.config).options(options.trim_start());
+        self
+    }
+
     pub async fn reconnect_as(&self, user: &str, password: &str) -> Result<Client> {
         let mut config = Config::clone(&self.config);
         config.user(user).password(password);

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use crossdock_protocol::Result;
@@ -18,7 +19,7 @@ const ENTRY_BYTES: usize = 256;
 const HALVING_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Cache<K, V> {
-    limit_bytes: usize,
+    limit_bytes: AtomicUsize,
     bytes_of: fn(&V) -> usize,
     state: Mutex<State<K, V>>,
 }
@@ -39,7 +40,7 @@ struct Entry<V> {
 impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
     pub fn new(limit_bytes: usize, bytes_of: fn(&V) -> usize) -> Self {
         let state = State { entries: HashMap::new(), by_last_use: BTreeMap::new(), clock: 0, bytes: 0 };
-        Self { limit_bytes, bytes_of, state: Mutex::new(state) }
+        Self { limit_bytes: limit_bytes.into(), bytes_of, state: Mutex::new(state) }
     }
 
     pub fn get(&self, key: &K) -> Option<V> {
@@ -56,13 +57,13 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
         Ok(value)
     }
 
-    pub(crate) fn insert(&self, key: K, value: V) {
+    pub fn insert(&self, key: K, value: V) {
         if self.cell(&key).set(value.clone()).is_ok() {
             self.weigh(&key, &value);
         }
     }
 
-    pub(crate) fn remove(&self, key: &K) {
+    pub fn remove(&self, key: &K) {
         let state = &mut *self.state.lock();
         if let Some(entry) = state.entries.remove(key) {
             state.by_last_use.remove(&entry.last_use);
@@ -72,6 +73,13 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
 
     pub(crate) fn count(&self) -> usize {
         self.state.lock().entries.values().filter(|entry| entry.value.initialized()).count()
+    }
+
+    /// Evicts whatever no longer fits.
+    pub fn set_limit(&self, limit_bytes: usize) {
+        if self.limit_bytes.swap(limit_bytes, Relaxed) > limit_bytes {
+            self.state.lock().shrink_to(limit_bytes);
+        }
     }
 
     /// Returns false if nothing was freed. It does not wait long for the lock, whose holder may be
@@ -85,14 +93,14 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
 
     fn weigh(&self, key: &K, value: &V) {
         let bytes = ENTRY_BYTES + (self.bytes_of)(value);
-        if bytes > self.limit_bytes {
+        if bytes > self.limit_bytes.load(Relaxed) {
             // It could not stay, and would push out everything else first.
             return self.remove(key);
         }
         let state = &mut *self.state.lock();
         if let Some(entry) = state.entries.get_mut(key) {
             state.bytes = state.bytes - std::mem::replace(&mut entry.bytes, bytes) + bytes;
-            state.shrink_to(self.limit_bytes);
+            state.shrink_to(self.limit_bytes.load(Relaxed));
         }
     }
 
@@ -107,7 +115,7 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
             .insert(key.clone(), Entry { value: value.clone(), bytes: ENTRY_BYTES, last_use: state.clock });
         state.by_last_use.insert(state.clock, key.clone());
         state.bytes += ENTRY_BYTES;
-        state.shrink_to(self.limit_bytes);
+        state.shrink_to(self.limit_bytes.load(Relaxed));
         value
     }
 }

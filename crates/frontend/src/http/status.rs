@@ -109,6 +109,7 @@ fn query_json(query: &QueryStatus, sql_bytes: usize) -> Value {
         "cached_bytes": query.usage.cached_bytes,
         "fetched_bytes": query.usage.fetched_bytes,
         "network_wait": query.usage.network_wait.as_secs_f64(),
+        "reused": query.reuse.description(),
         "spooled_bytes": query.spooled_bytes,
         "spilled_bytes": query.usage.spilled_bytes,
         "result_rows": query.result_rows,

@@ -38,8 +38,6 @@ use crate::handover::{Admission, GRACE, Gate};
 use crate::presence::while_present;
 use crate::sockets::{Tls, login_is_overdue};
 
-const MAX_SESSIONS: usize = 4096;
-
 /// Counted apart from sessions, so that a cancel request gets in when the server is full.
 const MAX_LOGINS: usize = 1024;
 
@@ -52,8 +50,14 @@ struct Server {
 }
 
 /// Serves until dropped, which closes every connection.
-pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, gate: &Gate) {
-    let sessions = Semaphore::new(MAX_SESSIONS);
+pub async fn serve(
+    listener: TcpListener,
+    database: Database,
+    tls: Option<Tls>,
+    gate: &Gate,
+    max_sessions: usize,
+) {
+    let sessions = Semaphore::new(max_sessions);
     let server =
         Arc::new(Server { database, tls, cancel_keys: CancelKeys::default(), sessions, gate: gate.clone() });
     let logins = Arc::new(Semaphore::new(MAX_LOGINS));

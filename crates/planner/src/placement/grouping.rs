@@ -11,6 +11,13 @@ impl StageGraph {
     pub(super) fn place_aggregate(&mut self, aggregate: &mut Aggregate) -> Option<Flow> {
         let flow = self.place(&mut aggregate.input)?;
         let flow = flow.with_cost(self.grouping_cost(&aggregate.input, &aggregate.keys, &aggregate.calls));
+        // A scout asks for the states themselves, in order to keep them for later queries.
+        if matches!(aggregate.phase, AggregatePhase::Partial { .. }) {
+            return Some(Flow {
+                ordered: false,
+                ..flow.with_columns(aggregate.keys.iter().copied().map(Some))
+            });
+        }
         let states = aggregate.calls.iter().map(state_types).collect::<Option<Vec<_>>>();
         let states = states.filter(|_| aggregate.phase == AggregatePhase::Complete);
 

@@ -70,6 +70,8 @@ fn coordinator_config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig 
         checkpoint_file: CheckpointFile::open(folder.path()).unwrap(),
         stores: vec![store.url()],
         client_memory_bytes: 1 << 30,
+        max_queries: 1000,
+        reuses_results: true,
         secret: TestStore::secret(),
         spool_limit_bytes: None,
     }

@@ -215,7 +215,9 @@ impl Binder<'_> {
             ("current_user" | "session_user" | "current_role" | "user", []) => self.user_name(),
             (_, []) if let Some(value) = self.session_value(name) => Ok(value),
             ("now" | "transaction_timestamp", []) => Ok(self.now()),
-            ("statement_timestamp" | "clock_timestamp", []) => Ok(moment(self.context.statement_time)),
+            ("statement_timestamp" | "clock_timestamp", []) => {
+                Ok(moment(self.context.read_clock(|context| context.statement_time)))
+            }
             ("current_schemas", [with_implicit]) => {
                 let path = &self.context.search_path;
                 let list = |first: Option<&str>| {
@@ -282,7 +284,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn now(&self) -> Expression {
-        moment(self.context.now)
+        moment(self.context.read_clock(|context| context.now))
     }
 
     fn user_name(&self) -> Result<Expression> {

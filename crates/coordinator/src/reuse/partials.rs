@@ -1,0 +1,175 @@
+//! An aggregate's states for each split of the largest scan below it.
+//!
+//! Filters, projections and most joins treat each row of that scan by itself. So the aggregate is the merge of its
+//! states over the splits, and a split's states depend on nothing but the split, the plan and the other scans' files.
+//! A condition that is true of all of a split's rows is left out of that split's key, so a window may slide.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::compute::interleave_record_batch;
+use arrow::datatypes::{DataType, Int32Type};
+use crossdock_expression::aggregate::state_types;
+use crossdock_plan::{
+    Aggregate, AggregatePhase, Expression, FileSplit, Literal, Relation, Rows, Scan, Side, SourceId,
+    TableColumn, batch_of, schema_of,
+};
+use crossdock_planner::is_repeatable;
+use crossdock_protocol::Result;
+
+use super::key::{Key, KeyBuilder};
+use super::results::detached;
+
+/// The field id of a column that no file has. It lies in the range that Iceberg reserves, and has not assigned.
+const TAG_FIELD_ID: i32 = i32::MAX - 190;
+
+/// An aggregate, cut into a phase that keeps the splits of one scan apart, and a phase that merges them.
+pub(crate) struct Decomposition {
+    /// Its first key is the number with which a split is [`tagged`].
+    partial: Aggregate,
+    source: SourceId,
+}
+
+impl Decomposition {
+    pub(crate) fn of(node: &Relation, source: SourceId) -> Option<Self> {
+        let Relation::Aggregate(aggregate) = node else { return None };
+        let is_plain = aggregate.calls.iter().all(|call| !call.distinct && call.order.is_empty());
+        if aggregate.phase != AggregatePhase::Complete
+            || !is_plain
+            || !is_repeatable(node)
+            || node.types().is_empty()
+        {
+            return None;
+        }
+        let state_types = aggregate.calls.iter().map(state_types).collect::<Option<Vec<_>>>()?.concat();
+        let mut partial =
+            Aggregate { phase: AggregatePhase::Partial { state_types }, ..Aggregate::clone(aggregate) };
+        let tag = add_tag(&mut partial.input, source)?;
+        partial.keys.insert(0, tag);
+        Some(Self { partial, source })
+    }
+
+    /// Begins the key of the states. The scan's filter is not in it, nor any file.
+    pub(crate) fn key(&self) -> KeyBuilder {
+        let mut relation = self.partial_phase();
+        remove_filter(&mut relation, self.source);
+        Key::builder("partial aggregates").with(&self.source).with_relation(&relation)
+    }
+
+    pub(crate) fn partial_phase(&self) -> Relation {
+        Relation::Aggregate(Box::new(self.partial.clone()))
+    }
+
+    /// Returns what takes the aggregate's place. `states` have no tags.
+    pub(crate) fn final_phase(&self, states: RecordBatch) -> Relation {
+        Relation::Aggregate(Box::new(Aggregate {
+            input: Relation::Values(Rows(states)),
+            keys: (0..self.partial.keys.len() - 1).collect(),
+            calls: self.partial.calls.clone(),
+            phase: AggregatePhase::Final,
+        }))
+    }
+}
+
+/// Returns `split`, with `number` as the tag of all its rows.
+pub(crate) fn tagged(split: &FileSplit, number: usize) -> FileSplit {
+    let tag = (TAG_FIELD_ID, Literal((number as i32).into()));
+    FileSplit { constants: split.constants.iter().cloned().chain([tag]).collect(), ..split.clone() }
+}
+
+/// Makes the tag of the scan `source` the last column of `relation`, and returns its place. Returns `None` unless
+/// `relation` treats each of that scan's rows by itself.
+fn add_tag(relation: &mut Relation, source: SourceId) -> Option<usize> {
+    let column = |tag| Expression::column(tag, DataType::Int32);
+    match relation {
+        Relation::Scan(Scan { columns, output, .. }) => {
+            output.push(columns.len());
+            let tag = TableColumn::new(TAG_FIELD_ID, "row group", DataType::Int32);
+            columns.push(TableColumn { stored_names: Vec::new(), ..tag });
+        }
+        Relation::Filter { input, .. } => return add_tag(input, source),
+        Relation::Project { input, columns } => columns.push(column(add_tag(input, source)?)),
+        Relation::Expand { input, projections } => {
+            let tag = add_tag(input, source)?;
+            projections.iter_mut().for_each(|columns| columns.push(column(tag)));
+        }
+        Relation::Join(join) => {
+            let is_left = join.left.scans().any(|scan| scan.source == source);
+            let side = if is_left { Side::Left } else { Side::Right };
+            if !join.kind.may_replicate(side.other()) {
+                return None;
+            }
+            let tag = add_tag(join.side_mut(side), source)?;
+            let tag = if is_left { tag } else { join.left.types().len() + tag };
+            let moved = |place: usize| place + usize::from(place >= tag);
+            join.residual = join.residual.as_ref().map(|residual| residual.with_columns_moved(&moved));
+            join.output = join.output.iter().copied().map(moved).chain([tag]).collect();
+        }
+        _ => return None,
+    }
+    Some(relation.types().len() - 1)
+}
+
+fn remove_filter(relation: &mut Relation, source: SourceId) {
+    match relation {
+        Relation::Scan(scan) if scan.source == source => scan.filter = None,
+        _ => relation.inputs_mut().into_iter().for_each(|input| remove_filter(input, source)),
+    }
+}
+
+/// The states of some splits.
+pub(crate) struct States {
+    rows: RecordBatch,
+    /// By the split's key.
+    ranges: HashMap<Key, Range<usize>>,
+}
+
+impl States {
+    pub(crate) fn empty(decomposition: &Decomposition) -> Arc<Self> {
+        let schema = schema_of(decomposition.partial.types().split_off(1));
+        Arc::new(Self { rows: RecordBatch::new_empty(schema), ranges: HashMap::new() })
+    }
+
+    pub(crate) fn has(&self, split: &Key) -> bool {
+        self.ranges.contains_key(split)
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.rows.get_array_memory_size() + self.ranges.capacity() * size_of::<(Key, Range<usize>)>()
+    }
+
+    /// Returns the states of all `splits`, taking those that are missing from `computed`, whose tags are places in
+    /// `splits`. Other splits stay for as long as that leaves no more than `most_rows`.
+    pub(crate) fn extended(&self, splits: &[Key], computed: &RecordBatch, most_rows: usize) -> Result<Self> {
+        let (tags, columns) = computed.columns().split_first().expect("the tag is the first key");
+        let mut computed_rows = vec![Vec::new(); splits.len()];
+        for (row, &tag) in tags.as_primitive::<Int32Type>().values().iter().enumerate() {
+            computed_rows[tag as usize].push((1, row));
+        }
+        let mut picked = Vec::new();
+        let mut ranges = HashMap::new();
+        for (place, split) in splits.iter().chain(self.ranges.keys()).enumerate() {
+            let is_full = picked.len().max(ranges.len()) >= most_rows;
+            if ranges.contains_key(split) || place >= splits.len() && is_full {
+                continue;
+            }
+            let start = picked.len();
+            match self.ranges.get(split) {
+                Some(range) => picked.extend(range.clone().map(|row| (0, row))),
+                None => picked.append(&mut computed_rows[place]),
+            }
+            ranges.insert(*split, start..picked.len());
+        }
+        let computed = batch_of(self.rows.schema_ref(), columns.to_vec(), computed.num_rows())?;
+        Ok(Self { rows: detached(&interleave_record_batch(&[&self.rows, &computed], &picked)?)?, ranges })
+    }
+
+    /// All of `splits` must be here. A split that a table names twice counts twice.
+    pub(crate) fn rows_of(&self, splits: &[Key]) -> Result<RecordBatch> {
+        let rows = splits.iter().flat_map(|split| self.ranges[split].clone());
+        let picked: Vec<_> = rows.map(|row| (0, row)).collect();
+        detached(&interleave_record_batch(&[&self.rows], &picked)?)
+    }
+}

@@ -1,0 +1,199 @@
+"""Queries use each other's results, runs and partial aggregates. test_reuse_fuzz.py looks for wrong answers."""
+import secrets
+
+import psycopg
+import pytest
+from harness import Cluster, Running, wait_until
+
+TOTALS = "SELECT kind, count(*), sum(n), avg(n) FROM t {} GROUP BY kind ORDER BY kind"
+
+
+@pytest.fixture(scope="module")
+def reusing(tmp_path_factory):
+    cluster = Cluster(tmp_path_factory.mktemp("reusing"), reuse=True)
+    try:
+        yield cluster.restore()
+    finally:
+        cluster.stop()
+
+
+class Analyst:
+    """A session in a schema of its own, whose table `t` has ten files of a hundred rows."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.schema = f"s{secrets.token_hex(4)}"
+        self.connection = cluster.connect()
+        self.run(f"CREATE SCHEMA {self.schema}; SET search_path = {self.schema}; CREATE TABLE t (n int, kind int)")
+        for start in range(0, 1000, 100):
+            self.append(start)
+
+    def run(self, sql):
+        cursor = self.connection.execute(sql)
+        return cursor.fetchall() if cursor.description else None
+
+    def append(self, start):
+        self.run(f"INSERT INTO t SELECT n, n % 3 FROM generate_series({start}, {start + 99}) AS s(n)")
+
+    def ask(self, sql):
+        """Checks the answer against a run without reuse. Returns what was reused, and the rows that were read from files."""
+        rows = self.run(sql)
+        [(query, reused)] = self.cluster.query("SELECT query_id, reused FROM system.queries WHERE sql = %s ORDER BY submitted_at DESC LIMIT 1", [sql])
+        read = self.cluster.value("SELECT coalesce(sum(input_rows), 0) FROM system.operators WHERE query_id = %s AND description LIKE 'Scan%%'", [query])
+        self.run("SET result_cache = off")
+        assert self.run(sql) == rows
+        self.run("RESET result_cache")
+        return (reused or "").split(" of query")[0], read
+
+
+@pytest.fixture
+def analyst(reusing):
+    analyst = Analyst(reusing)
+    yield analyst
+    analyst.connection.close()
+
+
+def test_a_result_is_kept_by_its_plan_and_outlasts_writes_that_it_would_not_read(analyst):
+    sql = "SELECT n FROM t WHERE n < 50 ORDER BY n"
+    assert analyst.ask(sql)[0] == ""
+    assert analyst.ask("select /* tile 7 */ x.n AS number from t x where x.n < 40 + 10 order by 1") == ("the result", 0)
+    analyst.append(1000)
+    assert analyst.ask(sql) == ("the result", 0)
+    for write in "INSERT INTO t VALUES (7, 7)", "DELETE FROM t WHERE n = 8", "UPDATE t SET n = 9 WHERE n = 900":
+        analyst.run(write)
+        assert analyst.ask(sql)[0] == ""
+
+
+def test_an_append_costs_only_its_own_rows(analyst):
+    assert analyst.ask(TOTALS.format("")) == ("", 1000)
+    analyst.append(1000)
+    assert analyst.ask(TOTALS.format("")) == ("partial aggregates of 10 of 11 row groups", 100)
+    analyst.run("DELETE FROM t WHERE n < 100")
+    assert analyst.ask(TOTALS.format("")) == ("partial aggregates of 10 of 10 row groups", 0)
+
+
+def test_a_window_that_slides_costs_only_its_edges(analyst):
+    analyst.ask(TOTALS.format("WHERE n BETWEEN 110 AND 810"))
+    reused, read = analyst.ask(TOTALS.format("WHERE n BETWEEN 120 AND 820"))
+    assert reused == "partial aggregates of 6 of 8 row groups"
+    assert 0 < read <= 200
+
+
+def test_partial_aggregates_of_a_join_last_until_its_other_side_changes(analyst):
+    analyst.run("CREATE TABLE kinds AS SELECT n AS kind, n % 2 AS family FROM generate_series(0, 2) AS s(n)")
+    sql = "SELECT family, sum(n * family), count(*) FROM t JOIN kinds USING (kind) GROUP BY 1 ORDER BY 1"
+    analyst.ask(sql)
+    analyst.append(1000)
+    assert analyst.ask(sql)[0] == "partial aggregates of 10 of 11 row groups"
+    analyst.run("INSERT INTO kinds VALUES (1, 5)")
+    assert analyst.ask(sql)[0] == ""
+
+
+def test_an_aggregate_with_too_many_states_runs_as_usual(analyst):
+    for _ in range(3):
+        analyst.run("INSERT INTO t SELECT n, 0 FROM generate_series(1, 110000) AS s(n)")
+        assert analyst.ask("SELECT n, count(*) FROM t GROUP BY n ORDER BY 2 DESC, 1 LIMIT 3")[0] == ""
+
+
+def test_later_pages_of_a_ranking_come_from_one_result(analyst):
+    page = "SELECT kind, n FROM t ORDER BY kind DESC, n LIMIT 20 OFFSET {}"
+    assert [analyst.ask(page.format(offset))[0] for offset in (20, 40, 236, 237, 990)] == ["", "the result", "the result", "", "the result"]
+
+
+@pytest.mark.parametrize("value", ["random()", "(SELECT random())", "gen_random_uuid()::text", "now()", "clock_timestamp()", "(VALUES (random()))"])
+def test_what_changes_by_itself_is_computed_each_time(analyst, value):
+    for sql in f"SELECT max({value}) FROM t WHERE kind = 1", f"SELECT {value}":
+        assert len({analyst.run(sql)[0] for _ in range(8)}) == 8
+
+
+def test_rights_are_checked_at_every_use(analyst):
+    user = analyst.schema
+    sql = f"SELECT sum(n) FROM {analyst.schema}.t"
+    analyst.run(f"CREATE USER {user} PASSWORD 'a-long-phrase' ROLE none; GRANT SELECT ON t TO {user}; {sql}")
+    with analyst.cluster.connect(user, "a-long-phrase") as connection:
+        assert connection.execute(sql, prepare=True).fetchall() == [(499500,)]
+        assert "the result" in connection.execute("SELECT max(reused) FROM system.queries").fetchone()[0]
+        analyst.run(f"REVOKE SELECT ON t FROM {user}")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute(sql, prepare=True)
+
+
+def test_explain_analyze_says_what_was_reused(analyst):
+    sql = "EXPLAIN ANALYZE " + TOTALS.format("")
+    assert "Reused" not in str(analyst.run(sql))
+    again = str(analyst.run(sql))
+    assert "Reused the result of query" in again and "Scan" in again
+    analyst.append(1000)
+    assert "Reused partial aggregates of 10 of 11 row groups" in str(analyst.run(sql))
+    analyst.run("SET result_cache = off")
+    assert "Reused" not in str(analyst.run(sql))
+
+
+def test_a_large_result_is_whole_and_is_not_kept(analyst):
+    for _ in range(2):
+        assert analyst.ask("SELECT n, repeat(n::text, 3000) FROM t ORDER BY n")[0] == ""
+
+
+def test_the_coordinators_environment_sets_the_default(cluster, reusing):
+    assert (cluster.value("SHOW result_cache"), reusing.value("SHOW result_cache")) == ("off", "on")
+
+
+def start_identical(cluster, sql, count):
+    """The workers are stopped, so the first query waits for them, and the others for it."""
+    cluster.query("CREATE TABLE t AS SELECT n FROM generate_series(1, 100) AS s(n)")
+    cluster.workers[0].kill()
+    cluster.wait_for_workers(0)
+    queries = []
+    for followers in range(count):
+        queries.append(Running(cluster, sql))
+        expected = [("queued",)] + [("running",)] * followers
+        wait_until(lambda: cluster.query("SELECT state FROM system.queries WHERE sql = %s ORDER BY 1", [sql]) == expected, "a query to wait")  # noqa: B023
+    return queries
+
+
+@pytest.mark.parametrize("cancelled", [0, 1])
+def test_identical_queries_share_a_run_that_outlasts_a_cancel_of_one(start_cluster, cancelled):
+    cluster = start_cluster(workers=1, reuse=True)
+    sql = "SELECT sum(n) FROM t"
+    queries = start_identical(cluster, sql, 3)
+    victim = queries.pop(cancelled)
+    victim.cancel()
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        victim.rows()
+    cluster.restore()
+    assert [query.rows() for query in queries] == [[(5050,)]] * 2
+    history = cluster.query("SELECT query_id, attempts > 0, reused FROM system.queries WHERE sql = %s ORDER BY submitted_at", [sql])
+    assert [has_run for _, has_run, _ in history] == [True, False, False]
+    assert history[2][2] == f"the run of query {history[0][0]}"
+
+
+def test_a_shared_run_stops_with_the_last_of_its_queries(start_cluster):
+    cluster = start_cluster(workers=1, reuse=True)
+    queries = start_identical(cluster, "SELECT max(md5((n + m)::text)) FROM t, generate_series(1, 10000000000) AS s(m)", 2)
+    cluster.restore()
+    wait_until(cluster.workers[0].attempt_threads, "the run to start")
+    for query in queries:
+        query.cancel()
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            query.rows()
+    wait_until(lambda: cluster.value("SELECT sum(running_attempts) FROM system.workers") == 0, "the run to stop")
+
+
+def test_each_query_of_a_shared_run_that_fails_gets_its_own_error(start_cluster):
+    cluster = start_cluster(workers=1, reuse=True)
+    queries = start_identical(cluster, "SELECT sum(1 / (n - 50)) FROM t", 3)
+    cluster.restore()
+    for query in queries:
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            query.rows()
+
+
+def test_the_limits_on_sessions_and_queries_are_options(start_cluster):
+    cluster = start_cluster(workers=0, coordinator_options=["--max-sessions", 9, "--max-queries", 5]).stay_logged_in()
+    queries = [Running(cluster, "SELECT sum(n) FROM generate_series(1, 1000000) AS s(n)") for _ in range(5)]
+    wait_until(lambda: cluster.value("SELECT count(*) FROM system.queries WHERE state = 'queued'") == len(queries), "a full queue")
+    with pytest.raises(psycopg.OperationalError, match="the queue is full"):
+        cluster.query("SELECT sum(n) FROM generate_series(1, 1000000) AS s(n)")
+    connections = [cluster.connect() for _ in range(3)]
+    with pytest.raises(psycopg.OperationalError, match="too many clients"):
+        connections.append(cluster.connect())
