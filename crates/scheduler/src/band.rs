@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use crossdock_protocol::{Holder, Holding, WinnerSet, WorkerId};
 use itertools::Itertools;
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 
+use crate::WorkerSpec;
 use crate::pool::Pool;
 use crate::worker::Reach;
 
@@ -48,12 +49,15 @@ pub(crate) struct Cover {
     pub(crate) present: RoaringBitmap,
 }
 
-/// What the producers' own copies cover. It is the same for every band.
+/// The producers' own copies, which count towards every band.
 #[derive(Default)]
 pub(crate) struct Rows {
-    cover: Cover,
-    /// The rows that can be relied on, by machine.
+    pub(crate) by_producer: BTreeMap<WorkerId, RoaringBitmap>,
     by_machine: BTreeMap<u64, RoaringBitmap>,
+    /// The rows of all that are in `by_producer`.
+    all: RoaringBitmap,
+    /// As of the last [`Self::refresh`], with later rows taken to be sound.
+    cover: Cover,
 }
 
 impl Cover {
@@ -67,36 +71,38 @@ impl Cover {
         }
     }
 
-    /// Sorts copies into the failing ones, which it notes, and the sound ones, which it returns by machine.
-    fn sort_out<'a>(
-        &mut self,
-        copies: impl Iterator<Item = (WorkerId, &'a RoaringBitmap)>,
-        pool: &Pool,
-    ) -> BTreeMap<u64, RoaringBitmap> {
-        let mut by_machine = BTreeMap::<u64, RoaringBitmap>::new();
-        for (id, winners) in copies {
-            match pool.get(id) {
-                Some(worker) if worker.reach == Reach::Full => {
-                    *by_machine.entry(worker.spec.machine).or_default() |= winners;
-                }
-                Some(worker) => self.add_failing(winners, worker.reach),
-                None => {}
-            }
-        }
-        by_machine
+    /// Adds up the sound copies on two different sets of machines.
+    fn merge(self, other: Self) -> Self {
+        let twice = (&self.once & &other.once) | self.twice | other.twice;
+        Self { twice, once: self.once | other.once, ..self }
     }
 }
 
 impl Rows {
-    pub(crate) fn new(by_producer: &BTreeMap<WorkerId, RoaringBitmap>, pool: &Pool) -> Self {
-        let mut cover = Cover::default();
-        let by_machine = cover.sort_out(by_producer.iter().map(|(&id, winners)| (id, winners)), pool);
-        by_machine.values().for_each(|winners| cover.once |= winners);
-        Self { cover, by_machine }
+    pub(crate) fn add(&mut self, position: u32, producer: &WorkerSpec) {
+        self.by_producer.entry(producer.id).or_default().insert(position);
+        self.by_machine.entry(producer.machine).or_default().insert(position);
+        self.all.insert(position);
+        self.cover.once.insert(position);
     }
 
-    pub(crate) fn on_machine(&self, machine: u64) -> Option<&RoaringBitmap> {
-        self.by_machine.get(&machine)
+    /// Takes account of the producers that have failed or recovered.
+    pub(crate) fn refresh(&mut self, pool: &Pool) {
+        for (_, rows) in self.by_producer.extract_if(.., |&id, _| pool.get(id).is_none()) {
+            self.all -= rows;
+        }
+        self.cover = Cover { once: self.all.clone(), ..Cover::default() };
+        for worker in pool.iter().filter(|worker| worker.reach != Reach::Full) {
+            if let Some(rows) = self.by_producer.get(&worker.spec.id) {
+                self.cover.once -= rows;
+                self.cover.add_failing(rows, worker.reach);
+            }
+        }
+    }
+
+    /// The rows on `machine` that can be relied on.
+    pub(crate) fn on_machine(&self, machine: u64) -> RoaringBitmap {
+        self.by_machine.get(&machine).map_or_else(RoaringBitmap::new, |rows| rows & &self.cover.once)
     }
 }
 
@@ -118,19 +124,37 @@ impl Band {
         self.saved.optimize();
     }
 
-    /// Counts the copies on workers. Objects are left out.
-    pub(crate) fn cover(&self, rows: &Rows, pool: &Pool) -> Cover {
-        let mut cover = Cover { once: rows.cover.once.clone(), ..Cover::default() };
-        let copies = self.held.iter().map(|(&id, held)| (id, &*held.winners));
-        for (machine, mut winners) in cover.sort_out(copies, pool) {
-            if let Some(produced_there) = rows.on_machine(machine) {
-                winners -= produced_there;
+    /// Those of `winners` that still have both of the copies with which they were committed.
+    pub(crate) fn unharmed(&self, winners: &RoaringBitmap, rows: &Rows, pool: &Pool) -> RoaringBitmap {
+        let has_failed = |id: WorkerId| pool.get(id).is_none_or(|worker| worker.reach != Reach::Full);
+        let harmed = self.held.iter().filter(|(id, _)| has_failed(**id)).map(|(_, held)| &*held.winners);
+        (winners & &rows.cover.once) - MultiOps::union(harmed)
+    }
+
+    /// Counts the copies that workers have of `winners`.
+    pub(crate) fn cover(&self, winners: &RoaringBitmap, rows: &Rows, pool: &Pool) -> Cover {
+        let mut cover = Cover {
+            twice: RoaringBitmap::new(),
+            once: &rows.cover.once & winners,
+            served: &rows.cover.served & winners,
+            present: &rows.cover.present & winners,
+        };
+        let mut by_machine = BTreeMap::<u64, RoaringBitmap>::new();
+        for (worker, held) in self.held.iter().filter_map(|(&id, held)| Some((pool.get(id)?, held))) {
+            let held = &*held.winners & winners;
+            match worker.reach {
+                _ if held.is_empty() => {}
+                Reach::Full => *by_machine.entry(worker.spec.machine).or_default() |= held,
+                reach => cover.add_failing(&held, reach),
             }
-            cover.twice |= &cover.once & &winners;
-            cover.once |= winners;
         }
-        cover.served |= &cover.once | &rows.cover.served;
-        cover.present |= &cover.served | &rows.cover.present;
+        let apart_from_rows =
+            |(machine, held)| Cover { once: held - rows.on_machine(machine), ..Cover::default() };
+        // A band may have thousands of holders, and adding them one by one would take quadratic time.
+        let held = by_machine.into_iter().map(apart_from_rows).tree_reduce(Cover::merge);
+        cover = cover.merge(held.unwrap_or_default());
+        cover.served |= &cover.once;
+        cover.present |= &cover.served;
         cover
     }
 

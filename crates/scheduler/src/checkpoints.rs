@@ -16,7 +16,7 @@ use crate::risk::Hazard;
 use crate::stage::{Demand, Stage};
 
 /// Saving this many bytes takes as much from a worker as running a task for a second.
-const SAVED_BYTES_PER_SECOND: f64 = 50e6;
+const SAVED_BYTES_PER_SECOND: f64 = 200e6;
 
 /// What an object costs besides its bytes, including the requests of those who may read it.
 const OBJECT_SECONDS: f64 = 0.1;

@@ -53,18 +53,18 @@ impl Scheduler {
         let stage =
             self.queries.get_mut(&id.stage.query).and_then(|query| query.stages.get_mut(&id.stage.number));
         let Some(stage) = stage else { return };
-        let is_useful = stage.has_use_for(id.number);
         let Some(job) = stage.jobs.get_mut(&id.number) else { return };
         let current = job.worker().and_then(|id| self.pool.get(id)).filter(|worker| job.suits(worker));
         let is_abandoned = job.worker().is_some() && current.is_none();
-        // When its first choice is lost, the cells are held otherwise, and a new plan does better than a substitute.
-        if !is_useful || (is_abandoned && job.tried.is_empty()) {
-            return stage.drop_job(id.number);
-        }
         let is_paused = now < job.paused_until && !is_abandoned;
         if is_paused || current.is_some_and(|worker| !job.is_overdue(worker, now)) {
             return;
         }
+        // When its first choice is lost, the cells are held otherwise, and a new plan does better than a substitute.
+        if (is_abandoned && job.tried.is_empty()) || !stage.has_use_for(id.number) {
+            return stage.drop_job(id.number);
+        }
+        let job = stage.jobs.get_mut(&id.number).expect("it has not been dropped");
         let Some(worker) = job.choose_worker(id, &stage.ledger, &self.pool, current.is_some(), now) else {
             job.paused_until = now + RETRY_PAUSE;
             return;
@@ -103,7 +103,9 @@ impl Scheduler {
         let target = job.target_for(worker);
         let shards = stage.ledger.shards_of(&job.transfer.span);
         let mut sources = stage.ledger.holdings(shards.clone(), &self.pool);
-        sources.retain(|source| !source.winners.is_disjoint(&winners));
+        // An exact test for common winners would take most of the time that a large repair costs.
+        sources
+            .retain(|source| source.winners.min() <= winners.max() && winners.min() <= source.winners.max());
         self.last_copy_number += 1;
         let transfer = Transfer { winners: winners.clone(), target, ..job.transfer.clone() };
         let order = Order { id: self.last_copy_number, job: id, transfer };

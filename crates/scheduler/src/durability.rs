@@ -14,7 +14,7 @@ use crate::transfer::Urgency;
 use crate::{Command, Scheduler};
 
 /// How many holders of one stage are looked at between two ticks.
-const EFFORT_PER_TICK: usize = 1024;
+const EFFORT_PER_TICK: usize = 768;
 
 impl Scheduler {
     /// A worker's copies can be relied on more or less than before, or its fitness as a home has changed.
@@ -118,22 +118,21 @@ impl Scheduler {
         let when_due = urgency_when_due(stage);
         let ledger = &mut stage.ledger;
         if ledger.backlog.everything {
-            ledger.revisit_all(&homes);
+            ledger.revisit_all(&homes, &self.pool);
+            ledger.backlog.effort += self.pool.capacity().workers as usize / 4;
         }
-        let rows = ledger.rows(&self.pool);
-        ledger.backlog.effort += self.pool.capacity().workers as usize / 8;
         let mut lost = RoaringBitmap::new();
         let mut transfers = Vec::new();
         while let Some(span) = ledger.next_to_visit() {
             let home = homes.get(ledger.shards_of(&span).start as usize).copied();
-            let plan = Repair::new(ledger, &span, &rows, &self.pool).plan(home, when_due);
+            let plan = Repair::new(ledger, &span, &self.pool).plan(home, when_due);
             lost |= plan.lost;
             ledger.note_plan(&span, plan.unreadable, plan.doubted);
             for transfer in plan.transfers {
                 transfer.mark(ledger, true);
                 transfers.push(transfer);
             }
-            ledger.backlog.effort += 1 + ledger.band(&span).held.len() / 4;
+            ledger.backlog.effort += 1 + ledger.band(&span).held.len() / 2;
             if ledger.backlog.effort >= EFFORT_PER_TICK {
                 break;
             }
@@ -152,12 +151,14 @@ impl Scheduler {
 
     /// Whether a worker that is leaving should stay, because some output may still have to be copied from it.
     pub fn is_needed_as_source(&self, worker: WorkerId) -> bool {
-        let stages = self.queries.values().flat_map(|query| query.stages.values());
-        let mut repaired = stages.filter(|stage| {
-            let has_repairs = stage.jobs.values().any(|job| job.transfer.urgency <= Urgency::Repair);
-            stage.demand == Demand::Needed && (has_repairs || stage.ledger.backlog.has_bands())
-        });
-        repaired.any(|stage| stage.ledger.may_rely_on(worker))
+        self.stages_under_repair().any(|stage| stage.ledger.may_rely_on(worker))
+    }
+
+    pub(crate) fn stages_under_repair(&self) -> impl Iterator<Item = &Stage> {
+        self.queries.values().flat_map(|query| query.stages.values()).filter(|stage| {
+            let has_repairs = || stage.jobs.values().any(|job| job.transfer.urgency <= Urgency::Repair);
+            stage.demand == Demand::Needed && (stage.ledger.backlog.has_bands() || has_repairs())
+        })
     }
 }
 

@@ -9,11 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use crossdock_protocol::{Holding, Layout, Location, WorkerId};
-use roaring::RoaringBitmap;
+use crossdock_protocol::{Holding, Layout, WorkerId};
+use roaring::{MultiOps, RoaringBitmap};
 
 use crate::band::{Band, Rows};
 use crate::pool::Pool;
+use crate::{Output, WorkerSpec};
 
 /// Every set in it is of positions in the stage's log.
 pub(crate) struct Ledger {
@@ -34,7 +35,7 @@ pub(crate) struct Ledger {
     /// The latest scattered winners, by the homes that they pushed to. They are entered in the bands only when
     /// something depends on it, and then all at once.
     unposted: Vec<(Arc<[WorkerId]>, RoaringBitmap)>,
-    by_producer: BTreeMap<WorkerId, RoaringBitmap>,
+    pub(crate) rows: Rows,
     whole: Band,
     /// By their first shards. They cover every shard once.
     bands: BTreeMap<u32, Band>,
@@ -85,7 +86,7 @@ impl Ledger {
             whole_rows: RoaringBitmap::new(),
             scattered_rows: RoaringBitmap::new(),
             unposted: Vec::new(),
-            by_producer: BTreeMap::new(),
+            rows: Rows::default(),
             whole: Band::new(0..layout.shards),
             bands: BTreeMap::from([(0, Band::new(0..layout.shards))]),
             bytes: 0,
@@ -104,22 +105,21 @@ impl Ledger {
     pub(crate) fn append(
         &mut self,
         task: u32,
-        bytes: u64,
-        location: &Location,
+        producer: &WorkerSpec,
+        output: &Output,
         homes: &Arc<[WorkerId]>,
     ) -> u32 {
         let position = self.log.len() as u32;
+        let location = &output.location;
         self.log.push((task, location.producer));
         if location.segments == 0 || location.inline.is_some() {
             return position;
         }
-        self.bytes += bytes;
+        self.bytes += output.bytes;
         self.outputs += 1;
         if location.is_unstored() {
             self.unstored.insert(position);
-        }
-        if let Some(producer) = location.producer {
-            self.by_producer.entry(producer).or_default().insert(position);
+            self.rows.add(position, producer);
         }
         let is_whole =
             homes.is_empty() || location.strays.iter().any(|stray| stray.shards == self.whole.shards);
@@ -170,8 +170,9 @@ impl Ledger {
     }
 
     /// Puts every band in the backlog, after cutting them so that each has one of these `homes`.
-    pub(crate) fn revisit_all(&mut self, homes: &[WorkerId]) {
+    pub(crate) fn revisit_all(&mut self, homes: &[WorkerId], pool: &Pool) {
         self.post();
+        self.rows.refresh(pool);
         self.backlog.everything = false;
         self.backlog.whole = true;
         if !self.scattered_rows.is_disjoint(&self.unstored) {
@@ -277,10 +278,6 @@ impl Ledger {
         self.unreadable.remove(position);
     }
 
-    pub(crate) fn rows(&self, pool: &Pool) -> Rows {
-        Rows::new(&self.by_producer, pool)
-    }
-
     pub(crate) fn holdings(&self, shards: Range<u32>, pool: &Pool) -> Vec<Holding> {
         self.bands_over(shards).flat_map(|band| band.holdings(pool)).collect()
     }
@@ -295,7 +292,7 @@ impl Ledger {
     /// Whether `worker` may have a part of an unstored winner. Any worker may have a part of a scattered one.
     pub(crate) fn may_rely_on(&self, worker: WorkerId) -> bool {
         let collected = self.whole.held.get(&worker).map(|held| &*held.winners);
-        let mut rows = self.by_producer.get(&worker).into_iter().chain(collected);
+        let mut rows = self.rows.by_producer.get(&worker).into_iter().chain(collected);
         !self.unstored.is_subset(&self.whole_rows) || rows.any(|rows| !rows.is_disjoint(&self.unstored))
     }
 
@@ -307,6 +304,16 @@ impl Ledger {
         self.unreadable |= unreadable;
         self.backlog.whole |= !doubted.is_empty();
         self.doubted |= doubted;
+    }
+
+    /// The winners that share an object with the one at `position`.
+    pub(crate) fn saved_with(&self, position: u32) -> RoaringBitmap {
+        let objects = self.bands_over(self.whole.shards.clone()).flat_map(|band| &band.objects);
+        MultiOps::union(
+            objects
+                .map(|(_, winners)| &**winners)
+                .filter(|winners| RoaringBitmap::contains(winners, position)),
+        )
     }
 
     pub(crate) fn task(&self, position: u32) -> u32 {

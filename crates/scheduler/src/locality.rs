@@ -32,7 +32,7 @@ pub(crate) fn next_task(stage: &Stage, pool: &Pool, lane: Lane, now: Instant) ->
     if let Some(task) = stage.first_in_line(None) {
         return Some(task);
     }
-    if let Some(task) = pool.open(lane).find_map(|worker| stage.first_in_line(Some(worker.spec.id))) {
+    if let Some(task) = first_with_room_at_home(stage, pool, lane) {
         return Some(task);
     }
     let (home, task, waiting) = stage.lines().max_by_key(|&(_, _, waiting)| waiting)?;
@@ -51,4 +51,13 @@ pub(crate) fn next_task(stage: &Stage, pool: &Pool, lane: Lane, now: Instant) ->
     let has_idle_core = pool.open(lane).next().is_some_and(|worker| worker.has_idle_core(lane));
     // A scan that misses the cache waits for the store, for which it needs no core.
     (is_overdue && (has_idle_core || stage.locality == Locality::WarmCaches)).then_some(task)
+}
+
+/// The first task of the least crowded home. It goes through the homes or the open workers, whichever are fewer.
+fn first_with_room_at_home(stage: &Stage, pool: &Pool, lane: Lane) -> Option<u32> {
+    if pool.open_count(lane) <= stage.line_count() {
+        return pool.open(lane).find_map(|worker| stage.first_in_line(Some(worker.spec.id)));
+    }
+    let ranked = stage.lines().filter_map(|(home, task, _)| Some((pool.crowding(home?, lane)?, task)));
+    ranked.min().map(|(_, task)| task)
 }

@@ -100,7 +100,8 @@ impl Scheduler {
             self.enqueue(claim.task);
         }
         if !worker.health.draining {
-            self.losses.note(worker.spec.machine, self.pool.capacity().workers + 1, self.now);
+            let is_repairing = self.stages_under_repair().next().is_some();
+            self.losses.note(worker.spec.machine, self.pool.capacity().workers + 1, is_repairing, self.now);
         }
         self.reconsider_copies(Some(id));
     }
@@ -153,7 +154,7 @@ impl Scheduler {
             self.affinities.record_time(warmth, elapsed, cpu);
         }
         self.pool.change(worker, |host| host.note_win(elapsed, cpu));
-        let winner = self.log_winner(attempt, &output);
+        let winner = self.log_winner(attempt, worker, &output);
         let stage = self.stage(id.stage).expect("the task is unsettled");
         stage.history(id.number).winning_bytes = attempt.grant.bytes;
         let task = stage.commit(winner, cpu, elapsed);
@@ -165,7 +166,7 @@ impl Scheduler {
     }
 
     /// A holder of the output may have failed already. If so, the next review finds out what that has cost.
-    fn log_winner(&mut self, attempt: &Attempt, output: &Output) -> Winner {
+    fn log_winner(&mut self, attempt: &Attempt, worker: WorkerId, output: &Output) -> Winner {
         let id = attempt.id.task;
         let location = &output.location;
         let query = self.queries.get_mut(&id.stage.query).expect("the task is unsettled");
@@ -176,7 +177,8 @@ impl Scheduler {
         let stage = query.stages.get_mut(&id.stage.number).expect("the task is unsettled");
         let homes = query.homes.get(&stage.spec.partitions);
         let has_sound_homes = homes.is_none_or(|homes| Arc::ptr_eq(&homes.by_shard, &attempt.homes));
-        let position = stage.ledger.append(id.number, output.bytes, location, &attempt.homes);
+        let producer = &self.pool.get(worker).expect("it has just reported").spec;
+        let position = stage.ledger.append(id.number, producer, output, &attempt.homes);
         if location.is_unstored() && stage.is_awaited {
             stage.save_all(self.now);
         } else if location.is_unstored() && !(has_sound_homes && holders.all(is_sound)) {

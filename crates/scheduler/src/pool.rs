@@ -89,6 +89,15 @@ impl Pool {
         self.open[lane as usize].iter().map(|(_, id)| &self.workers[id].worker)
     }
 
+    pub(crate) fn open_count(&self, lane: Lane) -> usize {
+        self.open[lane as usize].len()
+    }
+
+    /// The worker's rank in [`Self::open`], if it is there.
+    pub(crate) fn crowding(&self, id: WorkerId, lane: Lane) -> Option<(u64, WorkerId)> {
+        Some((self.workers.get(&id)?.crowding[lane as usize]?, id))
+    }
+
     /// `None` unless the worker has room in `lane`.
     pub(crate) fn open_worker(&self, id: WorkerId, lane: Lane) -> Option<&Worker> {
         let entry = self.workers.get(&id)?;

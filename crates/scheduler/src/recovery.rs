@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Fingerprint, QueryId, Result, StageId, TaskId};
+use roaring::RoaringBitmap;
 
 use crate::fairness::Lane;
 use crate::query::Query;
@@ -107,15 +108,23 @@ impl Scheduler {
     pub(crate) fn recompute_damaged(&mut self, damaged: AttemptId, error: Error) {
         let task = damaged.task;
         let Some(stage) = self.stage(task.stage) else { return };
-        if stage.winner(task.number).is_none_or(|winner| winner.attempt != damaged) {
+        let Some(winner) = stage.winner(task.number).filter(|winner| winner.attempt == damaged) else {
             return;
-        }
+        };
         if stage.history(task.number).damages == MAX_DAMAGES {
             return self.fail_query(task.stage.query, error);
         }
         stage.history(task.number).damages += 1;
-        stage.is_damaged = true;
-        self.withdraw(task);
+        let was_damaged = std::mem::replace(&mut stage.is_damaged, true);
+        // A second damage suggests that a whole object is lost. Finding its winners singly would take a round each.
+        let suspects =
+            if was_damaged { stage.ledger.saved_with(winner.position) } else { RoaringBitmap::new() };
+        let lost = suspects
+            .into_iter()
+            .filter(|&position| stage.is_stored(position))
+            .chain([winner.position])
+            .collect();
+        self.withdraw_all(task.stage, &lost);
     }
 
     /// A reader has looked for the output of `input` on a store that is lost, while others are left. Returns

@@ -10,7 +10,6 @@ use crossdock_protocol::{CopyTarget, WorkerId};
 use itertools::Itertools;
 use roaring::RoaringBitmap;
 
-use crate::band::Rows;
 use crate::ledger::{Ledger, Span};
 use crate::pool::Pool;
 use crate::transfer::{Transfer, Urgency};
@@ -31,7 +30,6 @@ const FIRST_GATHER_BYTES: u64 = 512 << 10;
 pub(crate) struct Repair<'a> {
     ledger: &'a Ledger,
     span: &'a Span,
-    rows: &'a Rows,
     pool: &'a Pool,
     plan: Plan,
 }
@@ -48,28 +46,29 @@ pub(crate) struct Plan {
 }
 
 impl<'a> Repair<'a> {
-    pub(crate) fn new(ledger: &'a Ledger, span: &'a Span, rows: &'a Rows, pool: &'a Pool) -> Self {
-        Self { ledger, span, rows, pool, plan: Plan::default() }
+    pub(crate) fn new(ledger: &'a Ledger, span: &'a Span, pool: &'a Pool) -> Self {
+        Self { ledger, span, pool, plan: Plan::default() }
     }
 
     /// `home` is that of the band's shards. Winners that are due in the store get the urgency `when_due`.
     pub(crate) fn plan(mut self, home: Option<WorkerId>, when_due: Urgency) -> Plan {
         let ledger = self.ledger;
         let band = ledger.band(self.span);
-        let cover = band.cover(self.rows, self.pool);
         let unsaved = ledger.unsaved(self.span);
-        self.plan.lost = &unsaved - &cover.present;
-        let present = unsaved & &cover.present;
-        self.plan.unreadable = &present - &cover.served;
-        let open = present - &band.saving - &ledger.doubted;
+        let unharmed = band.unharmed(&unsaved, &ledger.rows, self.pool);
+        let harmed = &unsaved - unharmed;
+        let cover = band.cover(&harmed, &ledger.rows, self.pool);
+        self.plan.lost = &harmed - &cover.present;
+        self.plan.unreadable = &cover.present - &cover.served;
+        let open = unsaved - &self.plan.lost - &band.saving - &ledger.doubted;
         // A checkpoint waits for the one before it, and is then all the larger.
         let may_save = band.saving.is_empty() || when_due == Urgency::Awaited;
         let due = if may_save { &open & &ledger.due } else { RoaringBitmap::new() };
-        let exposed = open - &cover.twice;
+        let exposed = (open & harmed) - &cover.twice;
         let last_copies = &exposed - &cover.once;
         let wants = [
             (&exposed - &last_copies, Urgency::Repair),
-            (last_copies, Urgency::LastCopy),
+            (last_copies.clone(), Urgency::LastCopy),
             (&due - &exposed, when_due),
         ];
         let mut at_producers = RoaringBitmap::new();
@@ -85,12 +84,12 @@ impl<'a> Repair<'a> {
             let doubted = (&ledger.doubted & &ledger.unstored) - &band.saving - &self.plan.lost;
             self.save_at_producers(doubted, Urgency::Awaited);
         } else {
-            let fetchable = home.map_or_else(RoaringBitmap::new, |_| &at_producers & &cover.served);
+            let fetchable = home.map_or_else(RoaringBitmap::new, |_| &at_producers - &self.plan.unreadable);
             self.plan.doubted = at_producers - &fetchable;
             // A home that has failed is replaced by the next tick, and the band is then surveyed again.
             let home = home.and_then(|home| self.pool.get(home));
             if let Some(home) = home.filter(|home| home.can_be_home() && !band.is_gathering) {
-                self.gather(home, fetchable, &cover.once);
+                self.gather(home, fetchable, &last_copies);
             }
         }
         self.plan
@@ -111,11 +110,8 @@ impl<'a> Repair<'a> {
                 continue;
             }
             // The cells that a home lacks because they were produced on its own machine are at hand too.
-            let at_hand = self.rows.on_machine(holder.spec.machine);
-            if let Some(at_hand) =
-                at_hand.filter(|_| holder.reach == Reach::Full && *self.span != Span::Whole)
-            {
-                share |= at_hand & &*winners;
+            if holder.reach == Reach::Full && *self.span != Span::Whole {
+                share |= self.ledger.rows.on_machine(holder.spec.machine) & &*winners;
             }
             *winners -= &share;
             self.save(Some(holder), share, urgency);
@@ -148,8 +144,8 @@ impl<'a> Repair<'a> {
     }
 
     /// What has no copy on a worker that stays is gathered first, and without a slow start.
-    fn gather(&mut self, home: &Worker, mut winners: RoaringBitmap, lasting: &RoaringBitmap) {
-        let mut last_copies = &winners - lasting;
+    fn gather(&mut self, home: &Worker, mut winners: RoaringBitmap, last_copies: &RoaringBitmap) {
+        let mut last_copies = &winners & last_copies;
         if !last_copies.is_empty() {
             return self.order(
                 CopyTarget::Keep,

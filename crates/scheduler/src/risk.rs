@@ -6,7 +6,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-/// Machines that are lost within this time of the first count as one incident, since repairs take about as long.
+/// Machines that are lost within this time of the first count as one incident. So does a second that is lost
+/// later, while the first one's copies are still being replaced.
 const INCIDENT_LENGTH: Duration = Duration::from_secs(5);
 
 /// A cluster that has lost nothing is taken to lose a quarter of its machines once a day.
@@ -39,8 +40,11 @@ struct Incident {
 
 impl Losses {
     /// A worker on `machine` has gone without notice, and was one of `all_workers`.
-    pub(crate) fn note(&mut self, machine: u64, all_workers: u32, now: Instant) {
-        if self.incidents.back().is_none_or(|latest| now - latest.began > INCIDENT_LENGTH) {
+    pub(crate) fn note(&mut self, machine: u64, all_workers: u32, is_repairing: bool, now: Instant) {
+        let goes_on = |latest: &Incident| {
+            now - latest.began <= INCIDENT_LENGTH || (is_repairing && latest.machines.len() < 2)
+        };
+        if !self.incidents.back().is_some_and(goes_on) {
             self.incidents.pop_back_if(|latest| latest.machines.len() < 2);
             if self.incidents.len() == REMEMBERED_INCIDENTS {
                 self.incidents.pop_front();

@@ -202,6 +202,12 @@ impl Stage {
         stored.map(|(&task, _)| task).collect()
     }
 
+    /// Whether this entry of the log is its task's winner, and is in the store or the coordinator.
+    pub(crate) fn is_stored(&self, position: u32) -> bool {
+        let winner = self.winner(self.ledger.task(position));
+        winner.is_some_and(|winner| winner.position == position && winner.stored_at.is_some())
+    }
+
     pub(crate) fn history(&mut self, task: u32) -> &mut History {
         &mut self.histories[task as usize]
     }
@@ -241,6 +247,10 @@ impl Stage {
         })
     }
 
+    pub(crate) fn line_count(&self) -> usize {
+        self.waiting.len()
+    }
+
     /// The first task that may begin of those whose input is on `home`.
     pub(crate) fn first_in_line(&self, home: Option<WorkerId>) -> Option<u32> {
         let first = *self.waiting.get(&home)?.first()?;
@@ -271,7 +281,7 @@ impl Stage {
 
     /// Lets the tasks whose input was on `worker` run anywhere, and has the output surveyed.
     pub(crate) fn note_failure(&mut self, worker: WorkerId) {
-        self.ledger.backlog.everything = true;
+        self.ledger.backlog.everything |= !self.ledger.unstored.is_empty();
         for home in self.homes.iter_mut().filter(|home| **home == Some(worker)) {
             *home = None;
         }

@@ -4,19 +4,24 @@
 //! A worker has one core and 1000 MiB unless it says otherwise, which makes two bulk slots of 400 MiB
 //! and two express slots of 200 MiB. Workers send heartbeats during a `wait`, unless they are muted.
 //!
-//! An attempt that is `ok` has put its output in the store, unless `copies` names the other workers that
-//! hold it. Its `bytes` and `rows` are its fingerprint.
+//! An attempt that is `ok` has put its output in the store, unless `copies` names a worker that holds it whole, or says
+//! `homes`. A shard whose home is the producer goes to the `spare`. Its `bytes` and `rows` are its fingerprint.
+//! `copied by w1` answers that worker's oldest order to save or gather, and `missed` says that it found nothing.
 //!
 //! With `RECORD=1` the scripts are rewritten with what the scheduler did, for a review of the difference.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::messages::{Priority, UploadScope};
-use crossdock_protocol::{AttemptId, Epoch, ErrorKind, Fingerprint, QueryId, StageId, UserId, WorkerId};
-use crossdock_scheduler::{
-    AttemptCause, Command, Copies, Event, Failure, Output, Scheduler, StageSpec, TICK, WorkerSpec,
+use crossdock_protocol::messages::Priority;
+use crossdock_protocol::{
+    AttemptId, CopyTarget, Epoch, ErrorKind, Fingerprint, Location, QueryId, StageId, Stray, UserId,
+    WinnerSet, WorkerId,
 };
+use crossdock_scheduler::{
+    AttemptCause, AttemptState, Command, Event, Failure, Near, Output, Scheduler, StageSpec, TICK, WorkerSpec,
+};
+use itertools::Itertools;
 
 macro_rules! scripts {
     ($($name:ident)*) => {$(
@@ -62,11 +67,14 @@ scripts! {
     endless_tasks_make_room
     tasks_wait_for_their_homes
     one_copy_left
-    one_replica_of_many_lost
+    lost_home
     both_copies_lost
     recomputation_with_other_rows
     unreadable_input
-    old_output_is_uploaded
+    checkpoints_go_by_risk
+    unrepeatable_output_goes_first
+    two_workers_get_notice
+    grown_cluster
     input_outlasts_unstored_output
     first_row_waits_for_the_store
     worker_cut_off_from_its_peers
@@ -89,7 +97,7 @@ scripts! {
     stalled_attempts
     store_too_full_for_a_precaution
     upload_hangs_or_fails
-    upload_misses_a_silent_replica
+    gather_misses_a_silent_producer
     isolated_replica_uploads
     own_runaways_make_room
     runaways_give_up_their_places
@@ -110,7 +118,7 @@ fn run(path: &str) {
         transcript += &format!("{line}\n");
         if !line.is_empty() && !line.starts_with('#') {
             for command in player.play_line(line) {
-                transcript += &format!("> {}\n", show(&command).replace("q1_", ""));
+                transcript += &format!("> {}\n", player.show(&command).replace("q1_", ""));
             }
         }
     }
@@ -125,21 +133,21 @@ fn run(path: &str) {
 fn uploads_that_failed_in_an_outage_do_not_turn_a_moments_silence_into_a_loss() {
     let mut player = Player::new();
     let mut play = |line: &str| player.play_line(line);
-    let lines = ["join w1", "join w2", "join w3", "query 1", "stage 1.1", "ok 1.1.0.0 copies=w2,w3"];
+    let lines = ["join w1", "join w2", "join w3", "query 1", "stage 1.1", "ok 1.1.0.0 copies=w2"];
     lines.into_iter().for_each(|line| _ = play(line));
     let uploader = |commands: Vec<Command>| match commands[..] {
-        [Command::Upload { worker, .. }] => worker,
+        [Command::Copy { worker, .. }] => worker,
         _ => panic!("{commands:?}"),
     };
     let mut worker = uploader(play("kill w1"));
-    for _ in 0..30 {
-        play(&format!("uploaded 1.1.0.0 by {worker} error=StoreUnavailable"));
+    for _ in 0..31 {
+        play(&format!("copied by {worker} error=StoreUnavailable"));
         worker = uploader(play("wait 300ms"));
     }
     let other = if worker == WorkerId(2) { "w3" } else { "w2" };
     play(&format!("mute {other}"));
     play("wait 600ms");
-    assert_eq!(play(&format!("uploaded 1.1.0.0 by {worker} error=Corrupt")), []);
+    assert_eq!(play(&format!("copied by {worker} error=Corrupt")), []);
     play(&format!("heal {other}"));
     uploader(play("wait 300ms"));
     // Nor do they lengthen the wait for an uploader that hangs.
@@ -184,14 +192,18 @@ enum Health {
     /// Both cut off and isolated.
     Stranded,
     Draining,
+    ShortOfRoom,
 }
 
 struct Player {
     scheduler: Scheduler,
     now: Instant,
     workers: BTreeMap<WorkerId, Health>,
-    upload_orders: BTreeMap<(WorkerId, AttemptId), UploadScope>,
+    /// The orders for copies that have not been answered, the oldest first.
+    orders: Vec<Command>,
+    logs: BTreeMap<StageId, Vec<AttemptId>>,
     hosts: BTreeMap<AttemptId, WorkerId>,
+    homes: BTreeMap<AttemptId, Vec<WorkerId>>,
 }
 
 impl Player {
@@ -201,8 +213,10 @@ impl Player {
             scheduler: Scheduler::new(now),
             now,
             workers: BTreeMap::new(),
-            upload_orders: BTreeMap::new(),
+            orders: Vec::new(),
+            logs: BTreeMap::new(),
             hosts: BTreeMap::new(),
+            homes: BTreeMap::new(),
         }
     }
 
@@ -211,9 +225,13 @@ impl Player {
         let commands = self.play(&line.split_whitespace().collect::<Vec<_>>());
         for command in &commands {
             match command {
-                Command::Start { worker, attempt, .. } => _ = self.hosts.insert(*attempt, *worker),
-                Command::Upload { worker, attempt, scope } => {
-                    self.upload_orders.insert((*worker, *attempt), scope.clone());
+                Command::Start { worker, attempt, homes, .. } => {
+                    self.hosts.insert(*attempt, *worker);
+                    self.homes.insert(*attempt, homes.to_vec());
+                }
+                Command::Copy { .. } => self.orders.push(command.clone()),
+                Command::Ended { attempt, state: AttemptState::Committed } | Command::Reinstate(attempt) => {
+                    self.logs.entry(attempt.task.stage).or_default().push(*attempt);
                 }
                 _ => {}
             }
@@ -224,7 +242,9 @@ impl Player {
     fn play(&mut self, words: &[&str]) -> Vec<Command> {
         let option = |name: &str| words.iter().find_map(|word| word.strip_prefix(name)?.strip_prefix('='));
         let number = |name: &str| option(name).map(|text| text.parse::<u64>().unwrap());
-        let workers = |name: &str| option(name).map(|list| list.split(',').map(worker).collect::<Vec<_>>());
+        let numbers = |name| {
+            option(name).into_iter().flat_map(|list| list.split(',')).map(|text| text.parse().unwrap())
+        };
         let event = match *words {
             ["wait", milliseconds] => return self.wait(duration(milliseconds)),
             ["stall", milliseconds] => {
@@ -238,6 +258,7 @@ impl Player {
                 Event::WorkerJoined(WorkerSpec {
                     id,
                     home: number("machine").unwrap_or(id.0),
+                    machine: number("machine").unwrap_or(id.0),
                     cores,
                     grantable_bytes,
                 })
@@ -249,6 +270,7 @@ impl Player {
             ["strand", name] => return self.set_health(worker(name), Health::Stranded),
             ["isolate", name] => return self.set_health(worker(name), Health::Isolated),
             ["drain", name] => return self.set_health(worker(name), Health::Draining),
+            ["fill", name] => return self.set_health(worker(name), Health::ShortOfRoom),
             ["heal", name] => return self.set_health(worker(name), Health::Well),
             ["query", name, ..] => {
                 Event::QueryStarted { query: query(name), user: UserId(number("user").unwrap_or(1) as u32) }
@@ -257,16 +279,14 @@ impl Player {
                 id: stage(name),
                 tasks: number("tasks").unwrap_or(1) as u32,
                 task_cpu: Duration::from_millis(number("cpu").unwrap_or(20)),
-                inputs: option("reads")
-                    .iter()
-                    .flat_map(|list| list.split(','))
-                    .map(|input| input.parse().unwrap())
-                    .collect(),
+                inputs: numbers("reads").collect(),
                 enough_rows: number("enough"),
                 horizon: number("horizon").map(|task| task as u32),
                 affinity: Vec::new(),
-                homes: workers("homes").unwrap_or_default().into_iter().map(Some).collect(),
-                partitions: 0,
+                near: numbers("near")
+                    .map(|partition| Some(Near::Partition { input: 1, partition }))
+                    .collect(),
+                partitions: number("partitions").unwrap_or(0) as u32,
                 is_reproducible: words.contains(&"reproducible"),
                 splits_input_tasks: false,
             }),
@@ -296,27 +316,63 @@ impl Player {
             ["ok" | "fail", name, ..] => {
                 let rows = number("rows").unwrap_or(1);
                 let fingerprint = Fingerprint { bytes: number("bytes").unwrap_or(0), partition_rows: rows };
-                let copies = workers("copies").map(|replicas| Copies { replicas });
+                let location = self.locate(attempt(name), option("copies"), option("spare").map(worker));
                 let unreadable_input = option("input").map(attempt);
                 let outcome = match words[0] {
-                    "ok" => Ok(Output { rows, fingerprint, copies }),
+                    "ok" => Ok(Output { rows, fingerprint, bytes: 1000, location }),
                     _ => Err(Failure { error: error_kind(words[2]).with("trouble"), unreadable_input }),
                 };
                 let (attempt, cpu) = (attempt(name), Duration::from_millis(number("cpu").unwrap_or(10)));
                 Event::Finished { worker: self.hosts[&attempt], attempt, outcome, cpu }
             }
-            ["uploaded", name, "by", uploader, ..] => {
-                let (worker, attempt) = (worker(uploader), attempt(name));
-                Event::Uploaded {
-                    worker,
-                    attempt,
-                    scope: self.upload_orders[&(worker, attempt)].clone(),
-                    outcome: option("error").map_or(Ok(()), |kind| Err(error_kind(kind).with("trouble"))),
-                }
+            ["copied", "by", name, ..] => {
+                self.answer(worker(name), option("error"), words.contains(&"missed"))
             }
             _ => panic!("cannot play {words:?}"),
         };
         self.scheduler.handle(self.now, event)
+    }
+
+    fn locate(&self, attempt: AttemptId, copies: Option<&str>, spare: Option<WorkerId>) -> Location {
+        let producer = self.hosts[&attempt];
+        let shards = 0..self.scheduler.layout(attempt.task.stage).shards;
+        let strays = match copies {
+            Some("homes") => {
+                let own = shards.filter(|&shard| self.homes[&attempt][shard as usize] == producer);
+                own.map(|shard| Stray { shards: shard..shard + 1, holder: spare }).collect()
+            }
+            _ => vec![Stray { shards, holder: copies.map(worker) }],
+        };
+        Location { segments: 1, inline: None, is_stored: copies.is_none(), producer: Some(producer), strays }
+    }
+
+    fn answer(&mut self, worker: WorkerId, error: Option<&str>, has_missed: bool) -> Event {
+        let is_its_own =
+            |order: &Command| matches!(order, Command::Copy { worker: its, .. } if *its == worker);
+        let oldest = self.orders.iter().position(is_its_own).map(|index| self.orders.remove(index));
+        let Some(Command::Copy { id, winners, .. }) = oldest else { panic!("{worker} has no order") };
+        let missed = if has_missed { winners } else { Default::default() };
+        Event::Copied {
+            worker,
+            id,
+            outcome: error.map_or(Ok(missed), |kind| Err(error_kind(kind).with("trouble"))),
+        }
+    }
+
+    fn show(&self, command: &Command) -> String {
+        let names = |stage: &StageId, winners: &WinnerSet| {
+            winners.iter().map(|position| self.logs[stage][position as usize]).join(", ")
+        };
+        match command {
+            Command::Copy { worker, stage, shards, winners, target, .. } => {
+                let verb = if *target == CopyTarget::Keep { "gather" } else { "save" };
+                let is_whole = *shards == (0..self.scheduler.layout(*stage).shards);
+                let part = if is_whole { String::new() } else { format!("shards {shards:?} of ") };
+                format!("{verb} {part}{} by {worker}", names(stage, winners))
+            }
+            Command::Saved { stage, winners } => format!("saved {}", names(stage, winners)),
+            _ => show(command),
+        }
     }
 
     fn set_health(&mut self, worker: WorkerId, health: Health) -> Vec<Command> {
@@ -332,6 +388,7 @@ impl Player {
             )),
             reaches_peers: !matches!(health, Health::Isolated | Health::Stranded),
             draining: health == Health::Draining,
+            is_short_of_room: health == Health::ShortOfRoom,
         };
         self.scheduler.handle(self.now, Event::Heartbeat { worker, health })
     }
@@ -351,7 +408,7 @@ impl Player {
 
 fn show(command: &Command) -> String {
     match command {
-        Command::Start { worker, attempt, cause, memory_bytes, priority } => {
+        Command::Start { worker, attempt, cause, memory_bytes, priority, .. } => {
             let cause = if *cause == AttemptCause::First {
                 String::new()
             } else {
@@ -368,17 +425,7 @@ fn show(command: &Command) -> String {
         Command::Expel(worker) => format!("expel {worker}"),
         Command::Ended { attempt, state } => format!("{} {attempt}", state.name()),
         Command::StageComplete { stage, tasks } => format!("complete {stage} with {tasks}"),
-        Command::Upload { worker, attempt, scope } => {
-            let names = |workers: &[WorkerId]| workers.iter().map(|id| format!(" {id}")).collect::<String>();
-            let detail = match scope {
-                UploadScope::PartsOn(workers) => format!(", only what was on{}", names(workers)),
-                UploadScope::Whole { stored_parts } if stored_parts.is_empty() => String::new(),
-                UploadScope::Whole { stored_parts } => {
-                    format!(", with the stored parts of{}", names(stored_parts))
-                }
-            };
-            format!("upload {attempt} from {worker}{detail}")
-        }
+        Command::Copy { .. } | Command::Saved { .. } => unreachable!("only the player knows the log"),
         Command::Withdraw(task) => format!("withdraw {task}"),
         Command::SetAside(attempt) => format!("set aside {attempt}"),
         Command::Reinstate(attempt) => format!("reinstate {attempt}"),

@@ -44,7 +44,13 @@ impl Cluster {
             finished: BTreeSet::new(),
         };
         for id in 0..workers {
-            let spec = WorkerSpec { id: WorkerId(id), home: id, cores, grantable_bytes: grantable_mib << 20 };
+            let spec = WorkerSpec {
+                id: WorkerId(id),
+                home: id,
+                machine: id,
+                cores,
+                grantable_bytes: grantable_mib << 20,
+            };
             cluster.handle(Event::WorkerJoined(spec));
         }
         cluster
@@ -103,7 +109,7 @@ impl Cluster {
             enough_rows: None,
             horizon: None,
             affinity,
-            homes: Vec::new(),
+            near: Vec::new(),
             partitions: 0,
             is_reproducible: true,
             splits_input_tasks: false,
@@ -121,7 +127,12 @@ impl Cluster {
             self.handle(Event::Finished {
                 worker,
                 attempt,
-                outcome: Ok(Output { rows: 1, fingerprint: Default::default(), copies: None }),
+                outcome: Ok(Output {
+                    rows: 1,
+                    fingerprint: Default::default(),
+                    bytes: 0,
+                    location: Default::default(),
+                }),
                 cpu,
             });
         }

@@ -2,23 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use crossdock_protocol::messages::UploadScope;
-use crossdock_protocol::{AttemptId, ErrorKind, QueryId, StageId, TaskId, WorkerId};
-use crossdock_scheduler::{AttemptCause, AttemptState, Command, Event, StageSpec};
+use crossdock_protocol::{AttemptId, CopyTarget, ErrorKind, QueryId, StageId, TaskId, WinnerSet, WorkerId};
+use crossdock_scheduler::{AttemptState, Command, Event, StageSpec};
 
 /// How often each thing worth testing came about.
 pub type Coverage = BTreeMap<&'static str, u64>;
 
-pub const MUST_HAPPEN: [&str; 25] = [
-    "upload of parts",
+pub const MUST_HAPPEN: [&str; 27] = [
+    "save of shards",
     "peers unreachable",
     "input lost",
     "recomputation",
-    "upload",
-    "upload of another's output",
+    "save of whole rows",
+    "gather",
+    "copy missed a winner",
+    "winner saved",
     "output lost",
     "readers restarted",
     "readers spared",
@@ -53,9 +54,6 @@ pub const MUST_HAPPEN_WITH_PARTIAL_FAULTS: [&str; 6] = [
 /// A query's only attempt is never preempted sooner.
 const MIN_LONE_RUN: Duration = Duration::from_secs(2);
 
-/// What a query may have outside the store when it begins a task: ten seconds, and the time to notice.
-const MAX_UNSTORED_AGE: Duration = Duration::from_millis(10_100);
-
 #[derive(Default)]
 pub struct Checker {
     pub coverage: Coverage,
@@ -65,12 +63,14 @@ pub struct Checker {
     running: BTreeMap<AttemptId, Running>,
     stages: BTreeMap<StageId, Stage>,
     winners: BTreeMap<TaskId, (AttemptId, u64)>,
-    /// Including those that have been forgotten since.
-    last_winners: BTreeMap<TaskId, AttemptId>,
+    /// Including those that have been forgotten since. Each has its position in the log.
+    last_winners: BTreeMap<TaskId, (AttemptId, u32)>,
     /// With their rows.
     set_aside: BTreeMap<AttemptId, u64>,
-    /// The winners that only workers hold: who produced each, and when.
-    unstored: BTreeMap<TaskId, (WorkerId, Duration)>,
+    /// For each winner that only workers hold in part: a bit for each shard that is not in the store.
+    unstored: BTreeMap<TaskId, u64>,
+    /// The orders to save, by their ids.
+    saves: BTreeMap<u64, (StageId, Range<u32>, WinnerSet)>,
     /// The tasks that have run out of memory.
     outgrown: BTreeSet<TaskId>,
     /// The stage of which a task has got a second winner in this step.
@@ -85,6 +85,7 @@ pub struct Checker {
 struct Worker {
     free_bytes: u64,
     takes_work: bool,
+    is_leaving: bool,
 }
 
 struct Running {
@@ -101,6 +102,18 @@ struct Stage {
     /// How often it has become complete.
     completions: u32,
     deleted: bool,
+    log: Vec<AttemptId>,
+}
+
+impl Stage {
+    /// With as few partitions as these stages have, each is a shard.
+    fn all_shards(&self) -> u64 {
+        bits(&(0..self.spec.partitions.max(1)))
+    }
+}
+
+fn bits(shards: &Range<u32>) -> u64 {
+    shards.clone().map(|shard| 1 << shard).sum()
 }
 
 impl Checker {
@@ -166,7 +179,15 @@ impl Checker {
         self.winners.get(&task).map(|&(attempt, _)| attempt)
     }
 
-    pub fn last_winner(&self, task: TaskId) -> AttemptId {
+    pub fn logged(&self, stage: StageId, position: u32) -> AttemptId {
+        self.stages[&stage].log[position as usize]
+    }
+
+    pub fn is_stored(&self, attempt: AttemptId) -> bool {
+        self.winner(attempt.task) == Some(attempt) && !self.unstored.contains_key(&attempt.task)
+    }
+
+    pub fn last_winner(&self, task: TaskId) -> (AttemptId, u32) {
         self.last_winners[&task]
     }
 
@@ -188,12 +209,8 @@ impl Checker {
         self.stages[&id].spec.inputs.iter().map(move |&input| id.query.stage(input))
     }
 
-    fn unstored_of(&self, id: StageId) -> impl Iterator<Item = Duration> {
-        self.unstored.range(id.task(0)..=id.task(u32::MAX)).map(|(_, &(_, committed))| committed)
-    }
-
     fn is_safe(&self, id: StageId) -> bool {
-        self.stages[&id].complete && self.unstored_of(id).next().is_none()
+        self.stages[&id].complete && self.unstored.range(id.task(0)..=id.task(u32::MAX)).next().is_none()
     }
 
     /// Whether no loss of workers could make anyone read the stage again.
@@ -213,13 +230,17 @@ impl Checker {
     fn note(&mut self, event: &Event) {
         match event {
             Event::WorkerJoined(spec) => {
-                self.workers.insert(spec.id, Worker { free_bytes: spec.grantable_bytes, takes_work: true });
+                self.workers.insert(
+                    spec.id,
+                    Worker { free_bytes: spec.grantable_bytes, takes_work: true, is_leaving: false },
+                );
             }
             Event::WorkerLeft(worker) => _ = self.workers.remove(worker),
             Event::Heartbeat { worker, health } => {
-                self.workers
-                    .entry(*worker)
-                    .and_modify(|worker| worker.takes_work = health.reaches_stores && !health.draining);
+                self.workers.entry(*worker).and_modify(|worker| {
+                    worker.takes_work = health.reaches_stores && !health.draining;
+                    worker.is_leaving = health.draining;
+                });
             }
             Event::Finished { attempt, .. } if !self.running.contains_key(attempt) => {
                 self.count("report of an attempt that had ended");
@@ -240,6 +261,7 @@ impl Checker {
                     complete: false,
                     completions: 0,
                     deleted: false,
+                    log: Vec::new(),
                 };
                 self.stages.insert(spec.id, stage);
             }
@@ -247,18 +269,14 @@ impl Checker {
                 _ = self.stages.entry(*stage).and_modify(|stage| stage.released = true)
             }
             Event::QueryEnded(query) => _ = self.queries.entry(*query).and_modify(|ended| *ended = true),
-            Event::Uploaded { attempt, scope: UploadScope::Whole { .. }, outcome: Ok(()), .. }
-                if self.winner(attempt.task) == Some(*attempt) =>
-            {
-                self.unstored.remove(&attempt.task);
-            }
+            Event::Copied { id, outcome: Ok(missed), .. } => self.note_copy(*id, missed),
             Event::RowsSent(query) => _ = self.sending.insert(*query),
             Event::Stalled { .. } => self.count("stall"),
             Event::ResultUnreadable { .. } => self.count("result lost"),
             Event::ResultContradicted { .. } => self.count("result contradicted"),
             Event::Tick
             | Event::FloorSet { .. }
-            | Event::Uploaded { .. }
+            | Event::Copied { .. }
             | Event::Finished { .. }
             | Event::HorizonMoved { .. } => {}
         }
@@ -270,9 +288,6 @@ impl Checker {
                 self.count(cause.name());
                 (attempt, worker, memory_bytes).hash(&mut self.digest);
                 self.start(now, attempt, worker, memory_bytes);
-                if cause == AttemptCause::First {
-                    self.check_uploads_keep_up(attempt.task.stage);
-                }
             }
             Command::Stop { worker, attempt } => {
                 // Wanted work may be stopped only to make room, and the last of a query's only if it is a long one
@@ -302,16 +317,33 @@ impl Checker {
                 self.count("worker expelled");
                 self.workers.remove(&worker);
             }
-            Command::Ended { attempt, state } => self.end(now, event, attempt, state),
+            Command::Ended { attempt, state } => self.end(event, attempt, state),
             Command::StageComplete { stage, tasks } => self.complete(stage, tasks),
-            Command::Upload { worker, attempt, ref scope } => {
-                if matches!(scope, UploadScope::PartsOn(_)) {
-                    self.count("upload of parts");
+            Command::Copy { worker, stage, id, ref shards, ref winners, target, .. } => {
+                for attempt in winners.iter().map(|position| self.logged(stage, position)) {
+                    assert_eq!(self.winner(attempt.task), Some(attempt), "only a winner is copied");
                 }
-                assert_eq!(self.winner(attempt.task), Some(attempt), "only a winner is uploaded");
-                let is_own =
-                    self.unstored.get(&attempt.task).is_some_and(|&(producer, _)| producer == worker);
-                self.count(if is_own { "upload" } else { "upload of another's output" });
+                if target == CopyTarget::Keep {
+                    assert!(
+                        !self.workers[&worker].is_leaving,
+                        "{stage} is moved to {worker}, which is leaving"
+                    );
+                    return self.count("gather");
+                }
+                let is_whole = bits(shards) == self.stages[&stage].all_shards();
+                self.count(if is_whole { "save of whole rows" } else { "save of shards" });
+                let earlier = self.saves.insert(id, (stage, shards.clone(), winners.clone()));
+                assert!(earlier.is_none(), "the name of object {id} was used twice");
+            }
+            Command::Saved { stage, ref winners } => {
+                self.count("winner saved");
+                for attempt in winners.iter().map(|position| self.logged(stage, position)) {
+                    let is_winner = self.winner(attempt.task) == Some(attempt);
+                    assert!(
+                        self.is_stored(attempt) || !is_winner,
+                        "{attempt} may be evicted before it is saved"
+                    );
+                }
             }
             Command::Withdraw(task) => {
                 self.count("output lost");
@@ -370,14 +402,33 @@ impl Checker {
         tasks.any(|task| self.is_wanted(task))
     }
 
-    fn check_uploads_keep_up(&self, reader: StageId) {
-        for stage in self.inputs(reader).chain([reader]) {
-            let age = self.unstored_of(stage).map(|committed| self.last_tick.saturating_sub(committed)).max();
-            assert!(age < Some(MAX_UNSTORED_AGE), "{stage} has been outside the store for {age:?}");
+    fn note_copy(&mut self, id: u64, missed: &WinnerSet) {
+        if !missed.is_empty() {
+            self.count("copy missed a winner");
+        }
+        let Some((stage, shards, winners)) = self.saves.get(&id) else { return };
+        for position in &**winners - &**missed {
+            let attempt = self.logged(*stage, position);
+            if self.winner(attempt.task) == Some(attempt)
+                && let Some(unsaved) = self.unstored.get_mut(&attempt.task)
+            {
+                *unsaved &= !bits(shards);
+                if *unsaved == 0 {
+                    self.unstored.remove(&attempt.task);
+                }
+            }
         }
     }
 
-    fn end(&mut self, now: Duration, event: &Event, attempt: AttemptId, state: AttemptState) {
+    /// Returns whether its task has had a winner before.
+    fn append(&mut self, winner: AttemptId) -> bool {
+        let log = &mut self.stages.get_mut(&winner.task.stage).unwrap().log;
+        let position = log.len() as u32;
+        log.push(winner);
+        self.last_winners.insert(winner.task, (winner, position)).is_some()
+    }
+
+    fn end(&mut self, event: &Event, attempt: AttemptId, state: AttemptState) {
         let running = self.running.remove(&attempt).unwrap_or_else(|| panic!("{attempt} ended twice"));
         let report = match event {
             Event::Finished { attempt: reported, outcome, .. } if *reported == attempt => Some(outcome),
@@ -391,10 +442,10 @@ impl Checker {
             let Some(Ok(output)) = report else { panic!("{attempt} won without succeeding") };
             let earlier = self.winners.insert(attempt.task, (attempt, output.rows));
             assert!(earlier.is_none(), "{attempt} is a second winner");
-            if output.copies.is_some() {
-                self.unstored.insert(attempt.task, (running.worker, now));
+            if output.location.is_unstored() {
+                self.unstored.insert(attempt.task, self.stages[&attempt.task.stage].all_shards());
             }
-            if self.last_winners.insert(attempt.task, attempt).is_some() {
+            if self.append(attempt) {
                 self.recomputed = Some(attempt.task.stage);
             }
         }
@@ -408,7 +459,7 @@ impl Checker {
         }
         let rows = self.set_aside.remove(&attempt).expect("only what was set aside comes back");
         assert!(self.winners.insert(attempt.task, (attempt, rows)).is_none(), "{attempt} is a second winner");
-        self.last_winners.insert(attempt.task, attempt);
+        self.append(attempt);
     }
 
     fn complete(&mut self, id: StageId, tasks: u32) {

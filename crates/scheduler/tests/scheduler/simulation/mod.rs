@@ -6,7 +6,7 @@
 //! and must then finish every query and leave nothing behind.
 //!
 //! A run with partial faults is different: they never end, and half of the workers are well. Every
-//! finite query must still end, and end well.
+//! finite query must still end, and end well. In a run with churn, machines keep going away and being replaced.
 //!
 //! `SEED=n` replays one run, and prints it and what it cost the scheduler. `SEEDS=n` sets how many are
 //! tried, `FIRST_SEED=n` where they begin, and `THREADS=n` how many run at once.
@@ -22,6 +22,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use checker::Coverage;
+use crossdock_protocol::CopyTarget;
 use crossdock_scheduler::{AttemptState, Command, Event, StageSpec};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -49,8 +50,25 @@ struct Scenario {
     /// Whether, besides, the endless queries belong to the users of the finite ones, and the only large machine
     /// may be among the harmed.
     spares_nobody: bool,
+    /// If set, these are the only faults, and the queries are long.
+    churn: Option<Churn>,
+    /// Whether a worker is always short of room for copies.
+    is_short_of_room: bool,
     /// Changes the scheduler's answer to an event, to show that the checker notices.
     defect: Option<fn(&Event, &mut Vec<Command>)>,
+}
+
+/// What happens to the machines every few seconds, until every query has ended.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Churn {
+    /// Nothing does, so nothing may be copied unless a client waits for it.
+    None,
+    /// Any one crashes. Nothing may be lost.
+    SingleCrashes,
+    /// Up to half get notice, and go. Nothing may be lost.
+    Reclaims,
+    /// From two to half of them crash.
+    MassCrashes,
 }
 
 impl Scenario {
@@ -77,6 +95,8 @@ impl Scenario {
             stalls,
             has_partial_faults: false,
             spares_nobody: false,
+            churn: None,
+            is_short_of_room: random.random_ratio(1, 4),
             defect: None,
         }
     }
@@ -92,6 +112,22 @@ impl Scenario {
             stalls: false,
             has_partial_faults: true,
             ..Self::from_seed(seed)
+        }
+    }
+
+    fn with_churn(seed: u64) -> Self {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let churns = [Churn::None, Churn::SingleCrashes, Churn::Reclaims, Churn::MassCrashes];
+        let workers_per_machine = *[1, 1, 2].choose(random).unwrap();
+        Self {
+            workers: workers_per_machine * [4, 5, 8, 20].choose(random).unwrap(),
+            workers_per_machine,
+            queries: random.random_range(1..6),
+            most_tasks: 200,
+            has_partial_faults: false,
+            churn: Some(churns[seed as usize % churns.len()]),
+            is_short_of_room: false,
+            ..Self::with_partial_faults(seed)
         }
     }
 
@@ -117,6 +153,11 @@ fn every_finite_query_ends_well_under_partial_faults_that_last() {
 #[test]
 fn queries_end_beside_their_users_endless_ones_and_without_the_large_worker() {
     run_seeds(Scenario::sparing_nobody, &checker::MUST_HAPPEN_WITH_PARTIAL_FAULTS);
+}
+
+#[test]
+fn queries_end_under_steady_losses_and_lose_nothing_that_there_was_time_to_copy() {
+    run_seeds(Scenario::with_churn, &["gather", "save of shards", "save of whole rows", "output lost"]);
 }
 
 /// In these runs one of two workers hangs again after each restart, and endless queries fill the other.
@@ -222,12 +263,6 @@ fn inputs_are_not_computed_again_for_each_lost_output() {
     }
 }
 
-/// In this run an output is kept on its workers for 13 s, and then read again.
-#[test]
-fn an_old_output_that_is_needed_again_holds_back_new_tasks_at_once() {
-    World::new(Scenario::with_partial_faults(20_465_425), false).run();
-}
-
 /// In this run a tick comes exactly two seconds after a query's only attempt began.
 #[test]
 fn a_querys_last_attempt_is_not_preempted_before_it_is_long() {
@@ -269,8 +304,12 @@ fn a_seed_replays_exactly() {
 }
 
 fn assert_caught(complaint: &str, defect: fn(&Event, &mut Vec<Command>)) {
+    assert_caught_in(Scenario::from_seed, complaint, defect);
+}
+
+fn assert_caught_in(scenario: fn(u64) -> Scenario, complaint: &str, defect: fn(&Event, &mut Vec<Command>)) {
     let is_caught = |seed| {
-        let scenario = Scenario { defect: Some(defect), ..Scenario::from_seed(seed) };
+        let scenario = Scenario { defect: Some(defect), ..scenario(seed) };
         let outcome = catch_unwind(AssertUnwindSafe(|| World::new(scenario, false).run()));
         outcome
             .is_err_and(|panic| panic.downcast_ref::<String>().is_some_and(|text| text.contains(complaint)))
@@ -310,6 +349,56 @@ fn the_checker_catches_a_result_that_is_delivered_while_its_input_can_still_be_l
     assert_caught("could still be lost", |event, commands| {
         if let Event::StageAdded(stage @ StageSpec { horizon: Some(_), .. }) = event {
             commands.push(Command::Deliver(stage.id.query));
+        }
+    });
+}
+
+#[test]
+fn the_checker_catches_a_last_copy_that_gets_no_second() {
+    assert_caught_in(Scenario::with_churn, "there was time to copy it", |_, commands| {
+        commands.retain(|command| !matches!(command, Command::Copy { .. }))
+    });
+}
+
+#[test]
+fn the_checker_catches_a_save_that_leaves_out_a_shard() {
+    assert_caught("evicted before it is saved", |_, commands| {
+        for command in commands {
+            if let Command::Copy { shards, .. } = command
+                && shards.len() > 1
+            {
+                shards.end -= 1;
+            }
+        }
+    });
+}
+
+#[test]
+fn the_checker_catches_a_copy_that_moves_to_a_leaving_worker() {
+    assert_caught_in(Scenario::with_churn, "which is leaving", |event, commands| {
+        for command in commands {
+            if let Command::Copy { worker, target: CopyTarget::Keep, .. } = command
+                && let Event::Heartbeat { worker: leaver, .. } = event
+            {
+                *worker = *leaver;
+            }
+        }
+    });
+}
+
+#[test]
+fn the_checker_catches_a_save_that_no_risk_pays_for() {
+    assert_caught_in(Scenario::with_churn, "in a calm run", |event, commands| {
+        if let Event::Finished { worker, attempt, .. } = *event {
+            commands.push(Command::Copy {
+                worker,
+                stage: attempt.task.stage,
+                id: u64::MAX,
+                shards: 0..1,
+                winners: [0].into_iter().collect(),
+                sources: Vec::new(),
+                target: CopyTarget::Store,
+            });
         }
     });
 }

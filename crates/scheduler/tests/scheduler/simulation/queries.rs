@@ -67,7 +67,7 @@ impl Query {
                 affinity: (0..tasks)
                     .map(|_| random.random_bool(0.5).then(|| random.random_range(0..20)))
                     .collect(),
-                homes: Vec::new(),
+                near: Vec::new(),
                 partitions: if is_last { 0 } else { *[0, 4, 64].choose(random).unwrap() },
                 is_reproducible: match variations[number as usize] {
                     Variation::None | Variation::Order => random.random_ratio(3, 4),

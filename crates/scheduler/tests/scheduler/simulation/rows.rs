@@ -56,7 +56,8 @@ pub struct Rows {
 /// A complete stage, as its readers are told it.
 pub struct StageRows {
     pub number: u32,
-    pub winners: Vec<AttemptId>,
+    /// Each with its position in the log.
+    pub winners: Vec<(AttemptId, u32)>,
     content: u64,
     segments: u64,
     lineage: Lineage,
@@ -109,8 +110,8 @@ impl Rows {
 }
 
 impl StageRows {
-    pub fn of(number: u32, winners: Vec<AttemptId>, outputs: &BTreeMap<AttemptId, Rows>) -> Self {
-        let all: Vec<_> = winners.iter().map(|winner| &outputs[winner]).collect();
+    pub fn of(number: u32, winners: Vec<(AttemptId, u32)>, outputs: &BTreeMap<AttemptId, Rows>) -> Self {
+        let all: Vec<_> = winners.iter().map(|(winner, _)| &outputs[winner]).collect();
         let mut lineage = Lineage::default();
         all.iter().for_each(|rows| lineage.add(&rows.lineage));
         let content = hash(all.iter().map(|rows| rows.content).collect::<Vec<_>>());

@@ -1,29 +1,46 @@
-//! Where outputs are: on their producers, in parts on other machines, and in the store.
+//! Where outputs really are, cell by cell: on their producers, at homes and spares, and in the store.
+//!
+//! A reader finds a cell only where it has been told to look, and a worker evicts whatever it may.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use crossdock_protocol::messages::UploadScope;
-use crossdock_protocol::{AttemptId, ErrorKind, WorkerId};
-use crossdock_scheduler::{Copies, Event};
+use crossdock_protocol::{
+    AttemptId, CopyTarget, ErrorKind, Holder, Holding, Location, StageId, Stray, WinnerSet, WorkerId,
+};
+use crossdock_scheduler::Event;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::{FAULTS_END, Happening, Harm, World};
 use crate::simulation::rows::StageRows;
 
-/// Each output is pushed in this many parts.
-const PARTS: usize = 3;
-
 /// How many of an input's tasks a reader really looks for, which keeps large runs quick.
 const SAMPLED_INPUTS: usize = 12;
 
-/// The registrations that were given an output. A copy ends with its registration.
-pub(super) struct Holders {
-    producer: WorkerId,
-    replicas: [WorkerId; PARTS],
-    /// The replicas whose parts have been uploaded by themselves.
-    stored_parts: Vec<WorkerId>,
+/// A copy on a worker ends with that worker's registration.
+pub(super) struct Copies {
+    /// What the output's entry in the log says.
+    location: Location,
+    cells: Vec<(Holder, Range<u32>)>,
+}
+
+/// What an attempt has been told of one of its inputs. It reads one shard.
+pub(super) struct Input {
+    pub(super) rows: Rc<StageRows>,
+    shard: u32,
+    holdings: Vec<Holding>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct CopyOrder {
+    pub(super) stage: StageId,
+    pub(super) id: u64,
+    pub(super) shards: Range<u32>,
+    pub(super) winners: WinnerSet,
+    pub(super) sources: Vec<Holding>,
+    pub(super) target: CopyTarget,
 }
 
 impl World {
@@ -32,32 +49,54 @@ impl World {
         index / self.scenario.workers_per_machine
     }
 
-    /// Does what a writer does. `None` if the output went to the store.
+    /// Does what a writer does.
     pub(super) fn place_output(
         &mut self,
         index: usize,
         attempt: AttemptId,
+        homes: &[WorkerId],
         may_push: bool,
-    ) -> Option<Copies> {
+    ) -> Location {
         let producer = self.machines[index].registration.unwrap();
-        let homes = self.scheduler.homes(attempt.task.stage);
-        let mut replicas = Vec::new();
-        for _ in 0..PARTS {
-            let spare = self.random.random_range(0..self.machines.len());
-            let offers = [homes.choose(&mut self.random).copied(), self.machines[spare].registration];
-            let is_elsewhere =
-                |worker: &WorkerId| self.site(self.hosts[worker.0 as usize]) != self.site(index);
-            let mut offers = offers.into_iter().flatten().filter(is_elsewhere);
-            replicas.extend(offers.find(|&worker| self.reaches(index, worker)));
-        }
-        let Some(parts) = <[WorkerId; PARTS]>::try_from(&replicas[..]).ok().filter(|_| may_push) else {
-            self.store.insert(attempt);
-            return None;
+        let shards = self.scheduler.layout(attempt.task.stage).shards;
+        let is_small = self.random.random_ratio(1, 4);
+        let hot_shard = self.random.random_range(0..4 * shards);
+        let spare = self.machines.choose(&mut self.random).unwrap().registration;
+        let takes_it = |worker: &WorkerId| {
+            self.site(self.hosts[worker.0 as usize]) != self.site(index) && self.reaches(index, *worker)
         };
-        self.holders.insert(attempt, Holders { producer, replicas: parts, stored_parts: Vec::new() });
-        replicas.sort_unstable();
-        replicas.dedup();
-        Some(Copies { replicas })
+        let spare = spare.filter(takes_it);
+        let home_of = |shard| {
+            homes
+                .get(shard as usize)
+                .copied()
+                .filter(|home| !is_small && shard != hot_shard && takes_it(home))
+        };
+        let mut cells = vec![(Holder::Worker(producer), 0..shards)];
+        let mut strays = Vec::new();
+        let mut first = 0;
+        for run in Vec::from_iter((0..shards).map(home_of)).chunk_by(PartialEq::eq) {
+            let shards = first..first + run.len() as u32;
+            first = shards.end;
+            cells.extend(run[0].or(spare).map(|holder| (Holder::Worker(holder), shards.clone())));
+            if run[0].is_none() {
+                strays.push(Stray { shards, holder: spare });
+            }
+        }
+        let is_stored = !may_push || (spare.is_none() && !strays.is_empty());
+        let location = Location { segments: 1, inline: None, is_stored, producer: Some(producer), strays };
+        if is_stored {
+            self.store.insert(attempt);
+        } else {
+            self.copies.insert(attempt, Copies { location: location.clone(), cells });
+        }
+        location
+    }
+
+    pub(super) fn describe_input(&self, attempt: AttemptId, rows: Rc<StageRows>) -> Input {
+        let stage = attempt.query().stage(rows.number);
+        let shard = attempt.task.number * 7 % self.scheduler.layout(stage).shards;
+        Input { rows, shard, holdings: self.scheduler.holdings(stage, shard..shard + 1) }
     }
 
     fn reaches(&self, from: usize, worker: WorkerId) -> bool {
@@ -65,83 +104,124 @@ impl World {
         self.machine_of(worker).is_some_and(|to| has_disk(to) && (from == to || self.are_connected(from, to)))
     }
 
-    fn can_read(&self, reader: usize, output: AttemptId, part: usize) -> bool {
-        let is_served = |holders: &Holders| {
-            self.reaches(reader, holders.producer) || self.reaches(reader, holders.replicas[part])
-        };
-        self.store.contains(&output) || self.holders.get(&output).is_some_and(is_served)
+    /// Fails with the error that a reader would report.
+    fn fetch(
+        &self,
+        reader: usize,
+        output: AttemptId,
+        position: u32,
+        shard: u32,
+        holdings: &[Holding],
+    ) -> Result<(), ErrorKind> {
+        if self.store.contains(&output) {
+            return Ok(());
+        }
+        let is_on_lost_store = self.partial.on_lost_store.contains(&output);
+        let mut error = if is_on_lost_store { ErrorKind::StoreUnavailable } else { ErrorKind::Corrupt };
+        let Copies { location, cells } = self.copies.get(&output).ok_or(error)?;
+        let stray = location.strays.iter().find(|stray| stray.shards.contains(&shard));
+        let logged =
+            [location.producer, stray.and_then(|stray| stray.holder)].map(|id| id.map(Holder::Worker));
+        for &(holder, _) in cells.iter().filter(|(_, shards)| shards.contains(&shard)) {
+            let names_it = |holding: &Holding| {
+                holding.holder == holder
+                    && holding.shards.contains(&shard)
+                    && holding.winners.contains(position)
+            };
+            match holder {
+                _ if !logged.contains(&Some(holder)) && !holdings.iter().any(names_it) => {}
+                Holder::Worker(worker) if self.reaches(reader, worker) => return Ok(()),
+                Holder::Object(id) if self.partial.lost_objects.contains(&id) => {
+                    error = ErrorKind::StoreUnavailable
+                }
+                Holder::Object(id) if self.objects.contains_key(&id) => return Ok(()),
+                _ => {}
+            }
+        }
+        Err(error)
     }
 
-    /// An output of `input` whose part for `attempt` cannot be read.
+    /// An output of `input` whose part for `attempt` cannot be read, and why.
     pub(super) fn unreadable(
         &self,
         reader: usize,
         attempt: AttemptId,
-        input: &StageRows,
-    ) -> Option<AttemptId> {
-        let task = attempt.task.number as usize;
-        let first = task % input.winners.len().max(1);
-        let mut sample =
-            input.winners.iter().cycle().skip(first).take(input.winners.len().min(SAMPLED_INPUTS));
-        sample.find(|&&output| !self.can_read(reader, output, task % PARTS)).copied()
-    }
-
-    pub(super) fn begin_upload(
-        &mut self,
-        index: usize,
-        worker: WorkerId,
-        attempt: AttemptId,
-        scope: UploadScope,
-    ) {
-        let is_slow = self.machines[index].harm == Some(Harm::Slow);
-        let longest = Duration::from_millis(if is_slow { 8000 } else { 100 });
-        self.within(longest, Happening::UploadDone(worker, attempt, scope));
-    }
-
-    fn can_gather(&self, uploader: usize, output: AttemptId, scope: &UploadScope) -> bool {
-        let Some(holders) = self.holders.get(&output) else { return false };
-        let UploadScope::Whole { stored_parts } = scope else {
-            return self.machine_of(holders.producer) == Some(uploader);
-        };
-        assert!(
-            stored_parts.iter().all(|part| holders.stored_parts.contains(part)),
-            "a part is not in the store"
-        );
-        (0..PARTS).all(|part| {
-            self.can_read(uploader, output, part) || stored_parts.contains(&holders.replicas[part])
+        input: &Input,
+    ) -> Option<(AttemptId, ErrorKind)> {
+        let winners = &input.rows.winners;
+        let first = attempt.task.number as usize % winners.len().max(1);
+        let mut sample = winners.iter().cycle().skip(first).take(winners.len().min(SAMPLED_INPUTS));
+        sample.find_map(|&(output, position)| {
+            Some((output, self.fetch(reader, output, position, input.shard, &input.holdings).err()?))
         })
     }
 
-    pub(super) fn end_upload(&mut self, worker: WorkerId, attempt: AttemptId, scope: UploadScope) {
+    pub(super) fn begin_copy(&mut self, index: usize, worker: WorkerId, order: Rc<CopyOrder>) {
+        let is_slow = self.machines[index].harm == Some(Harm::Slow);
+        let longest = Duration::from_millis(if is_slow { 8000 } else { 100 });
+        self.within(longest, Happening::CopyDone(worker, order));
+    }
+
+    pub(super) fn end_copy(&mut self, worker: WorkerId, order: Rc<CopyOrder>) {
         let Some(index) = self.machine_of(worker) else { return };
-        let outcome = match self.machines[index].harm {
-            Some(Harm::Paused) => {
-                return self.within(Duration::from_secs(1), Happening::UploadDone(worker, attempt, scope));
+        let outcome = match (self.machines[index].harm, order.target) {
+            (Some(Harm::Paused), _) => {
+                return self.within(Duration::from_secs(1), Happening::CopyDone(worker, order));
             }
-            Some(Harm::HungDisk | Harm::HungUploads) => return,
-            Some(Harm::NoStore | Harm::NoStoreNorPeers | Harm::Isolated) => Err(ErrorKind::StoreUnavailable),
-            Some(Harm::WrongKey) => Err(ErrorKind::Configuration),
-            _ if self.can_gather(index, attempt, &scope) => Ok(()),
-            _ => Err(ErrorKind::Corrupt),
+            (Some(Harm::HungDisk), _) | (Some(Harm::HungUploads), CopyTarget::Store) => return,
+            (Some(Harm::NoStore | Harm::NoStoreNorPeers | Harm::Isolated), CopyTarget::Store) => {
+                Err(ErrorKind::StoreUnavailable)
+            }
+            (Some(Harm::WrongKey), CopyTarget::Store) => Err(ErrorKind::Configuration),
+            (Some(Harm::Broken), CopyTarget::Keep) => Err(ErrorKind::DiskFull),
+            _ => Ok(self.copy(index, worker, &order)),
         };
-        match scope.clone() {
-            _ if outcome.is_err() => {}
-            UploadScope::PartsOn(replicas) => {
-                self.holders.get_mut(&attempt).unwrap().stored_parts.extend(replicas)
-            }
-            UploadScope::Whole { .. } => _ = self.store.insert(attempt),
-        }
         let outcome = outcome.map_err(|kind| kind.with("simulated"));
-        self.send_up(index, Event::Uploaded { worker, attempt, scope, outcome });
+        self.send_up(index, Event::Copied { worker, id: order.id, outcome });
+    }
+
+    /// Returns the winners that were missed.
+    fn copy(&mut self, index: usize, worker: WorkerId, order: &CopyOrder) -> WinnerSet {
+        let mut missed = WinnerSet::default();
+        for position in order.winners.iter() {
+            let output = self.checker.logged(order.stage, position);
+            let is_found = |shard| self.fetch(index, output, position, shard, &order.sources).is_ok();
+            if !order.shards.clone().all(is_found) {
+                missed.insert(position);
+            } else if let Some(copies) = self.copies.get_mut(&output) {
+                let holder = match order.target {
+                    CopyTarget::Keep => Holder::Worker(worker),
+                    CopyTarget::Store => Holder::Object(order.id),
+                };
+                copies.cells.push((holder, order.shards.clone()));
+            }
+        }
+        if order.target == CopyTarget::Store && self.scheduler.needs_object(order.stage, order.id) {
+            self.objects.insert(order.id, order.stage);
+        }
+        missed
+    }
+
+    pub(super) fn evict(&mut self, stage: StageId, winners: &WinnerSet) {
+        for position in winners.iter() {
+            if let Some(copies) = self.copies.get_mut(&self.checker.logged(stage, position)) {
+                copies.cells.retain(|(holder, _)| matches!(holder, Holder::Object(_)));
+            }
+        }
+    }
+
+    pub(super) fn sweep_objects(&mut self) {
+        self.objects.retain(|&id, &mut stage| self.scheduler.needs_object(stage, id));
     }
 
     /// Now and then takes every copy of one of these outputs, if it is in the store.
-    pub(super) fn damage_the_store(&mut self, inputs: &[Rc<StageRows>]) {
-        let victim = inputs.choose(&mut self.random).and_then(|input| input.winners.choose(&mut self.random));
+    pub(super) fn damage_the_store(&mut self, inputs: &[Input]) {
+        let victim =
+            inputs.choose(&mut self.random).and_then(|input| input.rows.winners.choose(&mut self.random));
         let is_due = self.now < FAULTS_END && self.random.random_ratio(1, 10);
-        if let Some(victim) = victim.filter(|victim| is_due && self.store.contains(victim)) {
+        if let Some((victim, _)) = victim.filter(|(victim, _)| is_due && self.checker.is_stored(*victim)) {
             self.store.remove(victim);
-            self.holders.remove(victim);
+            self.copies.remove(victim);
         }
     }
 }

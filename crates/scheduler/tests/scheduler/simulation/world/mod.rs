@@ -5,28 +5,31 @@
 //! moment on. At most half of the machines are harmed at a time, and the harm always ends, unless it is
 //! one of the `partial` faults.
 
+mod churn;
 mod copies;
 mod partial;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, LEASE, UploadScope};
-use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, TaskId, UserId, WorkerId};
+use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, LEASE};
+use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, StageId, TaskId, UserId, WorkerId};
 use crossdock_scheduler::{
-    AttemptState, Command, Event, Failure, Health, Output, Scheduler, TICK, WorkerSpec,
+    AttemptState, Command, Event, Failure, Health, Near, Output, Scheduler, TICK, WorkerSpec,
 };
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use self::copies::Holders;
+use self::churn::CHURN_INTERVAL;
+use self::copies::{Copies, CopyOrder, Input};
 use self::partial::PartialFaults;
-use super::Scenario;
 use super::checker::Checker;
 use super::queries::{Flaw, LOOKAHEAD, Query};
 use super::rows::{Rows, StageRows};
+use super::{Churn, Scenario};
 
 const FAULTS_END: Duration = Duration::from_secs(10);
 const DEADLINE: Duration = Duration::from_secs(600);
@@ -84,7 +87,7 @@ const DOWN: usize = 1;
 enum Order {
     Start(AttemptId, u64),
     Stop(AttemptId),
-    Upload(AttemptId, UploadScope),
+    Copy(Rc<CopyOrder>),
     LeaseUntil(Duration),
 }
 
@@ -92,6 +95,7 @@ enum Order {
 enum Happening {
     Tick,
     Fault,
+    Churn(Churn),
     Stall,
     Heal(usize),
     /// The harm lasts.
@@ -104,7 +108,7 @@ enum Happening {
     Up(Event, Duration),
     Down(WorkerId, Order),
     AttemptDone(WorkerId, AttemptId, u64),
-    UploadDone(WorkerId, AttemptId, UploadScope),
+    CopyDone(WorkerId, Rc<CopyOrder>),
     Submit(QueryId),
     Plan(QueryId),
     Read(QueryId),
@@ -144,9 +148,11 @@ pub struct World {
     store: BTreeSet<AttemptId>,
     /// Attempts that the scheduler has given up for lost. Only the sweeper finds what they write afterwards.
     lost: BTreeSet<AttemptId>,
-    holders: BTreeMap<AttemptId, Holders>,
-    /// What each attempt was told to read, until it ends.
-    inputs: BTreeMap<AttemptId, Vec<Rc<StageRows>>>,
+    /// The objects that workers were ordered to write, by their ids.
+    objects: BTreeMap<u64, StageId>,
+    copies: BTreeMap<AttemptId, Copies>,
+    /// What each attempt was told to read and where to push, until it ends.
+    assignments: BTreeMap<AttemptId, (Vec<Input>, Arc<[WorkerId]>)>,
     outputs: BTreeMap<AttemptId, Rows>,
 }
 
@@ -174,8 +180,9 @@ impl World {
             unfinished: scenario.queries,
             store: BTreeSet::new(),
             lost: BTreeSet::new(),
-            holders: BTreeMap::new(),
-            inputs: BTreeMap::new(),
+            objects: BTreeMap::new(),
+            copies: BTreeMap::new(),
+            assignments: BTreeMap::new(),
             outputs: BTreeMap::new(),
         }
     }
@@ -184,6 +191,8 @@ impl World {
         self.after(TICK, Happening::Tick);
         if self.scenario.has_partial_faults {
             self.draw_partial_faults();
+        } else if let Some(churn) = self.scenario.churn {
+            self.after(CHURN_INTERVAL / 2, Happening::Churn(churn));
         } else {
             self.within(self.scenario.fault_interval, Happening::Fault);
         }
@@ -216,6 +225,7 @@ impl World {
         }
         let litter: Vec<_> = self.store.difference(&self.lost).collect();
         assert!(litter.is_empty(), "left in the store: {litter:?}");
+        assert!(self.objects.is_empty(), "left in the store: {:?}", self.objects);
         self.checker.finish();
         self.checker
     }
@@ -260,6 +270,7 @@ impl World {
             }
             Happening::Fault if self.now < FAULTS_END => self.strike(),
             Happening::Fault | Happening::Stall => {}
+            Happening::Churn(churn) => self.churn(churn),
             Happening::Heal(machine) => self.heal(machine),
             Happening::Inflict(machine, harm) => self.harm(machine, harm),
             Happening::LoseSecondStore => self.lose_second_store(),
@@ -274,11 +285,16 @@ impl World {
                 {
                     self.send_down(worker, Order::LeaseUntil(sent + LEASE));
                 }
+                let leaver = match event {
+                    Event::Heartbeat { worker, health } if health.draining => Some(worker),
+                    _ => None,
+                };
                 self.tell(event);
+                leaver.into_iter().for_each(|worker| self.dismiss_if_done(worker));
             }
             Happening::Down(worker, order) => self.obey(worker, order),
             Happening::AttemptDone(worker, attempt, memory) => self.end_attempt(worker, attempt, memory),
-            Happening::UploadDone(worker, attempt, scope) => self.end_upload(worker, attempt, scope),
+            Happening::CopyDone(worker, order) => self.end_copy(worker, order),
             Happening::Submit(id) => self.submit(id),
             Happening::Plan(id) => self.plan(id),
             Happening::Read(id) => self.read(id),
@@ -319,17 +335,26 @@ impl World {
     fn carry_out(&mut self, command: Command) {
         self.note_long_work(&command);
         match command {
-            Command::Start { worker, attempt, memory_bytes, .. } => {
+            Command::Start { worker, attempt, memory_bytes, homes, .. } => {
                 let query = &self.queries[&attempt.query()];
                 let inputs = &query.stages[attempt.task.stage.number as usize].inputs;
-                self.inputs
-                    .insert(attempt, inputs.iter().map(|input| query.outputs[input].clone()).collect());
+                let inputs =
+                    inputs.iter().map(|input| self.describe_input(attempt, query.outputs[input].clone()));
+                self.assignments.insert(attempt, (inputs.collect(), homes));
                 self.send_down(worker, Order::Start(attempt, memory_bytes));
             }
             Command::Stop { worker, attempt } => self.send_down(worker, Order::Stop(attempt)),
-            Command::Upload { worker, attempt, scope } => {
-                self.send_down(worker, Order::Upload(attempt, scope))
+            Command::Copy { worker, stage, id, shards, winners, sources, target } => {
+                let result = self.queries[&stage.query].result();
+                let is_awaited = result.tasks > LOOKAHEAD && result.inputs.contains(&stage.number);
+                assert!(
+                    self.scenario.churn != Some(Churn::None) || is_awaited,
+                    "{stage} was copied in a calm run"
+                );
+                let order = CopyOrder { stage, id, shards, winners, sources, target };
+                self.send_down(worker, Order::Copy(Rc::new(order)));
             }
+            Command::Saved { stage, winners } => self.evict(stage, &winners),
             Command::Ended { attempt, state: AttemptState::Lost } => _ = self.lost.insert(attempt),
             Command::Expel(_) | Command::Ended { .. } | Command::Queued(_) => {}
             Command::StageComplete { stage, tasks } => {
@@ -341,6 +366,8 @@ impl World {
             }
             Command::Withdraw(task) => {
                 assert!(!self.scenario.harms_one_machine, "{task} was lost with a single machine");
+                let may_lose = matches!(self.scenario.churn, None | Some(Churn::MassCrashes));
+                assert!(may_lose, "{task} was lost, though there was time to copy it");
                 self.delete(task, task);
             }
             Command::SetAside(attempt) => _ = self.partial.set_aside.insert(attempt),
@@ -349,6 +376,7 @@ impl World {
                 let query = self.queries.get_mut(&stage.query).unwrap();
                 query.is_delivering &= stage != query.result().id;
                 self.delete(stage.task(0), stage.task(u32::MAX));
+                self.sweep_objects();
             }
             Command::Deliver(query) => self.queries.get_mut(&query).unwrap().is_delivering = true,
             Command::Fail { query, error } => {
@@ -358,6 +386,7 @@ impl World {
             Command::Drained(query) => {
                 self.partial.set_aside.retain(|attempt| attempt.query() != query);
                 self.delete(query.stage(0).task(0), query.stage(u32::MAX).task(0));
+                self.sweep_objects();
             }
         }
     }
@@ -370,18 +399,22 @@ impl World {
         };
         self.partial.on_lost_disk.extract_if(range.clone(), is_over).for_each(drop);
         self.store.extract_if(range.clone(), is_over).for_each(drop);
-        self.holders.extract_if(range, |attempt, _| is_over(attempt)).for_each(drop);
+        self.copies.extract_if(range, |attempt, _| is_over(attempt)).for_each(drop);
     }
 
-    /// Half of the tasks that read anything are given a home, which need not still be there.
+    /// Half of the tasks that read anything prefer the worker that holds some of it.
     fn plan(&mut self, id: QueryId) {
         for mut event in self.queries.get_mut(&id).unwrap().plan() {
             if let Event::StageAdded(stage) = &mut event
                 && let Some(&input) = stage.inputs.first()
             {
-                let homes = self.scheduler.homes(id.stage(input));
-                let mut home = |_| homes.choose(&mut self.random).copied().filter(|_| self.random.random());
-                stage.homes = (0..stage.tasks).map(&mut home).collect();
+                let read = &self.queries[&id].stages[input as usize];
+                let near = |task| match read.partitions {
+                    0 => Near::Task { input, task: task % read.tasks },
+                    partitions => Near::Partition { input, partition: task * 7 % partitions },
+                };
+                stage.near =
+                    (0..stage.tasks).map(|task| self.random.random::<bool>().then(|| near(task))).collect();
             }
             self.tell(event);
         }
@@ -391,8 +424,12 @@ impl World {
 
     fn submit(&mut self, id: QueryId) {
         // On a smaller cluster its killings alone would take more than half of the workers.
-        let may_kill = self.machines.len() >= 16 && !self.scenario.harms_one_machine;
+        let may_kill =
+            self.machines.len() >= 16 && !self.scenario.harms_one_machine && self.scenario.churn.is_none();
         self.queries.insert(id, Query::random(id, self.scenario.most_tasks, may_kill, &mut self.random));
+        if self.scenario.churn.is_some() {
+            self.queries.get_mut(&id).unwrap().task_time = Duration::from_secs(1);
+        }
         let user = self.add_partial_flaw(id).unwrap_or(UserId((id.number % 3) as u32));
         self.tell(Event::QueryStarted { query: id, user });
         self.within(Duration::from_millis(5), Happening::Plan(id));
@@ -463,7 +500,8 @@ impl World {
         let Machine { harm, severed, last_arrival, .. } = &mut self.machines[machine];
         severed[direction] |=
             [Some(Harm::Isolated), Some([Harm::Unheard, Harm::Deaf][direction])].contains(harm);
-        let is_late = self.now < FAULTS_END && self.random.random_ratio(1, 200);
+        let is_late =
+            self.scenario.churn.is_none() && self.now < FAULTS_END && self.random.random_ratio(1, 200);
         let delay = Duration::from_millis(if is_late { 900 } else { 2 }).mul_f64(self.random.random());
         if severed[direction] {
             Vec::new()
@@ -511,7 +549,9 @@ impl World {
                 self.machines[index].feels_isolated = !reaches_peers;
                 let missed_stores =
                     if reaches_stores { usize::from(self.partial.is_second_store_lost) } else { 2 };
-                let health = Health { reaches_stores, missed_stores, reaches_peers, draining };
+                let is_short_of_room = self.scenario.is_short_of_room && index == 0;
+                let health =
+                    Health { reaches_stores, missed_stores, reaches_peers, draining, is_short_of_room };
                 self.send_up(index, Event::Heartbeat { worker, health });
             }
             (None, Some(Harm::Crashed | Harm::Unheard | Harm::Deaf | Harm::Isolated | Harm::Draining)) => {}
@@ -528,9 +568,27 @@ impl World {
                 if harm == Some(Harm::Flapping) {
                     self.within(Duration::from_secs(2), Happening::Restart(id));
                 }
-                self.tell(Event::WorkerJoined(WorkerSpec { id, home: index as u64, cores, grantable_bytes }));
+                let machine = self.site(index) as u64;
+                self.tell(Event::WorkerJoined(WorkerSpec {
+                    id,
+                    home: index as u64,
+                    machine,
+                    cores,
+                    grantable_bytes,
+                }));
             }
             (None, _) => {}
+        }
+    }
+
+    /// A worker that is draining leaves as soon as it may.
+    fn dismiss_if_done(&mut self, worker: WorkerId) {
+        let is_idle = self.scheduler.workers().any(|load| load.id == worker && load.attempts == 0);
+        if is_idle
+            && !self.scheduler.is_needed_as_source(worker)
+            && let Some(index) = self.machine_of(worker)
+        {
+            self.disconnect(index);
         }
     }
 
@@ -560,7 +618,7 @@ impl World {
                     self.within(Duration::from_millis(20), Happening::AttemptDone(worker, attempt, 0));
                 }
             }
-            Order::Upload(attempt, scope) => self.begin_upload(index, worker, attempt, scope),
+            Order::Copy(order) => self.begin_copy(index, worker, order),
             Order::Start(attempt, memory_bytes) => {
                 machine.attempts.insert(attempt, false);
                 let slowdown = if machine.harm == Some(Harm::Slow) { 40 } else { 2 };
@@ -583,12 +641,12 @@ impl World {
         let (query, task) = (&self.queries[&attempt.query()], attempt.task);
         let (cpu, flaw) =
             (query.task_time, query.flaw.filter(|_| (task.stage.number, task.number) == (0, 0)));
-        let inputs = self.inputs.remove(&attempt).unwrap();
+        let (inputs, homes) = self.assignments.remove(&attempt).unwrap();
         if self.queries[&attempt.query()].flaw == Some(Flaw::LosesStoredData) {
             self.damage_the_store(&inputs);
         }
         let unreadable = inputs.iter().find_map(|input| self.unreadable(index, attempt, input));
-        let is_on_lost_store = unreadable.is_some_and(|input| self.partial.on_lost_store.contains(&input));
+        let is_on_lost_store = unreadable.is_some_and(|(_, kind)| kind == ErrorKind::StoreUnavailable);
         let failure = match (flaw, harm) {
             _ if stopped && self.random.random() => Some(ErrorKind::Cancelled),
             (Some(Flaw::NeverEnds), _) => Some(ErrorKind::Cancelled),
@@ -607,10 +665,10 @@ impl World {
             _ => None,
         };
         let outcome = match failure {
-            None => Ok(self.write_output(index, attempt, &inputs)),
+            None => Ok(self.write_output(index, attempt, &inputs, &homes)),
             Some(kind) => {
                 self.store.insert(attempt);
-                let unreadable_input = unreadable.filter(|_| {
+                let unreadable_input = unreadable.map(|(input, _)| input).filter(|_| {
                     kind == ErrorKind::Corrupt || (is_on_lost_store && kind == ErrorKind::StoreUnavailable)
                 });
                 Err(Failure { error: kind.with("simulated"), unreadable_input })
@@ -622,15 +680,22 @@ impl World {
         }
     }
 
-    fn write_output(&mut self, index: usize, attempt: AttemptId, inputs: &[Rc<StageRows>]) -> Output {
+    fn write_output(
+        &mut self,
+        index: usize,
+        attempt: AttemptId,
+        inputs: &[Input],
+        homes: &[WorkerId],
+    ) -> Output {
+        let inputs = &Vec::from_iter(inputs.iter().map(|input| input.rows.clone()));
         let query = &self.queries[&attempt.query()];
         let number = attempt.task.stage.number as usize;
         let (stage, variation) = (&query.stages[number], query.variations[number]);
         let rows = Rows::compute(stage, variation, attempt.task.number, inputs, &mut self.random);
         // A small output rides in the report, which is as safe as the store.
         let may_push = stage.horizon.is_none() && self.random.random_ratio(9, 10);
-        let copies = self.place_output(index, attempt, may_push);
-        let output = Output { rows: rows.count, fingerprint: rows.fingerprint, copies };
+        let location = self.place_output(index, attempt, homes, may_push);
+        let output = Output { rows: rows.count, fingerprint: rows.fingerprint, bytes: 4 << 20, location };
         self.outputs.insert(attempt, rows);
         output
     }

@@ -46,6 +46,7 @@ pub(super) struct PartialFaults {
     pub(super) on_lost_store: BTreeSet<AttemptId>,
     /// Those of them that would not be swept if the store returned.
     pub(super) on_lost_disk: BTreeSet<AttemptId>,
+    pub(super) lost_objects: BTreeSet<u64>,
     store_lost_at: Option<Duration>,
     pub(super) set_aside: BTreeSet<AttemptId>,
     reinstated: BTreeSet<AttemptId>,
@@ -196,18 +197,19 @@ impl World {
         (kind == ErrorKind::StoreUnavailable && is_contradicted) || query.deserves(kind, grantable_bytes)
     }
 
-    /// It takes half of what is in the spool, and the copies of that too. Later outputs go to the first store.
+    /// It takes half of what is in the spool. Later outputs go to the first store.
     pub(super) fn lose_second_store(&mut self) {
         self.partial.is_second_store_lost = true;
         self.partial.on_lost_store = self.store.extract_if(.., |_| self.random.random()).collect();
         self.partial.on_lost_disk = self.partial.on_lost_store.clone();
         self.partial.store_lost_at = Some(self.now);
-        self.holders.retain(|attempt, _| !self.partial.on_lost_store.contains(attempt));
+        self.partial.lost_objects = self.objects.keys().copied().filter(|_| self.random.random()).collect();
     }
 
     pub(super) fn regain_second_store(&mut self) {
         self.partial.is_second_store_lost = false;
         self.partial.on_lost_store.clear();
+        self.partial.lost_objects.clear();
         self.store.append(&mut self.partial.on_lost_disk);
     }
 

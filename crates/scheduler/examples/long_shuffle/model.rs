@@ -1,0 +1,316 @@
+//! Plays a long query against the real scheduler, on machines whose links have limits and which go away.
+//!
+//! The query scans, joins and groups, as the reconciliation does. No row exists: the model only charges bytes to links.
+//! Whether a reader finds the right bytes is for the simulation in the tests to check.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossdock_protocol::{
+    AttemptId, CopyTarget, Epoch, Fingerprint, Holder, Location, QueryId, StageId, Stray, UserId, Winner,
+    WinnerSet, WorkerId,
+};
+use crossdock_scheduler::{
+    AttemptState, Command, Event, Health, Near, Output, Scheduler, StageSpec, TICK, WorkerSpec,
+};
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+
+use super::setup::{Fault, Figures, Link, Setup};
+
+const QUERY: QueryId = QueryId { epoch: Epoch(1), number: 1 };
+const WORKER_BYTES: u64 = 6 << 30;
+
+/// An output with less than this for each home goes whole to one worker, as the real writer's does.
+const MIN_PART_BYTES: u64 = 12 << 10;
+
+struct Machine {
+    inbound: Link,
+    outbound: Link,
+    is_draining: bool,
+    /// By stage: the homes that it was last sent, and how many bytes of the log.
+    homes: HashMap<u32, Arc<[WorkerId]>>,
+    log_bytes: HashMap<u32, u64>,
+}
+
+enum Happening {
+    Tick,
+    Report(WorkerId, Event),
+    Strike(Fault),
+    Kill(WorkerId),
+    Join,
+}
+
+pub struct Model {
+    setup: Setup,
+    scheduler: Scheduler,
+    random: StdRng,
+    origin: Instant,
+    now: Duration,
+    agenda: BTreeMap<(Duration, u64), Happening>,
+    scheduled: u64,
+    machines: BTreeMap<WorkerId, Machine>,
+    joined: u64,
+    from_store: Link,
+    to_store: Link,
+    /// By stage: the size of its log.
+    log_bytes: HashMap<u32, u64>,
+    figures: Figures,
+}
+
+impl Model {
+    pub fn run(setup: Setup, faults: &[Fault]) -> Figures {
+        let origin = Instant::now();
+        let mut model = Self {
+            scheduler: Scheduler::new(origin),
+            random: StdRng::seed_from_u64(1),
+            origin,
+            now: Duration::ZERO,
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+            machines: BTreeMap::new(),
+            joined: 0,
+            from_store: Link::new(setup.store_bytes_per_second),
+            to_store: Link::new(setup.store_bytes_per_second),
+            log_bytes: HashMap::new(),
+            figures: Figures::default(),
+            setup,
+        };
+        (0..model.setup.workers).for_each(|_| model.join());
+        faults.iter().for_each(|&fault| model.at(fault.first, Happening::Strike(fault)));
+        model.at(TICK, Happening::Tick);
+        model.tell(Event::QueryStarted { query: QUERY, user: UserId(1) });
+        model.add_stage(0);
+        while !model.scheduler.is_idle() {
+            let ((at, _), happening) = model.agenda.pop_first().expect("a tick is always due");
+            assert!(at < Duration::from_secs(3600), "the query does not end");
+            model.now = at;
+            model.happen(happening);
+        }
+        Figures { seconds: model.now.as_secs_f64(), ..model.figures }
+    }
+
+    fn at(&mut self, time: Duration, happening: Happening) {
+        self.scheduled += 1;
+        self.agenda.insert((time, self.scheduled), happening);
+    }
+
+    fn happen(&mut self, happening: Happening) {
+        match happening {
+            Happening::Tick => self.tick(),
+            Happening::Report(worker, event) if self.machines.contains_key(&worker) => self.tell(event),
+            Happening::Report(..) => {}
+            Happening::Strike(fault) => self.strike(fault),
+            Happening::Kill(worker) => {
+                self.machines.remove(&worker);
+                self.figures.lost_machines += 1;
+                self.tell(Event::WorkerLeft(worker));
+                self.at(self.now + self.setup.replaced_after, Happening::Join);
+            }
+            Happening::Join => self.join(),
+        }
+    }
+
+    /// Each worker sends a heartbeat at every other tick.
+    fn tick(&mut self) {
+        self.at(self.now + TICK, Happening::Tick);
+        let turn = (self.now.as_millis() / TICK.as_millis()) as u64 % 2;
+        let due = self.machines.iter().filter(|(worker, _)| worker.0 % 2 == turn);
+        for (worker, draining) in Vec::from_iter(due.map(|(&worker, machine)| (worker, machine.is_draining)))
+        {
+            self.tell(Event::Heartbeat { worker, health: Health { draining, ..Health::WELL } });
+        }
+        self.tell(Event::Tick);
+    }
+
+    fn strike(&mut self, fault: Fault) {
+        if let Some(interval) = fault.every {
+            self.at(self.now + interval, Happening::Strike(fault));
+        }
+        let staying =
+            self.machines.iter().filter(|(_, machine)| !machine.is_draining).map(|(&worker, _)| worker);
+        for worker in staying.choose_multiple(&mut self.random, fault.machines) {
+            self.machine(worker).is_draining = true;
+            self.at(self.now + fault.notice, Happening::Kill(worker));
+        }
+    }
+
+    fn join(&mut self) {
+        self.joined += 1;
+        let id = WorkerId(self.joined);
+        let link = Link::new(self.setup.worker_bytes_per_second);
+        let machine = Machine {
+            inbound: link,
+            outbound: link,
+            is_draining: false,
+            homes: HashMap::new(),
+            log_bytes: HashMap::new(),
+        };
+        self.machines.insert(id, machine);
+        let cores = self.setup.cores;
+        self.tell(Event::WorkerJoined(WorkerSpec {
+            id,
+            home: id.0,
+            machine: id.0,
+            cores,
+            grantable_bytes: WORKER_BYTES,
+        }));
+    }
+
+    fn machine(&mut self, worker: WorkerId) -> &mut Machine {
+        self.machines.get_mut(&worker).expect("the scheduler knows which workers are left")
+    }
+
+    fn add_stage(&mut self, number: u32) {
+        let Some(stage) = self.setup.stages.get(number as usize) else {
+            return self.tell(Event::QueryEnded(QUERY));
+        };
+        let input = number.checked_sub(1);
+        let reader = self.setup.stages.get(number as usize + 1);
+        self.log_bytes.insert(number, 0);
+        self.tell(Event::StageAdded(StageSpec {
+            id: QUERY.stage(number),
+            tasks: stage.tasks,
+            task_cpu: stage.task_time,
+            inputs: Vec::from_iter(input),
+            enough_rows: None,
+            horizon: reader.is_none().then_some(stage.tasks),
+            affinity: (0..stage.tasks).map(|task| input.is_none().then_some(task.into())).collect(),
+            near: (0..stage.tasks)
+                .map(|partition| input.map(|input| Near::Partition { input, partition }))
+                .collect(),
+            partitions: reader.map_or(0, |reader| reader.tasks),
+            is_reproducible: self.setup.is_reproducible || number > 0,
+            splits_input_tasks: false,
+        }));
+        input.into_iter().for_each(|input| self.tell(Event::StageReleased(QUERY.stage(input))));
+    }
+
+    fn tell(&mut self, event: Event) {
+        let began = Instant::now();
+        let commands = self.scheduler.handle(self.origin + self.now, event);
+        let cost = began.elapsed();
+        self.figures.scheduler_time += cost;
+        self.figures.longest_step = self.figures.longest_step.max(cost);
+        commands.into_iter().for_each(|command| self.carry_out(command));
+    }
+
+    fn carry_out(&mut self, command: Command) {
+        match command {
+            Command::Start { worker, attempt, homes, .. } => self.start(worker, attempt, homes),
+            Command::Copy { worker, stage, id, shards, winners, sources, target } => {
+                self.figures.orders += 1;
+                self.figures.order_bytes += encoded_bytes(&(&winners, &sources));
+                self.send_log(worker, stage.number);
+                let share = shards.len() as f64 / f64::from(self.scheduler.layout(stage).shards);
+                let row_bytes = self.setup.stages[stage.number as usize].output_bytes;
+                let done = self.copy(worker, target, ((winners.len() * row_bytes) as f64 * share) as u64);
+                self.at(
+                    done,
+                    Happening::Report(
+                        worker,
+                        Event::Copied { worker, id, outcome: Ok(WinnerSet::default()) },
+                    ),
+                );
+            }
+            Command::StageComplete { stage, .. } if !self.log_bytes.contains_key(&(stage.number + 1)) => {
+                self.add_stage(stage.number + 1);
+            }
+            Command::Ended { state: AttemptState::Committed, .. } => self.figures.winners += 1,
+            Command::Fail { error, .. } => panic!("the query failed: {error}"),
+            _ => {}
+        }
+    }
+
+    fn copy(&mut self, worker: WorkerId, target: CopyTarget, bytes: u64) -> Duration {
+        let now = self.now;
+        if target == CopyTarget::Keep {
+            self.figures.gathered_bytes += bytes;
+            return self.machine(worker).inbound.carry(bytes, now);
+        }
+        self.figures.saved_bytes += bytes;
+        self.machine(worker).outbound.carry(bytes, now).max(self.to_store.carry(bytes, now))
+    }
+
+    fn start(&mut self, worker: WorkerId, attempt: AttemptId, homes: Arc<[WorkerId]>) {
+        let now = self.now;
+        let number = attempt.task.stage.number;
+        let stage = self.setup.stages[number as usize];
+        let (from_workers, from_store) = match number.checked_sub(1) {
+            Some(input) => self.read(worker, QUERY.stage(input), attempt.task.number),
+            None => (0, self.setup.scanned_bytes),
+        };
+        // Every worker receives about as much as it pushes.
+        let received =
+            self.machine(worker).inbound.carry(from_workers + from_store + stage.output_bytes, now);
+        let cpu = stage.task_time.mul_f64(self.random.random_range(0.8..1.2));
+        let done = received.max(self.from_store.carry(from_store, now)).max(now + cpu);
+
+        let location = self.place(worker, attempt.task.stage, &homes);
+        *self.log_bytes.entry(number).or_default() += encoded_bytes(&Winner::new(attempt, location.clone()));
+        let known = self.machine(worker).homes.insert(number, homes.clone());
+        if known.is_none_or(|known| !Arc::ptr_eq(&known, &homes)) {
+            self.figures.homes_bytes += encoded_bytes(&homes);
+        }
+        let fingerprint = Fingerprint { bytes: self.random.random(), partition_rows: 0 };
+        let outcome = Ok(Output { rows: 1, fingerprint, bytes: stage.output_bytes, location });
+        self.at(done, Happening::Report(worker, Event::Finished { worker, attempt, outcome, cpu }));
+    }
+
+    /// Returns the bytes of a partition that come from other workers, and those that come from the store.
+    fn read(&mut self, worker: WorkerId, input: StageId, partition: u32) -> (u64, u64) {
+        let layout = self.scheduler.layout(input);
+        let began = Instant::now();
+        let holdings = self.scheduler.holdings(input, layout.shards_of(partition..partition + 1));
+        self.figures.scheduler_time += began.elapsed();
+        self.figures.holdings_bytes += encoded_bytes(&holdings);
+        self.send_log(worker, input.number);
+        let mut local = 0;
+        let mut found = WinnerSet::default();
+        let mut stored = 0;
+        for holding in holdings {
+            let new = holding.winners.difference_len(&found);
+            match holding.holder {
+                Holder::Worker(holder) if holder == worker => local += holding.winners.len(),
+                Holder::Worker(_) => {}
+                Holder::Object(_) => {
+                    stored += new;
+                    self.figures.gets += u64::from(new > 0);
+                }
+            }
+            *found |= &*holding.winners;
+        }
+        let stage = self.setup.stages[input.number as usize];
+        let remote = u64::from(stage.tasks).saturating_sub(local);
+        let bytes = |winners: u64| winners * stage.output_bytes / u64::from(layout.partitions);
+        (bytes(remote.saturating_sub(stored)), bytes(stored.min(remote)))
+    }
+
+    fn send_log(&mut self, worker: WorkerId, stage: u32) {
+        let bytes = self.log_bytes[&stage];
+        self.figures.log_bytes += bytes - self.machine(worker).log_bytes.insert(stage, bytes).unwrap_or(0);
+    }
+
+    /// A shard goes to the producer's neighbour if its home is the producer itself.
+    fn place(&self, producer: WorkerId, id: StageId, homes: &[WorkerId]) -> Location {
+        let others = self.machines.range(producer..).skip(1).chain(&self.machines);
+        let holder = others.filter(|(_, machine)| !machine.is_draining).map(|(&worker, _)| worker).next();
+        let is_small =
+            self.setup.stages[id.number as usize].output_bytes < MIN_PART_BYTES * self.machines.len() as u64;
+        let mut strays = Vec::<Stray>::new();
+        for (shard, _) in (0..).zip(homes).filter(|&(_, &home)| is_small || home == producer) {
+            match strays.last_mut() {
+                Some(last) if last.shards.end == shard => last.shards.end += 1,
+                _ => strays.push(Stray { shards: shard..shard + 1, holder }),
+            }
+        }
+        Location { segments: 1, inline: None, is_stored: homes.is_empty(), producer: Some(producer), strays }
+    }
+}
+
+fn encoded_bytes(value: &impl serde::Serialize) -> u64 {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("it can be encoded")
+        as u64
+}

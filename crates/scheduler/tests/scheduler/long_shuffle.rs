@@ -1,0 +1,58 @@
+//! What faults cost a long query. These are small runs of the benchmark's model, whose clock is simulated.
+
+#[path = "../../examples/long_shuffle/model.rs"]
+mod model;
+#[path = "../../examples/long_shuffle/setup.rs"]
+mod setup;
+
+use model::Model;
+use setup::{Fault, Setup};
+
+fn both_kinds(workers: usize) -> [Setup; 2] {
+    [true, false].map(|is_reproducible| Setup { is_reproducible, ..Setup::new(workers) })
+}
+
+#[test]
+fn a_calm_run_copies_nothing() {
+    for setup in both_kinds(16) {
+        assert_eq!(Model::run(setup, &[]).orders, 0);
+    }
+}
+
+#[test]
+fn losing_half_of_the_workers_at_any_moment_costs_less_than_starting_over() {
+    for setup in both_kinds(16) {
+        let calm = Model::run(setup, &[]).seconds;
+        for second in (5..calm as u32).step_by(3).map(f64::from) {
+            let run = Model::run(setup, &[Fault::crash(8, second)]);
+            assert_eq!(run.lost_machines, 8);
+            assert!(run.seconds < second + calm, "struck after {second} of {calm} s: {run:?}");
+        }
+    }
+}
+
+#[test]
+fn a_query_ends_though_a_quarter_of_its_machines_keep_crashing() {
+    for setup in both_kinds(8) {
+        let calm = Model::run(setup, &[]);
+        let run = Model::run(setup, &[Fault::crash(2, 15.0).every(20)]);
+        assert!(run.lost_machines >= 8 && run.seconds < 2.0 * calm.seconds, "{run:?}");
+    }
+}
+
+#[test]
+fn nothing_is_computed_twice_when_a_quarter_is_reclaimed() {
+    let setup = Setup::new(100);
+    let run = Model::run(setup, &[Fault::reclaim(25, 30.0)]);
+    assert_eq!(run.lost_machines, 25);
+    assert_eq!(run.winners, setup.stages.iter().map(|stage| stage.tasks).sum());
+}
+
+#[test]
+fn orders_and_requests_grow_with_the_cluster_and_not_with_its_square() {
+    let [small, large] = [25, 200].map(|workers| {
+        let faults = [Fault::crash(1, 5.0).every(10), Fault::reclaim(workers / 4, 40.0)];
+        Model::run(Setup::new(workers), &faults)
+    });
+    assert!(large.orders < 16 * small.orders && large.gets < 16 * small.gets, "{small:?} {large:?}");
+}
