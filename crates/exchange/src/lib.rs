@@ -1,22 +1,29 @@
 //! Moves rows between stages.
 //!
-//! A [`Writer`] divides one attempt's rows into extents, encodes them as [`block`]s, and joins those
-//! into a few segments under the attempt's own name. It keeps each segment among its worker's `copies`
-//! and pushes each partition to that partition's home, one of the `peers`. That makes two copies on
-//! different machines. Failing that, or later when the scheduler says so, the segment goes to the
-//! [`spool`] in the object store. The attempt's manifest is the only index.
+//! A [`Writer`] divides one attempt's rows into partitions, encodes them as [`block`]s, and joins those into a few
+//! segments under the attempt's own name. It seals where each partition lies (`boundary`). It keeps each segment among
+//! its worker's `copies`, and pushes each shard to that shard's home, one of the `peers`. That makes two copies on
+//! different machines. Failing that, the segments go to the [`spool`] in the object store. Later the scheduler may
+//! have any shards of any winners gathered by another worker, or saved in the store (`copying`). All of these copies
+//! have one form (`run`), and carry their own index.
 //!
-//! [`read`] takes pieces cut from winners' manifests and gives back exactly their rows, or an error.
-//! It tries each of their `sources` in turn, and checks every block's checksum and every piece's size.
+//! [`read`] takes a [`Source`], which names winners and partitions, and gives back exactly their rows, or an error.
+//! It asks their holders where the bytes are (`finder`), and believes only what the producers sealed.
 //!
-//! This crate does not know what the rows mean, or which attempt won.
+//! This crate does not know what the rows mean, and does not decide which attempt wins or what is worth copying.
 
 pub mod block;
+mod boundary;
 mod copies;
-mod parts;
+mod copying;
+mod finder;
+mod index;
 mod peers;
 mod reader;
-mod sources;
+mod regions;
+mod requests;
+mod run;
+mod source;
 pub mod spool;
 mod subdivision;
 mod writer;
@@ -25,9 +32,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use copies::Copies;
+use crossdock_protocol::WorkerId;
 use crossdock_storage::{Priority, Storage};
-pub use peers::{Peers, serve};
+pub use peers::Peers;
 pub use reader::read;
+pub use regions::RegionStore;
+pub use requests::serve;
+pub use source::{Log, Source};
 pub use subdivision::keep_subdivision;
 pub use writer::{Destination, Writer};
 
@@ -65,6 +76,10 @@ impl Exchange {
     /// See [`Storage::giving_up_on_lost_stores`].
     pub fn giving_up_on_lost_stores(self, patience: Duration) -> Self {
         Self { storage: self.storage.giving_up_on_lost_stores(patience), ..self }
+    }
+
+    fn own_id(&self) -> Option<WorkerId> {
+        self.peers.as_ref()?.own_id()
     }
 
     /// The same, with requests that queue at this priority for workers and for the store.

@@ -2,76 +2,42 @@
 //!
 //! Rows pass three buffers. They are gathered until a *chunk* has enough for every extent to get a
 //! block of useful size. The chunk is then encoded into the open *segment*. A full segment is sent on
-//! its way (see `placement`) while the next one fills. When memory is short, each step happens sooner,
+//! its way (see `output`) while the next one fills. When memory is short, each step happens sooner,
 //! so segments get smaller and nothing spills.
 
 mod clustering;
+mod output;
 mod placement;
 mod ranges;
 mod routing;
 mod sample;
 mod segment;
 
-use std::time::Duration;
-
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
-use bytes::Bytes;
 use crossdock_plan::{BATCH_ROWS, Partitioning, batch_of, schema_of};
-use crossdock_protocol::messages::Placement;
-use crossdock_protocol::{AttemptId, Fingerprint, Manifest, Result, Segment};
-use crossdock_resources::{AbortOnDropHandle, Reservation, Resources};
-use crossdock_storage::Priority;
+use crossdock_protocol::{AttemptId, Manifest, Result};
+use crossdock_resources::{Reservation, Resources};
+use output::Output;
+pub use placement::Destination;
 use routing::Router;
-use segment::OpenSegment;
-use xxhash_rust::xxh3::Xxh3;
 
 use crate::Exchange;
 use crate::block::{self, Encoder};
 
-/// A segment aims for extents of this size. A larger one means fewer pieces for consumers, but
-/// more left to send after the last row, when there is no computing to overlap it with.
-const EXTENT_BYTES: usize = 64 << 10;
-const MIN_SEGMENT_BYTES: usize = 8 << 20;
-const MAX_SEGMENT_BYTES: usize = 128 << 20;
 const MAX_CHUNK_BYTES: usize = 64 << 20;
-/// Keeps a segment's row counts within 32 bits, even if its rows take no bytes.
-const MAX_SEGMENT_ROWS: usize = 1 << 31;
-
-/// The output of an attempt that takes longer than this goes to the store before it is reported. So
-/// much work should not be at risk even for a few seconds, and the wait is small beside it.
-const LONG_ATTEMPT: Duration = Duration::from_secs(8);
-
-/// Where an attempt's output goes.
-#[derive(Clone, Debug)]
-pub struct Destination {
-    /// If the whole output takes no more than this, it rides in the manifest.
-    pub inline_bytes: u32,
-    pub placement: Placement,
-}
 
 pub struct Writer {
-    attempt: AttemptId,
     schema: SchemaRef,
-    destination: Destination,
-    exchange: Exchange,
     resources: Resources,
     reservation: Reservation,
     router: Router,
     chunk: Encoder,
     /// What the chunk's rows take once decoded.
     chunk_bytes: usize,
-    segment: OpenSegment,
-    transfer: Option<Transfer>,
-    manifest: Manifest,
-    contents: Box<Xxh3>,
-    _connecting: Option<AbortOnDropHandle<()>>,
-}
-
-/// A segment on its way.
-struct Transfer {
-    task: AbortOnDropHandle<Result<Segment>>,
-    bytes: usize,
+    /// The same for the rows of all earlier chunks.
+    decoded_bytes: u64,
+    output: Output,
 }
 
 impl Writer {
@@ -86,20 +52,14 @@ impl Writer {
         let schema = schema_of(types.iter().cloned());
         let router = Router::new(partitioning, types, attempt.task.number.into())?;
         Ok(Self {
-            attempt,
-            _connecting: connect_to_homes(&destination, &exchange, &resources),
-            destination,
-            exchange,
+            output: Output::new(attempt, router.extents(), destination, exchange, resources.clone())?,
             reservation: resources.reservation("the exchange's writer"),
             resources,
             chunk: Encoder::for_exchange(&schema, router.invertible_key()),
             router,
             chunk_bytes: 0,
             schema,
-            segment: OpenSegment::default(),
-            transfer: None,
-            manifest: Manifest::default(),
-            contents: Box::default(),
+            decoded_bytes: 0,
         })
     }
 
@@ -112,21 +72,8 @@ impl Writer {
     /// Returns once every segment would outlast this machine.
     pub fn finish(mut self) -> Result<Manifest> {
         self.encode_chunk()?;
-        let is_all = self.manifest.segments.is_empty() && self.transfer.is_none();
-        if is_all && self.segment.rows() > 0 && self.segment.bytes() <= self.destination.inline_bytes as usize
-        {
-            let (mut segment, blocks) = self.close_segment();
-            segment.inline = Some(Bytes::from(blocks.concat()));
-            self.manifest.segments.push(segment);
-        }
-        self.start_transfer()?;
-        self.finish_transfer()?;
-        if self.resources.elapsed() > LONG_ATTEMPT {
-            self.store_the_rest()?;
-        }
-        self.manifest.fingerprint = self.fingerprint();
-        self.manifest.sample = self.router.into_sample();
-        Ok(self.manifest)
+        let manifest = self.output.finish()?;
+        Ok(Manifest { decoded_bytes: self.decoded_bytes, sample: self.router.into_sample(), ..manifest })
     }
 
     /// A large batch is taken in halves, so that memory is accounted for in small steps.
@@ -156,117 +103,40 @@ impl Writer {
         self.router.has_full_chunk() || bytes >= self.chunk_limit_bytes()
     }
 
-    fn segment_limit_bytes(&self) -> usize {
-        let wanted = (self.router.extents() * EXTENT_BYTES).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
-        wanted.min(self.resources.memory_bytes() / 10)
-    }
-
     fn make_room(&mut self) -> Result<()> {
-        if self.transfer.as_ref().is_some_and(|transfer| transfer.task.is_finished()) {
-            self.finish_transfer()?;
-        }
         if self.has_full_chunk() {
             self.encode_chunk()?;
         }
-        if self.segment.memory_bytes() >= self.segment_limit_bytes()
-            || self.segment.rows() >= MAX_SEGMENT_ROWS
-        {
-            self.start_transfer()?;
-        }
+        self.output.send_if_full()?;
         if !self.reservation.try_resize(self.memory_bytes()) {
-            self.finish_transfer()?;
+            self.output.wait_for_transfer()?;
         }
         if !self.reservation.try_resize(self.memory_bytes()) {
             self.encode_chunk()?;
             self.chunk = Encoder::for_exchange(&self.schema, self.router.invertible_key());
-            // Small segments burden the coordinator and every consumer, so the segment goes last.
-            if self.segment.memory_bytes() > self.reservation.available() / 2 {
-                self.start_transfer()?;
-                self.finish_transfer()?;
+            // Small segments burden every home and consumer, so the segment goes last.
+            if self.output.open_bytes() > self.reservation.available() / 2 {
+                self.output.send()?;
+                self.output.wait_for_transfer()?;
             }
         }
         self.reservation.resize(self.memory_bytes())
     }
 
     fn memory_bytes(&self) -> usize {
-        let sending = self.transfer.as_ref().map_or(0, |transfer| transfer.bytes);
         let encoding = self.chunk.staged_bytes();
-        self.router.memory_bytes()
-            + self.chunk.memory_bytes()
-            + encoding
-            + self.segment.memory_bytes()
-            + sending
+        self.router.memory_bytes() + self.chunk.memory_bytes() + encoding + self.output.memory_bytes()
     }
 
     fn encode_chunk(&mut self) -> Result<()> {
         if self.router.is_empty() {
             return Ok(());
         }
-        self.manifest.decoded_bytes += self.chunk_bytes as u64;
+        self.decoded_bytes += self.chunk_bytes as u64;
         let (rows, labels) = self.router.cut(std::mem::take(&mut self.chunk_bytes), &mut self.chunk)?;
         let mut bytes = Vec::new();
         let spans = self.chunk.encode(&rows, &mut bytes)?;
-        self.segment.add(bytes, spans, labels);
+        self.output.add(bytes, spans, &labels);
         Ok(())
     }
-
-    fn close_segment(&mut self) -> (Segment, Vec<Bytes>) {
-        let id = self.attempt.segment(self.manifest.segments.len() as u32);
-        self.segment.close(id, &self.router, &mut self.contents)
-    }
-
-    fn start_transfer(&mut self) -> Result<()> {
-        if self.segment.rows() == 0 {
-            return Ok(());
-        }
-        self.finish_transfer()?;
-        let bytes = self.segment.memory_bytes();
-        let (segment, blocks) = self.close_segment();
-        self.resources.record_spooled(segment.size().bytes.into());
-        let must_store = self.resources.elapsed() > LONG_ATTEMPT;
-        let placement = self.destination.placement.clone();
-        let placing = placement::place(self.exchange.clone(), placement, must_store, segment, blocks);
-        self.transfer = Some(Transfer { task: self.resources.spawn(placing), bytes });
-        Ok(())
-    }
-
-    fn finish_transfer(&mut self) -> Result<()> {
-        if let Some(transfer) = self.transfer.take() {
-            self.manifest.segments.push(self.resources.join(transfer.task)?);
-        }
-        Ok(())
-    }
-
-    /// Uploads the segments that were closed before the attempt proved long.
-    fn store_the_rest(&mut self) -> Result<()> {
-        for segment in self.manifest.segments.iter_mut().filter(|segment| segment.is_unstored()) {
-            let (exchange, copy) = (self.exchange.clone(), segment.clone());
-            self.resources.join(self.resources.spawn(async move { exchange.upload(&[copy]).await }))?;
-            segment.is_stored = true;
-        }
-        Ok(())
-    }
-
-    fn fingerprint(&self) -> Fingerprint {
-        let segments = &self.manifest.segments;
-        let mut rows = Xxh3::new();
-        rows.update(&self.manifest.rows().to_le_bytes());
-        for partition in 0..self.router.extents() {
-            let of_segment = |segment: &Segment| u64::from(segment.size_of(partition..partition + 1).rows);
-            rows.update(&segments.iter().map(of_segment).sum::<u64>().to_le_bytes());
-        }
-        Fingerprint { bytes: self.contents.digest(), partition_rows: rows.digest() }
-    }
-}
-
-/// A large query will push to every home, and the connections can be made while it reads its input.
-fn connect_to_homes(
-    destination: &Destination,
-    exchange: &Exchange,
-    resources: &Resources,
-) -> Option<AbortOnDropHandle<()>> {
-    let Placement::Workers { homes } = destination.placement.clone() else { return None };
-    let peers =
-        exchange.peers.clone().filter(|_| exchange.priority == Priority::Bulk && !homes.is_empty())?;
-    Some(resources.spawn(async move { peers.connect_to(&homes).await }))
 }

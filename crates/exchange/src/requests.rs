@@ -1,0 +1,235 @@
+//! What workers ask of each other: to keep a run, to say where some partitions lie, and to give their bytes.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use crossdock_protocol::{StageId, WorkerId};
+use crossdock_storage::Priority;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+
+use crate::Exchange;
+use crate::boundary::{Boundary, Detail, SegmentKey};
+use crate::copies::{Copies, Role};
+use crate::index::Found;
+use crate::peers::{self, Call, Peers, Service};
+use crate::regions::{Region, StageBytes};
+use crate::run::{NewRun, PartHead};
+use crate::source::Want;
+
+/// A full worker keeps one push waiting for this long, which is well within its caller's timeout.
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
+
+/// About what two boundaries take in an answer.
+const LISTING_BYTES: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    stage: StageId,
+    verb: Verb,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Verb {
+    /// The request's body is that of the run.
+    Keep { heads: Vec<PartHead>, body_bytes: usize, may_wait: bool },
+    /// The answer has the boundaries of each part, and the bytes of those that fit in `eager_bytes`.
+    List { parts: Vec<PartName>, detail: Detail, eager_bytes: usize },
+    /// Each part comes with the range of its segment's bytes that is wanted.
+    Read(Vec<(PartName, Range<u32>)>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct PartName {
+    segment: SegmentKey,
+    partitions: Range<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Answer {
+    Kept,
+    /// The worker had no room, but has some now or expects to.
+    SendAgain,
+    Full,
+    /// There is one for each part that was asked for, which is `None` if the worker lacks it.
+    Parts(Vec<Option<Listing>>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Listing {
+    boundaries: Vec<Boundary>,
+    /// How much of the answer's body is this part's.
+    body_bytes: usize,
+}
+
+impl PartName {
+    fn of(want: &Want) -> Self {
+        Self { segment: want.segment, partitions: want.partitions.clone() }
+    }
+}
+
+fn bytes_between(boundaries: &[Boundary]) -> Option<Range<u32>> {
+    Some(boundaries.first()?.offset..boundaries.last()?.offset)
+}
+
+impl Peers {
+    /// Returns whether `worker` now holds the run. Unless its query is short, this waits while the worker makes room.
+    pub(crate) async fn push(
+        &self,
+        worker: WorkerId,
+        stage: StageId,
+        run: &NewRun,
+        priority: Priority,
+    ) -> bool {
+        let may_wait = priority != Priority::Interactive;
+        let verb = Verb::Keep { heads: run.heads.clone(), body_bytes: run.body_bytes(), may_wait };
+        let request = &Request { stage, verb };
+        loop {
+            let body = run.body.iter().cloned().map(Region::from).collect();
+            match self.call(worker, Call { request, body, answer_bytes: 0, priority }).await {
+                Some((Answer::Kept, _)) => return true,
+                Some((Answer::SendAgain, _)) => {}
+                Some(_) => {
+                    self.record_refusal(worker);
+                    return false;
+                }
+                None => return false,
+            }
+        }
+    }
+
+    /// For each want that `worker` has: its boundaries, which are unchecked, and perhaps the bytes between them.
+    pub(crate) async fn list(
+        &self,
+        worker: WorkerId,
+        stage: StageId,
+        wants: Vec<&Want>,
+        detail: Detail,
+        eager_bytes: usize,
+        priority: Priority,
+    ) -> Vec<Option<(Vec<Boundary>, Option<Bytes>)>> {
+        let parts = wants.iter().copied().map(PartName::of).collect();
+        let request = Request { stage, verb: Verb::List { parts, detail, eager_bytes } };
+        let parts =
+            self.ask_for_parts(worker, request, eager_bytes + wants.len() * LISTING_BYTES, priority).await;
+        let with_data = |(boundaries, data): (Vec<Boundary>, Bytes)| {
+            let is_whole = bytes_between(&boundaries)?.len() == data.len();
+            Some((boundaries, is_whole.then_some(data)))
+        };
+        parts.take(wants.len()).map(|part| part.and_then(with_data)).collect()
+    }
+
+    /// For each want that `worker` has: exactly as many bytes as its range asks for.
+    pub(crate) async fn read(
+        &self,
+        worker: WorkerId,
+        stage: StageId,
+        wanted: Vec<(&Want, Range<u32>)>,
+        priority: Priority,
+    ) -> Vec<Option<Bytes>> {
+        let ranges = wanted.iter().map(|(want, bytes)| (PartName::of(want), bytes.clone())).collect();
+        let answer_bytes = wanted.iter().map(|(_, bytes)| bytes.len()).sum();
+        let parts = self
+            .ask_for_parts(worker, Request { stage, verb: Verb::Read(ranges) }, answer_bytes, priority)
+            .await;
+        let data = parts.map(|part| part.map(|(_, data)| data));
+        data.zip(wanted).map(|(data, (_, bytes))| data.filter(|data| data.len() == bytes.len())).collect()
+    }
+
+    /// The parts of the answer, followed by `None` for ever. A worker that fails has no part.
+    async fn ask_for_parts(
+        &self,
+        worker: WorkerId,
+        request: Request,
+        answer_bytes: usize,
+        priority: Priority,
+    ) -> impl Iterator<Item = Option<(Vec<Boundary>, Bytes)>> + use<> {
+        let call = Call { request: &request, body: Vec::new(), answer_bytes, priority };
+        let (listings, mut body) = match self.call(worker, call).await {
+            Some((Answer::Parts(listings), body)) => (listings, body),
+            _ => Default::default(),
+        };
+        let mut with_data =
+            move |Listing { boundaries, body_bytes }| (boundaries, body.split_to(body_bytes.min(body.len())));
+        listings.into_iter().map(move |listing| listing.map(&mut with_data)).chain(std::iter::repeat(None))
+    }
+}
+
+/// Serves until it is dropped, which closes every connection. `exchange` must be a worker's.
+pub async fn serve(listener: Arc<TcpListener>, exchange: Exchange) {
+    let peers = exchange.peers.expect("a worker has peers");
+    let copies = exchange.copies.expect("a worker has copies");
+    peers::serve(listener, peers, CopyService { copies }).await;
+}
+
+struct CopyService {
+    copies: Arc<Copies>,
+}
+
+impl Service for CopyService {
+    type Request = Request;
+    type Answer = Answer;
+
+    fn body_destination(&self, request: &Request) -> Option<StageBytes> {
+        let Verb::Keep { body_bytes, .. } = request.verb else { return None };
+        self.copies.make_room(body_bytes).then(|| self.copies.bytes_of(request.stage))
+    }
+
+    async fn answer(&self, Request { stage, verb }: Request, body: Option<Region>) -> (Answer, Vec<Region>) {
+        let mut regions = Vec::new();
+        let answer = match verb {
+            Verb::Keep { heads, body_bytes, may_wait } => match body {
+                Some(body) if self.copies.publish(stage, heads, &body, Role::Cells).is_ok() => Answer::Kept,
+                None if may_wait && self.is_room_coming(body_bytes).await => Answer::SendAgain,
+                _ => Answer::Full,
+            },
+            Verb::List { parts, detail, mut eager_bytes } => {
+                let list = |part| self.list(stage, part, detail, &mut eager_bytes, &mut regions);
+                Answer::Parts(parts.iter().map(list).collect())
+            }
+            Verb::Read(ranges) => {
+                let read = |(part, bytes): &(PartName, Range<u32>)| {
+                    regions.extend(self.find(stage, part)?.regions(bytes)?);
+                    Some(Listing { boundaries: Vec::new(), body_bytes: bytes.len() })
+                };
+                Answer::Parts(ranges.iter().map(read).collect())
+            }
+        };
+        (answer, regions)
+    }
+}
+
+impl CopyService {
+    async fn is_room_coming(&self, bytes: usize) -> bool {
+        tokio::time::timeout(WAIT_FOR_ROOM, self.copies.wait_for_room(bytes)).await.unwrap_or(true)
+    }
+
+    fn find(&self, stage: StageId, part: &PartName) -> Option<Found> {
+        self.copies.cover(stage, part.segment, &part.partitions)?.read().ok()
+    }
+
+    fn list(
+        &self,
+        stage: StageId,
+        part: &PartName,
+        detail: Detail,
+        eager_bytes: &mut usize,
+        body: &mut Vec<Region>,
+    ) -> Option<Listing> {
+        let mut found = self.find(stage, part)?;
+        let bytes = bytes_between(&found.boundaries)?;
+        let mut body_bytes = 0;
+        if bytes.len() <= *eager_bytes {
+            body.extend(found.regions(&bytes)?);
+            body_bytes = bytes.len();
+            *eager_bytes -= body_bytes;
+        }
+        if detail == Detail::Ends && found.boundaries.len() > 2 {
+            found.boundaries.drain(1..found.boundaries.len() - 1);
+            found.boundaries.shrink_to_fit();
+        }
+        Some(Listing { boundaries: found.boundaries, body_bytes })
+    }
+}
