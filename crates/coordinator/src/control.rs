@@ -150,7 +150,6 @@ impl Control {
             suspect_files,
             reaches_peers,
             draining,
-            notice: _,
             is_short_of_room,
             spooled_bytes,
             stalled,
@@ -177,8 +176,8 @@ impl Control {
         }
         state.send_peer_changes(worker);
         state.send_excluded_stores(worker, &self.storage);
-        // After any copies that were just ordered, since a draining worker leaves once it has its answer.
-        state.send(worker, Outgoing::Message(ToWorker::Lease { heartbeat: number }));
+        let must_stay = draining && state.scheduler.is_needed_as_source(worker);
+        state.send(worker, Outgoing::Message(ToWorker::Lease { heartbeat: number, must_stay }));
         let is_over =
             |stage: &StageId| !state.runs.get(&stage.query).is_some_and(|run| run.needs_copies_of(*stage));
         let stages: Vec<_> = kept_stages.into_iter().filter(is_over).collect();

@@ -147,6 +147,9 @@ pub struct WorkerOptions {
     /// What exchange data may take of --memory. The rest goes to disk [default: whatever tasks do not need]
     #[arg(long, env = "CROSSDOCK_COPY_MEMORY_LIMIT", value_name = "SIZE", value_parser = parse_bytes_or_zero)]
     copy_memory_limit: Option<u64>,
+    /// How long SIGTERM leaves for finishing tasks and handing over exchange data. Keep it under a spot machine's notice
+    #[arg(long, env = "CROSSDOCK_WORKER_DRAIN_SECONDS", value_name = "SECONDS", default_value_t = 25)]
+    drain_seconds: u32,
 }
 
 pub fn store(options: StoreOptions) -> Result<()> {
@@ -269,6 +272,7 @@ pub fn worker(options: WorkerOptions) -> Result<()> {
         spill_bytes: options.spill_limit,
         cache_bytes: options.cache_limit,
         copy_memory_bytes: options.copy_memory_limit,
+        drain_limit: Duration::from_secs(options.drain_seconds.into()),
         cores: options.cores.unwrap_or_else(process::cores),
         secret: node.secret.clone(),
     };

@@ -75,6 +75,8 @@ pub enum ToWorker {
     },
     Lease {
         heartbeat: u64,
+        /// Set for a draining worker while some output may still have to be copied from it.
+        must_stay: bool,
     },
     /// The next bytes of a large message, which is sent in parts so that leases and stops can pass it.
     Part {
@@ -200,8 +202,6 @@ pub struct Heartbeat {
     pub reaches_peers: bool,
     /// The worker is finishing what it has, and wants no more.
     pub draining: bool,
-    /// How long a draining worker has left.
-    pub notice: Option<Duration>,
     /// Copies that may not be evicted take so much of their room that some should be saved.
     pub is_short_of_room: bool,
     /// What each running attempt has spooled so far, so that a limit holds before any of them ends.

@@ -21,9 +21,7 @@ use crate::{Worker, memory, registration::Registered, stages::Stages, stalls::St
 /// Far more than a worker's attempts and a lease's heartbeats can fill.
 const OUTBOX_MESSAGES: usize = 4096;
 
-/// How long running attempts get after SIGTERM: less than the 30 s that service managers allow.
-const DRAIN_LIMIT: Duration = Duration::from_secs(25);
-/// The same before a restart, when a thread that should have stopped is still running.
+/// How long running attempts get before a restart, when a thread that should have stopped is still running.
 const RESTART_LIMIT: Duration = Duration::from_secs(2);
 
 /// Returns `Ok` only once the worker has drained.
@@ -155,7 +153,6 @@ impl Lease<'_> {
             suspect_files: self.stores.clients().storage.take_suspects(),
             reaches_peers: self.worker.port.is_some() && self.stores.membership.peers.are_reachable(),
             draining,
-            notice: None,
             is_short_of_room: self.stores.membership.copies.is_short_of_room(),
             spooled_bytes: attempts.spooled_bytes(),
             stalled: self.stalls.find(attempts),
@@ -163,7 +160,7 @@ impl Lease<'_> {
             known_stages: self.stages.ids(),
         };
         self.send(ToCoordinator::Heartbeat(heartbeat))?;
-        let limit = if attempts.any_abandoned() { RESTART_LIMIT } else { DRAIN_LIMIT };
+        let limit = if attempts.any_abandoned() { RESTART_LIMIT } else { self.worker.config.drain_limit };
         Ok(draining && now >= *self.draining_since.get_or_insert(now) + limit)
     }
 
@@ -178,7 +175,10 @@ impl Lease<'_> {
     /// Returns whether the coordinator has let a draining worker go.
     fn obey(&mut self, message: ToWorker) -> Result<bool> {
         match message {
-            ToWorker::Lease { heartbeat } => return Ok(self.renew(heartbeat)),
+            ToWorker::Lease { heartbeat, must_stay } => {
+                let is_farewell = self.renew(heartbeat);
+                return Ok(is_farewell && !must_stay);
+            }
             ToWorker::Part { bytes, is_last } => {
                 self.parts.extend_from_slice(&bytes);
                 self.send(ToCoordinator::PartReceived)?;

@@ -35,6 +35,7 @@ mod witness;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use crashes::wait_until_stuck_after_a_crash;
 use crossdock_datafile::{PageCache, TableCache};
@@ -68,6 +69,8 @@ pub struct WorkerConfig {
     /// What copies of exchange data may take of the memory. By default, whatever attempts do not need.
     pub copy_memory_bytes: Option<u64>,
     pub cores: u32,
+    /// How long it may take to finish its attempts and hand over its copies, once it is told to leave.
+    pub drain_limit: Duration,
     pub secret: Secret,
 }
 

@@ -47,6 +47,7 @@ impl Rig {
             memory_bytes: 1 << 30,
             spill_bytes: None,
             copy_memory_bytes: None,
+            drain_limit: Duration::from_secs(25),
             cache_bytes: None,
             cores: 1,
             secret,
@@ -85,7 +86,7 @@ impl Link {
     async fn serve(&mut self) -> Result<ToCoordinator> {
         let message = self.0.receiver.receive().await?;
         if let ToCoordinator::Heartbeat(Heartbeat { number, .. }) = message {
-            self.0.sender.send(&ToWorker::Lease { heartbeat: number }).await?;
+            self.0.sender.send(&ToWorker::Lease { heartbeat: number, must_stay: false }).await?;
         }
         Ok(message)
     }
@@ -195,7 +196,7 @@ async fn old_leases_renew_nothing_and_the_next_registration_hears_of_no_old_atte
     let lapse = async {
         while let Ok(message) = link.0.receiver.receive().await {
             assert!(matches!(message, ToCoordinator::Heartbeat(_)));
-            let _ = link.0.sender.send(&ToWorker::Lease { heartbeat: 0 }).await;
+            let _ = link.0.sender.send(&ToWorker::Lease { heartbeat: 0, must_stay: false }).await;
         }
         rig.welcome().await
     };

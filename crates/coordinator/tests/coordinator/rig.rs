@@ -360,7 +360,6 @@ pub fn heartbeat(spooled_bytes: Vec<(AttemptId, u64)>) -> ToCoordinator {
         stalled: Vec::new(),
         kept_stages: Vec::new(),
         known_stages: Vec::new(),
-        notice: None,
         is_short_of_room: false,
     };
     ToCoordinator::Heartbeat(heartbeat)

@@ -45,7 +45,7 @@ fn nothing_is_computed_twice_when_a_quarter_is_reclaimed() {
     let setup = Setup::new(100);
     let run = Model::run(setup, &[Fault::reclaim(25, 30.0)]);
     assert_eq!(run.lost_machines, 25);
-    assert_eq!(run.winners, setup.stages.iter().map(|stage| stage.tasks).sum());
+    assert_eq!(run.winners, setup.stages.iter().map(|stage| stage.tasks).sum::<u32>());
 }
 
 #[test]

@@ -86,6 +86,7 @@ fn worker_config(coordinator: &Coordinator, folder: &TempDir) -> WorkerConfig {
         memory_bytes: 2 << 30,
         spill_bytes: None,
         copy_memory_bytes: None,
+        drain_limit: Duration::from_secs(25),
         cache_bytes: None,
         cores: 2,
         secret: TestStore::secret(),
