@@ -24,6 +24,9 @@ const OBJECT_SECONDS: f64 = 0.1;
 /// A query that is younger than this will probably end before a checkpoint could make any room.
 const MIN_AGE_TO_MAKE_ROOM: Duration = Duration::from_millis(200);
 
+/// Each checkpoint takes a survey of every band, so even work that is very dear is not saved more often than this.
+const MIN_INTERVAL: Duration = Duration::from_secs(1);
+
 impl Scheduler {
     /// Due every tick.
     pub(crate) fn consider_checkpoints(&mut self, id: QueryId) {
@@ -82,11 +85,13 @@ fn pays(stage: &Stage, loss_per_second: f64, time_left: Duration, workers: u32, 
     let ledger = &stage.ledger;
     let uncovered = ledger.unstored.difference_len(&ledger.due);
     let byte_seconds = (uncovered * ledger.bytes_per_winner(&Span::Whole)) as f64 / SAVED_BYTES_PER_SECOND;
-    let objects = u64::from(workers).min(uncovered * u64::from(ledger.layout.shards));
+    let objects =
+        u64::from(workers).max(ledger.band_count()).min(uncovered * u64::from(ledger.layout.shards));
     let object_seconds = objects as f64 * OBJECT_SECONDS;
     let is_worthwhile = loss_per_second * time_left.as_secs_f64() > byte_seconds + object_seconds;
     // While more winners are coming, waiting makes for fewer objects. As in Young's formula, the wait ends when the
     // risk that it has run equals what the objects cost.
-    let risk_run = loss_per_second * (now - stage.last_checkpoint).as_secs_f64() / 2.0;
-    is_worthwhile && (stage.is_complete() || risk_run > object_seconds)
+    let waited = now - stage.last_checkpoint;
+    let risk_run = loss_per_second * waited.as_secs_f64() / 2.0;
+    is_worthwhile && (stage.is_complete() || (risk_run > object_seconds && waited >= MIN_INTERVAL))
 }

@@ -64,6 +64,8 @@ pub(crate) struct Backlog {
     bands: BTreeSet<u32>,
     /// The band that was taken last. They are taken in a circle, so that none waits for ever.
     cursor: u32,
+    /// The band that last kept winners from being wholly in the store.
+    laggard: u32,
     /// How much has been looked at since the last tick, in holders.
     pub(crate) effort: usize,
 }
@@ -246,6 +248,10 @@ impl Ledger {
         self.bands.range(first..shards.end).map(|(_, band)| band).chain([&self.whole])
     }
 
+    pub(crate) fn band_count(&self) -> u64 {
+        self.bands.len() as u64
+    }
+
     pub(crate) fn shards_of(&self, span: &Span) -> Range<u32> {
         match span {
             Span::Whole => self.whole.shards.clone(),
@@ -262,13 +268,17 @@ impl Ledger {
     /// The unstored winners of which every cell has been saved by now.
     pub(crate) fn wholly_saved(&mut self) -> RoaringBitmap {
         let mut saved = self.unstored.clone();
-        for band in self.bands.values() {
+        // The band that lagged last time probably still does, and then settles the question alone.
+        for (&first, band) in
+            self.bands.range(self.backlog.laggard..).chain(self.bands.range(..self.backlog.laggard))
+        {
             saved &= &band.saved;
+            self.backlog.effort += 1;
             if saved.is_empty() {
+                self.backlog.laggard = first;
                 break;
             }
         }
-        self.backlog.effort += self.bands.len() / 8;
         saved | (&self.unstored & &self.whole.saved)
     }
 

@@ -23,9 +23,10 @@ const MAX_OBJECT_BYTES: u64 = 256 << 20;
 /// A holder is given this many objects of one band at a time.
 const OBJECTS_AT_ONCE: usize = 2;
 
-/// A new home first gathers this much, and then as much as it has each time. Little is then wasted if the shard
-/// moves again, as it does when the lost home's replacement joins.
-const FIRST_GATHER_BYTES: u64 = 512 << 10;
+/// A new home first gathers this part of what it lacks, and then twice as much as it has each time. Little is then
+/// wasted if the shard moves again, as it does when the lost home's replacement joins.
+const FIRST_GATHER_DIVISOR: u64 = 8;
+const MIN_GATHER_BYTES: u64 = 512 << 10;
 
 pub(crate) struct Repair<'a> {
     ledger: &'a Ledger,
@@ -156,8 +157,9 @@ impl<'a> Repair<'a> {
             );
         }
         let held = self.ledger.band(self.span).held.get(&home.spec.id).map_or(0, |held| held.winners.len());
+        let count = (2 * held).max(winners.len() / FIRST_GATHER_DIVISOR);
         let bytes =
-            (held * self.ledger.bytes_per_winner(self.span)).clamp(FIRST_GATHER_BYTES, MAX_OBJECT_BYTES);
+            (count * self.ledger.bytes_per_winner(self.span)).clamp(MIN_GATHER_BYTES, MAX_OBJECT_BYTES);
         self.order(CopyTarget::Keep, Some(home), &mut winners, bytes, Urgency::Repair);
     }
 

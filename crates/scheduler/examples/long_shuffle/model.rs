@@ -14,6 +14,7 @@ use crossdock_protocol::{
 use crossdock_scheduler::{
     AttemptState, Command, Event, Health, Near, Output, Scheduler, StageSpec, TICK, WorkerSpec,
 };
+use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -57,6 +58,10 @@ pub struct Model {
     to_store: Link,
     /// By stage: the size of its log.
     log_bytes: HashMap<u32, u64>,
+    /// By stage: the producer of each entry of its log, and the entries whose producers are gone.
+    producers: HashMap<u32, Vec<WorkerId>>,
+    orphans: HashMap<u32, WinnerSet>,
+    hosts: HashMap<AttemptId, WorkerId>,
     figures: Figures,
 }
 
@@ -75,6 +80,9 @@ impl Model {
             from_store: Link::new(setup.store_bytes_per_second),
             to_store: Link::new(setup.store_bytes_per_second),
             log_bytes: HashMap::new(),
+            producers: HashMap::new(),
+            orphans: HashMap::new(),
+            hosts: HashMap::new(),
             figures: Figures::default(),
             setup,
         };
@@ -106,6 +114,10 @@ impl Model {
             Happening::Kill(worker) => {
                 self.machines.remove(&worker);
                 self.figures.lost_machines += 1;
+                for (&stage, producers) in &self.producers {
+                    let its_own = producers.iter().positions(|&producer| producer == worker);
+                    self.orphans.entry(stage).or_default().extend(its_own.map(|position| position as u32));
+                }
                 self.tell(Event::WorkerLeft(worker));
                 self.at(self.now + self.setup.replaced_after, Happening::Join);
             }
@@ -218,7 +230,10 @@ impl Model {
             Command::StageComplete { stage, .. } if !self.log_bytes.contains_key(&(stage.number + 1)) => {
                 self.add_stage(stage.number + 1);
             }
-            Command::Ended { state: AttemptState::Committed, .. } => self.figures.winners += 1,
+            Command::Ended { state: AttemptState::Committed, attempt } => {
+                self.figures.winners += 1;
+                self.producers.entry(attempt.task.stage.number).or_default().push(self.hosts[&attempt]);
+            }
             Command::Fail { error, .. } => panic!("the query failed: {error}"),
             _ => {}
         }
@@ -228,16 +243,17 @@ impl Model {
         let now = self.now;
         if target == CopyTarget::Keep {
             self.figures.gathered_bytes += bytes;
-            return self.machine(worker).inbound.carry(bytes, now);
+            return self.machine(worker).inbound.carry_copy(bytes, now);
         }
         self.figures.saved_bytes += bytes;
-        self.machine(worker).outbound.carry(bytes, now).max(self.to_store.carry(bytes, now))
+        self.machine(worker).outbound.carry_copy(bytes, now).max(self.to_store.carry_copy(bytes, now))
     }
 
     fn start(&mut self, worker: WorkerId, attempt: AttemptId, homes: Arc<[WorkerId]>) {
         let now = self.now;
         let number = attempt.task.stage.number;
         let stage = self.setup.stages[number as usize];
+        self.hosts.insert(attempt, worker);
         let (from_workers, from_store) = match number.checked_sub(1) {
             Some(input) => self.read(worker, QUERY.stage(input), attempt.task.number),
             None => (0, self.setup.scanned_bytes),
@@ -268,19 +284,20 @@ impl Model {
         self.figures.holdings_bytes += encoded_bytes(&holdings);
         self.send_log(worker, input.number);
         let mut local = 0;
-        let mut found = WinnerSet::default();
+        // A reader turns to the store only for what no worker has, the producer included.
+        let mut missing = self.orphans.get(&input.number).cloned().unwrap_or_default();
         let mut stored = 0;
         for holding in holdings {
-            let new = holding.winners.difference_len(&found);
+            let before = missing.len();
+            *missing -= &*holding.winners;
             match holding.holder {
                 Holder::Worker(holder) if holder == worker => local += holding.winners.len(),
                 Holder::Worker(_) => {}
                 Holder::Object(_) => {
-                    stored += new;
-                    self.figures.gets += u64::from(new > 0);
+                    stored += before - missing.len();
+                    self.figures.gets += u64::from(before > missing.len());
                 }
             }
-            *found |= &*holding.winners;
         }
         let stage = self.setup.stages[input.number as usize];
         let remote = u64::from(stage.tasks).saturating_sub(local);

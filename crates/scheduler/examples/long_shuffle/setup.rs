@@ -57,11 +57,12 @@ pub struct Figures {
     pub longest_step: Duration,
 }
 
-/// Carries one transfer after another.
+/// Carries tasks' bytes one transfer after another. Copies have their own line, which gets half of the link.
 #[derive(Clone, Copy)]
 pub struct Link {
     bytes_per_second: f64,
     busy_until: Duration,
+    copies_until: Duration,
 }
 
 impl Setup {
@@ -101,7 +102,13 @@ impl Fault {
 
 impl Link {
     pub fn new(bytes_per_second: f64) -> Self {
-        Self { bytes_per_second, busy_until: Duration::ZERO }
+        Self { bytes_per_second, busy_until: Duration::ZERO, copies_until: Duration::ZERO }
+    }
+
+    pub fn carry_copy(&mut self, bytes: u64, now: Duration) -> Duration {
+        let at_half_speed = Duration::from_secs_f64(2.0 * bytes as f64 / self.bytes_per_second);
+        self.copies_until = (self.copies_until.max(now) + at_half_speed).min(self.carry(bytes, now));
+        self.copies_until + LATENCY
     }
 
     /// Returns when the bytes have arrived.
