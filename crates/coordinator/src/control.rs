@@ -232,6 +232,7 @@ impl Control {
                 budget_bytes: peer.registration.budget_bytes,
                 granted_bytes: load.granted_bytes,
                 resident_bytes: peer.vitals.resident_bytes,
+                copy_memory_bytes: peer.vitals.copy_memory_bytes,
                 scratch_bytes: peer.vitals.scratch_bytes,
                 cpu: peer.vitals.cpu,
                 joined: peer.joined,

@@ -47,6 +47,8 @@ pub struct WorkerStatus {
     pub budget_bytes: u64,
     pub granted_bytes: u64,
     pub resident_bytes: u64,
+    /// The part of that which copies of exchange data take.
+    pub copy_memory_bytes: u64,
     pub scratch_bytes: u64,
     pub cpu: Duration,
     pub joined: SystemTime,

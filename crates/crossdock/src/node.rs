@@ -154,6 +154,9 @@ pub struct WorkerOptions {
     /// What cached table data may take on disk. It gives way when the disk fills [default: half of the free disk]
     #[arg(long, env = "CROSSDOCK_CACHE_LIMIT", value_name = "SIZE", value_parser = parse_bytes_or_zero)]
     cache_limit: Option<u64>,
+    /// What exchange data may take of --memory. The rest goes to disk [default: whatever tasks do not need]
+    #[arg(long, env = "CROSSDOCK_COPY_MEMORY_LIMIT", value_name = "SIZE", value_parser = parse_bytes_or_zero)]
+    copy_memory_limit: Option<u64>,
 }
 
 pub fn store(options: StoreOptions) -> Result<()> {
@@ -278,6 +281,7 @@ pub fn worker(options: WorkerOptions) -> Result<()> {
         memory_bytes: options.memory,
         spill_bytes: options.spill_limit,
         cache_bytes: options.cache_limit,
+        copy_memory_bytes: options.copy_memory_limit,
         cores: options.cores.unwrap_or_else(process::cores),
         secret: node.secret.clone(),
     };

@@ -16,6 +16,8 @@ mod copies;
 mod parts;
 mod peers;
 mod reader;
+mod regions;
+mod requests;
 mod sources;
 pub mod spool;
 mod writer;
@@ -25,8 +27,10 @@ use std::time::Duration;
 
 pub use copies::Copies;
 use crossdock_storage::{Priority, Storage};
-pub use peers::{Peers, serve};
+pub use peers::Peers;
 pub use reader::read;
+pub use regions::RegionStore;
+pub use requests::serve;
 pub use writer::{Destination, FENCE_BYTES, Writer};
 
 /// One node's access to exchange data. It is a cheap handle.

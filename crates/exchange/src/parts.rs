@@ -64,8 +64,7 @@ impl Exchange {
         let _buffer = copies.borrow_buffer(bytes).await;
         let part = self.storage.get_range(&spool::part_path(segment.id, worker), 0..bytes.into()).await?;
         // With no room here, the upload goes on to ask the producer, and reports the output as lost if that fails.
-        let Ok(region) = copies.allocate(segment.id, part.len()) else { return Ok(()) };
-        if region.write(0, &part).is_ok() {
+        if let Ok(region) = copies.bytes_of(segment.id.attempt.task.stage).append(&[part]) {
             copies.publish(segment.id, &ranges, &region);
         }
         Ok(())

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Piece, SegmentId, WorkerId};
 use futures::future::join_all;
 
-use crate::copies::Region;
-use crate::peers::{Answer, Part};
+use crate::regions::Region;
+use crate::requests::{Answer, Part};
 use crate::{Exchange, spool};
 
 /// A piece of this size is worth a request of its own to S3.
@@ -99,8 +99,11 @@ impl Exchange {
     async fn read_locally(&self, wanted: &[Wanted]) -> Vec<Option<Bytes>> {
         let regions: Vec<_> = wanted.iter().map(|wanted| self.local_region(wanted)).collect();
         let nothing = vec![None; wanted.len()];
-        if regions.iter().all(Option::is_none) {
-            return nothing;
+        let in_memory = |region: &Option<Region>| {
+            region.as_ref().map_or(Some(None), |region| region.in_memory().map(Some))
+        };
+        if let Some(found) = regions.iter().map(in_memory).collect() {
+            return found;
         }
         let read = move || regions.into_iter().map(|region| region?.read().ok()).collect();
         tokio::task::spawn_blocking(read).await.unwrap_or(nothing)

@@ -187,6 +187,8 @@ pub struct Heartbeat {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Vitals {
     pub resident_bytes: u64,
+    /// The part of that which copies of exchange data take.
+    pub copy_memory_bytes: u64,
     /// Spill files and copies of exchange data.
     pub scratch_bytes: u64,
     /// Since it started.

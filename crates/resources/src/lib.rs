@@ -116,6 +116,11 @@ impl Resources {
         self.0.share.limit()
     }
 
+    /// The most that has been reserved at once. This takes no lock.
+    pub fn peak_memory_bytes(&self) -> usize {
+        self.0.share.peak()
+    }
+
     /// Keeps operators that could spill from filling the memory, so that there is room for a large row.
     pub fn keep_headroom(&self) {
         self.0.share.keep_headroom();

@@ -6,6 +6,7 @@
 //! When such work is tried again, a part of its share is kept for what cannot be done without.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crossdock_protocol::{ErrorKind, Result};
 use parking_lot::Mutex;
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 pub(crate) struct Share {
     limit: usize,
     ledger: Mutex<Ledger>,
+    peak: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -21,7 +23,6 @@ struct Ledger {
     held: Vec<Option<usize>>,
     /// Only [`Reservation::resize`] may take this much of the share.
     headroom: usize,
-    peak: usize,
     /// For the profile: what the consumers of each operator hold together.
     operators: Vec<OperatorMemory>,
 }
@@ -34,7 +35,7 @@ struct OperatorMemory {
 
 impl Share {
     pub(crate) fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { limit, ledger: Mutex::default() })
+        Arc::new(Self { limit, ledger: Mutex::default(), peak: AtomicUsize::new(0) })
     }
 
     pub(crate) fn limit(&self) -> usize {
@@ -46,7 +47,7 @@ impl Share {
     }
 
     pub(crate) fn peak(&self) -> usize {
-        self.ledger.lock().peak
+        self.peak.load(Relaxed)
     }
 
     pub(crate) fn peaks_by_operator(&self) -> Vec<usize> {
@@ -138,7 +139,7 @@ impl Reservation {
         operator.peak = operator.peak.max(operator.held);
         self.bytes = bytes;
         ledger.held[self.slot] = Some(bytes);
-        ledger.peak = ledger.peak.max(ledger.held.iter().flatten().sum());
+        self.share.peak.fetch_max(ledger.held.iter().flatten().sum(), Relaxed);
     }
 }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crossdock_protocol::{Error, ErrorKind, Result};
+use rustix::fs::FallocateFlags;
 
 /// A node's spill folder, and a limit on what all its files may hold together.
 pub struct Scratch {
@@ -28,7 +29,13 @@ impl Scratch {
 
     pub(crate) fn create(self: &Arc<Self>, spilled_bytes: Arc<AtomicU64>) -> Result<ScratchFile> {
         let file = tempfile::tempfile_in(&self.folder).map_err(cannot_spill)?;
-        Ok(ScratchFile { file, bytes: AtomicU64::new(0), scratch: self.clone(), spilled_bytes })
+        Ok(ScratchFile {
+            file,
+            end: AtomicU64::new(0),
+            bytes: AtomicU64::new(0),
+            scratch: self.clone(),
+            spilled_bytes,
+        })
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -44,6 +51,8 @@ impl Scratch {
 /// A file that only grows, and is read by position.
 pub struct ScratchFile {
     file: File,
+    end: AtomicU64,
+    /// What is reserved and not yet released.
     bytes: AtomicU64,
     scratch: Arc<Scratch>,
     spilled_bytes: Arc<AtomicU64>,
@@ -60,15 +69,28 @@ impl ScratchFile {
 
     /// Sets `length` bytes aside at the end of the file, and returns where they begin.
     pub fn reserve(&self, length: u64) -> Result<u64> {
-        let offset = self.bytes.fetch_add(length, Relaxed);
+        self.bytes.fetch_add(length, Relaxed);
         let used_before = self.scratch.used_bytes.fetch_add(length, Relaxed);
         if used_before + length > self.scratch.limit_bytes {
+            self.release(length);
             let limit = self.scratch.limit_bytes >> 20;
             return Err(
                 ErrorKind::DiskFull.with(format!("cannot spill: the limit of {limit} MiB is reached"))
             );
         }
-        Ok(offset)
+        Ok(self.end.fetch_add(length, Relaxed))
+    }
+
+    /// Stops counting `length` reserved bytes against the limit.
+    pub fn release(&self, length: u64) {
+        self.bytes.fetch_sub(length, Relaxed);
+        self.scratch.used_bytes.fetch_sub(length, Relaxed);
+    }
+
+    /// Gives the blocks of a range back to the disk. A file system that cannot do so frees them with the file.
+    pub fn punch_hole(&self, offset: u64, length: u64) {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let _ = rustix::fs::fallocate(&self.file, flags, offset, length);
     }
 
     /// Fills bytes that have been [reserved](Self::reserve).

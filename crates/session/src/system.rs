@@ -128,6 +128,7 @@ fn workers(workers: &[WorkerStatus]) -> Result<RecordBatch> {
         .integer("granted_bytes", |worker| worker.granted_bytes)
         .integer("resident_bytes", |worker| worker.resident_bytes)
         .time("joined_at", |worker| worker.joined)
+        .integer("copy_memory_bytes", |worker| worker.copy_memory_bytes)
         .finish()
 }
 

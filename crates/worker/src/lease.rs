@@ -149,6 +149,7 @@ impl Lease<'_> {
             number,
             vitals: Vitals {
                 resident_bytes: memory::resident_bytes(),
+                copy_memory_bytes: self.worker.regions.memory_bytes(),
                 scratch_bytes: self.worker.scratch.used_bytes(),
                 cpu: process_cpu(),
             },

@@ -1,6 +1,6 @@
 //! Runs attempts under a lease and a memory budget.
 //!
-//! A worker has six kinds of thread:
+//! A worker has these kinds of thread:
 //!
 //! - the **control** thread talks to the coordinator and does nothing else, so neither a busy core
 //!   nor a slow store delays a heartbeat or a stop (`registration`, `lease`);
@@ -8,6 +8,7 @@
 //! - a small **I/O** runtime moves their bytes to and from the stores and other workers (`stores`, `peers`);
 //! - another, the **server**, takes and serves exchange data for other workers (`peers`);
 //! - the **pages** thread fills a cache for short queries (`pages`);
+//! - the **copies** thread writes exchange data to the disk when attempts need its memory (`copy_memory`);
 //! - the **cache** thread writes table data to the local disk, and evicts it when the disk fills;
 //! - the **watchdog** deals with attempts that take too much memory, ignore a stop, or crash
 //!   (`watchdog`, `crashes`).
@@ -16,6 +17,7 @@
 
 mod attempts;
 mod coordinators;
+mod copy_memory;
 mod crashes;
 mod lease;
 mod memory;
@@ -30,11 +32,12 @@ mod threads;
 mod watchdog;
 mod witness;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub use crashes::wait_until_stuck_after_a_crash;
 use crossdock_datafile::{PageCache, TableCache};
+use crossdock_exchange::RegionStore;
 use crossdock_protocol::{Checkpoint, Error, Result, Secret};
 use crossdock_resources::Scratch;
 pub use memory::{Allocator, MINIMUM_MEMORY_BYTES};
@@ -61,6 +64,8 @@ pub struct WorkerConfig {
     pub spill_bytes: Option<u64>,
     /// What the table cache may hold on disk. By default, half of the disk's free space.
     pub cache_bytes: Option<u64>,
+    /// What copies of exchange data may take of the memory. By default, whatever attempts do not need.
+    pub copy_memory_bytes: Option<u64>,
     pub cores: u32,
     pub secret: Secret,
 }
@@ -87,6 +92,7 @@ struct Worker {
     budget: Budget,
     attempts: Arc<Attempts>,
     scratch: Arc<Scratch>,
+    regions: Arc<RegionStore>,
     port: Option<Port>,
     cache: TableCache,
     pages: PageCache,
@@ -129,6 +135,7 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
         attempts,
         cache,
         pages,
+        regions: RegionStore::new(scratch.clone()),
         scratch,
         port,
         io: io.handle().clone(),
@@ -148,7 +155,11 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
 fn open_spill_folder(config: &WorkerConfig) -> Result<u64> {
     let folder = config.spill_folder();
     std::fs::create_dir_all(&folder)
-        .and_then(|()| Ok(rustix::fs::statvfs(&folder)?))
-        .map(|disk| disk.f_bavail * disk.f_frsize)
+        .and_then(|()| free_disk_bytes(&folder))
         .map_err(|error| Error::from(error).context(format!("cannot use {}", folder.display())))
+}
+
+fn free_disk_bytes(folder: &Path) -> std::io::Result<u64> {
+    let disk = rustix::fs::statvfs(folder)?;
+    Ok(disk.f_bavail * disk.f_frsize)
 }

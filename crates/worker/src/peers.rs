@@ -61,7 +61,7 @@ impl Membership {
     pub(crate) fn begin(worker: &Worker, welcome: &Welcome, storage: Storage) -> Self {
         let links = BulkLinks::new(&worker.config.secret, welcome.encrypts_exchange);
         let peers = Peers::new(links, welcome.checkpoint.epoch, Some(welcome.worker));
-        let copies = Copies::new(worker.scratch.clone(), worker.budget.transfer_bytes);
+        let copies = Copies::new(worker.regions.clone(), worker.budget.transfer_bytes);
         let exchange = Exchange::new(storage).with_peers(peers.clone()).with_copies(copies.clone());
         let serve = |port: &Port| {
             let serving =

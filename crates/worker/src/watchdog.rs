@@ -1,8 +1,8 @@
 //! Deals with attempts that do not keep to the rules by themselves.
 //!
 //! - One that has used much CPU yields cores to those that have not.
-//! - When the process nears its ceiling, and has given up its page cache, the one furthest over its
-//!   share is stopped.
+//! - When the process nears its ceiling, and has given up its page cache and the copies in its memory, the one
+//!   furthest over its share is stopped.
 //! - One that is stopped but does not end is abandoned, and the worker drains and restarts: a thread
 //!   cannot be killed, and an allocation cannot be refused without aborting the process.
 //! - So is one whose thread has crashed, and the coordinator is told that the task is to blame.
@@ -19,6 +19,7 @@ use crossdock_protocol::{AttemptId, ErrorKind, Result};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::attempts::{Attempt, Attempts};
+use crate::copy_memory::CopyMemory;
 use crate::{Worker, crashes, memory};
 
 const PATROL_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,7 +38,8 @@ pub(crate) fn start(worker: &Worker) -> Result<DropGuard> {
     let (attempts, pages, drain) = (worker.attempts.clone(), worker.pages.clone(), worker.drain.clone());
     let ended = CancellationToken::new();
     let guard = ended.clone().drop_guard();
-    let mut watchdog = Watchdog { attempts, pages, drain, stopped: HashMap::new() };
+    let copies = CopyMemory::start(worker)?;
+    let mut watchdog = Watchdog { attempts, pages, copies, drain, stopped: HashMap::new() };
     let thread = std::thread::Builder::new().name("watchdog".into()).spawn(move || {
         memory::exempt_this_thread();
         while !ended.is_cancelled() {
@@ -52,6 +54,7 @@ pub(crate) fn start(worker: &Worker) -> Result<DropGuard> {
 struct Watchdog {
     attempts: Arc<Attempts>,
     pages: PageCache,
+    copies: CopyMemory,
     drain: CancellationToken,
     /// When each stopped attempt was first seen so, and its CPU time then.
     stopped: HashMap<AttemptId, (Instant, Duration)>,
@@ -93,14 +96,16 @@ impl Watchdog {
         }
     }
 
-    /// Whether memory is short even without the page cache.
-    fn stays_short(&self, wanted_bytes: u64) -> bool {
+    /// Whether memory is short even without the page cache and the copies.
+    fn stays_short(&mut self, wanted_bytes: u64) -> bool {
         while memory::is_short(wanted_bytes) {
             if !self.pages.shed() {
-                return true;
+                // The last copies may have been written since memory was measured.
+                return !self.copies.give_way() && memory::is_short(wanted_bytes);
             }
             tracing::info!("gave up cached pages to make room for tasks");
         }
+        self.copies.note_shortage_is_over();
         false
     }
 

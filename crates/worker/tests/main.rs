@@ -46,6 +46,7 @@ impl Rig {
             coordinators: vec![listener.address().to_string()],
             memory_bytes: 1 << 30,
             spill_bytes: None,
+            copy_memory_bytes: None,
             cache_bytes: None,
             cores: 1,
             secret,

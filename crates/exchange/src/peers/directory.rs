@@ -8,11 +8,13 @@ use crossdock_link::bulk::BulkStream;
 use crossdock_protocol::WorkerId;
 use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus};
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 /// A worker that has failed a request, or has no room, is left alone for this long.
 const AVOIDED_FOR: Duration = Duration::from_secs(3);
 
-const MAX_IDLE_STREAMS: usize = 4;
+/// This many connections to one worker are kept. Large pushes use no more, so a slow worker holds up few places.
+const STREAMS_PER_WORKER: usize = 4;
 
 /// It is replaced whole at each change, so a reader needs no lock.
 #[derive(Clone, Default)]
@@ -22,21 +24,28 @@ pub(super) struct Directory(BTreeMap<WorkerId, Contact>);
 pub(super) struct Contact {
     pub(super) peer: Peer,
     state: Arc<Mutex<State>>,
+    pushes: Arc<Semaphore>,
 }
 
 #[derive(Default)]
 struct State {
-    idle_streams: Vec<BulkStream>,
+    idle_streams: Vec<IdleStream>,
     has_been_called: bool,
     last_failure: Option<Instant>,
     last_refusal: Option<Instant>,
+}
+
+struct IdleStream {
+    stream: BulkStream,
+    since: Instant,
+    _permit: OwnedSemaphorePermit,
 }
 
 impl Directory {
     pub(super) fn apply(&mut self, change: PeerChange) {
         match change {
             PeerChange::Updated(peer) => {
-                self.0.entry(peer.id).or_insert_with(|| Contact { peer, state: Arc::default() }).peer = peer;
+                self.0.entry(peer.id).or_insert_with(|| Contact::new(peer)).peer = peer;
             }
             PeerChange::Left(id) => drop(self.0.remove(&id)),
         }
@@ -58,6 +67,10 @@ impl Directory {
 }
 
 impl Contact {
+    fn new(peer: Peer) -> Self {
+        Self { peer, state: Arc::default(), pushes: Arc::new(Semaphore::new(STREAMS_PER_WORKER)) }
+    }
+
     /// Whether the coordinator expects it to answer.
     pub(super) fn is_serving(&self) -> bool {
         matches!(self.peer.status, PeerStatus::Well | PeerStatus::Retiring)
@@ -77,17 +90,38 @@ impl Contact {
         !std::mem::replace(&mut self.state.lock().has_been_called, true)
     }
 
-    pub(super) fn take_stream(&self) -> Option<BulkStream> {
-        self.state.lock().idle_streams.pop()
+    pub(super) fn has_refused_lately(&self) -> bool {
+        is_recent(self.state.lock().last_refusal)
     }
 
-    /// The stream has carried a request to its end.
-    pub(super) fn return_stream(&self, stream: BulkStream) {
+    pub(super) async fn wait_to_push(&self) -> SemaphorePermit<'_> {
+        self.pushes.acquire().await.expect("the semaphore is never closed")
+    }
+
+    pub(super) fn take_stream(&self) -> Option<BulkStream> {
+        self.state.lock().idle_streams.pop().map(|idle| idle.stream)
+    }
+
+    /// The stream has carried a call to its end.
+    pub(super) fn keep_stream(
+        &self,
+        stream: BulkStream,
+        permit: OwnedSemaphorePermit,
+        may_keep_several: bool,
+    ) {
+        let most = if may_keep_several { STREAMS_PER_WORKER } else { 1 };
         let mut state = self.state.lock();
-        state.last_failure = None;
-        if state.idle_streams.len() < MAX_IDLE_STREAMS {
-            state.idle_streams.push(stream);
+        if state.idle_streams.len() < most {
+            state.idle_streams.push(IdleStream { stream, since: Instant::now(), _permit: permit });
         }
+    }
+
+    pub(super) fn close_streams_idle_for(&self, length: Duration) {
+        self.state.lock().idle_streams.retain(|idle| idle.since.elapsed() < length);
+    }
+
+    pub(super) fn record_success(&self) {
+        self.state.lock().last_failure = None;
     }
 
     /// Its other streams are likely to be broken too, so they are closed.

@@ -1,9 +1,14 @@
-//! Talks to other workers: pushes parts of segments to them, and fetches parts from them.
+//! Calls other workers: a request with a body goes out, and an answer with a body comes back.
 //!
 //! No request is ever repeated here. When one fails, its caller has another worker or the store to
 //! turn to, and the worker that failed is avoided for a while. A request also ends as soon as the
 //! coordinator says that its worker is silent or gone, which is sooner than any timeout could.
+//!
+//! A node's sockets are bounded whatever the size of the cluster. A call first waits for one of a few places, and its
+//! connection is kept afterwards only while there are fewer than [`MAX_IDLE_STREAMS`].
 
+mod bodies;
+mod choice;
 mod client;
 mod directory;
 mod server;
@@ -11,28 +16,39 @@ mod wire;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use client::Reply;
 use crossdock_link::bulk::{BulkLinks, BulkStream};
 use crossdock_protocol::messages::{PeerChange, PeerStatus};
-use crossdock_protocol::{Epoch, SegmentId, WorkerId};
+use crossdock_protocol::{Epoch, WorkerId};
 use crossdock_storage::Priority;
 use crossdock_storage::window::Window;
 use directory::{Contact, Directory};
 use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-pub use server::serve;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+pub(crate) use server::{Service, serve};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{sleep, timeout};
-pub(crate) use wire::Part;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use wire::Kind;
 
-use crate::block::frame::Place;
+use crate::regions::Region;
+
+/// Beyond this, a call opens a connection of its own. Those that are open stay so, since calls go round all the workers
+/// in turn, and closing the least recently used would close each just before it is needed.
+const MAX_IDLE_STREAMS: usize = 1024;
+/// When few places are left, a connection that has been idle for this long gives its place up.
+const STALE_AFTER: Duration = Duration::from_secs(20);
+
+/// A large query's body of this size waits until the receiver asks for it. A smaller one is not worth the round trip.
+const MIN_OFFER_BYTES: usize = 256 << 10;
+const BUSY_PAUSE: Duration = Duration::from_millis(200);
 
 /// How many requests of each kind may be under way. More would only share the same link, and each
 /// would take longer. A short query's requests have places of their own, and so never wait for these.
@@ -63,6 +79,9 @@ pub struct Peers {
     /// `None` on the coordinator.
     own_id: Option<WorkerId>,
     directory: watch::Sender<Arc<Directory>>,
+    max_idle_streams: usize,
+    /// Each idle connection holds a permit.
+    idle_streams: Arc<Semaphore>,
     push_window: Window,
     bulk_pushes: Semaphore,
     bulk_fetches: Semaphore,
@@ -75,21 +94,33 @@ pub struct Peers {
     is_isolated: AtomicBool,
 }
 
-/// What a worker says to one [`Part`].
-pub(crate) enum Answer {
-    Found(Bytes),
-    NotHere,
-    NotInStore,
+pub(crate) struct Call<'a, R> {
+    pub(crate) request: &'a R,
+    pub(crate) body: Vec<Region>,
+    /// About how many bytes the worker must move to answer. It is given time in proportion.
+    pub(crate) answer_bytes: usize,
+    pub(crate) priority: Priority,
 }
 
 impl Peers {
     /// It knows no worker until it is told of some.
     pub fn new(links: BulkLinks, epoch: Epoch, own_id: Option<WorkerId>) -> Arc<Self> {
+        Self::with_idle_limit(links, epoch, own_id, MAX_IDLE_STREAMS)
+    }
+
+    fn with_idle_limit(
+        links: BulkLinks,
+        epoch: Epoch,
+        own_id: Option<WorkerId>,
+        max_idle_streams: usize,
+    ) -> Arc<Self> {
         Arc::new(Self {
             links,
             epoch,
             own_id,
             directory: watch::Sender::default(),
+            max_idle_streams,
+            idle_streams: Arc::new(Semaphore::new(max_idle_streams)),
             push_window: Window::new(PUSH_LATENCY, MIN_PUSH_WINDOW_BYTES),
             bulk_pushes: Semaphore::new(BULK_PUSHES),
             bulk_fetches: Semaphore::new(BULK_FETCHES),
@@ -113,8 +144,22 @@ impl Peers {
         !self.is_isolated.load(Relaxed)
     }
 
-    /// After a slow or failed request, finds out whether any worker still answers. It never returns.
+    /// Looks after the connections. It never returns.
     pub async fn watch(self: Arc<Self>) {
+        tokio::join!(self.check_isolation(), self.close_stale_streams());
+    }
+
+    async fn close_stale_streams(&self) {
+        loop {
+            sleep(STALE_AFTER).await;
+            if self.idle_streams.available_permits() < self.max_idle_streams / 8 {
+                self.directory().iter().for_each(|contact| contact.close_streams_idle_for(STALE_AFTER));
+            }
+        }
+    }
+
+    /// After a slow or failed request, finds out whether any worker still answers.
+    async fn check_isolation(&self) {
         loop {
             if self.are_reachable() {
                 self.doubt.notified().await;
@@ -159,36 +204,6 @@ impl Peers {
         u128::from(self.epoch.0) << 64 | u128::from(worker.0)
     }
 
-    /// Tells whether a copy on a given worker would outlast this worker's machine.
-    pub(crate) fn second_copy_test(&self) -> impl Fn(WorkerId) -> bool + use<> {
-        let directory = self.directory();
-        let own = self.own_id.and_then(|id| directory.get(id)).filter(|_| self.are_reachable());
-        let own_machine = own.map(|own| own.peer.machine);
-        move |worker| match (own_machine, directory.get(worker)) {
-            (Some(machine), Some(contact)) => contact.peer.machine != machine && contact.takes_copies(),
-            _ => false,
-        }
-    }
-
-    /// A worker for a second copy that has no home, or cannot go there.
-    pub(crate) fn next_spare(&self) -> Option<WorkerId> {
-        let is_suitable = self.second_copy_test();
-        let directory = self.directory();
-        let mut in_turn =
-            directory.after(WorkerId(self.last_spare.load(Relaxed))).map(|contact| contact.peer.id);
-        let spare = in_turn.find(|&worker| is_suitable(worker))?;
-        self.last_spare.store(spare.0, Relaxed);
-        Some(spare)
-    }
-
-    /// The worker that every reader asks to restore this segment, chosen by rendezvous hashing.
-    pub(crate) fn restorer_of(&self, segment: SegmentId) -> Option<WorkerId> {
-        let directory = self.directory();
-        let seed = Place::start_of(segment).as_number();
-        let well = directory.iter().filter(|contact| contact.peer.status == PeerStatus::Well);
-        well.map(|contact| contact.peer.id).max_by_key(|id| xxh3_64_with_seed(&id.0.to_le_bytes(), seed))
-    }
-
     /// Each worker begins with the one after itself. Otherwise they would all call the same one at once.
     pub(crate) fn in_own_order<T>(
         &self,
@@ -207,7 +222,7 @@ impl Peers {
         let contacts: Vec<_> =
             self.in_own_order(contacts.collect()).map(|(_, contact)| contact.clone()).collect();
         let call = |contact: Contact| async move {
-            if contact.claim_first_call() {
+            if self.idle_streams.available_permits() > 0 && contact.claim_first_call() {
                 // If it fails, so will the push, which deals with that.
                 let _ = self.ping(&contact).await;
             }
@@ -215,96 +230,96 @@ impl Peers {
         stream::iter(contacts).for_each_concurrent(CONNECTIONS_OPENED_AT_ONCE, call).await;
     }
 
-    /// Returns whether `worker` now holds those ranges of the segment. `chunks` are their bytes.
-    pub(crate) async fn push(
+    /// Returns the head and the body of the answer. `None` if the worker has failed, now or a moment ago.
+    pub(crate) async fn call<R: Serialize, A: DeserializeOwned>(
         &self,
         worker: WorkerId,
-        segment: SegmentId,
-        ranges: Vec<Range<u32>>,
-        chunks: &[Bytes],
-        priority: Priority,
-    ) -> bool {
-        let places =
-            if priority == Priority::Interactive { &self.interactive_requests } else { &self.bulk_pushes };
-        let _place = places.acquire().await;
-        let bytes: usize = chunks.iter().map(Bytes::len).sum();
-        let admission = (priority != Priority::Interactive).then(|| self.push_window.admit(bytes as u64));
-        let in_window = OptionFuture::from(admission).await;
-        let Some(contact) = self.directory().get(worker).filter(|contact| contact.takes_copies()).cloned()
-        else {
-            return false;
-        };
-        let patience = patience_for(bytes);
-        let push = self.call(&contact, |stream| client::push(stream, segment, ranges, chunks));
-        let outcome = self.supervise(&contact, patience, push).await;
-        if let Some(place) = in_window.filter(|_| outcome.is_some()) {
-            place.delivered();
-        }
-        if outcome == Some(false) {
-            contact.record_refusal();
-        }
-        outcome == Some(true)
-    }
-
-    /// `None` if the worker has failed. Otherwise an answer for each part.
-    pub(crate) async fn fetch(
-        &self,
-        worker: WorkerId,
-        parts: Vec<Part>,
-        priority: Priority,
-    ) -> Option<Vec<Answer>> {
-        let places = match priority {
+        call: Call<'_, R>,
+    ) -> Option<(A, Bytes)> {
+        let body_bytes = bodies::length_of(&call.body);
+        let is_bulk_push = body_bytes > 0 && call.priority != Priority::Interactive;
+        let contact = self.directory().get(worker)?.clone();
+        let _turn = OptionFuture::from(is_bulk_push.then(|| contact.wait_to_push())).await;
+        let places = match call.priority {
+            _ if is_bulk_push => &self.bulk_pushes,
             Priority::Interactive => &self.interactive_requests,
             Priority::Bulk => &self.bulk_fetches,
             Priority::Background => &self.background_fetches,
         };
         let _place = places.acquire().await;
+        let admission = is_bulk_push.then(|| self.push_window.admit(body_bytes as u64));
+        let in_window = OptionFuture::from(admission).await;
+
+        // The worker may have failed or filled up while this call waited.
         let is_possible = self.are_reachable() || Some(worker) == self.own_id;
-        let contact =
-            self.directory().get(worker).filter(|contact| is_possible && contact.is_worth_asking())?.clone();
-        let bytes = |part: &Part| part.restore_bytes.map_or(part.range.len(), |bytes| bytes as usize);
-        let patience = patience_for(parts.iter().map(bytes).sum());
-        let needs_the_store = parts.iter().any(|part| part.restore_bytes.is_some());
-        let fetch = self.call(&contact, |stream| client::fetch(stream, parts));
-        tokio::select! {
-            answers = self.supervise(&contact, patience, fetch) => answers,
-            // A worker that has lost the store would keep trying it for minutes.
-            () = self.until_unwell(worker), if needs_the_store => None,
+        let is_useless = body_bytes > 0 && contact.has_refused_lately();
+        if !is_possible || is_useless || !self.directory().get(worker)?.is_worth_asking() {
+            return None;
+        }
+        let kind = if is_bulk_push && body_bytes >= MIN_OFFER_BYTES { Kind::Offer } else { Kind::Request };
+        let request = self.send(&contact, kind, call.request, &call.body);
+        let answer = self.supervise(&contact, patience_for(body_bytes + call.answer_bytes), request).await?;
+        if let Some(place) = in_window {
+            place.delivered();
+        }
+        Some(answer)
+    }
+
+    /// The worker has no room, so it is sent no body for a while.
+    pub(crate) fn record_refusal(&self, worker: WorkerId) {
+        if let Some(contact) = self.directory().get(worker) {
+            contact.record_refusal();
         }
     }
 
-    async fn until_unwell(&self, worker: WorkerId) {
+    pub(crate) async fn until_unwell(&self, worker: WorkerId) {
         let is_well = |contact: &Contact| contact.peer.status == PeerStatus::Well;
         let mut directory = self.directory.subscribe();
         let _ = directory.wait_for(|directory| !directory.get(worker).is_some_and(is_well)).await;
     }
 
     async fn ping(&self, contact: &Contact) -> io::Result<()> {
-        self.call(contact, client::ping).await
+        self.send::<()>(contact, Kind::Ping, &(), &[]).await.map(drop)
     }
 
-    /// Carries out one request on an idle or new connection. If this is dropped, so is the connection.
-    async fn call<T, Work>(
+    /// Carries out one call on an idle or new connection. If this is dropped, so is the connection.
+    async fn send<A: DeserializeOwned>(
         &self,
         contact: &Contact,
-        request: impl FnOnce(BulkStream) -> Work,
-    ) -> io::Result<T>
-    where
-        Work: Future<Output = io::Result<(BulkStream, T)>>,
-    {
-        let stream = match contact.take_stream() {
-            Some(stream) => stream,
-            None => {
-                let opening = self.links.open(contact.peer.address, self.name_of(contact.peer.id));
-                Box::pin(opening).await.map_err(io::Error::other)?
+        kind: Kind,
+        request: &impl Serialize,
+        body: &[Region],
+    ) -> io::Result<(A, Bytes)> {
+        loop {
+            let stream = match contact.take_stream() {
+                Some(stream) => stream,
+                None => {
+                    let opening = self.links.open(contact.peer.address, self.name_of(contact.peer.id));
+                    Box::pin(opening).await.map_err(io::Error::other)?
+                }
+            };
+            // The box keeps the thousands of calls that wait for a place small.
+            let reply = Box::pin(client::call(stream, kind, request, body)).await?;
+            if let Reply::Answered { answer, body, stream } = reply {
+                self.record_success(contact, stream);
+                return Ok((answer, body));
             }
-        };
-        let (stream, answer) = request(stream).await?;
-        contact.return_stream(stream);
+            sleep(BUSY_PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
+        }
+    }
+
+    fn record_success(&self, contact: &Contact, stream: Option<BulkStream>) {
+        contact.record_success();
         if Some(contact.peer.id) != self.own_id {
             *self.last_success.lock() = Instant::now();
         }
-        Ok(answer)
+        // Most places are saved for the first connection to each worker.
+        let may_keep_several = self.idle_streams.available_permits() > self.max_idle_streams / 4 * 3;
+        if let Some(stream) = stream
+            && let Ok(permit) = self.idle_streams.clone().try_acquire_owned()
+        {
+            contact.keep_stream(stream, permit, may_keep_several);
+        }
     }
 
     /// Gives up on a request that outlasts `patience`, or whose worker the coordinator has lost.

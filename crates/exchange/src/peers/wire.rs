@@ -1,67 +1,106 @@
-//! What workers say to each other. A connection carries one request at a time.
+//! The frames that workers send each other. A connection carries one call at a time.
+//!
+//! A frame is a [`Header`], then a head in postcard, then a body of plain bytes.
 //!
 //! ```text
-//! Push    the request, then the bytes of its ranges    ->  one status
-//! Fetch   the request                                  ->  a status for each part, then the bytes of those found
-//! Ping    the request                                  ->  one status
+//! caller                          callee
+//! Request, head, body     ->
+//!                         <-      Answer, head, body
+//!
+//! Offer, head             ->
+//!                         <-      Continue, once the link has room for the body
+//! body                    ->
+//!                         <-      Answer, head, body
 //! ```
 //!
-//! A request is a 32-bit length and that many bytes of postcard. A status is one byte. A worker that
-//! needs time before its statuses sends [`WAIT`] meanwhile.
+//! A callee that does not want an offered body answers at once. One that needs time sends `Wait` meanwhile.
 
 use std::io;
-use std::ops::Range;
 use std::time::Duration;
 
-use crossdock_protocol::SegmentId;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// A transfer that moves no byte for this long has failed. It allows for a few lost packets in a row.
 pub(super) const STALL_LIMIT: Duration = Duration::from_millis(2500);
 
-const MAX_REQUEST_BYTES: usize = 1 << 20;
+const HEADER_BYTES: usize = 13;
+const MAX_HEAD_BYTES: usize = 16 << 20;
 
-pub(super) const DONE: u8 = 1;
-/// The worker lacks the part, or has no room for it.
-pub(super) const DECLINED: u8 = 2;
-/// The worker was asked to restore the part's segment, and the store lacks it.
-pub(super) const NOT_IN_STORE: u8 = 3;
-pub(super) const WAIT: u8 = 4;
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Kind {
+    Request,
+    /// A request whose body follows only after `Continue`.
+    Offer,
+    Ping,
+    Wait,
+    Continue,
+    Answer,
+    /// An answer after which the callee closes the connection, because it has too many.
+    LastAnswer,
+    /// The callee has too many connections to let an offer wait. It closes this one, and the caller tries again.
+    Busy,
+}
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Request {
-    Push { segment: SegmentId, ranges: Vec<Range<u32>> },
-    Fetch(Vec<Part>),
-    Ping,
+pub(super) struct Header {
+    pub(super) kind: Kind,
+    #[serde(with = "postcard::fixint::le")]
+    head_bytes: u32,
+    #[serde(with = "postcard::fixint::le")]
+    pub(super) body_bytes: u64,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Part {
-    pub(crate) segment: SegmentId,
-    pub(crate) range: Range<u32>,
-    /// The size of the segment, if the worker should get it from the store rather than decline.
-    pub(crate) restore_bytes: Option<u32>,
+/// Encodes all of a frame but its body.
+pub(super) fn encode(kind: Kind, head: &impl Serialize, body_bytes: usize) -> io::Result<Bytes> {
+    let mut frame = postcard::to_extend(head, vec![0; HEADER_BYTES]).map_err(io::Error::other)?;
+    let head_bytes = (frame.len() - HEADER_BYTES) as u32;
+    let header = Header { kind, head_bytes, body_bytes: body_bytes as u64 };
+    postcard::to_slice(&header, &mut frame[..HEADER_BYTES]).map_err(io::Error::other)?;
+    Ok(frame.into())
 }
 
-impl Request {
-    pub(super) fn encode(&self) -> io::Result<Vec<u8>> {
-        let mut bytes = postcard::to_extend(self, vec![0; size_of::<u32>()]).map_err(io::Error::other)?;
-        let length = (bytes.len() - size_of::<u32>()) as u32;
-        bytes[..size_of::<u32>()].copy_from_slice(&length.to_be_bytes());
-        Ok(bytes)
-    }
-
+impl Header {
     /// Waits for as long as the connection is idle.
     pub(super) async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
-        let length = stream.read_u32().await? as usize;
-        if length > MAX_REQUEST_BYTES {
-            return Err(io::Error::other("the request is too long"));
-        }
-        let mut bytes = vec![0; length];
-        unless_stalled(stream.read_exact(&mut bytes)).await?;
+        let mut bytes = [0; HEADER_BYTES];
+        stream.read_exact(&mut bytes).await?;
         postcard::from_bytes(&bytes).map_err(io::Error::other)
     }
+
+    pub(super) async fn receive_head<T: DeserializeOwned>(
+        &self,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<T> {
+        if self.head_bytes as usize > MAX_HEAD_BYTES {
+            return Err(io::Error::other("the head of a frame is too long"));
+        }
+        let mut head = Vec::new();
+        receive_into(stream, &mut head, self.head_bytes as usize).await?;
+        postcard::from_bytes(&head).map_err(io::Error::other)
+    }
+
+    pub(super) fn unexpected(&self) -> io::Error {
+        io::Error::other(format!("a frame of kind {:?} came out of turn", self.kind))
+    }
+}
+
+/// Appends exactly `bytes` to `buffer`.
+pub(super) async fn receive_into(
+    stream: &mut (impl AsyncRead + Unpin),
+    buffer: &mut Vec<u8>,
+    bytes: usize,
+) -> io::Result<()> {
+    buffer.try_reserve_exact(bytes)?;
+    let mut rest = stream.take(bytes as u64);
+    while rest.limit() > 0 {
+        if unless_stalled(rest.read_buf(buffer)).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(())
 }
 
 pub(super) async fn unless_stalled<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {

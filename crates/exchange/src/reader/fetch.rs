@@ -12,7 +12,7 @@ use crossdock_protocol::{ErrorKind, Result, SegmentId};
 use crossdock_resources::{AbortOnDropHandle, Resources};
 
 use crate::Exchange;
-use crate::copies::Region;
+use crate::regions::Region;
 use crate::sources::{Failure, Wanted};
 
 const FETCHES_AHEAD: usize = 3;
@@ -49,7 +49,7 @@ impl Fetcher {
         let mut local_bytes = 0;
         for piece in pieces.filter(|piece| !piece.range.is_empty()) {
             if let Some(region) = exchange.local_region(&piece) {
-                local_bytes = local_bytes.max(region.bytes.min(LOCAL_READ_BYTES));
+                local_bytes = local_bytes.max(region.len().min(LOCAL_READ_BYTES));
                 steps.push_back(Step::Local(region));
             } else {
                 steps.push_back(Step::Remote { bytes: piece.range.len() });
@@ -91,12 +91,12 @@ impl Fetcher {
         let step = self.steps.pop_front().ok_or_else(|| ErrorKind::Corrupt.with("it ends early"))?;
         match step {
             Step::Local(region) => {
-                let bytes = region.bytes.min(LOCAL_READ_BYTES);
-                if bytes < region.bytes {
-                    self.steps.push_front(Step::Local(region.slice(bytes, region.bytes - bytes)));
+                let bytes = region.len().min(LOCAL_READ_BYTES);
+                if bytes < region.len() {
+                    self.steps.push_front(Step::Local(region.slice(bytes..region.len())));
                 }
                 // A copy that cannot be read is as good as damaged, and the reader turns to another.
-                region.slice(0, bytes).read().map_err(|error| ErrorKind::Corrupt.with(error.message))
+                region.slice(0..bytes).read().map_err(|error| ErrorKind::Corrupt.with(error.message))
             }
             Step::Remote { bytes } => {
                 let fetched = self.next_fetched()?;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
-use crossdock_exchange::{Copies, Destination, Exchange, Peers, serve, spool};
+use crossdock_exchange::{Copies, Destination, Exchange, Peers, RegionStore, serve, spool};
 use crossdock_link::bulk::BulkLinks;
 use crossdock_plan::Partitioning;
 use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus, Placement, UploadScope};
@@ -66,7 +66,8 @@ impl Cluster {
             listed.push(PeerChange::Updated(Peer { id, address, machine, status: PeerStatus::Well }));
             let folder = tempfile::tempdir().unwrap();
             let peers = Peers::new(BulkLinks::new(&Secret::new(setup.secret), encrypted), Epoch(3), Some(id));
-            let copies = Copies::new(Scratch::new(folder.path().into(), setup.disk_bytes), 1 << 20);
+            let copies =
+                Copies::new(RegionStore::new(Scratch::new(folder.path().into(), setup.disk_bytes)), 1 << 20);
             let storage = if setup.reaches_the_store { storage.clone() } else { unreachable_store(&io) };
             let exchange = Exchange::new(storage).with_peers(peers.clone()).with_copies(copies.clone());
             let listener = Arc::new(listener);

@@ -136,6 +136,9 @@ impl Page {
             worker.granted_bytes
         });
         gauge("worker_resident_bytes", "A worker's resident memory.", |worker| worker.resident_bytes);
+        gauge("worker_copy_memory_bytes", "The copies of exchange data in a worker's memory.", |worker| {
+            worker.copy_memory_bytes
+        });
         gauge("worker_scratch_bytes", "A worker's spill files and copies of exchange data.", |worker| {
             worker.scratch_bytes
         });

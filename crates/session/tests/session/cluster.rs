@@ -87,6 +87,7 @@ fn worker_config(coordinator: &Coordinator, folder: &TempDir) -> WorkerConfig {
         coordinators: vec![coordinator.address().to_string()],
         memory_bytes: 2 << 30,
         spill_bytes: None,
+        copy_memory_bytes: None,
         cache_bytes: None,
         cores: 2,
         secret: TestStore::secret(),

@@ -6,8 +6,9 @@
 //!
 //! ```text
 //! budget     ─────  never reached
+//! drop line  ─────  copies of exchange data that are still in memory are dropped
 //! wait line  ─────  an attempt's allocation waits until it fits
-//! stop line  ─────  free pages go back to the kernel, then the page cache; failing that, an attempt is stopped
+//! stop line  ─────  free pages go back to the kernel, then the page cache and copies; failing that, an attempt is stopped
 //! grantable  ─────  what the coordinator may share among attempts
 //! ```
 //!
@@ -40,6 +41,9 @@ pub(crate) struct Budget {
     pub(crate) page_cache_bytes: u64,
     /// For segments on their way between this worker's disk and the store.
     pub(crate) transfer_bytes: u64,
+    /// Copies of exchange data stay in memory while they and the attempts' reservations fit in this.
+    pub(crate) attempts_and_copies_bytes: u64,
+    pub(crate) drop_line_bytes: u64,
     stop_line_bytes: u64,
     wait_line_bytes: u64,
 }
@@ -60,6 +64,8 @@ impl Budget {
             cache_bytes: usable / 12,
             page_cache_bytes: usable / 4,
             transfer_bytes: usable / 24,
+            attempts_and_copies_bytes: usable * 5 / 8,
+            drop_line_bytes: wait_line_bytes.midpoint(bytes),
             stop_line_bytes,
             wait_line_bytes,
         })
