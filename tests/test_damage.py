@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import Running, wait_until
+from harness.exchange import COPIES_ON_DISK
 
 ROWS = "SELECT n AS id, md5(n::text) AS name, n % 7 AS kind, ARRAY[n, n + 1] AS pair FROM generate_series(1, 30000) AS s(n)"
 # Each test of random flips makes this many. Any seed must pass, so each run has a new one.
@@ -92,7 +93,7 @@ def workers_files(cluster):
 
 @pytest.mark.parametrize("sql, files_of, worker_options, settings", [
     (SHUFFLED, lambda cluster: cluster.spool_files(), ["--spill-limit", "1MiB"], {"crossdock.task_bytes": 1 << 20}),
-    (SHUFFLED, workers_files, [], {"crossdock.task_bytes": 1 << 20}),
+    (SHUFFLED, workers_files, COPIES_ON_DISK, {"crossdock.task_bytes": 1 << 20}),
     (SPILLED, workers_files, [], {}),
 ], ids=["the spool", "copies", "spill files"])
 def test_flipped_bits_in_a_running_querys_files_give_no_wrong_answer(start_cluster, sql, files_of, worker_options, settings):

@@ -2,7 +2,7 @@
 import pytest
 
 from harness import Reading, Running, wait_until
-from harness.exchange import ANSWER, JOIN, ROWS, SMALL_TASKS, kill_and_resume, paused_before_the_end_of, paused_in_the_first_stage, paused_when, tasks
+from harness.exchange import ANSWER, COPIES_ON_DISK, JOIN, ROWS, SMALL_TASKS, kill_and_resume, paused_before_the_end_of, paused_in_the_first_stage, paused_when, tasks
 from harness.tap import ROOT_DOCUMENT
 from lake.proxy import Proxy
 
@@ -99,7 +99,7 @@ def test_a_paused_home_holds_nobody_up_and_drops_its_copies_when_it_wakes(start_
 
 @pytest.mark.parametrize("damaged", [1, 3], ids=["one worker", "every worker"])
 def test_damaged_copies_are_passed_over_or_recomputed(start_cluster, damaged):
-    cluster = start_cluster(workers=3, cores=1)
+    cluster = start_cluster(workers=3, cores=1, worker_options=COPIES_ON_DISK)
     job = paused_in_the_first_stage(cluster, JOIN)
     for copy in (copy for worker in cluster.workers[:damaged] for copy in worker.nameless_files()):
         with open(copy, "r+b") as opened:

@@ -10,6 +10,8 @@ JOIN = f"""SELECT count(*), sum(a.n) FROM (SELECT n, md5(n::text) AS digest FROM
 ANSWER = [(ROWS, ROWS * (ROWS + 1) // 2)]
 EXPORT = f"SELECT n, md5(n::text) AS digest FROM generate_series(1, {ROWS}) s(n)"
 SMALL_TASKS = {"crossdock.task_bytes": 1 << 20, "crossdock.broadcast_bytes": 0}
+# For tests that damage copies, which they cannot do in a worker's memory.
+COPIES_ON_DISK = ["--copy-memory-limit", "0"]
 
 
 def tasks(cluster, condition):

@@ -30,7 +30,7 @@ class Testbed:
 
     USUAL_S3 = {"median_ms": 10, "p99_ms": 100, "fail": 0.01, "fail_after": 0.01, "cut": 0.01, "reads_per_s": 5500, "writes_per_s": 3500}
 
-    def __init__(self, folder, workers, stores, cores, memory_mib, workers_a_machine=1, has_standby=False):
+    def __init__(self, folder, workers, stores, cores, memory_mib, workers_a_machine=1, has_standby=False, worker_options=()):
         self.folder, self.nodes, self.password, self._cuts = folder, [], secrets.token_hex(12), count()
         self._environment = base_environment() | {"CROSSDOCK_SECRET": secrets.token_hex(24), "CROSSDOCK_PASSWORD": self.password}
         self.exports, self.has_standby = folder.with_name("exports"), has_standby
@@ -50,7 +50,7 @@ class Testbed:
         self.workers = [self._add("worker", number, options) for number in range(workers)]
         for number, worker in enumerate(self.workers):
             worker.machine = f"machine{number // workers_a_machine}"
-            worker.options = [*options, "--machine", worker.machine]
+            worker.options = [*options, *worker_options, "--machine", worker.machine]
         self.appoint(self.coordinators[0])
 
     def _start_s3(self):

@@ -38,6 +38,10 @@ impl Scratch {
         })
     }
 
+    pub fn limit_bytes(&self) -> u64 {
+        self.limit_bytes
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.used_bytes.load(Relaxed)
     }

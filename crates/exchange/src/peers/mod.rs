@@ -12,6 +12,8 @@ mod choice;
 mod client;
 mod directory;
 mod server;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 use std::collections::BTreeMap;

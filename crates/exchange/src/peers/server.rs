@@ -24,7 +24,7 @@ use crate::regions::{Region, StageBytes};
 const MAX_HANDSHAKES: usize = 1024;
 
 /// This many offered bodies arrive at once. More would only share the same link, and overflow the queue in front of it.
-const OFFERS_AT_ONCE: usize = 8;
+pub(super) const OFFERS_AT_ONCE: usize = 8;
 
 pub(crate) trait Service: Send + Sync + 'static {
     type Request: DeserializeOwned + Send;

@@ -59,6 +59,11 @@ impl RegionStore {
         self.scratch.would_stay_half_empty(bytes as u64)
     }
 
+    /// What copies may take in all, in memory and on disk together.
+    pub fn room_bytes(&self) -> u64 {
+        self.scratch.limit_bytes() / 2
+    }
+
     /// The memory that copies take, including any that a reader or a transfer still holds.
     pub fn memory_bytes(&self) -> u64 {
         self.memory.used_bytes()

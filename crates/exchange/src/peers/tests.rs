@@ -1,0 +1,124 @@
+//! The transport alone, over real sockets, with a service that gives every body back.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+
+use crossdock_protocol::Secret;
+use crossdock_protocol::messages::Peer;
+use crossdock_resources::{AbortOnDropHandle, Scratch, spawn};
+use futures::future::join_all;
+
+use super::server::OFFERS_AT_ONCE;
+use super::*;
+use crate::regions::{RegionStore, StageBytes};
+
+struct Echo(StageBytes);
+
+impl Service for Echo {
+    /// Whether the body is to be taken.
+    type Request = bool;
+    type Answer = bool;
+
+    fn body_destination(&self, is_wanted: &bool) -> Option<StageBytes> {
+        is_wanted.then(|| self.0.clone())
+    }
+
+    async fn answer(&self, _: bool, body: Option<Region>) -> (bool, Vec<Region>) {
+        (body.is_some(), body.into_iter().collect())
+    }
+}
+
+fn stage_bytes(memory_bytes: u64) -> StageBytes {
+    let store = RegionStore::new(Scratch::new(std::env::temp_dir(), u64::MAX));
+    store.limit_memory(memory_bytes).unwrap();
+    store.stage()
+}
+
+fn node(id: Option<WorkerId>, max_idle_streams: usize, listed: &[Callee]) -> Arc<Peers> {
+    let links = BulkLinks::new(&Secret::new("shared"), false);
+    let peers = Peers::with_idle_limit(links, Epoch(1), id, max_idle_streams);
+    peers.update(&listed.iter().map(|callee| PeerChange::Updated(callee.peer)).collect::<Vec<_>>());
+    peers
+}
+
+struct Callee {
+    peer: Peer,
+    _serving: AbortOnDropHandle<()>,
+}
+
+impl Callee {
+    async fn start(number: u64, max_idle_streams: usize, memory_bytes: u64) -> Self {
+        let id = WorkerId(number);
+        let listener = crossdock_link::listen(SocketAddr::from(([127, 0, 0, 1], 0))).await.unwrap();
+        let peer =
+            Peer { id, address: listener.local_addr().unwrap(), machine: number, status: PeerStatus::Well };
+        let serving =
+            serve(Arc::new(listener), node(Some(id), max_idle_streams, &[]), Echo(stage_bytes(memory_bytes)));
+        Self { peer, _serving: spawn(serving) }
+    }
+
+    /// The callers' ends of the connections to it, as the kernel lists them.
+    fn connections(&self) -> HashSet<String> {
+        const ESTABLISHED: &str = "01";
+        let callee = format!("0100007F:{:04X}", self.peer.address.port());
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let rows = table.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+        rows.filter(|row| row[2] == callee && row[3] == ESTABLISHED).map(|row| row[1].to_owned()).collect()
+    }
+
+    async fn echo(&self, caller: &Peers, is_wanted: bool, body: Vec<Region>) -> (bool, Bytes) {
+        let call = Call { request: &is_wanted, body, answer_bytes: 0, priority: Priority::Bulk };
+        caller.call(self.peer.id, call).await.expect("the call is answered")
+    }
+
+    async fn assert_echoes(&self, caller: &Peers, bytes: usize) {
+        let body = noise(bytes);
+        assert!(self.echo(caller, true, vec![body.clone().into()]).await == (true, body));
+    }
+}
+
+fn noise(bytes: usize) -> Bytes {
+    let mut noise = vec![0_u8; bytes];
+    rand::fill(&mut noise[..]);
+    noise.into()
+}
+
+#[tokio::test]
+async fn bodies_of_any_size_pass_between_memory_and_disk_and_one_that_is_declined_spares_the_connection() {
+    let tiers = [stage_bytes(0), stage_bytes(u64::MAX)];
+    for memory_bytes in [0, u64::MAX] {
+        let callees = [Callee::start(0, 8, memory_bytes).await];
+        let caller = node(None, 8, &callees);
+        let mut connections = HashSet::new();
+        for (parts, part_bytes) in [(1, 1), (300, 7), (300, 5000), (5, 3 * MIN_OFFER_BYTES)] {
+            let chunks: Vec<_> = (0..parts).map(|_| noise(part_bytes)).collect();
+            let store = |(part, chunk): (usize, &Bytes)| {
+                tiers[usize::from(part % 200 != 2)].append(std::slice::from_ref(chunk)).unwrap()
+            };
+            let body: Vec<_> = chunks.iter().enumerate().map(store).collect();
+            assert_eq!(callees[0].echo(&caller, false, body.clone()).await, (false, Bytes::new()));
+            assert!(callees[0].echo(&caller, true, body).await == (true, chunks.concat().into()));
+            connections.extend(callees[0].connections());
+        }
+        assert_eq!(connections.len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_caller_reaches_more_workers_than_it_keeps_connections_to() {
+    let callees = join_all((0..20).map(|number| Callee::start(number, 8, u64::MAX))).await;
+    let caller = node(None, 4, &callees);
+    join_all(callees.iter().cycle().take(60).map(|callee| callee.assert_echoes(&caller, 1000))).await;
+    let kept: usize = callees.iter().map(|callee| callee.connections().len()).sum();
+    assert!((1..=4).contains(&kept), "{kept}");
+}
+
+#[tokio::test]
+async fn a_worker_serves_more_callers_than_it_keeps_connections_from() {
+    let callees = [Callee::start(0, OFFERS_AT_ONCE, u64::MAX).await];
+    let callers: Vec<_> = (0..10 * OFFERS_AT_ONCE).map(|_| node(None, 8, &callees)).collect();
+    for bytes in [1000, 4 * MIN_OFFER_BYTES] {
+        join_all(callers.iter().map(|caller| callees[0].assert_echoes(caller, bytes))).await;
+        assert!(callees[0].connections().len() <= 2 * OFFERS_AT_ONCE);
+    }
+}
