@@ -15,6 +15,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
+use crate::pacing::Paced;
 use crate::{Stream, handshake, tls};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,7 +29,24 @@ const KEEPALIVE_AFTER: Duration = Duration::from_secs(120);
 
 const ACCEPTED: u8 = 1;
 
-pub type BulkStream = Either<TcpStream, Box<Stream>>;
+pub type BulkStream = Paced<Either<TcpStream, Box<Stream>>>;
+
+impl BulkStream {
+    pub fn plain(socket: TcpStream) -> Self {
+        Self::new(Either::Left(socket), socket_of)
+    }
+
+    pub fn encrypted(stream: Stream) -> Self {
+        Self::new(Either::Right(Box::new(stream)), socket_of)
+    }
+}
+
+fn socket_of(stream: &Either<TcpStream, Box<Stream>>) -> &TcpStream {
+    match stream {
+        Either::Left(plain) => plain,
+        Either::Right(encrypted) => encrypted.get_ref().0,
+    }
+}
 
 /// Opens and accepts streams. Every node of a cluster must agree on `encrypted`.
 #[derive(Clone)]
@@ -82,9 +100,9 @@ impl BulkLinks {
     fn settle(&self, stream: Stream) -> Result<BulkStream> {
         tune(stream.get_ref().0)?;
         Ok(match stream {
-            stream if self.encrypted => Either::Right(Box::new(stream)),
-            TlsStream::Client(stream) => Either::Left(stream.into_inner().0),
-            TlsStream::Server(stream) => Either::Left(stream.into_inner().0),
+            stream if self.encrypted => BulkStream::encrypted(stream),
+            TlsStream::Client(stream) => BulkStream::plain(stream.into_inner().0),
+            TlsStream::Server(stream) => BulkStream::plain(stream.into_inner().0),
         })
     }
 }

@@ -8,6 +8,8 @@ pub mod bulk;
 mod fingerprint;
 mod frames;
 mod handshake;
+pub mod pacing;
+mod tcp;
 pub mod tls;
 mod window;
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use aws_lc_rs::hmac;
 use bytes::{BufMut, Bytes};
+use crossdock_link::bulk::BulkStream;
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -18,9 +19,8 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Instant, timeout};
+use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
-use tokio_rustls::{TlsConnector, client::TlsStream};
-use tokio_util::either::Either;
 
 use crate::progress::{Direction, Progress};
 use crate::transport::{
@@ -36,10 +36,8 @@ const READ_BUFFER_BYTES: usize = 16 << 10;
 const TROUBLED_FOR: Duration = Duration::from_secs(15);
 const TROUBLED_SLACK: u32 = 3;
 
-type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
-
 struct Connection {
-    socket: Socket,
+    socket: BulkStream,
     sealer: Sealer,
 }
 
@@ -130,7 +128,7 @@ impl Bulk {
 
     async fn connection(&self) -> Result<Connection, Failure> {
         if let Some(connection) = self.take_idle() {
-            self.guard(tcp_of(&connection.socket))?;
+            self.guard(connection.socket.socket())?;
             return Ok(connection);
         }
         let socket = timeout(CONNECT_TIMEOUT, connect(&self.address)).await.map_err(io::Error::from)??;
@@ -139,17 +137,19 @@ impl Bulk {
         SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
         self.guard(&socket)?;
         let socket = match &self.tls {
-            None => Either::Left(socket),
+            None => BulkStream::plain(socket),
             Some(tls) => {
                 let handshake = tls.connect(ServerName::from(socket.peer_addr()?.ip()), socket);
-                Either::Right(Box::new(timeout(SILENCE_LIMIT, handshake).await.map_err(io::Error::from)??))
+                BulkStream::encrypted(
+                    timeout(SILENCE_LIMIT, handshake).await.map_err(io::Error::from)??.into(),
+                )
             }
         };
         self.log_in(socket).await
     }
 
     /// Nothing that the other end says is believed until it has proved the secret.
-    async fn log_in(&self, mut socket: Socket) -> Result<Connection, Failure> {
+    async fn log_in(&self, mut socket: BulkStream) -> Result<Connection, Failure> {
         socket.write_all(&BULK_GREETING).await?;
         socket.flush().await?;
         let (challenge, nonce): (Challenge, _) = (receive(&mut socket).await?, wire::nonce());
@@ -186,7 +186,7 @@ impl Bulk {
     fn conclude(&self, connection: Connection, verdict: Verdict) -> Result<(), Failure> {
         self.contact.hear();
         // A large cluster has a hundred thousand idle connections, which should stay silent.
-        SockRef::from(tcp_of(&connection.socket)).set_keepalive(false)?;
+        SockRef::from(connection.socket.socket()).set_keepalive(false)?;
         let mut idle = self.idle.lock();
         if idle.len() < MAX_IDLE_CONNECTIONS {
             idle.push((connection, Instant::now()));
@@ -229,13 +229,6 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
         }
     }
     outcome
-}
-
-fn tcp_of(socket: &Socket) -> &TcpStream {
-    match socket {
-        Either::Left(plain) => plain,
-        Either::Right(encrypted) => encrypted.get_ref().0,
-    }
 }
 
 async fn send(connection: &mut Connection, request: &BulkRequest, chunks: &[Bytes]) -> io::Result<()> {

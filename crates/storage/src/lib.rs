@@ -17,6 +17,7 @@ mod failover;
 mod hedge;
 mod limiter;
 mod local;
+mod paced_client;
 mod placement;
 mod presigned;
 mod progress;

@@ -14,11 +14,13 @@ use tokio::time::{Instant, interval_at};
 
 use crate::bulk::Bulk;
 use crate::hedge::PROGRESS_INTERVAL;
+use crate::paced_client::BulkDownload;
 use crate::placement::is_spooled;
 use crate::progress::Direction;
 use crate::shard::Shard;
+use crate::transport::SILENCE_LIMIT;
 use crate::wire::{MAX_READ_BYTES, MAX_READ_RANGES};
-use crate::{Storage, missing, parse};
+use crate::{Priority, Storage, missing, parse};
 
 /// How many requests one call may have under way.
 const CONCURRENT_REQUESTS: usize = 16;
@@ -183,7 +185,7 @@ impl Storage {
     ) -> Result<Bytes> {
         let location = parse(path)?;
         let demand = self.read(range.end - range.start);
-        let download = Mutex::new(Download { range, received: Vec::new(), e_tag });
+        let download = Mutex::new(Download { range, received: Vec::new(), e_tag, priority: self.priority });
         shard.persist(demand, || async { download.lock().await.resume(shard, &location).await }).await?;
         Ok(download.into_inner().received.into())
     }
@@ -211,6 +213,7 @@ struct Download {
     received: Vec<u8>,
     /// That of the first answer. The rest must come from the same version of the object.
     e_tag: Option<String>,
+    priority: Priority,
 }
 
 impl Download {
@@ -224,7 +227,10 @@ impl Download {
         if rest.is_empty() {
             return Ok(());
         }
-        let options = GetOptions::new().with_range(Some(rest.clone())).with_if_match(self.e_tag.clone());
+        let mut options = GetOptions::new().with_range(Some(rest.clone())).with_if_match(self.e_tag.clone());
+        if self.priority != Priority::Interactive {
+            options.extensions.insert(BulkDownload);
+        }
         let answer = shard.objects.get_opts(location, options).await.map_err(explain)?;
         if answer.range != rest {
             return Err(ErrorKind::Corrupt.with(format!("{location} is shorter than {} bytes", rest.end)));
@@ -246,17 +252,19 @@ impl Download {
         let mut progress = shard.hedger.follow_body();
         let mut comparisons = interval_at(Instant::now() + PROGRESS_INTERVAL, PROGRESS_INTERVAL);
         comparisons.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut last_heard = Instant::now();
         loop {
             tokio::select! {
                 biased;
                 chunk = body.try_next() => {
                     let Some(chunk) = chunk.map_err(explain)? else { break };
                     shard.contact.hear();
+                    last_heard = Instant::now();
                     progress.add(chunk.len());
                     self.received.extend_from_slice(&chunk);
                 }
                 _ = comparisons.tick() => {
-                    if progress.should_reconnect() {
+                    if progress.should_reconnect() || last_heard.elapsed() > SILENCE_LIMIT {
                         return Err(broken("was slow to send"));
                     }
                 }

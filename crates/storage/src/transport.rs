@@ -18,6 +18,7 @@ use tokio_rustls::rustls;
 
 use crate::clock::{self, Reading};
 use crate::hedge::Hedger;
+use crate::paced_client::PacedClient;
 use crate::watch::Contact;
 use crate::wire::{IDENTITY_HEADER, unproven, wrong_credentials, wrong_identity};
 
@@ -42,6 +43,8 @@ pub(crate) struct Transport {
     contact: Arc<Contact>,
     /// Only another party's service has one. Ours are late only when they are busy, and a second request would not help.
     hedger: Option<Arc<Hedger>>,
+    /// Only another party's service has one, since ours send large reads over [`crate::bulk`] connections.
+    paced: Option<Arc<PacedClient>>,
     tells_time: bool,
 }
 
@@ -78,7 +81,15 @@ impl Transport {
         #[cfg(target_os = "linux")]
         let builder = builder.tcp_user_timeout(UNACKNOWLEDGED_LIMIT);
         let failed = |error| ErrorKind::Configuration.with(format!("cannot make an HTTP client: {error}"));
-        Ok(Self { client: builder.build().map_err(failed)?, identity, contact, hedger, tells_time: false })
+        let paced = hedger.is_some().then(|| Arc::new(PacedClient::new()));
+        Ok(Self {
+            client: builder.build().map_err(failed)?,
+            identity,
+            contact,
+            hedger,
+            paced,
+            tells_time: false,
+        })
     }
 
     /// For a store that holds the cluster's own data, whose clock is a check on this machine's.
@@ -106,6 +117,15 @@ impl HttpService for Transport {
 }
 
 impl Transport {
+    async fn send_by_either_client(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(paced) = &self.paced
+            && let Some(response) = paced.send(&request).await?
+        {
+            return Ok(response);
+        }
+        self.client.call(request).await
+    }
+
     /// Returns when the head of the answer has come, unless that is an error.
     async fn send(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_ours = self.hedger.is_none();
@@ -113,11 +133,12 @@ impl Transport {
             request.headers_mut().insert(IDENTITY_HEADER, HeaderValue::from(*identity));
         }
         let expected = expected_result(&request);
-        let response =
-            self.client.call(request).await.map_err(|error| match is_ours && has_wrong_key(&error) {
+        let response = self.send_by_either_client(request).await.map_err(|error| {
+            match is_ours && has_wrong_key(&error) {
                 true => HttpError::new(HttpErrorKind::Unknown, unproven(self.identity.get().is_some())),
                 false => error,
-            })?;
+            }
+        })?;
         let identity =
             response.headers().get(IDENTITY_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
         if let Some(identity) = identity {
