@@ -9,7 +9,7 @@ use crossdock_expression::unshared_bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_session::{Column, CopyFormat, PostgresType, Rows, Statement, blocking};
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use pgwire::messages::copy::{CopyData, CopyDone, CopyOutResponse};
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::extendedquery::PortalSuspended;
@@ -141,7 +141,7 @@ impl OpenResult {
                 };
                 return output.send(CommandComplete::new(tag));
             };
-            self.unsent = chunk.split_off(limit - sent);
+            self.unsent = chunk.split_off(limit - sent, usize::MAX);
             sent += chunk.rows;
             output.send_encoded(chunk.bytes);
             if output.is_full() {
@@ -191,7 +191,7 @@ async fn copy_binary(mut chunks: Chunks, output: &mut Output) -> Result<usize> {
     let opening = |rest: &[u8]| CopyData::new([BINARY_COPY_HEADER, rest].concat().into());
     while let Some(mut first) = chunks.next().await.transpose()? {
         if first.rows > 0 {
-            let others = futures::stream::iter(first.split_off(1).map(Ok)).chain(chunks).boxed();
+            let others = futures::stream::iter(first.split_off(1, usize::MAX).map(Ok)).chain(chunks).boxed();
             output.send(opening(&first.bytes[TAG_AND_LENGTH_BYTES..]))?;
             let sent = 1 + send_all(others, output).await?;
             return output.send(CopyData::new(BINARY_COPY_TRAILER.into())).map(|()| sent);
@@ -221,21 +221,34 @@ fn encode_ahead(
             let (rows, values) = (batch.num_rows(), batch.num_rows() * batch.num_columns());
             let is_small = values < INLINE_VALUES
                 && batch.columns().iter().map(unshared_bytes).sum::<usize>() < INLINE_BYTES;
-            let bytes = if is_small { encode(&batch) } else { blocking(move || encode(&batch)).await };
-            Ok(Chunk { bytes: bytes?.into(), rows })
+            let chunks =
+                move || Result::Ok(Chunk { bytes: encode(&batch)?.into(), rows }.cut_for_the_socket());
+            if is_small { chunks() } else { blocking(chunks).await }
         }
     });
-    encodings.buffered(BATCHES_AHEAD).fuse().boxed()
+    let chunks = encodings.buffered(BATCHES_AHEAD).map_ok(|chunks| futures::stream::iter(chunks).map(Ok));
+    chunks.try_flatten().fuse().boxed()
 }
 
 impl Chunk {
-    /// Keeps at most `most_rows` rows, and about `UNSENT_BYTES`. Returns any others.
-    fn split_off(&mut self, most_rows: usize) -> Option<Self> {
-        if self.rows <= most_rows && self.bytes.len() <= UNSENT_BYTES {
+    /// An error can be sent only between two chunks, so each has about `UNSENT_BYTES`. Finding the rows' ends is cheap
+    /// only on the thread that has just written them.
+    fn cut_for_the_socket(mut self) -> Vec<Self> {
+        let mut chunks = Vec::new();
+        while let Some(rest) = self.split_off(usize::MAX, UNSENT_BYTES) {
+            chunks.push(std::mem::replace(&mut self, rest));
+        }
+        chunks.push(self);
+        chunks
+    }
+
+    /// Keeps at most `most_rows` rows, and about `most_bytes`. Returns any others.
+    fn split_off(&mut self, most_rows: usize, most_bytes: usize) -> Option<Self> {
+        if self.rows <= most_rows && self.bytes.len() <= most_bytes {
             return None;
         }
         let (mut rows, mut end) = (0, 0);
-        while rows < most_rows && end < UNSENT_BYTES {
+        while rows < most_rows && end < most_bytes {
             rows += 1;
             let &[_tag, a, b, c, d] = self.bytes[end..].first_chunk()?;
             end += 1 + u32::from_be_bytes([a, b, c, d]) as usize;
