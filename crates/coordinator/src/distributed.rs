@@ -35,7 +35,7 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
     handle.coordinator.0.tenure.note_use();
     let permits = pass_gates(handle).await;
     let turn = wait_for_turn(handle, &query, &tables).await?;
-    let files = scouting::files(&query, &tables).await?;
+    let files = handle.files_of(&query, &tables).await?;
     let plan_bytes = files.values().map(|splits| size_of_val(splits.as_slice()) as u64).sum();
     let run = Run::new(
         handle.record.clone(),
@@ -50,7 +50,7 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
 }
 
 /// `None` if none of the user's groups limits its queries at once.
-async fn pass_gates(handle: &QueryHandle) -> Option<Permits> {
+pub(crate) async fn pass_gates(handle: &QueryHandle) -> Option<Permits> {
     let limits = handle.record.limits.get().filter(|limits| !limits.gates.is_empty())?;
     handle.record.set_queued(true);
     Some(limits.pass_gates().await)

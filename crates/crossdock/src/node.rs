@@ -94,6 +94,16 @@ pub struct CoordinatorOptions {
     /// What clients' statements and unread rows may take together, and one user half of [default: half of the machine's]
     #[arg(long, env = "CROSSDOCK_CLIENT_MEMORY", value_name = "SIZE", value_parser = parse_bytes)]
     client_memory: Option<u64>,
+    /// How many PostgreSQL clients may be logged in at once
+    #[arg(long, env = "CROSSDOCK_MAX_SESSIONS", value_name = "COUNT", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(1..))]
+    max_sessions: u32,
+    /// How many queries may be running or queued. A user who has fewer than four is let in regardless
+    #[arg(long, env = "CROSSDOCK_MAX_QUERIES", value_name = "COUNT", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    max_queries: u32,
+    /// Whether queries reuse each other's results and partial aggregates, unless their session sets result_cache
+    #[arg(long, env = "CROSSDOCK_RESULT_CACHE", value_name = "on|off", default_value = "on", hide_possible_values = true,
+        action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+    result_cache: bool,
     // Writes resume a median of 4.8 s after a coordinator fails, with nobody there to restart it. Off because
     // it needs a second coordinator, and its lease costs about $1.40 a day on S3. Turn it on when two
     // coordinators run on different machines. See journal/the-standby.md.
@@ -147,6 +157,9 @@ pub struct WorkerOptions {
     /// What exchange data may take of --memory. The rest goes to disk [default: whatever tasks do not need]
     #[arg(long, env = "CROSSDOCK_COPY_MEMORY_LIMIT", value_name = "SIZE", value_parser = parse_bytes_or_zero)]
     copy_memory_limit: Option<u64>,
+    /// How long SIGTERM leaves for finishing tasks and handing over exchange data. Keep it under a spot machine's notice
+    #[arg(long, env = "CROSSDOCK_WORKER_DRAIN_SECONDS", value_name = "SECONDS", default_value_t = 25)]
+    drain_seconds: u32,
 }
 
 pub fn store(options: StoreOptions) -> Result<()> {
@@ -176,6 +189,8 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         folder: dir,
         stores: options.stores.store,
         secret: node.secret.clone(),
+        max_queries: options.max_queries as usize,
+        reuses_results: options.result_cache,
         spool_limit_bytes: options.spool_limit,
         restore_revision: options.restore_revision,
         host_name: coordinate::host_name(host),
@@ -192,6 +207,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         tls,
         token_secret: options.standby.then(|| node.secret.clone()),
         history_retention: Duration::from_hours(24 * u64::from(options.history_days)),
+        max_sessions: options.max_sessions as usize,
         handover: Handover::new(&node.secret),
     };
     crossdock_resources::limit_blocking_work(MIN_STATEMENT_BYTES.max(config.client_memory_bytes / 2));
@@ -269,6 +285,7 @@ pub fn worker(options: WorkerOptions) -> Result<()> {
         spill_bytes: options.spill_limit,
         cache_bytes: options.cache_limit,
         copy_memory_bytes: options.copy_memory_limit,
+        drain_limit: Duration::from_secs(options.drain_seconds.into()),
         cores: options.cores.unwrap_or_else(process::cores),
         secret: node.secret.clone(),
     };

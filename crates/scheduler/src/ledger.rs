@@ -9,11 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use crossdock_protocol::{Holding, Layout, Location, WorkerId};
-use roaring::RoaringBitmap;
+use crossdock_protocol::{Holding, Layout, WorkerId};
+use roaring::{MultiOps, RoaringBitmap};
 
 use crate::band::{Band, Rows};
 use crate::pool::Pool;
+use crate::{Output, WorkerSpec};
 
 /// Every set in it is of positions in the stage's log.
 pub(crate) struct Ledger {
@@ -34,7 +35,7 @@ pub(crate) struct Ledger {
     /// The latest scattered winners, by the homes that they pushed to. They are entered in the bands only when
     /// something depends on it, and then all at once.
     unposted: Vec<(Arc<[WorkerId]>, RoaringBitmap)>,
-    by_producer: BTreeMap<WorkerId, RoaringBitmap>,
+    pub(crate) rows: Rows,
     whole: Band,
     /// By their first shards. They cover every shard once.
     bands: BTreeMap<u32, Band>,
@@ -63,6 +64,8 @@ pub(crate) struct Backlog {
     bands: BTreeSet<u32>,
     /// The band that was taken last. They are taken in a circle, so that none waits for ever.
     cursor: u32,
+    /// The band that last kept winners from being wholly in the store.
+    laggard: u32,
     /// How much has been looked at since the last tick, in holders.
     pub(crate) effort: usize,
 }
@@ -85,7 +88,7 @@ impl Ledger {
             whole_rows: RoaringBitmap::new(),
             scattered_rows: RoaringBitmap::new(),
             unposted: Vec::new(),
-            by_producer: BTreeMap::new(),
+            rows: Rows::default(),
             whole: Band::new(0..layout.shards),
             bands: BTreeMap::from([(0, Band::new(0..layout.shards))]),
             bytes: 0,
@@ -104,22 +107,21 @@ impl Ledger {
     pub(crate) fn append(
         &mut self,
         task: u32,
-        bytes: u64,
-        location: &Location,
+        producer: &WorkerSpec,
+        output: &Output,
         homes: &Arc<[WorkerId]>,
     ) -> u32 {
         let position = self.log.len() as u32;
+        let location = &output.location;
         self.log.push((task, location.producer));
         if location.segments == 0 || location.inline.is_some() {
             return position;
         }
-        self.bytes += bytes;
+        self.bytes += output.bytes;
         self.outputs += 1;
         if location.is_unstored() {
             self.unstored.insert(position);
-        }
-        if let Some(producer) = location.producer {
-            self.by_producer.entry(producer).or_default().insert(position);
+            self.rows.add(position, producer);
         }
         let is_whole =
             homes.is_empty() || location.strays.iter().any(|stray| stray.shards == self.whole.shards);
@@ -170,8 +172,9 @@ impl Ledger {
     }
 
     /// Puts every band in the backlog, after cutting them so that each has one of these `homes`.
-    pub(crate) fn revisit_all(&mut self, homes: &[WorkerId]) {
+    pub(crate) fn revisit_all(&mut self, homes: &[WorkerId], pool: &Pool) {
         self.post();
+        self.rows.refresh(pool);
         self.backlog.everything = false;
         self.backlog.whole = true;
         if !self.scattered_rows.is_disjoint(&self.unstored) {
@@ -245,6 +248,10 @@ impl Ledger {
         self.bands.range(first..shards.end).map(|(_, band)| band).chain([&self.whole])
     }
 
+    pub(crate) fn band_count(&self) -> u64 {
+        self.bands.len() as u64
+    }
+
     pub(crate) fn shards_of(&self, span: &Span) -> Range<u32> {
         match span {
             Span::Whole => self.whole.shards.clone(),
@@ -261,13 +268,17 @@ impl Ledger {
     /// The unstored winners of which every cell has been saved by now.
     pub(crate) fn wholly_saved(&mut self) -> RoaringBitmap {
         let mut saved = self.unstored.clone();
-        for band in self.bands.values() {
+        // The band that lagged last time probably still does, and then settles the question alone.
+        for (&first, band) in
+            self.bands.range(self.backlog.laggard..).chain(self.bands.range(..self.backlog.laggard))
+        {
             saved &= &band.saved;
+            self.backlog.effort += 1;
             if saved.is_empty() {
+                self.backlog.laggard = first;
                 break;
             }
         }
-        self.backlog.effort += self.bands.len() / 8;
         saved | (&self.unstored & &self.whole.saved)
     }
 
@@ -275,10 +286,6 @@ impl Ledger {
     pub(crate) fn close(&mut self, position: u32) {
         self.unstored.remove(position);
         self.unreadable.remove(position);
-    }
-
-    pub(crate) fn rows(&self, pool: &Pool) -> Rows {
-        Rows::new(&self.by_producer, pool)
     }
 
     pub(crate) fn holdings(&self, shards: Range<u32>, pool: &Pool) -> Vec<Holding> {
@@ -295,7 +302,7 @@ impl Ledger {
     /// Whether `worker` may have a part of an unstored winner. Any worker may have a part of a scattered one.
     pub(crate) fn may_rely_on(&self, worker: WorkerId) -> bool {
         let collected = self.whole.held.get(&worker).map(|held| &*held.winners);
-        let mut rows = self.by_producer.get(&worker).into_iter().chain(collected);
+        let mut rows = self.rows.by_producer.get(&worker).into_iter().chain(collected);
         !self.unstored.is_subset(&self.whole_rows) || rows.any(|rows| !rows.is_disjoint(&self.unstored))
     }
 
@@ -307,6 +314,16 @@ impl Ledger {
         self.unreadable |= unreadable;
         self.backlog.whole |= !doubted.is_empty();
         self.doubted |= doubted;
+    }
+
+    /// The winners that share an object with the one at `position`.
+    pub(crate) fn saved_with(&self, position: u32) -> RoaringBitmap {
+        let objects = self.bands_over(self.whole.shards.clone()).flat_map(|band| &band.objects);
+        MultiOps::union(
+            objects
+                .map(|(_, winners)| &**winners)
+                .filter(|winners| RoaringBitmap::contains(winners, position)),
+        )
     }
 
     pub(crate) fn task(&self, position: u32) -> u32 {

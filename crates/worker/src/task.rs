@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use crossdock_batch::{BatchStream, from_flat};
 use crossdock_exchange::{Destination, Exchange, Log, Writer};
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Scan, Source, SourceId, Task, WriteTarget};
@@ -52,7 +53,7 @@ pub(crate) fn run(work: Work, clients: Arc<Clients>, resources: &Resources) -> R
     };
     let rows = crossdock_operators::execute(&fragment, Arc::new(leaves), resources)?;
     for batch in crossdock_operators::check_for_writing(rows, resources) {
-        writer.write(&batch?)?;
+        writer.write(&batch?.flatten()?)?;
     }
     writer.finish()
 }
@@ -70,7 +71,7 @@ struct TaskLeaves {
 }
 
 impl Leaves for TaskLeaves {
-    fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<Batches> {
+    fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<BatchStream> {
         let Some(Source::Files(splits)) = self.sources.get(&scan.source) else {
             return Err(missing(scan.source));
         };
@@ -81,7 +82,7 @@ impl Leaves for TaskLeaves {
         reader.scan(scan, splits.clone(), key_filters, self.resources.clone())
     }
 
-    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
+    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<BatchStream> {
         let Some(Source::Output { selection, subdivision }) = self.sources.get(&source) else {
             return Err(missing(source));
         };
@@ -90,7 +91,7 @@ impl Leaves for TaskLeaves {
             inputs.find(|(input, _)| input.stage == selection.stage).ok_or_else(|| missing(source))?;
         let source = crossdock_exchange::Source::new(log, input.clone(), selection)?;
         let rows = crossdock_exchange::read(source, types, self.exchange.clone(), self.resources.clone());
-        Ok(crossdock_exchange::keep_subdivision(rows, subdivision.clone()))
+        Ok(from_flat(crossdock_exchange::keep_subdivision(rows, subdivision.clone())))
     }
 
     fn fingerprint(&self, source: SourceId) -> Option<u128> {

@@ -70,6 +70,8 @@ fn coordinator_config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig 
         checkpoint_file: CheckpointFile::open(folder.path()).unwrap(),
         stores: vec![store.url()],
         client_memory_bytes: 1 << 30,
+        max_queries: 1000,
+        reuses_results: true,
         secret: TestStore::secret(),
         spool_limit_bytes: None,
     }
@@ -86,6 +88,7 @@ fn worker_config(coordinator: &Coordinator, folder: &TempDir) -> WorkerConfig {
         memory_bytes: 2 << 30,
         spill_bytes: None,
         copy_memory_bytes: None,
+        drain_limit: Duration::from_secs(25),
         cache_bytes: None,
         cores: 2,
         secret: TestStore::secret(),
