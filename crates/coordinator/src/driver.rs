@@ -23,8 +23,9 @@ use crate::run::{Completed, Run};
 use crate::stage_plan::EncodedStage;
 use crate::{Coordinator, QueryHandle, StageStatus, Tuning, explain, planning};
 
-/// What to plan for while no worker is connected.
-const ASSUMED_CAPACITY: Capacity = Capacity { workers: 1, cores: 8, share_bytes: 48 << 20 };
+/// What to plan for while no worker is connected. Assuming too much memory does little harm, since large partitions
+/// are subdivided later. Assuming too little would give a large join tens of thousands of needless ones.
+const ASSUMED_CAPACITY: Capacity = Capacity { workers: 1, cores: 8, share_bytes: 256 << 20 };
 
 /// About how much of a result waits in the spool for its client. It is seconds' worth for the fastest.
 const AHEAD_BYTES: u64 = 2 << 30;
