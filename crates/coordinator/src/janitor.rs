@@ -25,6 +25,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const PAUSE_FACTOR: u32 = 4;
 const MAX_PAUSE: Duration = Duration::from_secs(10);
 
+const UPLOAD_SWEEP_INTERVAL: Duration = Duration::from_secs(20);
+
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
@@ -39,7 +41,7 @@ impl Janitor {
     /// Each store is swept by itself, so that none waits for another.
     pub(crate) async fn work(self) {
         let sweepers = self.storage.each_store().map(|store| self.keep_sweeping(store));
-        tokio::join!(join_all(sweepers), self.keep_checking_the_stores());
+        tokio::join!(join_all(sweepers), self.keep_checking_the_stores(), self.keep_aborting_uploads());
     }
 
     async fn keep_sweeping(&self, store: Storage) {
@@ -55,6 +57,25 @@ impl Janitor {
                 _ = garbage.changed() => {}
             }
         }
+    }
+
+    /// A worker that is killed while it saves leaves a multipart upload, which an S3 service would keep for ever.
+    async fn keep_aborting_uploads(&self) {
+        while self.storage.is_service() {
+            self.tenure.sleep_longer_if_idle(UPLOAD_SWEEP_INTERVAL).await;
+            if let Err(error) = self.abort_uploads().await {
+                tracing::warn!(%error, "cannot sweep the spool's unfinished uploads");
+            }
+        }
+    }
+
+    async fn abort_uploads(&self) -> Result<()> {
+        let uploads = self.storage.unfinished_uploads(spool::ROOT).await?;
+        let garbage = self.garbage_among(uploads.iter().map(|upload| upload.path.clone()).collect()).await?;
+        for upload in uploads.iter().filter(|upload| garbage.contains(&upload.path)) {
+            self.storage.abort_upload(upload).await?;
+        }
+        Ok(())
     }
 
     /// Notices a store that has come back without its data.

@@ -49,7 +49,7 @@ impl Rig {
             memory_bytes: 1 << 30,
             spill_bytes: None,
             copy_memory_bytes: None,
-            drain_limit: Duration::from_secs(25),
+            drain_limit: std::time::Duration::from_secs(25),
             cache_bytes: None,
             cores: 1,
             secret,

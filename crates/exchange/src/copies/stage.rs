@@ -1,6 +1,6 @@
 //! What a worker holds of one stage's output, and which of that it may evict.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -133,11 +133,12 @@ impl StageCopies {
         self.pinned.push(KeptRun { run, heads, role, size, unsaved });
     }
 
-    /// These partitions of these attempts are in the store.
-    pub(super) fn mark_saved(&mut self, attempts: &HashSet<AttemptKey>, saved: &Range<u32>) {
+    /// These partitions are in the store, for the attempt that is given for each task. Its earlier attempts have lost.
+    pub(super) fn mark_saved(&mut self, attempts: &HashMap<u32, u32>, saved: &Range<u32>) {
+        let is_settled =
+            |&(task, attempt): &AttemptKey| attempts.get(&task).is_some_and(|&won| attempt <= won);
         let is_all_saved = |kept: &mut KeptRun| {
-            let affected: Vec<_> =
-                kept.unsaved.extract_if(.., |(attempt, _)| attempts.contains(attempt)).collect();
+            let affected: Vec<_> = kept.unsaved.extract_if(.., |(attempt, _)| is_settled(attempt)).collect();
             for (attempt, partitions) in affected {
                 let rests =
                     [0..saved.start, saved.end..u32::MAX].map(|outside| overlap(&outside, &partitions));
