@@ -39,7 +39,7 @@ impl Scheduler {
         let workers = self.pool.capacity().workers;
         let must_make_room = self.is_short_of_room && now - query.started >= MIN_AGE_TO_MAKE_ROOM;
         // A query that has run for some time is expected to need its outputs for as long again.
-        let time_left = time_in_sight(query).max(now - query.started);
+        let time_left = time_in_sight(query, self.pool.capacity().cores).max(now - query.started);
         for (number, loss_per_second) in expected_losses(query, hazard) {
             let stage = query.stages.get_mut(&number).expect("it has just been listed");
             let is_saving = !stage.ledger.due.is_disjoint(&stage.ledger.unstored);
@@ -50,10 +50,10 @@ impl Scheduler {
     }
 }
 
-/// How long the tasks that wait will take, at the present pace.
-fn time_in_sight(query: &Query) -> Duration {
+/// How long the tasks that wait would take on all of the `cores`.
+fn time_in_sight(query: &Query, cores: u32) -> Duration {
     let work = |stage: &Stage| stage.mean_elapsed().unwrap_or_default() * stage.waiting_tasks();
-    query.stages.values().map(work).sum::<Duration>() / query.running.max(1)
+    query.stages.values().map(work).sum::<Duration>() / cores.max(1)
 }
 
 /// For each needed stage that has winners which no checkpoint covers: the work that they are expected to cost in
