@@ -8,6 +8,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Int64Type};
 use bytes::Bytes;
+use crossdock_batch::{BatchStream, from_flat};
 use crossdock_coordinator::{Coordinator, CoordinatorConfig, Pinned, QueryControl, Results, Tuning};
 use crossdock_exchange::{Destination, Exchange, Log, Writer, spool};
 use crossdock_operators::{KeyFilters, Leaves};
@@ -50,6 +51,8 @@ pub fn config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
         checkpoint_file: crossdock_resources::CheckpointFile::open(folder.path()).unwrap(),
         stores: vec![store.url()],
         client_memory_bytes: 8 << 30,
+        max_queries: 1000,
+        reuses_results: false,
         secret: TestStore::secret(),
         spool_limit_bytes: Some(1 << 30),
     }
@@ -303,7 +306,7 @@ impl Puppet {
                 resources.clone(),
             )?;
             crossdock_operators::execute(&fragment, leaves, &resources)?
-                .try_for_each(|batch| writer.write(&batch?))?;
+                .try_for_each(|batch| writer.write(&batch?.flatten()?))?;
             writer.finish()
         };
         tokio::task::spawn_blocking(work).await.unwrap()
@@ -378,7 +381,7 @@ struct Exchanges {
 }
 
 impl Leaves for Exchanges {
-    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
+    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<BatchStream> {
         let Source::Output { selection, subdivision: None } = &self.task.sources[&source] else {
             unreachable!()
         };
@@ -388,17 +391,17 @@ impl Leaves for Exchanges {
             input.clone(),
             selection,
         )?;
-        Ok(crossdock_exchange::read(
+        Ok(from_flat(crossdock_exchange::read(
             source,
             types,
             Exchange::new(self.storage.clone()),
             self.resources.clone(),
-        ))
+        )))
     }
 
     /// Every scan finds one row, which holds 7.
-    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<Batches> {
-        Ok(Box::new(std::iter::once(Ok(seven()))))
+    fn scan(&self, _: &Scan, _: KeyFilters) -> Result<BatchStream> {
+        Ok(Box::new(std::iter::once(Ok(seven().into()))))
     }
 
     fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::{cast, concat_batches};
 use arrow::datatypes::{DataType, Int64Type};
+use crossdock_batch::{BatchStream, flattened, from_flat};
 use crossdock_exchange::{Destination, Exchange, Log};
 use crossdock_operators::{KeyFilters, Leaves, execute};
 use crossdock_plan::*;
@@ -142,6 +143,7 @@ impl Tables {
             }) {
                 break;
             }
+            crossdock_expression::seed_draws(number.into());
             let portion = stage.portion(number);
             let task = Task::decode(&stage.plan().encode().unwrap(), &portion.encode().unwrap()).unwrap();
             assert_eq!(task, stage.plan().with(portion), "a task changed on the wire");
@@ -176,7 +178,7 @@ impl Tables {
         outputs: &Outputs,
     ) -> Batches {
         let leaves = TaskLeaves { tables: self.clone(), sources, outputs: outputs.clone() };
-        execute(fragment, Arc::new(leaves), &resources()).unwrap()
+        flattened(execute(fragment, Arc::new(leaves), &resources()).unwrap())
     }
 
     /// A split's byte range stands for its rows.
@@ -204,22 +206,24 @@ struct TaskLeaves {
 }
 
 impl Leaves for TaskLeaves {
-    fn scan(&self, scan: &Scan, _: KeyFilters) -> Result<Batches> {
+    fn scan(&self, scan: &Scan, _: KeyFilters) -> Result<BatchStream> {
         let Source::Files(splits) = self.sources[&scan.source].clone() else { panic!("a scan needs files") };
-        let table = self.tables.0[&scan.source].clone();
+        let number = scan.table.name[1..].parse().unwrap();
+        let columns: Vec<_> = scan.columns.iter().map(|column| column.field_id as usize).collect();
+        let table = self.tables.0[&SourceId(number)].project(&columns).unwrap();
         Ok(Box::new(
             splits
                 .into_iter()
-                .map(move |split| Ok(table.slice(split.range.start as usize, split.rows as usize))),
+                .map(move |split| Ok(table.slice(split.range.start as usize, split.rows as usize).into())),
         ))
     }
 
-    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<Batches> {
+    fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<BatchStream> {
         let Source::Output { selection, subdivision } = self.sources[&source].clone() else {
             panic!("an exchange reads an output")
         };
         let rows = self.outputs.read(&selection, types);
-        Ok(crossdock_exchange::keep_subdivision(rows, subdivision))
+        Ok(from_flat(crossdock_exchange::keep_subdivision(rows, subdivision)))
     }
 
     fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {
