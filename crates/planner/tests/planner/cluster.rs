@@ -143,6 +143,7 @@ impl Tables {
             }) {
                 break;
             }
+            crossdock_expression::seed_draws(number.into());
             let portion = stage.portion(number);
             let task = Task::decode(&stage.plan().encode().unwrap(), &portion.encode().unwrap()).unwrap();
             assert_eq!(task, stage.plan().with(portion), "a task changed on the wire");
@@ -207,7 +208,9 @@ struct TaskLeaves {
 impl Leaves for TaskLeaves {
     fn scan(&self, scan: &Scan, _: KeyFilters) -> Result<BatchStream> {
         let Source::Files(splits) = self.sources[&scan.source].clone() else { panic!("a scan needs files") };
-        let table = self.tables.0[&scan.source].clone();
+        let number = scan.table.name[1..].parse().unwrap();
+        let columns: Vec<_> = scan.columns.iter().map(|column| column.field_id as usize).collect();
+        let table = self.tables.0[&SourceId(number)].project(&columns).unwrap();
         Ok(Box::new(
             splits
                 .into_iter()
