@@ -39,6 +39,12 @@ impl From<RecordBatch> for Batch {
     }
 }
 
+impl From<&RecordBatch> for Batch {
+    fn from(batch: &RecordBatch) -> Self {
+        batch.clone().into()
+    }
+}
+
 impl Batch {
     /// The row count is explicit because a batch may have no columns, as under `count(*)`.
     pub fn new(schema: &SchemaRef, columns: Vec<Column>, rows: usize) -> Self {

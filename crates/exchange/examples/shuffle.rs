@@ -6,6 +6,7 @@
 //!
 //! The first column is the key. Parquet decoding is timed apart and left out.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,9 +14,12 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, Schema, UInt32Type};
 use clap::Parser;
-use crossdock_exchange::{Destination, Exchange, Writer, read};
+use crossdock_batch::{Batch, Column, Entries, Integers, Templated};
+use crossdock_exchange::{Destination, Exchange, Writer, read_encoded};
 use crossdock_plan::{BATCH_ROWS, Partitioning};
 use crossdock_protocol::messages::Placement;
 use crossdock_protocol::{Epoch, Manifest, QueryId};
@@ -50,6 +54,9 @@ struct Options {
     threads: usize,
     #[arg(long, default_value_t = 400)]
     memory_mib: usize,
+    /// Gives the writer flat arrays, and not the encodings that a scan would.
+    #[arg(long)]
+    flat: bool,
 }
 
 /// A file, and some of its row groups.
@@ -87,23 +94,45 @@ fn main() -> Result<()> {
             resources(),
         )?;
         for batch in batches.build()? {
-            let batch = batch?;
-            timer.time(|| writer.write(&batch))?;
+            let batch = if options.flat { batch?.into() } else { encoded(&batch?)? };
+            timer.time(|| writer.write(batch))?;
         }
         Ok(timer.time(|| writer.finish())?)
     })?;
     let segments = || manifests.iter().flat_map(|manifest| &manifest.segments);
     let rows_read = phase("read", options.threads, options.partitions as usize, |number, timer| {
         let pieces = segments().filter_map(|segment| segment.piece(number..number + 1)).collect();
-        let batches = read(pieces, None, &types, Exchange::new(storage.clone()), resources());
-        timer.time(|| batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64>>())
+        let batches = read_encoded(pieces, None, &types, Exchange::new(storage.clone()), resources());
+        timer.time(|| batches.map(|batch| Ok(batch?.rows() as u64)).sum::<Result<u64>>())
     })?;
     let (rows, bytes): (u64, u64) =
         (manifests.iter().map(Manifest::rows).sum(), manifests.iter().map(Manifest::bytes).sum());
     ensure!(rows_read.iter().sum::<u64>() == rows, "rows were lost");
     let (gigabytes, each) = (bytes as f64 / 1e9, bytes as f64 / rows as f64);
-    println!("{rows} rows, {gigabytes:.2} GB, {each:.1} bytes a row, {} segments", segments().count());
+    println!("{rows} rows, {gigabytes:.2} GB, {each:.2} bytes a row, {} segments", segments().count());
     Ok(())
+}
+
+fn encoded(batch: &RecordBatch) -> Result<Batch> {
+    let columns = batch.columns().iter().map(encoded_column).collect::<Result<_>>()?;
+    Ok(Batch::new(batch.schema_ref(), columns, batch.num_rows()))
+}
+
+fn encoded_column(array: &ArrayRef) -> Result<Column> {
+    if let Some(integers) = Integers::of(array) {
+        return Ok(Column::narrow(array.data_type().clone(), integers.narrowest()));
+    }
+    let Some(strings) = array.as_string_view_opt() else { return Ok(array.clone().into()) };
+    if let Some(serials) = Templated::of(strings) {
+        return Ok(Column::Templated(serials));
+    }
+    if strings.iter().take(256).collect::<HashSet<_>>().len() > 64 {
+        return Ok(array.clone().into());
+    }
+    let coded = cast(array, &DataType::Dictionary(DataType::UInt32.into(), DataType::Utf8.into()))?;
+    let (codes, entries) = coded.as_dictionary::<UInt32Type>().clone().into_parts();
+    let entries = Entries::new(cast(&entries, &DataType::Utf8View)?.into());
+    Ok(Column::dictionary(entries, codes.values().clone(), codes.nulls().cloned()))
 }
 
 fn splits(options: &Options) -> Result<Vec<Split>> {

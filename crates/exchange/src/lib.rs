@@ -28,7 +28,7 @@ use std::time::Duration;
 pub use copies::Copies;
 use crossdock_storage::{Priority, Storage};
 pub use peers::Peers;
-pub use reader::read;
+pub use reader::{read, read_encoded};
 pub use regions::RegionStore;
 pub use requests::serve;
 pub use writer::{Destination, FENCE_BYTES, Writer};

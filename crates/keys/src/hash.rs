@@ -3,6 +3,7 @@
 use arrow::array::{Array, ArrayRef, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowNativeType, ByteViewType, DataType, Decimal128Type, Float32Type, Float64Type};
+use crossdock_batch::{Column, with_values};
 use crossdock_protocol::Result;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,15 +16,53 @@ const NULL: u64 = 0x6c62_272e_07bb_0142;
 /// Keys that are not distinct get the same hash, even as integers or floats of different widths.
 /// Hashes under different seeds are unrelated, so rows that one seed put together, another spreads.
 pub fn hash_columns(columns: &[ArrayRef], seed: u64, hashes: &mut Vec<u64>) -> Result<()> {
-    hashes.clear();
-    hashes.resize(columns.first().map_or(0, |column| column.len()), mix(seed ^ 0x9e37_79b9_7f4a_7c15));
+    start(columns.first().map_or(0, |column| column.len()), seed, hashes);
+    columns.iter().try_for_each(|column| add_column(&column.clone().into(), hashes))
+}
+
+/// Gives the same hashes as [`hash_columns`] would for the flattened columns.
+pub fn hash_encoded(columns: &[Column], seed: u64, hashes: &mut Vec<u64>) -> Result<()> {
+    start(columns.first().map_or(0, Column::len), seed, hashes);
     columns.iter().try_for_each(|column| add_column(column, hashes))
 }
 
-fn add_column(column: &ArrayRef, hashes: &mut [u64]) -> Result<()> {
+fn start(rows: usize, seed: u64, hashes: &mut Vec<u64>) {
+    hashes.clear();
+    hashes.resize(rows, mix(seed ^ 0x9e37_79b9_7f4a_7c15));
+}
+
+fn add_column(column: &Column, hashes: &mut [u64]) -> Result<()> {
+    add_words(column, Target::Hashes { hashes, nulls: column.nulls().as_ref() })
+}
+
+/// Gives `target` one word for each row, which depends only on the row's value.
+fn add_words(column: &Column, target: Target) -> Result<()> {
+    match column {
+        Column::Narrow(narrow) if column.data_type().is_decimal() => {
+            with_values!(narrow.integers(), |values| {
+                target.add(values.iter().map(|&value| halve(i128::from(value) as u128)));
+            })
+        }
+        Column::Narrow(narrow) => {
+            with_values!(narrow.integers(), |values| target.add(values.iter().map(|&value| value as u64)));
+        }
+        Column::Templated(serials) => {
+            let strings = serials.template().spell_bytes(&serials.numbers().to_i64());
+            target.add(strings.chunks_exact(serials.template().length()).map(xxh3_64));
+        }
+        Column::Dictionary(dictionary) if dictionary.entries().column().len() <= column.len() => {
+            let mut words = Vec::new();
+            add_words(dictionary.entries().column(), Target::Words(&mut words))?;
+            target.add(dictionary.codes().iter().map(|&code| words[code as usize]));
+        }
+        Column::Dictionary(_) => add_words(&column.without_dictionary()?, target)?,
+        Column::Flat(_) | Column::Constant(_) => add_flat_words(&column.flatten()?, target)?,
+    }
+    Ok(())
+}
+
+fn add_flat_words(column: &ArrayRef, target: Target) -> Result<()> {
     use DataType::*;
-    let nulls = column.logical_nulls().filter(|nulls| nulls.null_count() > 0);
-    let target = Target { hashes, nulls: nulls.as_ref() };
     match column.data_type() {
         Boolean => target.add(column.as_boolean().values().iter().map(u64::from)),
         Int8 => target.add_integers::<i8>(column, |value| value as u64),
@@ -62,19 +101,25 @@ fn add_column(column: &ArrayRef, hashes: &mut [u64]) -> Result<()> {
     Ok(())
 }
 
-struct Target<'a> {
-    hashes: &'a mut [u64],
-    nulls: Option<&'a NullBuffer>,
+enum Target<'a> {
+    /// Each row's word is mixed into its hash.
+    Hashes { hashes: &'a mut [u64], nulls: Option<&'a NullBuffer> },
+    /// The words are kept as they are.
+    Words(&'a mut Vec<u64>),
 }
 
 impl Target<'_> {
     fn add(self, words: impl Iterator<Item = u64>) {
+        let (hashes, nulls) = match self {
+            Self::Hashes { hashes, nulls } => (hashes, nulls),
+            Self::Words(kept) => return kept.extend(words),
+        };
         // Nulls are mended afterwards, which leaves a loop that can be vectorised.
-        let null_rows = self.nulls.map(|nulls| !nulls.inner());
+        let null_rows = nulls.map(|nulls| !nulls.inner());
         let null_rows = null_rows.iter().flat_map(|rows| rows.set_indices());
-        let null_hashes: Vec<_> = null_rows.map(|row| (row, mix(self.hashes[row] ^ NULL))).collect();
-        self.hashes.iter_mut().zip(words).for_each(|(hash, word)| *hash = mix(*hash ^ word));
-        null_hashes.into_iter().for_each(|(row, hash)| self.hashes[row] = hash);
+        let null_hashes: Vec<_> = null_rows.map(|row| (row, mix(hashes[row] ^ NULL))).collect();
+        hashes.iter_mut().zip(words).for_each(|(hash, word)| *hash = mix(*hash ^ word));
+        null_hashes.into_iter().for_each(|(row, hash)| hashes[row] = hash);
     }
 
     fn add_integers<T: ArrowNativeType>(self, column: &ArrayRef, widen: impl Fn(T) -> u64) {

@@ -14,7 +14,7 @@ mod prefetch;
 mod variants;
 
 pub use encoder::KeyEncoder;
-pub use hash::hash_columns;
+pub use hash::{hash_columns, hash_encoded};
 pub use jsonb::jsonb_key;
 pub use prefetch::prefetch;
 pub use variants::{has_variants, normalize};

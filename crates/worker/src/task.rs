@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_batch::{BatchStream, from_flat};
+use crossdock_batch::BatchStream;
 use crossdock_exchange::{Destination, Exchange, Writer};
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Scan, Source, SourceId, Task, WriteTarget};
@@ -30,7 +30,7 @@ pub(crate) fn run(assignment: Assignment, clients: Arc<Clients>, resources: &Res
     let leaves = TaskLeaves { attempt, sources, clients, exchange, priority, resources: resources.clone() };
     let rows = crossdock_operators::execute(&fragment, Arc::new(leaves), resources)?;
     for batch in crossdock_operators::check_for_writing(rows, resources) {
-        writer.write(&batch?.flatten()?)?;
+        writer.write(batch?)?;
     }
     writer.finish()
 }
@@ -61,13 +61,13 @@ impl Leaves for TaskLeaves {
             return Err(missing(source));
         };
         let exchange = self.exchange.clone();
-        Ok(from_flat(crossdock_exchange::read(
+        Ok(crossdock_exchange::read_encoded(
             pieces.clone(),
             range.clone(),
             types,
             exchange,
             self.resources.clone(),
-        )))
+        ))
     }
 
     fn fingerprint(&self, source: SourceId) -> Option<u128> {

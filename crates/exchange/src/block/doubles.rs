@@ -7,8 +7,8 @@
 
 use crossdock_protocol::Result;
 
-use super::wire::{Input, put_number};
-use super::{damaged, integers};
+use super::integers;
+use super::wire::{Input, damaged, put_number};
 
 const POWERS_OF_TEN: [f64; 13] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12];
 const SAMPLES: usize = 16;

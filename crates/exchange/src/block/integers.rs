@@ -8,8 +8,8 @@
 use crossdock_protocol::Result;
 
 use super::lane::{self, Packing};
-use super::wire::{Input, put_signed};
-use super::{damaged, runs};
+use super::runs;
+use super::wire::{Input, damaged, put_signed};
 
 /// Delta encoding is judged by this many values from the middle of a block.
 const TRIAL_VALUES: usize = 32;

@@ -3,17 +3,18 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, UInt32Array, make_array, new_empty_array};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, UInt32Array, make_array, new_empty_array};
 use arrow::buffer::NullBuffer;
 use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, SchemaRef};
 use arrow::ipc::{reader::StreamReader, writer::StreamWriter};
+use crossdock_batch::Column;
 use crossdock_plan::{batch_of, schema_of};
 use crossdock_protocol::Result;
 
-use super::column::{Validity, ValueDecoder, ValueEncoder};
-use super::damaged;
-use super::wire::{Input, put_number};
+use super::records::FieldValues;
+use super::values::{BlockFields, Validity, ValueDecoder, ValueEncoder};
+use super::wire::{Input, damaged, put_number};
 
 pub fn encoder(data_type: &DataType) -> Box<dyn ValueEncoder> {
     Box::new(Arrays::of(data_type))
@@ -31,12 +32,13 @@ pub fn decoded_bytes(array: &ArrayRef) -> usize {
 struct Arrays {
     schema: SchemaRef,
     arrays: Vec<ArrayRef>,
+    rows: usize,
     bytes: usize,
 }
 
 impl Arrays {
     fn of(data_type: &DataType) -> Self {
-        Self { schema: schema_of([data_type.clone()]), arrays: Vec::new(), bytes: 0 }
+        Self { schema: schema_of([data_type.clone()]), arrays: Vec::new(), rows: 0, bytes: 0 }
     }
 
     fn joined(&self) -> Result<ArrayRef> {
@@ -46,8 +48,8 @@ impl Arrays {
         }
     }
 
-    fn stream_of(&self, all: &ArrayRef, rows: &[u32]) -> Result<Vec<u8>> {
-        let array = own_strings(take(all, &UInt32Array::from(rows.to_vec()), None)?)?;
+    fn stream_of(&self, all: &ArrayRef, rows: &[i64]) -> Result<Vec<u8>> {
+        let array = own_strings(take(all, &Int64Array::from(rows.to_vec()), None)?)?;
         let mut writer = StreamWriter::try_new(Vec::new(), &self.schema)?;
         writer.write(&batch_of(&self.schema, vec![array], rows.len())?)?;
         Ok(writer.into_inner()?)
@@ -55,22 +57,29 @@ impl Arrays {
 }
 
 impl ValueEncoder for Arrays {
-    fn push(&mut self, array: &ArrayRef, _: Option<&NullBuffer>) -> Result<()> {
-        let array = compact(array)?;
+    /// The field is the row's number among the arrays.
+    fn fields(&self) -> usize {
+        1
+    }
+
+    fn push(&mut self, column: &Column, _: Option<&NullBuffer>, fields: &mut Vec<FieldValues>) -> Result<()> {
+        let array = compact(&column.flatten()?)?;
+        fields.push(FieldValues::of(Vec::from_iter((self.rows as i64..).take(array.len())), None));
+        self.rows += array.len();
         self.bytes += array.get_array_memory_size();
         self.arrays.push(array);
         Ok(())
     }
 
-    fn prepare(&mut self, _: usize) -> Result<()> {
+    fn prepare(&mut self) -> Result<()> {
         if self.arrays.len() != 1 {
             self.arrays = vec![self.joined()?];
         }
         Ok(())
     }
 
-    fn write(&mut self, rows: &[u32], output: &mut Vec<u8>) -> Result<()> {
-        let stream = self.stream_of(&self.arrays[0], rows)?;
+    fn write(&mut self, mut fields: BlockFields, output: &mut Vec<u8>) -> Result<()> {
+        let stream = self.stream_of(&self.arrays[0], fields.get(0))?;
         put_number(output, stream.len() as u64);
         output.extend_from_slice(&stream);
         Ok(())
@@ -78,6 +87,7 @@ impl ValueEncoder for Arrays {
 
     fn clear(&mut self) {
         self.arrays.clear();
+        self.rows = 0;
         self.bytes = 0;
     }
 
@@ -101,10 +111,10 @@ impl ValueDecoder for Arrays {
         Ok(length)
     }
 
-    fn finish(&mut self, _: Option<NullBuffer>) -> Result<ArrayRef> {
+    fn finish(&mut self, _: Option<NullBuffer>) -> Result<Column> {
         let all = self.joined();
         self.arrays.clear();
-        all
+        all.map(Column::Flat)
     }
 }
 

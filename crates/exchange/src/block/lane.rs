@@ -9,12 +9,9 @@
 
 use crossdock_protocol::Result;
 
-use super::damaged;
 use super::skewed::{self, Classes};
-use super::wire::{Input, put_number, put_signed};
+use super::wire::{Input, SLACK_BYTES, damaged, put_number, put_signed};
 
-/// Values are moved with 8-byte loads and stores, so a block ends with this much padding.
-pub const SLACK_BYTES: usize = 8;
 /// A wider value might not fit one load, at a bit offset of up to 7. It takes all 64 bits instead.
 pub const WIDEST_PACKED: u32 = 56;
 const STEP_SAMPLES: usize = 16;
@@ -93,7 +90,7 @@ impl Packing {
         put_signed(output, base);
         put_number(output, step.value);
         match classes {
-            Some(classes) => classes.write(codes, output),
+            Some(classes) => classes.write(codes, width, output),
             None => pack(codes, width, output),
         }
     }
@@ -127,16 +124,22 @@ pub fn pack(codes: &[u64], width: u32, output: &mut Vec<u8>) {
 fn pack_groups<const GROUP: usize>(codes: &[u64], width: u32, packed: &mut [u8]) {
     let join = |codes: &[u64]| codes.iter().rev().fold(0, |word, &code| (word << width) | code);
     let (groups, rest) = codes.as_chunks::<GROUP>();
-    let (mut pending, mut pending_bits, mut position) = (0, 0, 0);
-    for group in groups {
-        pending |= join(group) << pending_bits;
-        packed[position..position + 8].copy_from_slice(&pending.to_le_bytes());
-        pending_bits += width * GROUP as u32;
-        position += pending_bits as usize / 8;
-        pending >>= pending_bits & !7;
-        pending_bits &= 7;
-    }
-    packed[position..position + 8].copy_from_slice(&(pending | join(rest) << pending_bits).to_le_bytes());
+    let words = groups.iter().map(|group| (join(group), u64::from(width) * GROUP as u64));
+    concatenate(words.chain([(join(rest), 0)]), packed);
+}
+
+/// Writes words one directly after another. Each comes with its width, which is at most [`WIDEST_PACKED`].
+#[inline(always)]
+pub fn concatenate(words: impl Iterator<Item = (u64, u64)>, packed: &mut [u8]) {
+    let mut pending = 0u64;
+    let mut end = 0u64;
+    words.for_each(move |(word, width)| {
+        let byte = end as usize / 8;
+        pending |= word << (end % 8);
+        packed[byte..byte + 8].copy_from_slice(&pending.to_le_bytes());
+        pending >>= (end % 8 + width) & !7;
+        end += width;
+    });
 }
 
 /// Appends the `count` values of a lane.
@@ -156,9 +159,16 @@ pub fn read<T: Copy>(
     let width = u32::from(kind & !SKEWED);
     let value_of = move |code: u64| base.wrapping_add(code.wrapping_mul(step) as i64);
     match step {
-        _ if kind & SKEWED != 0 => skewed::read(input, count, width, values, |code| convert(value_of(code))),
-        1 => unpack(input, count, width, values, |code| convert(base.wrapping_add(code as i64))),
-        _ => unpack(input, count, width, values, |code| convert(value_of(code))),
+        _ if kind & SKEWED != 0 => {
+            let codes = skewed::read(input, count, width)?;
+            match step {
+                1 => values.extend(codes.iter().map(move |&code| convert(base.wrapping_add(code as i64)))),
+                _ => values.extend(codes.iter().map(move |&code| convert(value_of(code)))),
+            }
+            Ok(())
+        }
+        1 => unpack(input, count, width, values, move |code| convert(base.wrapping_add(code as i64))),
+        _ => unpack(input, count, width, values, move |code| convert(value_of(code))),
     }
 }
 

@@ -13,47 +13,42 @@
 //!   Others lose their common prefix, and are then packed as hexadecimal digits or compressed with FSST;
 //! - any other type is Arrow IPC (`ipc`).
 //!
-//! Neither side makes an Arrow array for a block. The encoder picks rows straight from a chunk into
-//! packed form, and the decoder unpacks many blocks into one batch, so small blocks stay cheap.
-//! The same rows, in the same batches and chunks, always give the same bytes.
+//! Neither side makes an Arrow array for a block. The encoder packs a chunk's rows into `records` and picks each
+//! block's from there. The decoder unpacks many blocks into one batch, so small blocks stay cheap, and it leaves integers
+//! narrow, dictionaries coded and serial numbers as numbers.
+//! The same rows, in the same batches, always give the same bytes, in whatever encoding their columns come.
 
 mod column;
 mod doubles;
+mod encoder;
 pub(crate) mod frame;
 mod integers;
 mod ipc;
 mod lane;
 mod numbers;
 mod quotients;
+mod records;
 mod runs;
 mod skewed;
 mod strings;
+mod values;
 mod wire;
 
-use std::ops::Range;
-
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
-use column::{ColumnDecoder, ColumnEncoder};
-use crossdock_plan::batch_of;
-use crossdock_protocol::{Error, ErrorKind, Result};
+use column::ColumnDecoder;
+use crossdock_batch::{Batch, Column};
+use crossdock_protocol::Result;
+pub use encoder::Encoder;
 use frame::{Frame, Place};
 pub use ipc::own_strings;
 pub(crate) use quotients::Partitioner;
-use wire::{Input, Parts};
+pub(crate) use wire::damaged;
+use wire::{Input, SLACK_BYTES};
 
 /// A block gains little from more rows than this. Each doubling saves a bit of a sorted key, and finds more equal keys.
 pub(crate) const EFFICIENT_ROWS: usize = 8192;
-
-/// What a column's encoder is told about its blocks.
-#[derive(Clone, Copy, Default)]
-struct Hints {
-    /// The blocks will cross the network, which makes it worth compressing text.
-    is_sent: bool,
-    /// The column is the key, and all rows of a block are in one of this partitioner's partitions.
-    partitioner: Option<Partitioner>,
-}
 
 /// Appends `batch` to `output`. Only its own rows are written, whatever buffers it shares.
 pub fn encode(batch: &RecordBatch, output: &mut Vec<u8>) -> Result<()> {
@@ -81,92 +76,18 @@ pub fn decode_together(
         }
         decoder.push(&Frame::open(&bytes, Place::NOWHERE)?)?;
     }
-    decoder.finish()
+    decoder.finish()?.flatten().map_err(damaged)
 }
 
 /// What the rows take as Arrow arrays that share nothing, with each other or with other rows.
-pub(crate) fn decoded_bytes(batch: &RecordBatch) -> usize {
-    let bytes_of = |array: &ArrayRef| match array.data_type() {
-        DataType::Utf8View => strings::decoded_bytes(array.as_string_view().views()),
-        DataType::BinaryView => strings::decoded_bytes(array.as_binary_view().views()),
-        DataType::Boolean => array.len(),
-        other => {
-            other.primitive_width().map_or_else(|| ipc::decoded_bytes(array), |width| width * array.len())
-        }
+pub(crate) fn decoded_bytes(columns: &[Column]) -> Result<usize> {
+    let bytes_of = |column: &Column| match column.data_type() {
+        DataType::Utf8View | DataType::BinaryView => strings::decoded_bytes(column),
+        DataType::Boolean => Ok(column.len()),
+        other if let Some(width) = other.primitive_width() => Ok(width * column.len()),
+        _ => Ok(ipc::decoded_bytes(&column.flatten()?)),
     };
-    batch.columns().iter().map(bytes_of).sum()
-}
-
-/// Gathers a chunk of rows, copying them, and then writes them as blocks in any order.
-pub struct Encoder {
-    columns: Vec<ColumnEncoder>,
-    parts: Parts,
-}
-
-impl Encoder {
-    /// For blocks that stay on this machine.
-    pub fn new(schema: &SchemaRef) -> Self {
-        Self::with_hints(schema, |_| Hints::default())
-    }
-
-    /// If a `key` column is given, the rows of each block must all be in one of its partitioner's partitions.
-    pub(crate) fn for_exchange(schema: &SchemaRef, key: Option<(usize, Partitioner)>) -> Self {
-        Self::with_hints(schema, |column| {
-            let partitioner = key.filter(|&(key, _)| key == column).map(|(_, partitioner)| partitioner);
-            Hints { is_sent: true, partitioner }
-        })
-    }
-
-    fn with_hints(schema: &SchemaRef, hints_for: impl Fn(usize) -> Hints) -> Self {
-        let fields = schema.fields().iter().enumerate();
-        let columns = fields.map(|(column, field)| ColumnEncoder::new(field.data_type(), hints_for(column)));
-        Self { columns: columns.collect(), parts: Parts::default() }
-    }
-
-    /// `batch` must have the types that the encoder was made for.
-    pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
-        self.columns.iter_mut().zip(batch.columns()).try_for_each(|(column, array)| column.push(array))
-    }
-
-    /// Buffers are kept from one chunk to the next.
-    pub fn memory_bytes(&self) -> usize {
-        self.columns.iter().map(ColumnEncoder::memory_bytes).sum::<usize>() + self.parts.memory_bytes()
-    }
-
-    /// What the rows take here. They take about as much again at most once encoded.
-    pub(crate) fn staged_bytes(&self) -> usize {
-        self.columns.iter().map(ColumnEncoder::staged_bytes).sum()
-    }
-
-    /// The size of a block of these rows. Call it only after the last push.
-    pub(crate) fn measure(&mut self, rows: &[u32]) -> Result<usize> {
-        self.write_parts(&[rows])?;
-        Ok(self.parts.bytes())
-    }
-
-    /// Rows are picked at random, so one column at a time, while it is in cache.
-    fn write_parts(&mut self, blocks: &[&[u32]]) -> Result<()> {
-        self.parts.clear();
-        for column in &mut self.columns {
-            column.prepare(blocks.len())?;
-            self.parts.add_column(blocks, |rows, output| column.write(rows, output))?;
-        }
-        Ok(())
-    }
-
-    /// Appends one block for each list of row numbers, says where each lies, and forgets the rows.
-    pub fn encode(&mut self, blocks: &[&[u32]], output: &mut Vec<u8>) -> Result<Vec<Range<usize>>> {
-        self.write_parts(blocks)?;
-        self.columns.iter_mut().for_each(ColumnEncoder::clear);
-        output.reserve(self.parts.bytes() + blocks.len() * (frame::HEADER_BYTES + lane::SLACK_BYTES));
-        let assemble = |(number, rows): (usize, &&[u32])| {
-            let start = frame::begin(output);
-            self.parts.of_block(number, blocks.len()).for_each(|part| output.extend_from_slice(part));
-            output.extend_from_slice(&[0; lane::SLACK_BYTES]);
-            frame::end(output, start, rows.len())
-        };
-        blocks.iter().enumerate().map(assemble).collect()
-    }
+    columns.iter().map(bytes_of).sum()
 }
 
 /// Gathers blocks into one batch. It is of no use after an error.
@@ -189,7 +110,7 @@ impl Decoder {
             self.bytes += column.push(&mut input, frame.rows)?;
         }
         self.rows += frame.rows;
-        if input.0.len() == lane::SLACK_BYTES { Ok(()) } else { Err(damaged("it has other columns")) }
+        if input.0.len() == SLACK_BYTES { Ok(()) } else { Err(damaged("it has other columns")) }
     }
 
     pub fn rows(&self) -> usize {
@@ -200,13 +121,9 @@ impl Decoder {
         self.bytes
     }
 
-    pub fn finish(&mut self) -> Result<RecordBatch> {
+    pub fn finish(&mut self) -> Result<Batch> {
         let columns = self.columns.iter_mut().map(ColumnDecoder::finish).collect::<Result<_>>()?;
         self.bytes = 0;
-        batch_of(&self.schema, columns, std::mem::take(&mut self.rows)).map_err(damaged)
+        Ok(Batch::new(&self.schema, columns, std::mem::take(&mut self.rows)))
     }
-}
-
-pub(crate) fn damaged(reason: impl std::fmt::Display) -> Error {
-    ErrorKind::Corrupt.with(format!("a block is damaged: {reason}"))
 }

@@ -3,15 +3,17 @@
 //! that fits 64 bits costs no more than an integer.
 
 use arrow::array::{Array, ArrayData, ArrayRef, AsArray, make_array};
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::buffer::{Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
+use crossdock_batch::{Column, Integers, Values, flags_of, is_narrowable};
 use crossdock_protocol::Result;
 
-use super::column::{Validity, ValueDecoder, ValueEncoder};
 use super::doubles::{self, Decimals};
+use super::integers;
 use super::quotients::{self, Partitioner};
-use super::wire::{Growing, Input, capacity_bytes};
-use super::{Hints, damaged, integers};
+use super::records::FieldValues;
+use super::values::{BlockFields, Hints, Validity, ValueDecoder, ValueEncoder};
+use super::wire::{Growing, Input, damaged, digits_of};
 
 const PLAIN: u8 = 0;
 const QUOTIENTS: u8 = 1;
@@ -20,9 +22,7 @@ const DOUBLES: u8 = 2;
 /// `None` for a type that is not ours. The same goes for [`decoder`].
 pub fn encoder(data_type: &DataType, hints: Hints) -> Option<Box<dyn ValueEncoder>> {
     let widen: Widen = match (width_of(data_type)?, data_type.is_unsigned_integer()) {
-        _ if *data_type == DataType::Boolean => {
-            |array, values| values.add(|| array.as_boolean().values().iter().map(i64::from))
-        }
+        _ if *data_type == DataType::Boolean => |array| digits_of(array.as_boolean().values()).into(),
         (1, true) => widen::<u8>,
         (2, true) => widen::<u16>,
         (4, true) => widen::<u32>,
@@ -30,27 +30,24 @@ pub fn encoder(data_type: &DataType, hints: Hints) -> Option<Box<dyn ValueEncode
         (2, false) => widen::<i16>,
         (4, false) => widen::<i32>,
         (8, _) => widen::<i64>,
-        _ => return Some(Box::new(WideEncoder::default())),
+        _ => return Some(Box::new(WideEncoder)),
     };
     let is_double = *data_type == DataType::Float64;
-    Some(Box::new(NarrowEncoder {
-        widen,
-        is_double,
-        partitioner: hints.partitioner,
-        values: Staged::default(),
-    }))
+    Some(Box::new(NarrowEncoder { widen, is_double, partitioner: hints.partitioner }))
 }
 
 pub fn decoder(data_type: &DataType) -> Option<Box<dyn ValueDecoder>> {
-    fn of<T: Native>(data_type: &DataType) -> Box<dyn ValueDecoder> {
-        Box::new(NumberDecoder::<T> { data_type: data_type.clone(), values: Growing::default() })
+    fn of<T: ArrowNativeType>(data_type: &DataType) -> Box<dyn ValueDecoder> {
+        Box::new(NarrowDecoder::<T> { data_type: data_type.clone(), values: Growing::default() })
     }
     Some(match width_of(data_type)? {
         1 => of::<i8>(data_type),
         2 => of::<i16>(data_type),
         4 => of::<i32>(data_type),
         8 => of::<i64>(data_type),
-        _ => of::<i128>(data_type),
+        _ => {
+            Box::new(WideDecoder { data_type: data_type.clone(), low: Growing::default(), high: Vec::new() })
+        }
     })
 }
 
@@ -62,91 +59,55 @@ fn width_of(data_type: &DataType) -> Option<usize> {
     }
 }
 
-type Widen = fn(&ArrayRef, &mut Staged);
+type Widen = fn(&ArrayRef) -> Values;
 
 /// An interval of days and milliseconds is aligned only as its halves are, hence the bytes.
-fn widen<T: bytemuck::Pod + Into<i64>>(array: &ArrayRef, values: &mut Staged) {
+fn widen<T: bytemuck::Pod + Into<i64>>(array: &ArrayRef) -> Values {
     let data = array.to_data();
-    let natives = || bytes_of(&data, size_of::<T>()).chunks_exact(size_of::<T>());
-    values.add(|| natives().map(|bytes| bytemuck::pod_read_unaligned::<T>(bytes).into()));
+    let natives = bytes_of(&data, size_of::<T>()).chunks_exact(size_of::<T>());
+    Vec::<i64>::from_iter(natives.map(|bytes| bytemuck::pod_read_unaligned::<T>(bytes).into())).into()
 }
 
 fn bytes_of(data: &ArrayData, width: usize) -> &[u8] {
     &data.buffers()[0][data.offset() * width..][..data.len() * width]
 }
 
-/// The values of a chunk. They outgrow a core's cache, so they take 32 bits each for as long as all fit.
-#[derive(Default)]
-struct Staged {
-    small: Vec<i32>,
-    large: Vec<i64>,
-    /// Stays set from one chunk to the next.
-    is_large: bool,
-    /// The values of the block being written.
-    gathered: Vec<i64>,
-}
-
-impl Staged {
-    fn len(&self) -> usize {
-        self.small.len() + self.large.len()
-    }
-
-    fn add<I: Iterator<Item = i64>>(&mut self, values: impl Fn() -> I) {
-        if !self.is_large {
-            let start = self.len();
-            let mut misfits = 0;
-            self.small.extend(values().map(|value| {
-                misfits |= value.wrapping_sub(i32::MIN.into()) as u64 >> 32;
-                value as i32
-            }));
-            if misfits == 0 {
-                return;
-            }
-            self.large = std::mem::take(&mut self.small)[..start].iter().map(|&value| value.into()).collect();
-            self.is_large = true;
-        }
-        self.large.extend(values());
-    }
-
-    fn gather(&mut self, rows: &[u32]) -> &mut Vec<i64> {
-        let (small, large) = (self.small.as_slice(), self.large.as_slice());
-        self.gathered.clear();
-        match self.is_large {
-            true => self.gathered.extend(rows.iter().map(move |&row| large[row as usize])),
-            false => self.gathered.extend(rows.iter().map(move |&row| i64::from(small[row as usize]))),
-        }
-        &mut self.gathered
-    }
-
-    fn clear(&mut self) {
-        self.small.clear();
-        self.large.clear();
-    }
-
-    fn staged_bytes(&self) -> usize {
-        size_of_val(&self.small[..]) + size_of_val(&self.large[..])
-    }
-
-    fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.small) + capacity_bytes(&self.large) + capacity_bytes(&self.gathered)
-    }
+/// The values of a column that is narrow, or could be.
+fn narrow_values(column: &Column, nulls: Option<&NullBuffer>) -> Option<FieldValues> {
+    let integers = column.integers()?;
+    Some(match column {
+        // These bounds have just been measured.
+        Column::Flat(_) => FieldValues::Varying(integers),
+        _ => FieldValues::of(integers.values().clone(), nulls),
+    })
 }
 
 struct NarrowEncoder {
     widen: Widen,
     is_double: bool,
     partitioner: Option<Partitioner>,
-    values: Staged,
 }
 
 impl ValueEncoder for NarrowEncoder {
-    fn push(&mut self, array: &ArrayRef, _: Option<&NullBuffer>) -> Result<()> {
-        (self.widen)(array, &mut self.values);
+    fn fields(&self) -> usize {
+        1
+    }
+
+    fn push(
+        &mut self,
+        column: &Column,
+        nulls: Option<&NullBuffer>,
+        fields: &mut Vec<FieldValues>,
+    ) -> Result<()> {
+        fields.push(match narrow_values(column, nulls) {
+            Some(values) => values,
+            None => FieldValues::of((self.widen)(&column.flatten()?), nulls),
+        });
         Ok(())
     }
 
-    fn write(&mut self, rows: &[u32], output: &mut Vec<u8>) -> Result<()> {
-        let values = self.values.gather(rows);
+    fn write(&mut self, mut fields: BlockFields, output: &mut Vec<u8>) -> Result<()> {
+        let values = fields.get(0);
         if let Some(partitioner) = self.partitioner {
             output.push(QUOTIENTS);
             partitioner.write(values, output);
@@ -161,63 +122,41 @@ impl ValueEncoder for NarrowEncoder {
         }
         Ok(())
     }
-
-    fn clear(&mut self) {
-        self.values.clear();
-    }
-
-    fn staged_bytes(&self) -> usize {
-        self.values.staged_bytes()
-    }
-
-    fn memory_bytes(&self) -> usize {
-        self.values.memory_bytes()
-    }
 }
 
 /// A value is `low + (high << 64)`, with both halves signed.
-#[derive(Default)]
-struct WideEncoder {
-    low: Staged,
-    /// Only up to the last batch in which any was not zero.
-    high: Vec<i64>,
-}
+struct WideEncoder;
 
 impl ValueEncoder for WideEncoder {
-    fn push(&mut self, array: &ArrayRef, _: Option<&NullBuffer>) -> Result<()> {
-        let data = array.to_data();
-        let halves =
-            || bytes_of(&data, 16).as_chunks().0.iter().map(|&bytes| split(i128::from_ne_bytes(bytes)));
-        if halves().fold(0, |any, (_, high)| any | high) != 0 {
-            self.high.resize(self.low.len(), 0);
-            self.high.extend(halves().map(|(_, high)| high));
+    fn fields(&self) -> usize {
+        2
+    }
+
+    fn push(
+        &mut self,
+        column: &Column,
+        nulls: Option<&NullBuffer>,
+        fields: &mut Vec<FieldValues>,
+    ) -> Result<()> {
+        if let Some(low) = narrow_values(column, nulls) {
+            fields.extend([low, FieldValues::Constant(0)]);
+            return Ok(());
         }
-        self.low.add(|| halves().map(|(low, _)| low));
+        let data = column.flatten()?.to_data();
+        let halves = bytes_of(&data, 16).as_chunks().0.iter().map(|&bytes| split(i128::from_ne_bytes(bytes)));
+        let (low, high): (Vec<i64>, Vec<i64>) = halves.unzip();
+        fields.extend([low, high].map(|half| FieldValues::of(half, nulls)));
         Ok(())
     }
 
-    fn write(&mut self, rows: &[u32], output: &mut Vec<u8>) -> Result<()> {
-        integers::write(self.low.gather(rows), output);
-        let highs = || rows.iter().map(|&row| self.high.get(row as usize).copied().unwrap_or(0));
-        let has_high = !self.high.is_empty() && highs().any(|high| high != 0);
+    fn write(&mut self, mut fields: BlockFields, output: &mut Vec<u8>) -> Result<()> {
+        integers::write(fields.get(0), output);
+        let has_high = fields.constant(1) != Some(0);
         output.push(has_high.into());
         if has_high {
-            integers::write(&mut highs().collect(), output);
+            integers::write(fields.get(1), output);
         }
         Ok(())
-    }
-
-    fn clear(&mut self) {
-        self.low.clear();
-        self.high.clear();
-    }
-
-    fn staged_bytes(&self) -> usize {
-        self.low.staged_bytes() + size_of_val(&self.high[..])
-    }
-
-    fn memory_bytes(&self) -> usize {
-        self.low.memory_bytes() + capacity_bytes(&self.high)
     }
 }
 
@@ -226,71 +165,86 @@ fn split(value: i128) -> (i64, i64) {
     (low, ((value >> 64) as i64).wrapping_sub(low >> 63))
 }
 
-trait Native: ArrowNativeType {
-    fn unpack(input: &mut Input, rows: usize, values: &mut Vec<Self>) -> Result<()>;
-}
-
-macro_rules! narrow {
-    ($($native:ty),*) => {$(
-        impl Native for $native {
-            fn unpack(input: &mut Input, rows: usize, values: &mut Vec<Self>) -> Result<()> {
-                read_narrow(input, rows, values, |value| value as Self)
-            }
-        }
-    )*};
-}
-
-narrow!(i8, i16, i32, i64);
-
-impl Native for i128 {
-    fn unpack(input: &mut Input, rows: usize, values: &mut Vec<Self>) -> Result<()> {
-        let start = values.len();
-        integers::read(input, rows, values, i128::from)?;
-        if input.byte()? != 0 {
-            for (value, high) in values[start..].iter_mut().zip(integers::read_new(input, rows)?) {
-                *value = value.wrapping_add(i128::from(high) << 64);
-            }
-        }
-        Ok(())
-    }
-}
-
-fn read_narrow<T: Copy>(
-    input: &mut Input,
-    rows: usize,
-    values: &mut Vec<T>,
-    convert: impl Fn(i64) -> T,
-) -> Result<()> {
-    match input.byte()? {
-        PLAIN => integers::read(input, rows, values, convert),
-        QUOTIENTS => quotients::read(input, rows, values, convert),
-        DOUBLES => doubles::read(input, rows, values, convert),
-        _ => Err(damaged("numbers have an unknown encoding")),
-    }
-}
-
-struct NumberDecoder<T> {
+struct NarrowDecoder<T> {
     data_type: DataType,
     values: Growing<T>,
 }
 
-impl<T: Native> ValueDecoder for NumberDecoder<T> {
+impl<T: ArrowNativeType> ValueDecoder for NarrowDecoder<T> {
     fn push(&mut self, input: &mut Input, validity: Validity) -> Result<usize> {
-        T::unpack(input, validity.valid_rows, self.values.get())?;
-        validity.spread(self.values.get());
+        let rows = validity.valid_rows;
+        let values = self.values.get();
+        let truncate = |value: i64| T::usize_as(value as usize);
+        match input.byte()? {
+            PLAIN => integers::read(input, rows, values, truncate)?,
+            QUOTIENTS => quotients::read(input, rows, values, truncate)?,
+            DOUBLES => doubles::read(input, rows, values, truncate)?,
+            _ => return Err(damaged("numbers have an unknown encoding")),
+        }
+        validity.spread(values);
         Ok(validity.rows * size_of::<T>())
     }
 
-    fn finish(&mut self, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+    fn finish(&mut self, nulls: Option<NullBuffer>) -> Result<Column> {
         let values = self.values.finish();
         let rows = values.len();
         let buffer = match self.data_type {
-            DataType::Boolean => {
-                BooleanBuffer::collect_bool(rows, |row| values[row] != T::default()).into_inner()
-            }
+            DataType::Boolean => flags_of(&values, |value| value != T::default()).into_inner(),
             _ => Buffer::from_vec(values),
         };
-        let data = ArrayData::builder(self.data_type.clone()).len(rows).add_buffer(buffer).nulls(nulls);
-        Ok(make_array(data.build().map_err(damaged)?))
+        if !is_narrowable(&self.data_type) {
+            return flat_column(&self.data_type, buffer, rows, nulls);
+        }
+        let values =
+            if size_of::<T>() == 4 { Values::I32(buffer.into()) } else { Values::I64(buffer.into()) };
+        Ok(Column::narrow(self.data_type.clone(), Integers::measured(values, nulls)))
     }
+}
+
+struct WideDecoder {
+    data_type: DataType,
+    low: Growing<i64>,
+    /// It reaches only as far as the last block that had high halves.
+    high: Vec<i64>,
+}
+
+impl ValueDecoder for WideDecoder {
+    fn push(&mut self, input: &mut Input, validity: Validity) -> Result<usize> {
+        let read = |input: &mut Input, half: &mut Vec<i64>| {
+            integers::read(input, validity.valid_rows, half, std::convert::identity)
+                .map(|()| validity.spread(half))
+        };
+        let start = self.low.get().len();
+        read(input, self.low.get())?;
+        if input.byte()? != 0 {
+            self.high.resize(start, 0);
+            read(input, &mut self.high)?;
+        }
+        Ok(validity.rows * size_of::<i128>())
+    }
+
+    fn finish(&mut self, nulls: Option<NullBuffer>) -> Result<Column> {
+        let low = Integers::measured(self.low.finish(), nulls.clone());
+        let mut high = std::mem::take(&mut self.high);
+        if let DataType::Decimal128(precision, _) = self.data_type
+            && high.is_empty()
+            && u128::from(low.bounds().magnitude()) < 10u128.saturating_pow(precision.into())
+        {
+            return Ok(Column::narrow(self.data_type.clone(), low));
+        }
+        high.resize(low.len(), 0);
+        let join = |(&low, high): (&i64, i64)| i128::from(low).wrapping_add(i128::from(high) << 64);
+        let values: Vec<i128> = low.to_i64().iter().zip(high).map(join).collect();
+        flat_column(&self.data_type, Buffer::from_vec(values), low.len(), nulls)
+    }
+}
+
+fn flat_column(
+    data_type: &DataType,
+    values: Buffer,
+    rows: usize,
+    nulls: Option<NullBuffer>,
+) -> Result<Column> {
+    let data = ArrayData::builder(data_type.clone()).len(rows).add_buffer(values).nulls(nulls);
+    Ok(make_array(data.build().map_err(damaged)?).into())
 }

@@ -6,13 +6,13 @@
 //! `log2(count)` bits in each row. Quotient filters store their keys in the same way.
 //!
 //! ```text
-//! count: LEB128, partition: LEB128, the quotients as `integers`
+//! count: LEB128, partition: LEB128, `runs`, the quotients as `integers`
 //! ```
 
 use crossdock_protocol::Result;
 
-use super::wire::{Input, put_number};
-use super::{damaged, integers};
+use super::wire::{Input, damaged, put_number};
+use super::{integers, runs};
 
 /// Flipping this bit turns signed keys into unsigned ones in the same order.
 const SIGN: u64 = 1 << 63;
@@ -26,22 +26,22 @@ pub struct Partitioner {
 
 impl Partitioner {
     /// `None` for fewer than two partitions.
-    pub fn new(count: u16) -> Option<Self> {
+    pub fn new(count: u32) -> Option<Self> {
         (count >= 2)
             .then(|| Self { count: count.into(), reciprocal: ((1u128 << 64) / u128::from(count)) as u64 })
     }
 
     /// The key's partition, and its quotient. Quotients are in the order of their keys.
-    pub fn split(self, key: i64) -> (u16, u64) {
+    pub fn split(self, key: i64) -> (u32, u64) {
         let key = key as u64 ^ SIGN;
         // This is the quotient, or one less.
         let estimate = ((u128::from(key) * u128::from(self.reciprocal)) >> 64) as u64;
         let quotient = estimate + u64::from(key - estimate * self.count >= self.count);
         let remainder = key - quotient * self.count;
-        (self.wrap(remainder + self.rotation(quotient)) as u16, quotient)
+        (self.wrap(remainder + self.rotation(quotient)) as u32, quotient)
     }
 
-    fn join(self, partition: u16, quotient: u64) -> i64 {
+    fn join(self, partition: u32, quotient: u64) -> i64 {
         let remainder = self.wrap(u64::from(partition) + self.count - self.rotation(quotient));
         (quotient.wrapping_mul(self.count).wrapping_add(remainder) ^ SIGN) as i64
     }
@@ -58,12 +58,20 @@ impl Partitioner {
         number.min(number.wrapping_sub(self.count))
     }
 
+    /// About how many bits the keys' quotients take.
+    fn sampled_width(self, keys: &[i64]) -> usize {
+        let distances = keys.iter().step_by(keys.len() / 16 + 1).map(|key| key.abs_diff(keys[0]));
+        (u64::BITS - (distances.max().unwrap_or(0) / self.count).leading_zeros()) as usize
+    }
+
     /// Appends `keys`, which must all be of one partition, and leaves them changed.
     pub fn write(self, keys: &mut Vec<i64>, output: &mut Vec<u8>) {
         let partition = keys.first().map_or(0, |&key| self.split(key).0);
         debug_assert!(keys.iter().all(|&key| self.split(key).0 == partition));
         put_number(output, self.count);
         put_number(output, partition.into());
+        // Runs are found first, so that each is divided and multiplied only once.
+        runs::collapse(keys, self.sampled_width(keys), |left, right| left == right, output);
         // Counting from the quotient of zero keeps the numbers in the lane's header short.
         let origin = self.split(0).1;
         keys.iter_mut().for_each(|key| *key = self.split(*key).1.wrapping_sub(origin) as i64);
@@ -72,14 +80,21 @@ impl Partitioner {
 }
 
 /// Appends `count` keys.
-pub fn read<T>(input: &mut Input, count: usize, keys: &mut Vec<T>, convert: impl Fn(i64) -> T) -> Result<()> {
+pub fn read<T: Copy>(
+    input: &mut Input,
+    count: usize,
+    keys: &mut Vec<T>,
+    convert: impl Fn(i64) -> T,
+) -> Result<()> {
     let partitioner =
-        Partitioner::new(input.number()? as u16).ok_or_else(|| damaged("it has no partitions"))?;
-    let partition = input.number()? as u16;
+        Partitioner::new(input.number()? as u32).ok_or_else(|| damaged("it has no partitions"))?;
+    let partition = input.number()? as u32;
     let origin = partitioner.split(0).1;
     let key_of = |&quotient: &i64| convert(partitioner.join(partition, origin.wrapping_add(quotient as u64)));
-    keys.extend(integers::read_new(input, count)?.iter().map(key_of));
-    Ok(())
+    runs::expand(input, count, keys, |input, count, keys| {
+        keys.extend(integers::read_new(input, count)?.iter().map(key_of));
+        Ok(())
+    })
 }
 
 #[cfg(test)]
@@ -88,7 +103,7 @@ mod tests {
 
     #[test]
     fn every_key_is_recovered_from_its_partition_and_quotient() {
-        for count in [2, 3, 4, 197, 4096, u16::MAX] {
+        for count in [2, 3, 4, 197, 4096, u32::MAX] {
             let partitioner = Partitioner::new(count).unwrap();
             for start in [i64::MIN, -70_000, 1 << 40, i64::MAX - 140_000] {
                 for key in start..=start + 140_000 {
@@ -105,9 +120,9 @@ mod tests {
         for count in [4, 64, 197] {
             let partitioner = Partitioner::new(count).unwrap();
             for stride in [1, 2, 64, 197, 1000, 86_400_000_000, 1 << 32, 1 << 45] {
-                let mut sizes = vec![0; count.into()];
+                let mut sizes = vec![0; count as usize];
                 (0..1000 * i64::from(count))
-                    .for_each(|row| sizes[usize::from(partitioner.split(row * stride).0)] += 1);
+                    .for_each(|row| sizes[partitioner.split(row * stride).0 as usize] += 1);
                 assert!(sizes.iter().all(|size| (850..1150).contains(size)), "{count}, {stride}: {sizes:?}");
             }
         }

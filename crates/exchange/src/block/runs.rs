@@ -1,12 +1,12 @@
 //! Run-length encoding. Sorted rows have runs in their key and in every column that depends on it.
 //!
-//! A byte says whether runs are used. If so, a bitmap follows that marks each run's first value, and
-//! only those values are stored after it.
+//! A byte says whether runs are used. If so, a bitmap follows that marks each value that differs from the next, and
+//! only those values and the last are stored after it.
 
+use crossdock_batch::{flags_of_pairs, set_rows};
 use crossdock_protocol::Result;
 
-use super::damaged;
-use super::wire::{Input, words_of};
+use super::wire::{Input, damaged, keep_rows, put_bitmap, words_of};
 
 const MIN_VALUES: usize = 16;
 /// Runs are judged by this many pairs of neighbours, in `PROBE_GROUPS` places.
@@ -30,24 +30,12 @@ pub fn collapse<T: Copy>(
     if !uses_runs {
         return;
     }
-    let bitmap_start = output.len();
-    let mut previous = values[0];
-    let mut kept = 1;
-    for start in (0..values.len()).step_by(64) {
-        let mut word = u64::from(start == 0);
-        for index in start.max(1)..values.len().min(start + 64) {
-            let value = values[index];
-            let begins_run = !are_equal(previous, value);
-            word |= u64::from(begins_run) << (index - start);
-            // Writing every value, and moving on only for some, avoids a branch that cannot be predicted.
-            values[kept] = value;
-            kept += usize::from(begins_run);
-            previous = value;
-        }
-        output.extend_from_slice(&word.to_le_bytes());
-    }
-    output.truncate(bitmap_start + values.len().div_ceil(8));
-    values.truncate(kept);
+    let last = values.len() - 1;
+    let last_value = values[last];
+    let ends = flags_of_pairs(&values[..last], &values[1..], |value, next| !are_equal(value, next));
+    put_bitmap(output, &ends);
+    keep_rows(values, &set_rows(&ends));
+    values.push(last_value);
 }
 
 /// Out of `PROBES`.
@@ -68,18 +56,23 @@ pub fn expand<T: Copy>(
     if input.byte()? == 0 {
         return read(input, rows, values);
     }
-    let (bitmap, count) = input.bitmap(rows)?;
-    if bitmap.first().is_none_or(|byte| byte & 1 == 0) {
-        return Err(damaged("its runs do not cover its rows"));
-    }
-    let start = values.len();
-    read(input, count, values)?;
-    let firsts = values.split_off(start);
-    let mut begun = 0;
+    let last = rows.checked_sub(1).ok_or_else(|| damaged("it has runs but no rows"))?;
+    let (bitmap, ends) = input.bitmap(last)?;
+    let mut runs = Vec::new();
+    read(input, ends + 1, &mut runs)?;
+    values.reserve(rows);
+    let mut rest = runs.as_slice();
     for (word, first_row) in words_of(bitmap).zip((0..).step_by(64)) {
-        let value = |bit: usize| firsts[begun + (word << (63 - bit)).count_ones() as usize - 1];
-        values.extend((0..(rows - first_row).min(64)).map(value));
-        begun += word.count_ones() as usize;
+        let mut later = word;
+        let mut run = 0;
+        values.extend((0..(last - first_row).min(64)).map(move |_| {
+            let value = rest[run];
+            run += (later & 1) as usize;
+            later >>= 1;
+            value
+        }));
+        rest = &rest[word.count_ones() as usize..];
     }
+    values.push(rest[0]);
     Ok(())
 }

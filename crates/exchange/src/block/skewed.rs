@@ -4,15 +4,17 @@
 //! As in an exponential Golomb code, a value is split into a *class*, which says where its leading one is, and the bits
 //! below that one. Classes are bit-packed apart from those bits, so no value has to wait for the one before to be parsed.
 //!
+//! Only placing bits after other bits is serial. So the values are cut into a few equal parts, as many as fit a word, and
+//! vectorised loops join the bits of the parts' first values, of their second values, and so on.
+//!
 //! ```text
-//! class width: u8, the classes, the length of the rest: LEB128, each value's bits below its leading one
+//! class width: u8, the classes, the length of the rest: LEB128, the joined bits below the leading ones
 //! ```
 
 use crossdock_protocol::Result;
 
-use super::damaged;
-use super::lane::{self, SLACK_BYTES};
-use super::wire::{Input, put_number};
+use super::lane;
+use super::wire::{Input, SLACK_BYTES, damaged, put_number};
 
 const SAMPLES: usize = 32;
 const MAX_CLASS_WIDTH: u32 = 5;
@@ -35,10 +37,9 @@ impl Classes {
         let stride = codes.len() / SAMPLES;
         let samples: [u64; SAMPLES] = std::array::from_fn(|index| codes[index * stride]);
         let cost = |classes: Self| {
-            samples
-                .iter()
-                .map(|&code| classes.class_width + classes.width_of(classes.class_of(code)))
-                .sum::<u32>()
+            let bits =
+                |&code: &u64| u64::from(classes.class_width) + classes.width_of(classes.class_of(code));
+            samples.iter().map(bits).sum::<u64>() as u32
         };
         let candidates = (1..=MAX_CLASS_WIDTH).map(|class_width| Self::new(class_width, width));
         let (best, bits) =
@@ -50,66 +51,88 @@ impl Classes {
         Self { class_width, floor_width: width.saturating_sub((1 << class_width) - 1) }
     }
 
-    fn class_of(self, code: u64) -> u32 {
-        u64::BITS - (code >> self.floor_width).leading_zeros()
+    /// AVX2 cannot count leading zeros, so this reads them from the exponent of a double.
+    fn class_of(self, code: u64) -> u64 {
+        const UNIT: f64 = (1u64 << 52) as f64;
+        let plus_half = f64::from_bits(UNIT.to_bits() | code >> self.floor_width) - (UNIT - 0.5);
+        (plus_half.to_bits() >> 52) - (0.5f64.to_bits() >> 52)
     }
 
     /// How many bits are stored for a code of this class.
-    fn width_of(self, class: u32) -> u32 {
-        self.floor_width + class.saturating_sub(1)
+    fn width_of(self, class: u64) -> u64 {
+        u64::from(self.floor_width) + class - u64::from(class != 0)
     }
 
-    /// Leaves the codes changed.
-    pub fn write(self, codes: &mut [u64], output: &mut Vec<u8>) {
-        let mut low_bits = vec![0; size_of_val(codes) + SLACK_BYTES];
-        let mut pending = 0u64;
-        let mut pending_bits = 0;
-        let mut position = 0;
-        for code in codes.iter_mut() {
-            let class = self.class_of(*code);
-            let width = self.width_of(class);
-            pending |= (*code & ((1 << width) - 1)) << pending_bits;
-            low_bits[position..position + 8].copy_from_slice(&pending.to_le_bytes());
-            pending_bits += width;
-            position += pending_bits as usize / 8;
-            pending >>= pending_bits & !7;
-            pending_bits &= 7;
-            *code = class.into();
+    /// The codes have up to `width` bits. They are left changed.
+    pub fn write(self, codes: &mut [u64], width: u32, output: &mut Vec<u8>) {
+        let part_length = part_length(codes.len(), width);
+        let mut words = vec![0; part_length];
+        let mut word_widths = vec![0; part_length];
+        for part in codes.chunks_mut(part_length) {
+            self.join(part, &mut words, &mut word_widths);
         }
-        let length = position + usize::from(pending_bits > 0);
         output.push(self.class_width as u8);
         lane::pack(codes, self.class_width, output);
+
+        let length = word_widths.iter().sum::<u64>().div_ceil(8) as usize;
         put_number(output, length as u64);
-        output.extend_from_slice(&low_bits[..length]);
+        let start = output.len();
+        output.resize(start + length + SLACK_BYTES, 0);
+        lane::concatenate(words.into_iter().zip(word_widths), &mut output[start..]);
+        output.truncate(start + length);
+    }
+
+    /// Moves each code's low bits to the top of its word, and leaves its class.
+    fn join(self, codes: &mut [u64], words: &mut [u64], word_widths: &mut [u64]) {
+        for ((code, word), word_width) in codes.iter_mut().zip(words).zip(word_widths) {
+            let class = self.class_of(*code);
+            let width = self.width_of(class);
+            *word |= (*code & !(u64::MAX << width)) << *word_width;
+            *word_width += width;
+            *code = class;
+        }
+    }
+
+    /// The inverse of [`Self::join`].
+    fn split(self, classes: &mut [u64], words: &mut [u64]) {
+        for (class, word) in classes.iter_mut().zip(words) {
+            let width = self.width_of(*class);
+            *class = *word & !(u64::MAX << width) | u64::from(*class != 0) << width;
+            *word >>= width;
+        }
     }
 }
 
-/// Appends `count` values, whose codes have up to `width` bits.
-pub fn read<T>(
-    input: &mut Input,
-    count: usize,
-    width: u32,
-    values: &mut Vec<T>,
-    convert: impl Fn(u64) -> T,
-) -> Result<()> {
+fn part_length(count: usize, width: u32) -> usize {
+    count.div_ceil((lane::WIDEST_PACKED / width) as usize).max(1)
+}
+
+/// Returns `count` codes of up to `width` bits.
+pub fn read(input: &mut Input, count: usize, width: u32) -> Result<Vec<u64>> {
     let class_width = u32::from(input.byte()?);
-    if !(1..=MAX_CLASS_WIDTH).contains(&class_width) || width > lane::WIDEST_PACKED {
+    if !(1..=MAX_CLASS_WIDTH).contains(&class_width) || !(1..=lane::WIDEST_PACKED).contains(&width) {
         return Err(damaged("a lane has unknown classes"));
     }
     let classes = Classes::new(class_width, width);
-    let mut class_list = Vec::with_capacity(count + 8);
-    lane::unpack(input, count, class_width, &mut class_list, |class| class as u8)?;
+    let mut codes = Vec::with_capacity(count + 8);
+    lane::unpack(input, count, class_width, &mut codes, std::convert::identity)?;
     let length = input.number()? as usize;
     let low_bits = input.take_with_slack(length)?;
 
+    // Each word starts out as its own width.
+    let mut words = vec![0; part_length(count, width)];
+    for part in codes.chunks(words.len()) {
+        words.iter_mut().zip(part).for_each(|(word, &class)| *word += classes.width_of(class));
+    }
     let mut bit = 0;
-    values.extend(class_list.iter().map(move |&class| {
-        let width = classes.width_of(class.into());
+    for word in &mut words {
         // Only a forged block runs past its end. It gets wrong values, as it could anyway.
         let byte = (bit / 8).min(length);
-        let word = u64::from_le_bytes(low_bits[byte..byte + 8].try_into().expect("eight bytes")) >> (bit % 8);
-        bit += width as usize;
-        convert(word & ((1 << width) - 1) | u64::from(class > 0) << width)
-    }));
-    Ok(())
+        let bits = u64::from_le_bytes(low_bits[byte..byte + 8].try_into().expect("eight bytes")) >> (bit % 8);
+        bit += std::mem::replace(word, bits) as usize;
+    }
+    for part in codes.chunks_mut(words.len()) {
+        classes.split(part, &mut words);
+    }
+    Ok(codes)
 }

@@ -1,50 +1,37 @@
 //! The bytes of a block, as they are put together and taken apart.
 
-use crossdock_protocol::Result;
+use arrow::buffer::BooleanBuffer;
+use crossdock_protocol::{Error, ErrorKind, Result};
 
-use super::damaged;
-use super::lane::SLACK_BYTES;
+/// Values are moved with 8-byte loads and stores, so a block ends with this much padding.
+pub const SLACK_BYTES: usize = 8;
 
-/// What the columns have written for a chunk. Each column adds one part to every block.
-#[derive(Default)]
-pub struct Parts {
-    bytes: Vec<u8>,
-    ends: Vec<usize>,
+pub fn damaged(reason: impl std::fmt::Display) -> Error {
+    ErrorKind::Corrupt.with(format!("a block is damaged: {reason}"))
 }
 
-impl Parts {
-    /// `write` appends the part for a block with the given rows.
-    pub fn add_column(
-        &mut self,
-        blocks: &[&[u32]],
-        mut write: impl FnMut(&[u32], &mut Vec<u8>) -> Result<()>,
-    ) -> Result<()> {
-        for rows in blocks {
-            write(rows, &mut self.bytes)?;
-            self.ends.push(self.bytes.len());
-        }
-        Ok(())
-    }
+/// Appends flags that begin at the start of their buffer, and have only zeros after them.
+pub fn put_bitmap(output: &mut Vec<u8>, flags: &BooleanBuffer) {
+    output.extend_from_slice(&flags.values()[..flags.len().div_ceil(8)]);
+}
 
-    pub fn of_block(&self, number: usize, blocks: usize) -> impl Iterator<Item = &[u8]> {
-        let start_of = |part: usize| part.checked_sub(1).map_or(0, |previous| self.ends[previous]);
-        (number..self.ends.len())
-            .step_by(blocks)
-            .map(move |part| &self.bytes[start_of(part)..self.ends[part]])
+/// Each flag as a zero or a one.
+pub fn digits_of(flags: &BooleanBuffer) -> Vec<i32> {
+    let mut digits = Vec::with_capacity(flags.len() + 64);
+    for half in flags.bit_chunks().iter_padded().flat_map(|word| [word as u32, (word >> 32) as u32]) {
+        digits.extend((0..32).map(|bit| (half >> bit & 1) as i32));
     }
+    digits.truncate(flags.len());
+    digits
+}
 
-    pub fn bytes(&self) -> usize {
-        self.bytes.len()
+/// Keeps only the given rows, which are in ascending order.
+pub fn keep_rows<T: Copy>(values: &mut Vec<T>, rows: &[u32]) {
+    let all = values.as_mut_slice();
+    for (place, &row) in (0..all.len()).zip(rows) {
+        all[place] = all[row as usize];
     }
-
-    pub fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.bytes) + capacity_bytes(&self.ends)
-    }
-
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.ends.clear();
-    }
+    values.truncate(rows.len());
 }
 
 /// LEB128.

@@ -5,10 +5,9 @@
 
 mod fetch;
 
-use arrow::array::{BooleanArray, RecordBatch};
-use arrow::compute::filter_record_batch;
 use arrow::datatypes::DataType;
 use bytes::{Buf, Bytes};
+use crossdock_batch::{Batch, BatchStream, flattened};
 use crossdock_keys::KeyEncoder;
 use crossdock_plan::{BATCH_ROWS, Batches, KeyRange, schema_of};
 use crossdock_protocol::{Error, ErrorKind, Extent, Piece, Result};
@@ -23,8 +22,7 @@ use crate::sources::Wanted;
 /// A batch ends at the first block that takes it past this, or close to `BATCH_ROWS`.
 const BATCH_BYTES: usize = 1 << 20;
 
-/// The rows of `pieces`, in order, less those outside `range`. Nothing is fetched before the first
-/// pull. Small blocks are joined into full batches, which share no memory with each other.
+/// Like [`read_encoded`], as flat arrays.
 pub fn read(
     pieces: Vec<Piece>,
     range: Option<KeyRange>,
@@ -32,6 +30,18 @@ pub fn read(
     exchange: Exchange,
     resources: Resources,
 ) -> Batches {
+    flattened(read_encoded(pieces, range, types, exchange, resources))
+}
+
+/// The rows of `pieces`, in order, less those outside `range`. Nothing is fetched before the first
+/// pull. Small blocks are joined into full batches, which share only small dictionaries with each other.
+pub fn read_encoded(
+    pieces: Vec<Piece>,
+    range: Option<KeyRange>,
+    types: &[DataType],
+    exchange: Exchange,
+    resources: Resources,
+) -> BatchStream {
     let range = range.map(|range| KeyEncoder::sorting(&range.keys, types).map(|encoder| (range, encoder)));
     let range = match range.transpose() {
         Ok(range) => range,
@@ -83,7 +93,7 @@ struct OpenPiece {
 }
 
 impl Reader {
-    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+    fn next_batch(&mut self) -> Result<Option<Batch>> {
         loop {
             self.resources.check()?;
             if self.reservation.bytes() == 0 {
@@ -103,9 +113,9 @@ impl Reader {
                 return Ok(None);
             }
             let batch = self.decoder.finish()?;
-            self.resources.record_input(batch.num_rows() as u64, bytes as u64);
+            self.resources.record_input(batch.rows() as u64, bytes as u64);
             let batch = self.keep_range(batch)?;
-            if batch.num_rows() > 0 {
+            if batch.rows() > 0 {
                 return Ok(Some(batch));
             }
         }
@@ -196,11 +206,12 @@ impl Reader {
         Ok(())
     }
 
-    fn keep_range(&self, batch: RecordBatch) -> Result<RecordBatch> {
+    fn keep_range(&self, batch: Batch) -> Result<Batch> {
         let Some((KeyRange { start, end, .. }, encoder)) = &self.range else { return Ok(batch) };
         let inside = |key: &[u8]| key >= &start[..] && end.as_ref().is_none_or(|end| key < &end[..]);
-        let keep: Vec<bool> = encoder.encode(batch.columns())?.iter().map(|key| inside(key.data())).collect();
-        Ok(filter_record_batch(&batch, &BooleanArray::from(keep))?)
+        let keep: Vec<bool> =
+            encoder.encode(batch.flatten()?.columns())?.iter().map(|key| inside(key.data())).collect();
+        Ok(batch.filter(&keep.into()))
     }
 }
 

@@ -6,18 +6,20 @@
 //! so segments get smaller and nothing spills.
 
 mod clustering;
+mod hashing;
+mod pages;
 mod placement;
 mod routing;
 mod segment;
 
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
-use crossdock_plan::{BATCH_ROWS, Partitioning, batch_of, schema_of};
+use crossdock_batch::Batch;
+use crossdock_plan::{BATCH_ROWS, Partitioning, schema_of};
 use crossdock_protocol::messages::Placement;
-use crossdock_protocol::{AttemptId, Fingerprint, Manifest, Result, Segment};
+use crossdock_protocol::{AttemptId, ErrorKind, Fingerprint, Manifest, Result, Segment};
 use crossdock_resources::{AbortOnDropHandle, Reservation, Resources};
 use crossdock_storage::Priority;
 pub use routing::FENCE_BYTES;
@@ -34,6 +36,7 @@ const EXTENT_BYTES: usize = 64 << 10;
 const MIN_SEGMENT_BYTES: usize = 8 << 20;
 const MAX_SEGMENT_BYTES: usize = 128 << 20;
 const MAX_CHUNK_BYTES: usize = 64 << 20;
+const LARGE_OUTPUT_ROWS: usize = 4 * BATCH_ROWS;
 /// Keeps a segment's row counts within 32 bits, even if its rows take no bytes.
 const MAX_SEGMENT_ROWS: usize = 1 << 31;
 
@@ -83,7 +86,7 @@ impl Writer {
         resources: Resources,
     ) -> Result<Self> {
         let schema = schema_of(types.iter().cloned());
-        let router = Router::new(partitioning, types)?;
+        let router = Router::new(partitioning, types, chunk_limit_bytes(&resources))?;
         Ok(Self {
             attempt,
             _connecting: connect_to_homes(&destination, &exchange, &resources),
@@ -102,10 +105,22 @@ impl Writer {
         })
     }
 
-    pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
+    pub fn write(&mut self, batch: impl Into<Batch>) -> Result<()> {
+        let batch = batch.into();
+        let columns = batch.columns()?;
         // Encoding trusts the types, so a batch of others must stop here.
-        let batch = batch_of(&self.schema, batch.columns().to_vec(), batch.num_rows())?;
-        self.add(&batch)
+        let fields = self.schema.fields();
+        let mut pairs = columns.iter().zip(fields);
+        if columns.len() != fields.len()
+            || !pairs.all(|(column, field)| column.data_type().equals_datatype(field.data_type()))
+        {
+            return Err(ErrorKind::Internal.with(format!(
+                "expected rows of {}, not of {}",
+                self.schema,
+                batch.schema()
+            )));
+        }
+        self.add(&Batch::new(&self.schema, columns, batch.rows()))
     }
 
     /// Returns once every segment would outlast this machine.
@@ -128,30 +143,36 @@ impl Writer {
     }
 
     /// A large batch is taken in halves, so that memory is accounted for in small steps.
-    fn add(&mut self, batch: &RecordBatch) -> Result<()> {
+    fn add(&mut self, batch: &Batch) -> Result<()> {
         self.resources.check()?;
-        let (rows, bytes) = (batch.num_rows(), block::decoded_bytes(batch));
-        if rows > 2 * BATCH_ROWS || (rows > 1 && bytes > self.chunk_limit_bytes() / 2) {
+        let rows = batch.rows();
+        let bytes = block::decoded_bytes(batch.stored_columns())?;
+        if rows > 2 * BATCH_ROWS || (rows > 1 && bytes > chunk_limit_bytes(&self.resources) / 2) {
             self.add(&batch.slice(0, rows / 2))?;
             return self.add(&batch.slice(rows / 2, rows - rows / 2));
         }
         if rows > 0 {
-            self.router.route(batch)?;
-            self.chunk.push(batch)?;
+            self.router.route(batch, &mut self.chunk)?;
             self.chunk_bytes += bytes;
+            self.reserve_chunk();
         }
         self.make_room()
     }
 
-    /// Gathering and encoding a chunk can take about three times this.
-    fn chunk_limit_bytes(&self) -> usize {
-        (self.resources.memory_bytes() / 10).min(MAX_CHUNK_BYTES)
+    /// Once the output proves large, a whole chunk is allocated at once. Growing by doubling would copy every record again.
+    fn reserve_chunk(&mut self) {
+        let limit_bytes = chunk_limit_bytes(&self.resources);
+        if self.router.rows() >= LARGE_OUTPUT_ROWS && self.reservation.available() >= 3 * limit_bytes {
+            // The last batch overshoots, and each partition's last page is partly empty.
+            let rows = self.router.full_chunk_rows();
+            self.chunk.reserve(rows + rows / 8, limit_bytes + limit_bytes / 8);
+        }
     }
 
-    /// Strings that are staged as codes or integers may yet have to be spelled out, so their decoded size counts too.
+    /// One unusual row can widen every record of the chunk, so the rows' decoded size counts too.
     fn has_full_chunk(&self) -> bool {
         let bytes = self.chunk.staged_bytes().max(self.chunk_bytes * 2 / 5);
-        self.router.has_full_chunk() || bytes >= self.chunk_limit_bytes()
+        self.router.rows() >= self.router.full_chunk_rows() || bytes >= chunk_limit_bytes(&self.resources)
     }
 
     fn segment_limit_bytes(&self) -> usize {
@@ -197,14 +218,12 @@ impl Writer {
     }
 
     fn encode_chunk(&mut self) -> Result<()> {
-        if self.router.is_empty() {
+        if self.router.rows() == 0 {
             return Ok(());
         }
         self.manifest.decoded_bytes += self.chunk_bytes as u64;
-        let (rows, labels) = self.router.cut(std::mem::take(&mut self.chunk_bytes), &mut self.chunk)?;
-        let mut bytes = Vec::new();
-        let spans = self.chunk.encode(&rows, &mut bytes)?;
-        self.segment.add(bytes, spans, labels);
+        let blocks = self.router.cut(std::mem::take(&mut self.chunk_bytes), &mut self.chunk)?;
+        self.segment.add(blocks.bytes, blocks.spans, blocks.labels);
         Ok(())
     }
 
@@ -249,8 +268,8 @@ impl Writer {
         let segments = &self.manifest.segments;
         let mut rows = Xxh3::new();
         rows.update(&self.manifest.rows().to_le_bytes());
-        if let Rule::Hash(hashed) = &self.router.rule {
-            for partition in 0..hashed.count {
+        if let Rule::Hash(_) = &self.router.rule {
+            for partition in 0..self.router.extents() {
                 let of_segment =
                     |segment: &Segment| u64::from(segment.size_of(partition..partition + 1).rows);
                 rows.update(&segments.iter().map(of_segment).sum::<u64>().to_le_bytes());
@@ -258,6 +277,11 @@ impl Writer {
         }
         Fingerprint { bytes: self.contents.digest(), partition_rows: rows.digest() }
     }
+}
+
+/// Gathering and encoding a chunk can take about three times this.
+fn chunk_limit_bytes(resources: &Resources) -> usize {
+    (resources.memory_bytes() / 10).min(MAX_CHUNK_BYTES)
 }
 
 /// A large query will push to every home, and the connections can be made while it reads its input.

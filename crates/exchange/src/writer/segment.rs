@@ -63,10 +63,10 @@ impl OpenSegment {
         }
         let (ends, fences) = match &router.rule {
             Rule::Whole => (vec![end], Vec::new()),
-            Rule::Hash(hashed) => {
+            Rule::Hash(_) => {
                 let blocks_up_to =
-                    |number| blocks.partition_point(|block| usize::from(block.label.partition) <= number);
-                ((0..hashed.count).map(|number| positions[blocks_up_to(number)]).collect(), Vec::new())
+                    |number| blocks.partition_point(|block| block.label.partition as usize <= number);
+                ((0..router.extents()).map(|number| positions[blocks_up_to(number)]).collect(), Vec::new())
             }
             Rule::Sorted(sorted) => equal_extents(&blocks, &positions, bytes.div_ceil(sorted.count)),
         };

@@ -3,6 +3,7 @@
 mod blocks;
 mod columns;
 mod damage;
+mod encodings;
 mod partitions;
 mod peers;
 mod sizes;

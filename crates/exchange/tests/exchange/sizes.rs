@@ -135,3 +135,10 @@ fn free_text_shrinks_to_less_than_half() {
         raw_bits * 0.4,
     );
 }
+
+#[test]
+fn keys_in_distant_clusters_are_sorted_too() {
+    let keys = draw(|random| random.random_range(0..4i64) << 50 | random.random_range(0..ROWS as i64 / 40));
+    let details = UInt64Array::from_iter_values(keys.iter().map(|key| xxh3_64(&key.to_le_bytes())));
+    assert_at_most(bits_per_row(vec![Arc::new(Int64Array::from(keys)), Arc::new(details)], Some(16)), 14.0);
+}

@@ -1,151 +1,188 @@
 //! Finds out that a column has few distinct strings, for about the price of one comparison a row.
 //!
-//! Strings that came from a dictionary, as in Parquet, have identical views, and so have all equal
-//! short strings. So a row is looked up by its view, and by its bytes only if the view is new.
+//! Every row has a *token*, and equal tokens mean equal strings: its code in the batch's own dictionary, its serial
+//! number, or its view. So a row is looked up by its token, and by its bytes only if the token is new.
 
-use arrow::array::make_view;
-use arrow::buffer::Buffer;
-use crossdock_plan::BATCH_ROWS;
+use arrow::buffer::NullBuffer;
+use crossdock_batch::{Column, with_values};
 use crossdock_protocol::Result;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::fsst::Symbols;
-use super::list::{List, Scratch};
-use super::{NULL, Views};
+use super::list::{List, Span};
+use super::views::{NULL, Views, with_nulls};
 use crate::block::integers;
-use crate::block::wire::capacity_bytes;
 
 const MAX_ENTRIES: usize = u8::MAX as usize;
 /// If most of the first rows are distinct, there is no point in going on.
 const TRIAL_ENTRIES: usize = 48;
 const SLOT_BITS: u32 = 10;
 const SLOTS: usize = 1 << SLOT_BITS;
-const MAX_KNOWN_VIEWS: usize = SLOTS / 2;
+const MAX_KNOWN_TOKENS: usize = SLOTS / 2;
 
 #[derive(Default)]
 pub struct Dictionary {
-    entries: List,
+    text: List,
+    entries: Vec<Span>,
     /// An open-addressed table of `SLOTS`, by the hash of the value. Empty until the first is added.
     codes_by_value: Vec<Option<u8>>,
-    null_code: Option<u8>,
-    /// One for each row.
-    codes: Vec<u8>,
+    rows: usize,
 }
 
 impl Dictionary {
-    pub fn is_empty(&self) -> bool {
-        self.codes.is_empty()
-    }
-
-    /// Returns how many of the rows were added before there were too many entries.
-    pub fn add(&mut self, rows: Views) -> Result<usize> {
-        // A long string's view means something only within its own array, so this starts afresh.
-        let (mut slots, mut known) = ([u16::MAX; SLOTS], Vec::<(u128, u8)>::new());
-        let start = self.codes.len();
-        self.codes.resize(start + rows.views.len(), 0);
-        let mut done = 0;
-        loop {
-            let found = look_up(&rows.views[done..], &mut self.codes[start + done..], &slots, &known);
-            let Err((skipped, slot)) = found else { return Ok(rows.views.len()) };
-            done += skipped;
-            let view = &rows.views[done];
-            let value = (*view != NULL).then(|| &rows.bytes_from(view)[..*view as u32 as usize]);
-            let Some(code) = self.code_of(value, start + done)? else {
-                self.codes.truncate(start + done);
-                return Ok(done);
-            };
-            if known.len() < MAX_KNOWN_VIEWS {
-                slots[slot] = known.len() as u16;
-                known.push((*view, code));
+    /// Returns the rows' codes, or `None` if there would be too many entries.
+    pub fn add(&mut self, column: &Column, nulls: Option<&NullBuffer>) -> Result<Option<Vec<i32>>> {
+        let codes = match column {
+            Column::Dictionary(other) if other.entries().column().len() <= SLOTS => self.translate(other)?,
+            Column::Templated(serials) => {
+                let numbers = serials.numbers();
+                let mut tokens: Vec<u128> = with_values!(numbers, |values| values
+                    .iter()
+                    .map(|&number| u128::from(number as u64))
+                    .collect());
+                if let Some(nulls) = nulls {
+                    tokens = with_nulls(tokens, nulls, NULL);
+                }
+                let value_of = |row| serials.template().spell_bytes(&[numbers.value(row)]);
+                self.add_tokens(&tokens, |row| (tokens[row] != NULL).then(|| value_of(row)))?
             }
-            self.codes[start + done] = code;
-            done += 1;
-        }
-    }
-
-    /// False if a copy of the entries in every block would outweigh half of the rows.
-    pub fn is_worth_repeating(&self, blocks: usize) -> bool {
-        let is_worth = !self.codes.is_empty() && 2 * self.entries.len() * blocks <= self.codes.len();
-        // A rare entry may be far longer than the common ones.
-        let row_bytes = || self.codes.iter().map(|&code| self.entries.get(code.into()).len()).sum::<usize>();
-        let repeated_bytes = self.entries.bytes() * blocks;
-        is_worth && (repeated_bytes <= 16 * self.codes.len() || repeated_bytes <= row_bytes())
-    }
-
-    /// Appends the number of entries, a `list` of them, and the rows' codes as `integers`.
-    pub fn write(&self, rows: &[u32], scratch: &mut Scratch, output: &mut Vec<u8>) {
-        output.push(self.entries.len() as u8);
-        self.entries.write(&Vec::from_iter(0..self.entries.len() as u32), &Symbols::Unused, scratch, output);
-        integers::write(&mut rows.iter().map(|&row| self.codes[row as usize].into()).collect(), output);
-    }
-
-    /// Gives all the rows to `add`, some at a time.
-    pub fn spell_out(&self, mut add: impl FnMut(Views) -> Result<()>) -> Result<()> {
-        let view_of = |code: usize| match Some(code as u8) == self.null_code {
-            true => NULL,
-            false => make_view(self.entries.get(code), code as u32, 0),
+            _ => {
+                let rows = Views::of(column, nulls)?;
+                self.add_tokens(&rows.views, |row| rows.get(row))?
+            }
         };
-        let entries: Vec<u128> = (0..self.entries.len()).map(view_of).collect();
-        let buffers: Vec<Buffer> =
-            (0..self.entries.len()).map(|code| self.entries.get(code).into()).collect();
-        for codes in self.codes.chunks(BATCH_ROWS) {
-            let views: Vec<u128> = codes.iter().map(|&code| entries[usize::from(code)]).collect();
-            add(Views { views: &views, buffers: &buffers })?;
+        self.rows += column.len();
+        Ok(codes)
+    }
+
+    /// Entries are added in the order in which rows use them, just as if the rows had been spelled out.
+    fn translate(&mut self, other: &crossdock_batch::Dictionary) -> Result<Option<Vec<i32>>> {
+        const UNKNOWN: i32 = -1;
+        let entries = Views::of(other.entries().column(), None)?;
+        let null_token = entries.views.len();
+        let tokens = match other.nulls() {
+            Some(nulls) => with_nulls(other.codes().to_vec(), nulls, null_token as u32).into(),
+            None => other.codes().clone(),
+        };
+        let mut known = vec![UNKNOWN; null_token + 1];
+        known[null_token] = 0;
+        let mut codes = vec![0; tokens.len()];
+        for (row, (&token, code)) in tokens.iter().zip(&mut codes).enumerate() {
+            let known = &mut known[token as usize];
+            if *known == UNKNOWN {
+                let Some(new) = self.code_of(entries.get(token as usize), row)? else { return Ok(None) };
+                *known = new.into();
+            }
+            *code = *known;
         }
-        Ok(())
+        Ok(Some(codes))
+    }
+
+    fn add_tokens<V: AsRef<[u8]>>(
+        &mut self,
+        tokens: &[u128],
+        value_of: impl Fn(usize) -> Option<V>,
+    ) -> Result<Option<Vec<i32>>> {
+        // A token means something only within its own batch, so this starts afresh.
+        let mut slots = [u16::MAX; SLOTS];
+        let mut known = Vec::new();
+        let mut codes = vec![0; tokens.len()];
+        let mut row = 0;
+        while let Err((skipped, slot)) = look_up(&tokens[row..], &mut codes[row..], &slots, &known) {
+            row += skipped;
+            let Some(code) = self.code_of(value_of(row).as_ref().map(V::as_ref), row)? else {
+                return Ok(None);
+            };
+            if known.len() < MAX_KNOWN_TOKENS {
+                slots[slot] = known.len() as u16;
+                known.push((tokens[row], code));
+            }
+            codes[row] = code.into();
+            row += 1;
+        }
+        Ok(Some(codes))
+    }
+
+    pub fn get(&self, code: i64) -> &[u8] {
+        self.text.get(self.entries[code as usize])
+    }
+
+    /// Appends the number of entries, a `list` of them, and the codes, which it leaves changed.
+    pub fn write(&self, codes: &mut Vec<i64>, buffer: &mut Vec<u8>, output: &mut Vec<u8>) {
+        // Leaving out the entries that a block does not use takes a pass over its rows, so it must save enough.
+        let entry_bytes = self.text.text().len() + self.entries.len();
+        let entries = if entry_bytes > codes.len() / 2 { &self.renumber(codes) } else { &self.entries };
+        output.push(entries.len() as u8);
+        self.text.write(entries, &Symbols::Unused, buffer, output);
+        integers::write(codes, output);
+    }
+
+    /// Returns the entries that `codes` use, and makes the codes refer to those.
+    fn renumber(&self, codes: &mut [i64]) -> Vec<Span> {
+        let mut used = Vec::with_capacity(self.entries.len());
+        let mut new_codes = [None; MAX_ENTRIES];
+        for code in codes {
+            let old = *code as usize;
+            *code = i64::from(*new_codes[old].get_or_insert_with(|| {
+                used.push(self.entries[old]);
+                used.len() as u8 - 1
+            }));
+        }
+        used
     }
 
     pub fn clear(&mut self) {
+        self.text.clear();
         self.entries.clear();
         self.codes_by_value.clear();
-        self.null_code = None;
-        self.codes.clear();
+        self.rows = 0;
     }
 
     pub fn staged_bytes(&self) -> usize {
-        self.entries.bytes() + self.codes.len()
+        self.text.text().len()
     }
 
     pub fn memory_bytes(&self) -> usize {
-        2 * self.entries.memory_bytes() + capacity_bytes(&self.codes)
+        2 * self.text.memory_bytes()
     }
 
-    /// `None` if there is no room for another entry.
-    fn code_of(&mut self, value: Option<&[u8]>, rows_before: usize) -> Result<Option<u8>> {
+    /// The code for a value in the given row of a batch. `None` if there is no room for another entry.
+    #[inline(never)]
+    fn code_of(&mut self, value: Option<&[u8]>, row: usize) -> Result<Option<u8>> {
+        // Nobody reads the code of a null.
+        let Some(value) = value else { return Ok(Some(0)) };
         self.codes_by_value.resize(SLOTS, None);
-        let code = match value {
-            None => &mut self.null_code,
-            Some(value) => {
-                let mut slot = xxh3_64(value) as usize % SLOTS;
-                while self.codes_by_value[slot].is_some_and(|code| self.entries.get(code.into()) != value) {
-                    slot = (slot + 1) % SLOTS;
-                }
-                &mut self.codes_by_value[slot]
+        let mut slot = xxh3_64(value) as usize % SLOTS;
+        while let Some(code) = self.codes_by_value[slot] {
+            if self.get(code.into()) == value {
+                return Ok(Some(code));
             }
-        };
-        let entries = self.entries.len();
-        let is_full = entries == MAX_ENTRIES || (entries >= TRIAL_ENTRIES && 4 * entries > 3 * rows_before);
-        if code.is_none() && !is_full {
-            self.entries.add_one(value)?;
-            *code = Some(entries as u8);
+            slot = (slot + 1) % SLOTS;
         }
-        Ok(*code)
+        let entries = self.entries.len();
+        let is_full =
+            entries == MAX_ENTRIES || (entries >= TRIAL_ENTRIES && 4 * entries > 3 * (self.rows + row));
+        if !is_full {
+            self.entries.push(self.text.add_one(value)?);
+            self.codes_by_value[slot] = Some(entries as u8);
+        }
+        Ok(self.codes_by_value[slot])
     }
 }
 
-/// Fills in codes up to the first view that is not known, and then returns its row and a free slot.
+/// Fills in codes up to the first token that is not known, and then returns its row and a free slot.
 fn look_up(
-    views: &[u128],
-    codes: &mut [u8],
+    tokens: &[u128],
+    codes: &mut [i32],
     slots: &[u16; SLOTS],
     known: &[(u128, u8)],
 ) -> Result<(), (usize, usize)> {
-    for (row, (&view, code)) in views.iter().zip(codes).enumerate() {
-        let folded = view as u64 ^ ((view >> 64) as u64).rotate_left(19);
+    for (row, (&token, code)) in tokens.iter().zip(codes).enumerate() {
+        let folded = token as u64 ^ ((token >> 64) as u64).rotate_left(19);
         let mut slot = (folded.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SLOT_BITS)) as usize;
         *code = loop {
             match known.get(usize::from(slots[slot])) {
-                Some(&(candidate, code)) if candidate == view => break code,
+                Some(&(candidate, code)) if candidate == token => break code.into(),
                 Some(_) => slot = (slot + 1) % SLOTS,
                 None => return Err((row, slot)),
             }

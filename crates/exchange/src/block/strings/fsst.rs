@@ -9,8 +9,7 @@ use crossdock_protocol::Result;
 use fsst::{Compressor, ESCAPE_CODE};
 
 use super::list::List;
-use crate::block::damaged;
-use crate::block::wire::{Input, put_number};
+use crate::block::wire::{Input, damaged, put_number};
 
 const SYMBOL_BYTES: usize = 8;
 /// Learning takes a few milliseconds, so it waits until a column has had this much text.

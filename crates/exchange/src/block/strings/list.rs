@@ -7,13 +7,14 @@
 //! Those bytes are raw, `hexadecimal` or `fsst`, as the byte before them says.
 
 use arrow::array::MAX_INLINE_VIEW_LEN;
+use crossdock_keys::prefetch;
 use crossdock_protocol::Result;
 
 use super::fsst::{self, Symbols};
 use super::hexadecimal::{self, TENS};
-use super::{NULL, Text, Views, check_size};
-use crate::block::wire::{Input, capacity_bytes};
-use crate::block::{damaged, integers};
+use super::views::{Text, Views, check_size};
+use crate::block::integers;
+use crate::block::wire::{Input, capacity_bytes, damaged};
 
 const RAW: u8 = 0;
 const FSST: u8 = 1;
@@ -22,58 +23,33 @@ const MAX_PREFIX_BYTES: usize = 16;
 /// would be a call. Every buffer that is copied into has this much room after its last string.
 const STRIDE: usize = 32;
 
+/// Where a string starts in a [`List`], and its length.
+pub type Span = [i64; 2];
+
+#[derive(Default)]
 pub struct List {
     /// Longer than its strings, and never shortened, so that it is not zeroed again for each chunk.
     bytes: Vec<u8>,
-    /// Where each string starts, and then where the last one ends.
-    offsets: Vec<u32>,
-    /// Of the strings that are not null.
-    shortest: usize,
-    longest: usize,
-    any_null: bool,
-}
-
-/// Buffers that [`List::write`] uses again for each block.
-#[derive(Default)]
-pub struct Scratch {
-    /// Each string's start and length.
-    spans: Vec<(usize, usize)>,
-    gathered: Vec<u8>,
-}
-
-impl Default for List {
-    fn default() -> Self {
-        let (bytes, offsets) = (Vec::new(), vec![0]);
-        Self { bytes, offsets, shortest: usize::MAX, longest: 0, any_null: false }
-    }
+    end: usize,
 }
 
 impl List {
-    pub fn len(&self) -> usize {
-        self.offsets.len() - 1
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.offsets[self.len()] as usize
-    }
-
     /// All the strings, one after another.
     pub fn text(&self) -> &[u8] {
-        &self.bytes[..self.bytes()]
+        &self.bytes[..self.end]
     }
 
     pub fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.bytes) + capacity_bytes(&self.offsets)
+        capacity_bytes(&self.bytes)
     }
 
-    pub fn get(&self, row: usize) -> &[u8] {
-        let (start, length) = self.span_of(row);
-        &self.bytes[start..start + length]
+    pub fn get(&self, [start, length]: Span) -> &[u8] {
+        &self.bytes[start as usize..][..length as usize]
     }
 
     #[inline]
-    pub fn are_equal(&self, row: usize, other: usize) -> bool {
-        let (left, right) = (self.get(row), self.get(other));
+    pub fn are_equal(&self, span: Span, other: Span) -> bool {
+        let (left, right) = (self.get(span), self.get(other));
         // Two overlapping loads from each save a call, for the lengths that identifiers have.
         match (
             left.first_chunk::<16>().zip(left.last_chunk::<16>()),
@@ -87,46 +63,42 @@ impl List {
     }
 
     pub fn clear(&mut self) {
-        let (bytes, mut offsets) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.offsets));
-        offsets.truncate(1);
-        *self = Self { bytes, offsets, ..Self::default() };
+        self.end = 0;
     }
 
-    pub fn add(&mut self, rows: Views) -> Result<()> {
-        let mut end = self.bytes();
-        self.make_room(rows.views.iter().map(|&view| (view != NULL).then_some(view as u32 as usize)))?;
+    /// Returns where each string starts, and their lengths.
+    pub fn add(&mut self, rows: &Views) -> Result<[Vec<i32>; 2]> {
+        let lengths: Vec<i32> = rows.views.iter().map(|&view| view as i32).collect();
+        let mut end = self.extend(lengths.iter().map(|&length| length as u32 as usize).sum())?;
         let bytes = self.bytes.as_mut_slice();
-        self.offsets.extend(rows.views.iter().map(move |view| {
+        let starts = rows.views.iter().map(move |view| {
+            let start = end;
             let length = *view as u32 as usize;
             if length <= MAX_INLINE_VIEW_LEN as usize {
-                bytes[end..end + 16].copy_from_slice(&(view >> 32).to_le_bytes());
+                bytes[start..start + 16].copy_from_slice(&(view >> 32).to_le_bytes());
             } else {
-                copy(rows.bytes_from(view), length, &mut bytes[end..]);
+                copy(rows.bytes_from(view), length, &mut bytes[start..]);
             }
             end += length;
-            end as u32
-        }));
-        Ok(())
+            start as i32
+        });
+        Ok([starts.collect(), lengths])
     }
 
-    /// `None` is a null.
-    pub fn add_one(&mut self, value: Option<&[u8]>) -> Result<()> {
-        let (start, bytes) = (self.bytes(), value.unwrap_or_default());
-        self.make_room([value.map(<[u8]>::len)].into_iter())?;
-        self.bytes[start..start + bytes.len()].copy_from_slice(bytes);
-        self.offsets.push((start + bytes.len()) as u32);
-        Ok(())
+    pub fn add_one(&mut self, value: &[u8]) -> Result<Span> {
+        let start = self.extend(value.len())?;
+        self.bytes[start..self.end].copy_from_slice(value);
+        Ok([start as i64, value.len() as i64])
     }
 
-    /// Appends the given rows as a list. A null comes back as an empty string.
-    pub fn write(&self, rows: &[u32], symbols: &Symbols, scratch: &mut Scratch, output: &mut Vec<u8>) {
-        let Scratch { spans, gathered } = scratch;
-        spans.clear();
-        spans.extend(rows.iter().map(|&row| self.span_of(row as usize)));
+    /// Appends the given strings as a list. `gathered` is only a buffer.
+    pub fn write(&self, spans: &[Span], symbols: &Symbols, gathered: &mut Vec<u8>, output: &mut Vec<u8>) {
         let prefix = self.prefix(spans);
         output.push(prefix.len() as u8);
         output.extend_from_slice(prefix);
-        let rests = spans.iter().map(|&(start, length)| (start + prefix.len(), length - prefix.len()));
+        let rests = spans
+            .iter()
+            .map(|&[start, length]| (start as usize + prefix.len(), length as usize - prefix.len()));
         integers::write(&mut rests.clone().map(|(_, length)| length as i64).collect(), output);
         let text = gather(&self.bytes, rests.clone(), rests.map(|(_, length)| length).sum(), gathered);
         if hexadecimal::try_write(text, output) {
@@ -140,43 +112,32 @@ impl List {
         }
     }
 
-    /// A string's start and length.
-    fn span_of(&self, row: usize) -> (usize, usize) {
-        match self.common_length() {
-            Some(length) => (row * length, length),
-            None => (self.offsets[row] as usize, (self.offsets[row + 1] - self.offsets[row]) as usize),
+    /// Asks for the strings to be brought into the cache, many at a time.
+    pub fn prefetch(&self, spans: &[Span]) {
+        for &[start, length] in spans {
+            prefetch(&self.bytes, start as usize);
+            prefetch(&self.bytes, (start + length) as usize);
         }
     }
 
-    /// With one, a string is found without a look at `offsets`, which would be a cache miss.
-    fn common_length(&self) -> Option<usize> {
-        (self.shortest == self.longest && !self.any_null).then_some(self.longest)
-    }
-
-    /// What all these strings begin with. Finding it also brings them into the cache, many at a time.
-    fn prefix(&self, spans: &[(usize, usize)]) -> &[u8] {
-        let Some(&(first, _)) = spans.first() else { return &[] };
+    /// What all these strings begin with.
+    fn prefix(&self, spans: &[Span]) -> &[u8] {
+        let Some(&[first, _]) = spans.first() else { return &[] };
         // A head may run into the next string, but the prefix is no longer than the shortest.
-        let shortest = spans.iter().map(|&(_, length)| length).min().unwrap_or(0);
-        let head = head_at(&self.bytes, first);
-        let differing = spans.iter().fold(0, |bits, &(start, _)| bits | (head ^ head_at(&self.bytes, start)));
-        &self.bytes[first..][..(differing.trailing_zeros() as usize / 8).min(shortest)]
+        let shortest = spans.iter().map(|&[_, length]| length).min().unwrap_or(0);
+        let head = head_at(&self.bytes, first as usize);
+        let differing =
+            spans.iter().fold(0, |bits, &[start, _]| bits | (head ^ head_at(&self.bytes, start as usize)));
+        self.get([first, shortest.min((differing.trailing_zeros() / 8).into())])
     }
 
-    /// For strings of these lengths, which are about to be added. `None` is a null.
-    fn make_room(&mut self, lengths: impl Iterator<Item = Option<usize>>) -> Result<()> {
-        let (mut end, mut shortest, mut longest, mut any_null) =
-            (self.bytes(), self.shortest, self.longest, self.any_null);
-        for length in lengths {
-            end += length.unwrap_or(0);
-            (shortest, longest) =
-                (shortest.min(length.unwrap_or(usize::MAX)), longest.max(length.unwrap_or(0)));
-            any_null |= length.is_none();
-        }
-        check_size(end)?;
-        (self.shortest, self.longest, self.any_null) = (shortest, longest, any_null);
-        self.bytes.resize(self.bytes.len().max(end + STRIDE), 0);
-        Ok(())
+    /// Makes room for more bytes, and returns where they start.
+    fn extend(&mut self, bytes: usize) -> Result<usize> {
+        let start = self.end;
+        check_size(start + bytes)?;
+        self.end += bytes;
+        self.bytes.resize(self.bytes.len().max(self.end + STRIDE), 0);
+        Ok(start)
     }
 }
 

@@ -1,0 +1,126 @@
+//! What the encodings of the different types have in common. They see only values, and `column` sees to the nulls.
+
+use arrow::buffer::NullBuffer;
+use crossdock_batch::Column;
+use crossdock_protocol::Result;
+
+use super::quotients::Partitioner;
+use super::records::{FieldValues, Picked};
+use super::wire::{Input, keep_rows, words_of};
+
+/// What a column's encoder is told about its blocks.
+#[derive(Clone, Copy, Default)]
+pub struct Hints {
+    /// The blocks will cross the network, which makes it worth compressing text.
+    pub is_sent: bool,
+    /// The column is the key, and all rows of a block are in one of this partitioner's partitions.
+    pub partitioner: Option<Partitioner>,
+}
+
+/// Turns a column's values into fields of `records`, and those into bytes. It holds whatever does not fit a field.
+pub trait ValueEncoder: Send {
+    /// How many fields a value has.
+    fn fields(&self) -> usize;
+
+    /// Appends the fields of the column's rows. What lies under `nulls` need not be kept.
+    fn push(
+        &mut self,
+        column: &Column,
+        nulls: Option<&NullBuffer>,
+        fields: &mut Vec<FieldValues>,
+    ) -> Result<()>;
+
+    /// The caller calls this after a chunk's last push, and before its first write.
+    fn prepare(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Appends the values of one block.
+    fn write(&mut self, fields: BlockFields, output: &mut Vec<u8>) -> Result<()>;
+
+    /// Forgets the rows, but keeps its buffers.
+    fn clear(&mut self) {}
+
+    /// What the rows take here.
+    fn staged_bytes(&self) -> usize {
+        0
+    }
+
+    /// What its buffers take, full or not.
+    fn memory_bytes(&self) -> usize {
+        0
+    }
+}
+
+/// One column's fields, for those rows of a block that are not null.
+pub struct BlockFields<'a> {
+    pub picked: Picked<'a>,
+    /// It is `None` if no row is null.
+    pub valid_rows: Option<Vec<u32>>,
+    /// All columns share this buffer, so that it stays in the cache.
+    pub buffer: &'a mut Vec<i64>,
+}
+
+impl BlockFields<'_> {
+    pub fn get(&mut self, field: usize) -> &mut Vec<i64> {
+        self.picked.read(field, self.buffer);
+        if let Some(rows) = &self.valid_rows {
+            keep_rows(self.buffer, rows);
+        }
+        self.buffer
+    }
+
+    /// The values of a field and of the one after it.
+    pub fn pairs(&mut self, first: usize) -> Vec<[i64; 2]> {
+        let firsts = self.get(first).clone();
+        firsts.iter().zip(&*self.get(first + 1)).map(|(&first, &second)| [first, second]).collect()
+    }
+
+    /// The value of a field, if all rows have the same.
+    pub fn constant(&mut self, field: usize) -> Option<i64> {
+        self.picked.constant(field).or_else(|| {
+            let values = self.get(field);
+            let first = values.first().copied().unwrap_or(0);
+            values.iter().all(|&value| value == first).then_some(first)
+        })
+    }
+}
+
+pub trait ValueDecoder: Send {
+    /// Reads a value for each valid row. Returns what the rows take once decoded.
+    fn push(&mut self, input: &mut Input, validity: Validity) -> Result<usize>;
+
+    fn finish(&mut self, nulls: Option<NullBuffer>) -> Result<Column>;
+}
+
+/// Which of a block's rows have a value.
+#[derive(Clone, Copy)]
+pub struct Validity<'a> {
+    pub rows: usize,
+    pub valid_rows: usize,
+    /// Empty if all are valid.
+    pub bitmap: &'a [u8],
+}
+
+impl Validity<'_> {
+    /// Moves the last `valid_rows` of `values` to their rows, and gives the rows between them the default.
+    pub fn spread<T: Copy + Default>(self, values: &mut Vec<T>) {
+        if self.valid_rows == self.rows {
+            return;
+        }
+        let start = values.len() - self.valid_rows;
+        values.resize(start + self.rows, T::default());
+        let block = &mut values[start..];
+        let mut unmoved = self.valid_rows;
+        // From the last row backwards, so that no value is overwritten before it has moved.
+        for (number, word) in words_of(self.bitmap).enumerate().rev() {
+            let mut reversed = word.reverse_bits();
+            while reversed != 0 {
+                unmoved -= 1;
+                block[64 * number + 63 - reversed.trailing_zeros() as usize] =
+                    std::mem::take(&mut block[unmoved]);
+                reversed &= reversed - 1;
+            }
+        }
+    }
+}
