@@ -80,14 +80,20 @@ impl Template {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        [&self.digits.to_le_bytes()[..], &[self.ten], &self.zero[..self.length]].concat()
+        let literals = (0..self.length).filter(|at| self.digits >> at & 1 == 0).map(|at| self.zero[at]);
+        self.digits.to_le_bytes().into_iter().chain([self.ten]).chain(literals).collect()
     }
 
     /// `None` if the bytes are not those of a template.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (digits, rest) = bytes.split_first_chunk()?;
-        let (&ten, example) = rest.split_first()?;
-        Self::new(example, u32::from_le_bytes(*digits), ten)
+        let (&ten, literals) = rest.split_first()?;
+        let digits = u32::from_le_bytes(*digits);
+        let length = literals.len() + digits.count_ones() as usize;
+        let mut literals = literals.iter().copied();
+        let byte_at =
+            |at: usize| if digits.unbounded_shr(at as u32) & 1 == 1 { Some(b'0') } else { literals.next() };
+        Self::new(&(0..length).map(byte_at).collect::<Option<Vec<u8>>>()?, digits, ten)
     }
 
     /// `None` if the string does not fit.

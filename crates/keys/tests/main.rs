@@ -102,3 +102,20 @@ fn bytes_sort_as_sql_does() {
         assert_eq!(order, expected);
     }
 }
+
+#[test]
+fn a_hash_does_not_depend_on_the_encoding() {
+    use arrow::datatypes::DataType::*;
+    for seed in 0..300 {
+        let mut scrambler = crossdock_batch::testing::Scrambler::new(seed);
+        for data_type in
+            [Boolean, Int16, Int32, Int64, Date32, Float64, Decimal128(12, 2), Decimal128(38, 0), Utf8View]
+        {
+            let array = scrambler.values(&data_type, 100);
+            let [mut flat, mut encoded] = [Vec::new(), Vec::new()];
+            crossdock_keys::hash_encoded(&[scrambler.column(&array)], seed, &mut encoded).unwrap();
+            hash_columns(&[array], seed, &mut flat).unwrap();
+            assert_eq!(encoded, flat, "seed {seed}, {data_type}");
+        }
+    }
+}

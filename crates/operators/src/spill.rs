@@ -7,10 +7,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
+use crossdock_batch::{Batch, BatchStream, Column, flatten_all, flattened};
 use crossdock_exchange::block;
-use crossdock_keys::hash_columns;
-use crossdock_plan::{BATCH_ROWS, Batches};
+use crossdock_keys::hash_encoded;
+use crossdock_plan::{BATCH_ROWS, Batches, batch_of, schema_of};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources, ScratchFile};
 use parking_lot::Mutex;
@@ -127,12 +128,21 @@ impl Spill {
     }
 
     /// The rows pushed so far. The reader checks for a stop, and keeps the file alive.
-    pub fn read(&self) -> Batches {
+    pub fn read_encoded(&self) -> BatchStream {
         let spill = self.clone();
-        Box::new((0..spill.blocks.len()).map(move |index| spill.block(index)))
+        Box::new((0..spill.blocks.len()).map(move |index| spill.encoded_block(index)))
+    }
+
+    /// Like [`Self::read_encoded`], as flat arrays.
+    pub fn read(&self) -> Batches {
+        flattened(self.read_encoded())
     }
 
     pub fn block(&self, index: usize) -> Result<RecordBatch> {
+        self.encoded_block(index)?.flatten()
+    }
+
+    fn encoded_block(&self, index: usize) -> Result<Batch> {
         self.resources.check()?;
         let read = |extent: &Range<u64>| {
             let mut encoded = vec![0; (extent.end - extent.start) as usize];
@@ -189,11 +199,16 @@ impl Partitions {
 
     /// Rows with equal `keys`, nulls included, meet in one partition.
     pub fn push(&mut self, batch: &RecordBatch, keys: &[ArrayRef]) -> Result<()> {
-        self.hashes.clear();
-        hash_columns(keys, self.seed, &mut self.hashes)?;
-        self.hashes.resize(batch.num_rows(), 0);
+        self.push_encoded(&batch.into(), &Vec::from_iter(keys.iter().cloned().map(Column::Flat)))
+    }
+
+    /// Like [`Self::push`]. A row's partition does not depend on the encoding of its `keys`.
+    pub fn push_encoded(&mut self, batch: &Batch, keys: &[Column]) -> Result<()> {
+        hash_encoded(keys, self.seed, &mut self.hashes)?;
+        self.hashes.resize(batch.rows(), 0);
+        let columns = batch.columns()?;
         let count = self.spills.len() as u64;
-        for (hash, bytes) in self.hashes.iter().zip(batch::bytes_of_each_row(batch)) {
+        for (hash, bytes) in self.hashes.iter().zip(flat_bytes_of_each_row(&columns, batch.rows())?) {
             let extents = &mut self.extents[(((hash >> 32) * count) >> 32) as usize];
             let (row, size) = (self.waiting.rows as u32, Size { rows: 1, bytes });
             match extents.last_mut() {
@@ -207,8 +222,8 @@ impl Partitions {
             }
             self.waiting = self.waiting.plus(size);
         }
-        self.encoder.push(batch)?;
-        // The encoder holds the rows up to three times: as they came, by column, and by extent.
+        self.encoder.push_columns(&columns, batch.rows())?;
+        // The encoder's buffers grow by doubling, and the encoded rows are a third copy.
         let bytes = 3 * self.waiting.bytes + 2 * size_of::<u32>() * self.waiting.rows;
         if bytes >= self.buffer_bytes { self.flush() } else { Ok(()) }
     }
@@ -236,6 +251,23 @@ impl Partitions {
         }
         Ok(())
     }
+}
+
+/// What each row will take if its reader flattens it.
+fn flat_bytes_of_each_row(columns: &[Column], rows: usize) -> Result<impl Iterator<Item = usize>> {
+    let (uniform, varying): (Vec<_>, Vec<_>) = columns.iter().cloned().partition(|column| match column {
+        Column::Narrow(_) | Column::Templated(_) => true,
+        Column::Dictionary(_) => {
+            *column.data_type() == DataType::Utf8View && column.largest_row_bytes() == size_of::<u128>()
+        }
+        Column::Flat(_) | Column::Constant(_) => false,
+    });
+    // A row's bits of validity are counted as `bytes_of_each_row` does, so that the encoding changes nothing.
+    let validity_bytes = columns.len().div_ceil(4) - varying.len().div_ceil(4);
+    let uniform_bytes = validity_bytes + uniform.iter().map(Column::largest_row_bytes).sum::<usize>();
+    let schema = schema_of(varying.iter().map(|column| column.data_type().clone()));
+    let varying_bytes = batch::bytes_of_each_row(&batch_of(&schema, flatten_all(&varying)?, rows)?);
+    Ok(varying_bytes.into_iter().map(move |bytes| bytes + uniform_bytes))
 }
 
 /// Batches in order: the first in memory, and the rest, if there is no room for them, on disk.

@@ -185,7 +185,9 @@ pub fn unpack<T>(
         1..=7 => unpack_groups::<8, T>(bits, count, width as usize, values, convert),
         8..=14 => unpack_groups::<4, T>(bits, count, width as usize, values, convert),
         15..=28 => unpack_groups::<2, T>(bits, count, width as usize, values, convert),
-        29..=WIDEST_PACKED | u64::BITS => unpack_groups::<1, T>(bits, count, width as usize, values, convert),
+        u64::BITS => values
+            .extend(bits.as_chunks().0[..count].iter().map(move |&bytes| convert(u64::from_le_bytes(bytes)))),
+        29..=WIDEST_PACKED => unpack_groups::<1, T>(bits, count, width as usize, values, convert),
         _ => return Err(damaged("a lane has an unknown width")),
     }
     Ok(())

@@ -60,14 +60,11 @@ pub fn encode(batch: &RecordBatch, output: &mut Vec<u8>) -> Result<()> {
 
 /// The inverse of one call of [`encode`]. Bytes that were changed or cut short are an error.
 pub fn decode(bytes: Bytes, schema: &SchemaRef) -> Result<RecordBatch> {
-    decode_together([Ok(bytes)], schema)
+    decode_together([Ok(bytes)], schema)?.flatten().map_err(damaged)
 }
 
 /// One batch with the rows of several blocks.
-pub fn decode_together(
-    blocks: impl IntoIterator<Item = Result<Bytes>>,
-    schema: &SchemaRef,
-) -> Result<RecordBatch> {
+pub fn decode_together(blocks: impl IntoIterator<Item = Result<Bytes>>, schema: &SchemaRef) -> Result<Batch> {
     let mut decoder = Decoder::new(schema);
     for bytes in blocks {
         let bytes = bytes?;
@@ -76,7 +73,7 @@ pub fn decode_together(
         }
         decoder.push(&Frame::open(&bytes, Place::NOWHERE)?)?;
     }
-    decoder.finish()?.flatten().map_err(damaged)
+    decoder.finish()
 }
 
 /// What the rows take as Arrow arrays that share nothing, with each other or with other rows.

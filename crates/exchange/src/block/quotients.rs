@@ -36,8 +36,9 @@ impl Partitioner {
         let key = key as u64 ^ SIGN;
         // This is the quotient, or one less.
         let estimate = ((u128::from(key) * u128::from(self.reciprocal)) >> 64) as u64;
-        let quotient = estimate + u64::from(key - estimate * self.count >= self.count);
-        let remainder = key - quotient * self.count;
+        let rest = key - estimate * self.count;
+        let remainder = self.wrap(rest);
+        let quotient = estimate + u64::from(remainder != rest);
         (self.wrap(remainder + self.rotation(quotient)) as u32, quotient)
     }
 
@@ -46,16 +47,19 @@ impl Partitioner {
         (quotient.wrapping_mul(self.count).wrapping_add(remainder) ^ SIGN) as i64
     }
 
-    /// A hash of the quotient, below `count`.
+    /// A hash of the quotient, below `count`. Every product is of two 32-bit numbers, which AVX2 can multiply.
     fn rotation(self, quotient: u64) -> u64 {
-        let product = u128::from(quotient ^ 0x6578_6368_616e_6765) * 0x9e37_79b9_7f4a_7c15;
-        let hash = (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xd6e8_feb8_6659_fd93);
-        ((hash >> 32) * self.count) >> 32
+        let product = |left: u64, right: u64| u64::from(left as u32) * u64::from(right as u32);
+        let fold = |word: u64| word ^ word >> 32;
+        let high = fold(product(quotient >> 32 ^ 0x6578_6368, 0x85eb_ca6b));
+        let both = fold(product(quotient ^ high, 0x9e37_79b1));
+        product(fold(product(both, 0xc2b2_ae35)), self.count) >> 32
     }
 
     /// The remainder of a number that is less than twice `count`.
     fn wrap(self, number: u64) -> u64 {
-        number.min(number.wrapping_sub(self.count))
+        let less = number.wrapping_sub(self.count);
+        if (less as i64) < 0 { number } else { less }
     }
 
     /// About how many bits the keys' quotients take.

@@ -159,9 +159,15 @@ fn gather<const N: usize>(words: &mut [u64], pool: &[u64], record_words: usize, 
     let mut lists = words.chunks_exact_mut(slots.len());
     let mut words: [&mut [u64]; N] = std::array::from_fn(|_| lists.next().expect("a list for each word"));
     for (row, &slot) in slots.iter().enumerate() {
+        prefetch(pool, upcoming(slots, row) * record_words);
         let record = &pool[slot as usize * record_words..][..N];
         words.iter_mut().zip(record).for_each(|(words, &word)| words[row] = word);
     }
+}
+
+/// The slot to prefetch while `row` is read.
+fn upcoming(slots: &[u32], row: usize) -> usize {
+    slots.get(row + PREFETCH_ROWS).map_or(0, |&slot| slot as usize)
 }
 
 pub struct Records {
@@ -241,21 +247,23 @@ impl Records {
         if field.width == 0 {
             return values.resize(slots.len(), field.least);
         }
+        self.prefetch(&slots[..slots.len().min(PREFETCH_ROWS)]);
         let pool = &self.pool[field.word..];
         let record_words = self.record_words;
         let value_in = field.reader();
         values.extend(slots.iter().enumerate().map(move |(row, &slot)| {
-            prefetch(pool, *slots.get(row + PREFETCH_ROWS).unwrap_or(&slot) as usize * record_words);
+            prefetch(pool, upcoming(slots, row) * record_words);
             value_in(&pool[slot as usize * record_words])
         }));
     }
 
-    pub fn prefetch(&self, slots: &[u32]) {
+    fn prefetch(&self, slots: &[u32]) {
         slots.iter().for_each(|&slot| prefetch(&self.pool, slot as usize * self.record_words));
     }
 
     /// Fetches the rows of a block.
     pub fn pick(&mut self, slots: &[u32]) -> Picked<'_> {
+        self.prefetch(&slots[..slots.len().min(PREFETCH_ROWS)]);
         self.words.gather(&self.pool, self.record_words, slots);
         Picked { fields: &self.fields, words: &self.words }
     }

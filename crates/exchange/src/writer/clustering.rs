@@ -67,12 +67,10 @@ impl Clustering {
         Ok(())
     }
 
-    /// Puts up to [`MAX_SORTED_ROWS`] rows in the order in which to write them, and brings them into the cache.
+    /// Puts up to [`MAX_SORTED_ROWS`] rows in the order in which to write them.
     pub fn arrange(&mut self, slots: &mut [u32], chunk: &Encoder) {
         if self.is_worthwhile && slots.len() >= MIN_ROWS {
             self.sort(slots, chunk);
-        } else {
-            chunk.prefetch(slots);
         }
     }
 

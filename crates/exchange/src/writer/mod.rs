@@ -1,6 +1,6 @@
 //! Turns one attempt's rows into segments, within a bounded amount of memory.
 //!
-//! Rows pass three buffers. They are gathered until a *chunk* has enough for every extent to get a
+//! Rows pass three buffers. They are packed and placed by partition (see `pages`) until a *chunk* has enough for every extent to get a
 //! block of useful size. The chunk is then encoded into the open *segment*. A full segment is sent on
 //! its way (see `placement`) while the next one fills. When memory is short, each step happens sooner,
 //! so segments get smaller and nothing spills.
@@ -35,7 +35,6 @@ use crate::block::{self, Encoder};
 const EXTENT_BYTES: usize = 64 << 10;
 const MIN_SEGMENT_BYTES: usize = 8 << 20;
 const MAX_SEGMENT_BYTES: usize = 128 << 20;
-const MAX_CHUNK_BYTES: usize = 64 << 20;
 const LARGE_OUTPUT_ROWS: usize = 4 * BATCH_ROWS;
 /// Keeps a segment's row counts within 32 bits, even if its rows take no bytes.
 const MAX_SEGMENT_ROWS: usize = 1 << 31;
@@ -86,7 +85,7 @@ impl Writer {
         resources: Resources,
     ) -> Result<Self> {
         let schema = schema_of(types.iter().cloned());
-        let router = Router::new(partitioning, types, chunk_limit_bytes(&resources))?;
+        let router = Router::new(partitioning, types, resources.memory_bytes())?;
         Ok(Self {
             attempt,
             _connecting: connect_to_homes(&destination, &exchange, &resources),
@@ -147,7 +146,9 @@ impl Writer {
         self.resources.check()?;
         let rows = batch.rows();
         let bytes = block::decoded_bytes(batch.stored_columns())?;
-        if rows > 2 * BATCH_ROWS || (rows > 1 && bytes > chunk_limit_bytes(&self.resources) / 2) {
+        // On its way into a record, even a boolean takes about a word.
+        let working_bytes = bytes.max(rows * self.schema.fields().len() * size_of::<u64>());
+        if rows > 2 * BATCH_ROWS || (rows > 1 && working_bytes > self.router.chunk_limit_bytes / 2) {
             self.add(&batch.slice(0, rows / 2))?;
             return self.add(&batch.slice(rows / 2, rows - rows / 2));
         }
@@ -161,7 +162,7 @@ impl Writer {
 
     /// Once the output proves large, a whole chunk is allocated at once. Growing by doubling would copy every record again.
     fn reserve_chunk(&mut self) {
-        let limit_bytes = chunk_limit_bytes(&self.resources);
+        let limit_bytes = self.router.chunk_limit_bytes;
         if self.router.rows() >= LARGE_OUTPUT_ROWS && self.reservation.available() >= 3 * limit_bytes {
             // The last batch overshoots, and each partition's last page is partly empty.
             let rows = self.router.full_chunk_rows();
@@ -172,7 +173,7 @@ impl Writer {
     /// One unusual row can widen every record of the chunk, so the rows' decoded size counts too.
     fn has_full_chunk(&self) -> bool {
         let bytes = self.chunk.staged_bytes().max(self.chunk_bytes * 2 / 5);
-        self.router.rows() >= self.router.full_chunk_rows() || bytes >= chunk_limit_bytes(&self.resources)
+        self.router.rows() >= self.router.full_chunk_rows() || bytes >= self.router.chunk_limit_bytes
     }
 
     fn segment_limit_bytes(&self) -> usize {
@@ -277,11 +278,6 @@ impl Writer {
         }
         Fingerprint { bytes: self.contents.digest(), partition_rows: rows.digest() }
     }
-}
-
-/// Gathering and encoding a chunk can take about three times this.
-fn chunk_limit_bytes(resources: &Resources) -> usize {
-    (resources.memory_bytes() / 10).min(MAX_CHUNK_BYTES)
 }
 
 /// A large query will push to every home, and the connections can be made while it reads its input.

@@ -22,8 +22,14 @@ pub const FENCE_BYTES: usize = 64;
 
 /// A reader cannot make a batch smaller than a block.
 const MAX_BLOCK_BYTES: usize = 1 << 20;
-/// A larger chunk would leave more to encode and send after the last row, when nothing overlaps with it.
-const MAX_CHUNK_ROWS: usize = 1 << 20;
+/// A larger chunk leaves more to encode and send after the last row, when nothing overlaps with it.
+const USUAL_CHUNK_ROWS: usize = 1 << 20;
+/// With fewer rows, a block's headers and the choice of its encodings cost about as much as the rows. So a chunk for
+/// thousands of partitions is larger than usual, if memory allows.
+const MIN_USEFUL_BLOCK_ROWS: usize = 512;
+const USUAL_CHUNK_BYTES: usize = 64 << 20;
+const CHUNK_BYTES_FOR_EACH_PARTITION: usize = 32 << 10;
+const MAX_CHUNK_BYTES: usize = 256 << 20;
 const MIN_SORTED_BLOCK_ROWS: usize = 32;
 
 /// What a segment needs to know about one block.
@@ -48,6 +54,7 @@ pub struct Blocks {
 pub struct Router {
     pub rule: Rule,
     extents: usize,
+    pub chunk_limit_bytes: usize,
     rows: usize,
     pages: Pages,
     clustering: Clustering,
@@ -70,8 +77,8 @@ pub struct Sorted {
 }
 
 impl Router {
-    /// A chunk will end at about `chunk_bytes`.
-    pub fn new(partitioning: &Partitioning, types: &[DataType], chunk_bytes: usize) -> Result<Self> {
+    /// `grant_bytes` is all the memory of the attempt.
+    pub fn new(partitioning: &Partitioning, types: &[DataType], grant_bytes: usize) -> Result<Self> {
         let extents = match partitioning {
             Partitioning::Whole => 1,
             Partitioning::Hash { count, .. } | Partitioning::Sorted { count, .. } => *count as usize,
@@ -84,11 +91,17 @@ impl Router {
             Partitioning::Hash { columns, .. } => Rule::Hash(Hashing::new(columns, extents as u32, types)),
             Partitioning::Sorted { keys, .. } => Rule::Sorted(Sorted::new(keys, extents, types)?),
         };
+        // Gathering and encoding a chunk can take about three times its size.
+        let chunk_limit_bytes = (extents * CHUNK_BYTES_FOR_EACH_PARTITION)
+            .clamp(USUAL_CHUNK_BYTES, MAX_CHUNK_BYTES)
+            .min(grant_bytes / 10);
         // A value seldom takes more than a word of its record.
-        let chunk_rows = (chunk_bytes / (size_of::<u64>() * types.len().max(1))).min(MAX_CHUNK_ROWS);
+        let chunk_rows =
+            (chunk_limit_bytes / (size_of::<u64>() * types.len().max(1))).min(chunk_rows_for(extents));
         Ok(Self {
             rule,
             extents,
+            chunk_limit_bytes,
             rows: 0,
             pages: Pages::new(extents, chunk_rows),
             clustering: Clustering::default(),
@@ -116,7 +129,7 @@ impl Router {
     /// A chunk ends at the batch that takes it to this many rows, unless memory ends it sooner.
     pub fn full_chunk_rows(&self) -> usize {
         match &self.rule {
-            Rule::Hash(_) => (self.extents * EFFICIENT_ROWS).min(MAX_CHUNK_ROWS),
+            Rule::Hash(_) => chunk_rows_for(self.extents),
             Rule::Whole | Rule::Sorted(_) => BATCH_ROWS / 2,
         }
     }
@@ -170,6 +183,10 @@ impl Router {
         chunk.clear();
         Ok(blocks)
     }
+}
+
+fn chunk_rows_for(partitions: usize) -> usize {
+    USUAL_CHUNK_ROWS.clamp(partitions * MIN_USEFUL_BLOCK_ROWS, partitions * EFFICIENT_ROWS)
 }
 
 /// Cuts `0..rows` into as few parts of up to `most_rows` as possible, all of about the same size.

@@ -62,7 +62,7 @@ fn write_to(
     let (mut start, mut sizes) = (0, [1, 0, 8192, 77, 3000, 20_000].into_iter().cycle());
     while start < rows.num_rows() {
         let size = sizes.next().unwrap().min(rows.num_rows() - start);
-        writer.write(&rows.slice(start, size)).unwrap();
+        writer.write(rows.slice(start, size)).unwrap();
         start += size;
     }
     writer.finish().unwrap()

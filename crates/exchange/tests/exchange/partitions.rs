@@ -154,7 +154,7 @@ fn small_outputs_skip_the_store_and_small_pieces_join_into_full_batches() {
             resources,
         )
         .unwrap();
-        writer.write(&all.slice(number as usize * 100, 100)).unwrap();
+        writer.write(all.slice(number as usize * 100, 100)).unwrap();
         pieces.extend(writer.finish().unwrap().pieces());
     }
     let stored = resources.wait(storage.list(spool::ROOT)).unwrap();

@@ -149,7 +149,7 @@ impl Tables {
             )
             .unwrap();
             for batch in self.execute(&task.fragment, task.sources, storage) {
-                writer.write(&batch.unwrap()).unwrap();
+                writer.write(batch.unwrap()).unwrap();
             }
             manifests.push(Arc::new(as_if_pushed(writer.finish().unwrap(), stage, number)));
         }
