@@ -5,7 +5,7 @@
 //! allocation that finds no memory costs the worker a restart, so such a row must be refused before it is copied.
 
 use arrow::array::ArrayRef;
-use crossdock_batch::BatchStream;
+use crossdock_batch::{BatchStream, Column, flatten_all};
 use crossdock_plan::Batches;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::Resources;
@@ -66,6 +66,13 @@ impl LargeRows {
         Err(ErrorKind::OutOfMemory
             .with(message)
             .with_hint("Make rows smaller, or give workers more --memory."))
+    }
+
+    pub fn check_encoded(&mut self, columns: &[Column]) -> Result<()> {
+        if columns.first().is_some_and(|column| column.len() <= FEW_ROWS) {
+            self.check(&flatten_all(columns)?)?;
+        }
+        Ok(())
     }
 
     pub fn checking_encoded(mut self, input: BatchStream) -> BatchStream {

@@ -9,6 +9,7 @@
 mod aggregate;
 mod batch;
 mod blocks;
+mod buckets;
 mod expand;
 mod filter;
 mod gather;

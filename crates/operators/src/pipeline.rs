@@ -113,7 +113,7 @@ impl Pipeline {
                     }
                     input => below.open_filtered(input, filters)?,
                 };
-                aggregate::open(flattened(input), plan, schema, resources).map(from_flat)
+                aggregate::open(input, plan, schema, resources)
             }
             Relation::Window(plan) => {
                 window::open(below.open_flat(&plan.input)?, plan, schema, resources).map(from_flat)

@@ -3,17 +3,29 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Int64Array};
+use arrow::array::{ArrayRef, Int64Array};
 use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::Int64Type;
 use crossdock_protocol::Result;
 
+use super::terms::{Operation, Term};
 use super::words::Words;
-use super::{Function, few_groups, for_each_row, wanted_rows};
+use super::{CallInput, Function, few_groups};
 
 /// Counts the rows in which no argument is null.
 pub(super) struct Count {
     pub arguments: usize,
+}
+
+impl Count {
+    pub fn term(&self, input: &CallInput) -> Term {
+        let values = input.holds_states.then(|| input.columns[0].integers().expect("counts are integers"));
+        let wanted = input.wanted_rows(if input.holds_states { 1 } else { self.arguments });
+        Term { word: 0, operation: Operation::Add, values, wanted }
+    }
+
+    fn add(&self, words: Words, input: &CallInput, groups: &[u32]) {
+        few_groups::apply(words, &[self.term(input)], groups, &mut Vec::new());
+    }
 }
 
 impl Function for Count {
@@ -21,30 +33,17 @@ impl Function for Count {
         vec![0]
     }
 
-    fn update(
-        &mut self,
-        mut words: Words,
-        inputs: &[ArrayRef],
-        groups: &[u32],
-        filter: Option<&BooleanBuffer>,
-    ) -> Result<()> {
-        let wanted = wanted_rows(&inputs[..self.arguments], filter);
-        if words.has_one_group() && !groups.is_empty() {
-            *words.first(0) += wanted.map_or(groups.len(), |wanted| wanted.count_set_bits()) as i64;
-        } else if wanted.is_none()
-            && let Some(counts) = few_groups::totals(groups.iter().map(|_| 1), groups, words.group_count())
-        {
-            counts.for_each(|(group, count)| *words.first(group) += count);
-        } else {
-            for_each_row(groups, wanted.as_ref(), |_, group| *words.first(group) += 1);
-        }
+    fn terms(&self, input: &CallInput) -> Option<Vec<Term>> {
+        Some(vec![self.term(input)])
+    }
+
+    fn update(&mut self, words: Words, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
+        self.add(words, &CallInput::flat(inputs, filter, false), groups);
         Ok(())
     }
 
-    fn merge(&mut self, mut words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
-        let (counts, wanted) =
-            (&states[0].as_primitive::<Int64Type>().values()[..], wanted_rows(&states[..1], None));
-        for_each_row(groups, wanted.as_ref(), |row, group| *words.first(group) += counts[row]);
+    fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+        self.add(words, &CallInput::flat(states, None, true), groups);
         Ok(())
     }
 

@@ -8,8 +8,9 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::*;
 use crossdock_protocol::Result;
 
+use super::terms::{Operation, Term};
 use super::words::Words;
-use super::{Function, for_each_row, wanted_rows};
+use super::{CallInput, Function, for_each_row, wanted_rows};
 use crate::cast::cast;
 use crate::kernels::temporal::interval_length;
 
@@ -20,8 +21,8 @@ pub(super) fn extreme(argument: &DataType, greatest: bool) -> Option<Box<dyn Fun
         greatest: bool,
     ) -> Box<dyn Function> {
         match greatest {
-            true => Fold::<T, _>::boxed(held_as, T::Native::MIN_TOTAL_ORDER, Ord::max),
-            false => Fold::<T, _>::boxed(held_as, T::Native::MAX_TOTAL_ORDER, Ord::min),
+            true => Fold::<T, _>::new(held_as, T::Native::MIN_TOTAL_ORDER, Ord::max).boxed_as(Operation::Max),
+            false => Fold::<T, _>::new(held_as, T::Native::MAX_TOTAL_ORDER, Ord::min).boxed_as(Operation::Min),
         }
     }
     Some(match argument {
@@ -109,6 +110,8 @@ struct Fold<T: ArrowPrimitiveType, Combine> {
     held_as: DataType,
     empty: T::Native,
     combine: Combine,
+    /// The operation that does to a word what `combine` does, if there is one.
+    operation: Option<Operation>,
     /// Marks the groups that have rows although their value is `empty`. It is usually not needed.
     only_look_empty: Vec<bool>,
 }
@@ -118,8 +121,16 @@ where
     T: ArrowPrimitiveType<Native: InWords>,
     Combine: Fn(T::Native, T::Native) -> T::Native + Send + 'static,
 {
+    fn new(held_as: &DataType, empty: T::Native, combine: Combine) -> Self {
+        Self { held_as: held_as.clone(), empty, combine, operation: None, only_look_empty: Vec::new() }
+    }
+
     fn boxed(held_as: &DataType, empty: T::Native, combine: Combine) -> Box<dyn Function> {
-        Box::new(Self { held_as: held_as.clone(), empty, combine, only_look_empty: Vec::new() })
+        Box::new(Self::new(held_as, empty, combine))
+    }
+
+    fn boxed_as(self, operation: Operation) -> Box<dyn Function> {
+        Box::new(Self { operation: (T::Native::WORDS == 1).then_some(operation), ..self })
     }
 }
 
@@ -138,6 +149,13 @@ where
         let mut words = vec![0; T::Native::WORDS];
         self.empty.store(&mut words);
         words
+    }
+
+    fn terms(&self, input: &CallInput) -> Option<Vec<Term>> {
+        let operation = self.operation.filter(|_| *input.columns[0].data_type() == self.held_as)?;
+        let empty = self.empty_words()[0];
+        let values = input.columns[0].integers().filter(|values| !values.bounds().contains(empty))?;
+        Some(vec![Term { word: 0, operation, values: Some(values), wanted: input.wanted_rows(1) }])
     }
 
     fn update(

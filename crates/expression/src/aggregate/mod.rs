@@ -14,19 +14,22 @@ mod fold;
 mod moments;
 mod numeric_sum;
 mod sum;
+mod terms;
 mod words;
 
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef};
-use arrow::buffer::BooleanBuffer;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
+use crossdock_batch::{Column, flatten_all};
 use crossdock_plan::{AggregateCall, Expression, type_name};
 use crossdock_protocol::{ErrorKind, Result};
 
 use self::collected::Collected;
 use self::finish::Finish;
 pub use self::sum::{NEVER_CARRIES_DIGITS, SUM_CARRY, SUM_LOW_BITS};
+use self::terms::{Overflow, Term};
 use self::words::{WordTable, Words};
 use crate::cast::cast;
 
@@ -41,6 +44,26 @@ struct Call {
     function: Box<dyn Function>,
     first_word: usize,
     data_type: DataType,
+}
+
+/// What one call reads of a batch.
+pub struct CallInput {
+    /// The call's [`inputs`], or its states.
+    pub columns: Vec<Column>,
+    /// The rows to add. `None` means all, and is the only choice for states.
+    pub filter: Option<BooleanBuffer>,
+    pub holds_states: bool,
+}
+
+impl CallInput {
+    fn flat(columns: &[ArrayRef], filter: Option<&BooleanBuffer>, holds_states: bool) -> Self {
+        Self { columns: columns.iter().cloned().map(Column::Flat).collect(), filter: filter.cloned(), holds_states }
+    }
+
+    /// The rows that pass the filter and are null in none of the first `columns`. `None` means all.
+    fn wanted_rows(&self, columns: usize) -> Option<BooleanBuffer> {
+        intersection(self.columns[..columns].iter().filter_map(Column::nulls), self.filter.as_ref())
+    }
 }
 
 impl Accumulators {
@@ -71,9 +94,38 @@ impl Accumulators {
         self.calls.iter_mut().for_each(|call| call.function.grow(groups));
     }
 
-    /// Starts to bring these groups into the cache, for the calls that are about to be updated.
-    pub fn prefetch(&self, groups: &[u32]) {
-        self.words.prefetch(groups);
+    /// Adds row `n` of every call's input to group `groups[n]`.
+    pub fn add(&mut self, inputs: &[CallInput], groups: &[u32]) -> Result<()> {
+        self.add_from(0, inputs, groups)
+    }
+
+    fn add_from(&mut self, first_call: usize, inputs: &[CallInput], groups: &[u32]) -> Result<()> {
+        let mut terms = Vec::new();
+        let mut is_prefetched = false;
+        for (call, input) in self.calls[first_call..].iter_mut().zip(inputs) {
+            if let Some(own) = call.function.terms(input) {
+                terms.extend(own.into_iter().map(|term| Term { word: call.first_word + term.word, ..term }));
+                continue;
+            }
+            if !std::mem::replace(&mut is_prefetched, true) {
+                self.words.starting_at(0).prefetch(groups);
+            }
+            let words = self.words.starting_at(call.first_word);
+            let columns = flatten_all(&input.columns)?;
+            match input.holds_states {
+                true => call.function.merge(words, &columns, groups)?,
+                false => call.function.update(words, &columns, groups, input.filter.as_ref())?,
+            }
+        }
+        let mut overflows = Vec::new();
+        if !terms.is_empty() {
+            few_groups::apply(self.words.starting_at(0), &terms, groups, &mut overflows);
+        }
+        for Overflow { word, group, amount } in overflows {
+            let call = self.calls.partition_point(|call| call.first_word <= word) - 1;
+            self.calls[call].function.keep_overflow(group, amount);
+        }
+        Ok(())
     }
 
     /// Adds row `n` of `inputs` to group `groups[n]`, unless `filter` is false for it.
@@ -84,14 +136,12 @@ impl Accumulators {
         groups: &[u32],
         filter: Option<&BooleanBuffer>,
     ) -> Result<()> {
-        let call = &mut self.calls[call];
-        call.function.update(self.words.starting_at(call.first_word), inputs, groups, filter)
+        self.add_from(call, &[CallInput::flat(inputs, filter, false)], groups)
     }
 
     /// Like `update`, for rows that came from `states`.
     pub fn merge(&mut self, call: usize, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
-        let call = &mut self.calls[call];
-        call.function.merge(self.words.starting_at(call.first_word), states, groups)
+        self.add_from(call, &[CallInput::flat(states, None, true)], groups)
     }
 
     /// The groups may be updated further afterwards.
@@ -104,6 +154,12 @@ impl Accumulators {
     pub fn results(&mut self, call: usize, groups: Range<usize>) -> Result<ArrayRef> {
         let call = &mut self.calls[call];
         cast(&call.function.results(self.words.starting_at(call.first_word), groups)?, &call.data_type)
+    }
+
+    /// A call's only state, if it can be given as a narrow column. If that has the call's type, it is the result too.
+    pub fn narrow_state(&mut self, call: usize, groups: Range<usize>) -> Option<Column> {
+        let call = &self.calls[call];
+        call.function.narrow_state(self.words.starting_at(call.first_word), groups)
     }
 
     /// Forgets every group, and frees its memory.
@@ -144,6 +200,20 @@ trait Function: Send {
     fn reserve(&mut self, _groups: usize) {}
 
     fn grow(&mut self, _groups: usize) {}
+
+    /// What `input` does to this function's words, if terms can say that. Otherwise `update` or `merge` is called.
+    fn terms(&self, _input: &CallInput) -> Option<Vec<Term>> {
+        None
+    }
+
+    /// Takes over the part of a sum that its term's word could not hold.
+    fn keep_overflow(&mut self, _group: usize, _amount: i64) {
+        unreachable!("only a sum overflows")
+    }
+
+    fn narrow_state(&self, _words: Words, _groups: Range<usize>) -> Option<Column> {
+        None
+    }
 
     fn update(
         &mut self,
@@ -219,6 +289,10 @@ fn streaming(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Functio
 /// The rows that pass `filter` and are null in none of `columns`. `None` means all.
 fn wanted_rows(columns: &[ArrayRef], filter: Option<&BooleanBuffer>) -> Option<BooleanBuffer> {
     let nulls = columns.iter().filter_map(Array::logical_nulls).filter(|nulls| nulls.null_count() > 0);
+    intersection(nulls, filter)
+}
+
+fn intersection(nulls: impl Iterator<Item = NullBuffer>, filter: Option<&BooleanBuffer>) -> Option<BooleanBuffer> {
     nulls.map(|nulls| nulls.into_inner()).chain(filter.cloned()).reduce(|left, right| &left & &right)
 }
 

@@ -13,6 +13,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{
     DataType, Decimal128Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, i256,
 };
+use crossdock_batch::{Bounds, Column, Integers, flags_of};
 use crossdock_plan::number::Number;
 use crossdock_plan::{Expression, Interval, Numeric};
 use crossdock_protocol::{ErrorKind, Result};
@@ -20,8 +21,10 @@ use num_bigint::BigInt;
 
 use super::count::Count;
 use super::numeric_sum::{Statistic, exact_statistic};
+use super::terms::{Operation, SUMMAND_LIMIT, Term};
 use super::words::Words;
-use super::{Function, capacity_bytes, few_groups, for_each_row, moments, wanted_rows};
+use super::{CallInput, Function, capacity_bytes, for_each_row, moments, wanted_rows};
+use crate::cast::cast;
 use crate::kernels::decimal::Shape;
 use crate::kernels::numeric::collect;
 use crate::kernels::out_of_range;
@@ -35,8 +38,8 @@ pub const NEVER_CARRIES_DIGITS: u8 = 25;
 pub const SUM_LOW_BITS: &str = "sum_low_bits";
 pub const SUM_CARRY: &str = "sum_carry";
 
-/// The word of a group that has no rows.
-const EMPTY: i64 = i64::MIN;
+/// The word of a group that has no rows. [`Operation::Sum`] says what other words mean.
+const EMPTY: i64 = 0;
 
 const COUNT: Count = Count { arguments: 1 };
 
@@ -94,6 +97,19 @@ impl Sum {
         Self { scale, may_carry, has_carried_inputs: false, outcome: Outcome::Total, set_aside: Vec::new() }
     }
 
+    /// `None` if a value is too large for a word, or carries anything.
+    fn term(&self, input: &CallInput) -> Option<Term> {
+        if (input.holds_states && self.may_carry) || (!input.holds_states && self.has_carried_inputs) {
+            input.columns[1].integers().filter(|carries| carries.bounds().magnitude() == 0)?;
+        }
+        let values = match &input.columns[0] {
+            short if *short.data_type() == DataType::Int16 => Integers::of(&cast(&short.flatten().ok()?, &DataType::Int32).ok()?),
+            other => other.integers(),
+        };
+        let values = values.filter(|values| values.bounds().magnitude() < SUMMAND_LIMIT)?;
+        Some(Term { word: 0, operation: Operation::Sum, values: Some(values), wanted: input.wanted_rows(1) })
+    }
+
     fn add<T: Copy + Into<i128>>(
         &mut self,
         mut words: Words,
@@ -106,12 +122,6 @@ impl Sum {
                 .chunks(1 << 20)
                 .for_each(|values| self.add_one(words.first(0), 0, total_of_words(values)));
         }
-        if wanted.is_none()
-            && let Some(totals) =
-                few_groups::totals(values.iter().map(|&value| value.into()), groups, words.group_count())
-        {
-            return totals.for_each(|(group, total)| self.add_one(words.first(group), group, total.into()));
-        }
         for_each_row(groups, wanted, |row, group| {
             self.add_one(words.first(group), group, values[row].into())
         });
@@ -119,12 +129,12 @@ impl Sum {
 
     #[inline(always)]
     fn add_one(&mut self, word: &mut i64, group: usize, value: i128) {
-        let before = std::hint::select_unpredictable(*word == EMPTY, 0, *word);
-        let (sum, wrapped) = before.overflowing_add(value as i64);
-        *word = sum;
-        if wrapped | (sum == EMPTY) | (i128::from(value as i64) != value) {
-            *word = 0;
-            self.set_aside(group, i256::from(before) + i256::from_i128(value));
+        let is_small = value.unsigned_abs() < SUMMAND_LIMIT.into();
+        if let Some(amount) = Operation::Sum.apply(word, if is_small { value as i64 } else { 0 }) {
+            self.set_aside(group, amount.into());
+        }
+        if !is_small {
+            self.set_aside(group, i256::from_i128(value));
         }
     }
 
@@ -137,7 +147,7 @@ impl Sum {
     }
 
     fn total(&self, mut words: Words, group: usize) -> i256 {
-        let word = Some(*words.first(group)).filter(|&word| word != EMPTY).unwrap_or(0);
+        let word = *words.first(group) >> 1;
         self.set_aside.get(group).map_or(word.into(), |&rest| rest + i256::from(word))
     }
 
@@ -188,6 +198,25 @@ fn total_of_words<T: Copy + Into<i128>>(values: &[T]) -> i128 {
 impl Function for Sum {
     fn empty_words(&self) -> Vec<i64> {
         vec![EMPTY]
+    }
+
+    fn terms(&self, input: &CallInput) -> Option<Vec<Term>> {
+        Some(vec![self.term(input)?])
+    }
+
+    fn keep_overflow(&mut self, group: usize, amount: i64) {
+        self.set_aside(group, amount.into());
+    }
+
+    fn narrow_state(&self, mut words: Words, groups: Range<usize>) -> Option<Column> {
+        if self.may_carry || groups.start < self.set_aside.len() {
+            return None;
+        }
+        let mut sums: Vec<_> = groups.map(|group| *words.first(group)).collect();
+        let nulls = NullBuffer::new(flags_of(&sums, |word| word != EMPTY));
+        sums.iter_mut().for_each(|word| *word >>= 1);
+        let bounds = Bounds::of(&sums);
+        Some(Column::narrow(DataType::Decimal128(38, self.scale), Integers::new(sums, Some(nulls), bounds)))
     }
 
     fn update(
@@ -251,6 +280,18 @@ struct Average {
 impl Function for Average {
     fn empty_words(&self) -> Vec<i64> {
         vec![0, EMPTY]
+    }
+
+    fn terms(&self, input: &CallInput) -> Option<Vec<Term>> {
+        let sum = match input.holds_states {
+            true => self.sum.term(&CallInput { columns: input.columns[1..].to_vec(), filter: None, holds_states: true }),
+            false => self.sum.term(input),
+        };
+        Some(vec![self.count.term(input), Term { word: 1, ..sum? }])
+    }
+
+    fn keep_overflow(&mut self, group: usize, amount: i64) {
+        self.sum.keep_overflow(group, amount);
     }
 
     fn update(

@@ -42,17 +42,6 @@ impl WordTable {
         }
     }
 
-    pub fn prefetch(&self, groups: &[u32]) {
-        let stride = self.empty_group.len();
-        if size_of_val(&self.words[..]) > CACHED_BYTES {
-            // A group may straddle lines unless its width divides theirs.
-            let last = (!WORDS_IN_A_CACHE_LINE.is_multiple_of(stride)).then_some(stride - 1);
-            for word in (0..stride).step_by(WORDS_IN_A_CACHE_LINE).chain(last) {
-                groups.iter().for_each(|&group| prefetch(&self.words, group as usize * stride + word));
-            }
-        }
-    }
-
     pub fn starting_at(&mut self, first_word: usize) -> Words<'_> {
         Words { words: self.words.get_mut(first_word..).unwrap_or_default(), stride: self.empty_group.len() }
     }
@@ -88,6 +77,19 @@ impl Words<'_> {
         Words { words: self.words.get_mut(first_word..).unwrap_or_default(), stride: self.stride }
     }
 
+    /// Starts to bring these groups into the cache.
+    #[inline]
+    pub fn prefetch(&self, groups: &[u32]) {
+        let stride = self.stride;
+        if size_of_val(self.words) > CACHED_BYTES {
+            // A group may straddle lines unless its width divides theirs.
+            let last = (!WORDS_IN_A_CACHE_LINE.is_multiple_of(stride)).then_some(stride - 1);
+            for word in (0..stride).step_by(WORDS_IN_A_CACHE_LINE).chain(last) {
+                groups.iter().for_each(|&group| prefetch(self.words, group as usize * stride + word));
+            }
+        }
+    }
+
     pub fn group_count(&self) -> usize {
         self.words.len().div_ceil(self.stride.max(1))
     }
@@ -97,7 +99,7 @@ impl Words<'_> {
     }
 }
 
-/// Like [`WordTable::prefetch`], for states that a function holds itself.
+/// Like [`Words::prefetch`], for states that a function holds itself.
 pub(super) fn prefetch_states<T>(states: &[T], groups: &[u32]) {
     if size_of_val(states) > CACHED_BYTES {
         groups.iter().for_each(|&group| prefetch(states, group as usize));

@@ -4,7 +4,7 @@
 //! Each partition is then aggregated in the same way, and divided again, by a different hash, if it
 //! is still too large. That ends with partitions that fit, or with one group that never can.
 
-use arrow::array::RecordBatch;
+use crossdock_batch::{Batch, from_flat};
 use arrow::datatypes::SchemaRef;
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
@@ -36,7 +36,7 @@ impl Complete {
         Self { first_input: Some(input), groups, schema, resources, spilled: Vec::new(), emitted: None }
     }
 
-    pub fn next(&mut self) -> Result<Option<RecordBatch>> {
+    pub fn next(&mut self) -> Result<Option<Batch>> {
         loop {
             if let Some(position) = &mut self.emitted {
                 match self.groups.emit(position, Form::Results, &self.schema)? {
@@ -49,7 +49,7 @@ impl Complete {
             } else if let Some((spill, level)) = self.spilled.pop() {
                 let keys = (0..self.key_count()).collect();
                 self.aggregate(
-                    Input::states(spill.read(), keys, self.groups.state_widths(), &self.resources),
+                    Input::states(from_flat(spill.read()), keys, self.groups.state_widths(), &self.resources),
                     level,
                 )?;
             } else {
@@ -101,6 +101,7 @@ impl Complete {
         self.groups.insist_on_largest_group()?;
         let (schema, mut position) = (self.groups.state_schema().clone(), 0);
         while let Some(states) = self.groups.emit(&mut position, Form::States, &schema)? {
+            let states = states.flatten()?;
             partitions.push(&states, &states.columns()[..self.key_count()])?;
         }
         Ok(())

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use crossdock_batch::{Batch, Column};
 use arrow::datatypes::{DataType, SchemaRef};
 use crossdock_expression::aggregate::Accumulators;
-use crossdock_plan::{Aggregate, AggregatePhase, batch_of, schema_of};
+use crossdock_plan::{Aggregate, AggregatePhase, schema_of};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
@@ -14,6 +14,7 @@ use super::input::Chunk;
 use super::key_table::KeyTable;
 use super::memo::Memo;
 use crate::batch::{BATCH_BYTES, rows_within};
+use crate::buckets::MAX_KEYS;
 
 /// However little memory is free, this many groups are held, or else the query is refused.
 const MIN_GROUPS: usize = 2;
@@ -105,7 +106,7 @@ impl Groups {
             .max(2 * self.capacity)
             .max(self.last_len + rows)
             .min(affordable)
-            .clamp(MIN_GROUPS, KeyTable::MAX_GROUPS);
+            .clamp(MIN_GROUPS, MAX_KEYS);
         if capacity > self.capacity + self.capacity / 8 {
             self.memory.resize(held + (capacity - self.capacity) * self.empty_group_bytes)?;
             self.capacity = capacity;
@@ -129,40 +130,23 @@ impl Groups {
     }
 
     fn add(&mut self, chunk: &Chunk) -> Result<()> {
-        match (&mut self.table, &chunk.build_rows) {
-            (Some(table), Some(build_rows)) => {
+        match &mut self.table {
+            Some(table) => {
                 let room_bytes = self.memory.available() / 4;
-                self.memo.find_or_add(table, &chunk.keys, build_rows, room_bytes, &mut self.row_groups)?;
+                self.memo.find_or_add(table, &chunk.keys, chunk.build_rows.as_ref(), room_bytes, &mut self.row_groups)?;
             }
-            (Some(table), None) => table.find_or_add(&chunk.keys, &mut self.row_groups)?,
-            (None, _) => self.row_groups.resize(chunk.rows, 0),
+            None => self.row_groups.resize(chunk.rows, 0),
         }
         self.accumulators.grow(self.len());
-        self.accumulate(chunk)
-    }
-
-    fn accumulate(&mut self, chunk: &Chunk) -> Result<()> {
-        self.accumulators.prefetch(&self.row_groups);
-        for (position, call) in chunk.calls.iter().enumerate() {
-            match chunk.holds_states {
-                true => self.accumulators.merge(position, &call.columns, &self.row_groups)?,
-                false => self.accumulators.update(
-                    position,
-                    &call.columns,
-                    &self.row_groups,
-                    call.filter.as_ref(),
-                )?,
-            }
-        }
-        Ok(())
+        self.accumulators.add(&chunk.calls, &self.row_groups)
     }
 
     /// Makes each row a group of its own, without looking at its key. There must be no groups.
-    pub fn states_of_rows(&mut self, chunk: &Chunk, schema: &SchemaRef) -> Result<RecordBatch> {
+    pub fn states_of_rows(&mut self, chunk: &Chunk, schema: &SchemaRef) -> Result<Batch> {
         self.row_groups.clear();
         self.row_groups.extend(0..chunk.rows as u32);
         self.accumulators.grow(chunk.rows);
-        self.accumulate(chunk)?;
+        self.accumulators.add(&chunk.calls, &self.row_groups)?;
         let batch = self.batch(chunk.keys.clone(), 0..chunk.rows, Form::States, schema);
         self.clear();
         batch
@@ -196,7 +180,7 @@ impl Groups {
         position: &mut usize,
         form: Form,
         schema: &SchemaRef,
-    ) -> Result<Option<RecordBatch>> {
+    ) -> Result<Option<Batch>> {
         let len = self.len();
         if *position == len {
             self.last_len = len;
@@ -217,18 +201,20 @@ impl Groups {
 
     fn batch(
         &mut self,
-        mut columns: Vec<ArrayRef>,
+        mut columns: Vec<Column>,
         groups: Range<usize>,
         form: Form,
         schema: &SchemaRef,
-    ) -> Result<RecordBatch> {
+    ) -> Result<Batch> {
         for call in 0..self.state_widths.len() {
-            match form {
-                Form::States => columns.extend(self.accumulators.states(call, groups.clone())?),
-                Form::Results => columns.push(self.accumulators.results(call, groups.clone())?),
+            let narrow = self.accumulators.narrow_state(call, groups.clone());
+            match (narrow.filter(|state| state.data_type() == schema.field(columns.len()).data_type()), form) {
+                (Some(state), _) => columns.push(state),
+                (None, Form::States) => columns.extend(self.accumulators.states(call, groups.clone())?.into_iter().map(Column::Flat)),
+                (None, Form::Results) => columns.push(self.accumulators.results(call, groups.clone())?.into()),
             }
         }
-        batch_of(schema, columns, groups.len())
+        Ok(Batch::new(schema, columns, groups.len()))
     }
 
     fn clear(&mut self) {

@@ -2,38 +2,31 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
-use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::DataType;
-use crossdock_expression::{aggregate, cast};
-use crossdock_plan::{Aggregate, AggregateCall, Batches, Expression, ExpressionKind};
+use arrow::array::{AsArray, UInt32Array};
+use crossdock_batch::{BatchStream, Column};
+use crossdock_expression::aggregate::{self, CallInput};
+use crossdock_plan::{Aggregate, AggregateCall, Expression, ExpressionKind};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
-use crate::batch::pick;
 use crate::large_rows::LargeRows;
 use crate::project::Computation;
 
 pub(super) struct Chunk {
     pub rows: usize,
-    pub keys: Vec<ArrayRef>,
+    pub keys: Vec<Column>,
     /// From a join that numbers them. Rows with the same number have the same keys.
     pub build_rows: Option<UInt32Array>,
     pub calls: Vec<CallInput>,
-    pub holds_states: bool,
-}
-
-pub(super) struct CallInput {
-    pub columns: Vec<ArrayRef>,
-    pub filter: Option<BooleanBuffer>,
 }
 
 impl Chunk {
     pub fn slice(&self, start: usize, rows: usize) -> Self {
-        let slice = |columns: &[ArrayRef]| columns.iter().map(|column| column.slice(start, rows)).collect();
+        let slice = |columns: &[Column]| columns.iter().map(|column| column.slice(start, rows)).collect();
         let calls = self.calls.iter().map(|call| CallInput {
             columns: slice(&call.columns),
             filter: call.filter.as_ref().map(|filter| filter.slice(start, rows)),
+            holds_states: call.holds_states,
         });
         let build_rows = self.build_rows.as_ref().map(|numbers| numbers.slice(start, rows));
         Self {
@@ -41,13 +34,12 @@ impl Chunk {
             keys: slice(&self.keys),
             build_rows,
             calls: calls.collect(),
-            holds_states: self.holds_states,
         }
     }
 }
 
 pub(super) struct Input {
-    batches: Batches,
+    batches: BatchStream,
     keys: Vec<usize>,
     /// The column, past those in the plan, that a join below may add.
     build_row_column: Option<usize>,
@@ -67,7 +59,7 @@ struct CallColumns {
 }
 
 impl Input {
-    pub fn rows(batches: Batches, plan: &Aggregate, resources: &Resources) -> Result<Self> {
+    pub fn rows(batches: BatchStream, plan: &Aggregate, resources: &Resources) -> Result<Self> {
         let (types, mut expressions, mut calls) = (plan.input.types(), Vec::new(), Vec::new());
         for call in &plan.calls {
             let filter = call.filter.as_ref().map(|_| expressions.len());
@@ -100,7 +92,7 @@ impl Input {
     }
 
     /// `widths` are the numbers of columns in the calls' states.
-    pub fn states(batches: Batches, keys: Vec<usize>, widths: &[usize], resources: &Resources) -> Self {
+    pub fn states(batches: BatchStream, keys: Vec<usize>, widths: &[usize], resources: &Resources) -> Self {
         let mut end = keys.len();
         let calls = widths.iter().map(|width| {
             end += width;
@@ -123,26 +115,26 @@ impl Input {
             return Ok(Some(chunk));
         }
         let next = match &mut self.computation {
-            Some(computation) => computation.next_flat(&mut self.batches)?,
-            None => self.batches.next().transpose()?.map(|batch| (batch.clone(), batch.columns().to_vec())),
+            Some(computation) => computation.next(&mut self.batches)?,
+            None => match self.batches.next().transpose()? {
+                Some(batch) => Some((batch.clone(), batch.columns()?)),
+                None => None,
+            },
         };
         let Some((batch, columns)) = next else { return Ok(None) };
-        let keys = pick(&batch, &self.keys);
+        let keys = self.keys.iter().map(|&key| batch.column(key)).collect::<Result<Vec<_>>>()?;
         let kept = self.kept.iter().map(|&column| columns[column].clone());
-        self.large_rows.check(&keys.iter().cloned().chain(kept).collect::<Vec<_>>())?;
+        self.large_rows.check_encoded(&keys.iter().cloned().chain(kept).collect::<Vec<_>>())?;
         let call = |call: &CallColumns| {
-            let filter = call.filter.map(|column| true_rows(&columns[column])).transpose()?;
-            Ok(CallInput { columns: columns[call.columns.clone()].to_vec(), filter })
+            let filter = call.filter.map(|column| columns[column].rows_that_are(true)).transpose()?;
+            Ok(CallInput { columns: columns[call.columns.clone()].to_vec(), filter, holds_states: self.computation.is_none() })
         };
-        Ok(Some(Chunk {
-            rows: batch.num_rows(),
-            keys,
-            build_rows: self
-                .build_row_column
-                .and_then(|column| Some(batch.columns().get(column)?.as_primitive().clone())),
-            calls: self.calls.iter().map(call).collect::<Result<_>>()?,
-            holds_states: self.computation.is_none(),
-        }))
+        let build_rows = match self.build_row_column.filter(|&column| column < batch.stored_columns().len()) {
+            Some(column) => Some(batch.column(column)?.flatten()?.as_primitive().clone()),
+            None => None,
+        };
+        let calls = self.calls.iter().map(call).collect::<Result<_>>()?;
+        Ok(Some(Chunk { rows: batch.rows(), keys, build_rows, calls }))
     }
 
     /// Makes the rows of `chunk` after the first `used` the next to be read.
@@ -162,10 +154,4 @@ fn only_where(filter: Option<&Expression>, argument: Expression) -> Expression {
         },
         _ => argument,
     }
-}
-
-fn true_rows(column: &ArrayRef) -> Result<BooleanBuffer> {
-    let booleans = cast(column, &DataType::Boolean)?;
-    let values = booleans.as_boolean().values();
-    Ok(booleans.nulls().map_or_else(|| values.clone(), |nulls| values & nulls.inner()))
 }

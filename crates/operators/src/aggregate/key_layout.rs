@@ -12,6 +12,7 @@ use arrow::array::{
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::row::{RowConverter, SortField};
+use crossdock_batch::{Column, Integers, Width, with_values};
 use crossdock_keys::normalize;
 use crossdock_protocol::{ErrorKind, Result};
 
@@ -91,11 +92,17 @@ impl KeyLayout {
     }
 
     /// Replaces `keys` by the words of each row in turn.
-    pub fn pack(&mut self, columns: &[ArrayRef], keys: &mut Vec<u64>) -> Result<()> {
+    pub fn pack(&mut self, columns: &[Column], keys: &mut Vec<u64>) -> Result<()> {
         keys.clear();
         keys.resize(columns[0].len() * self.words, 0);
         for (field, column) in self.fields.iter().zip(columns) {
-            let (column, place) = (normalize(column), field.value);
+            if let Column::Narrow(narrow) = column {
+                field.put_integers(keys.chunks_exact_mut(self.words), narrow.integers());
+                field.set_nulls(keys, self.words, narrow.integers().nulls());
+                continue;
+            }
+            let column = normalize(&column.flatten()?);
+            let place = field.value;
             let rows = keys.chunks_exact_mut(self.words);
             match &field.kind {
                 Kind::AlwaysNull => continue,
@@ -133,9 +140,7 @@ impl KeyLayout {
                     continue;
                 }
             }
-            if let Some(nulls) = column.nulls().filter(|nulls| nulls.null_count() > 0) {
-                (!nulls.inner()).set_indices().for_each(|row| field.set_null(&mut keys[row * self.words..]));
-            }
+            field.set_nulls(keys, self.words, column.nulls());
         }
         Ok(())
     }
@@ -235,6 +240,28 @@ impl KeyLayout {
 impl Field {
     fn is_string(&self) -> bool {
         matches!(self.kind, Kind::String | Kind::Nested(_))
+    }
+
+    /// Gives each value the bits that it would get from a flat column.
+    fn put_integers(&self, keys: KeysMut, integers: &Integers) {
+        let Place { word, shift } = self.value;
+        with_values!(integers, |values| {
+            let pairs = keys.zip(values.iter().map(|&value| Width::widen(value)));
+            match self.kind {
+                Kind::Fixed(4) => pairs.for_each(|(key, value)| key[word] |= u64::from(value as u32) << shift),
+                Kind::Fixed(16) => pairs.for_each(|(key, value)| {
+                    key[word..word + 2].copy_from_slice(&[value as u64, (value >> 63) as u64]);
+                }),
+                _ => pairs.for_each(|(key, value)| key[word] = value as u64),
+            }
+        });
+    }
+
+    /// `keys` has `words` words for each row.
+    fn set_nulls(&self, keys: &mut [u64], words: usize, nulls: Option<&NullBuffer>) {
+        if let Some(nulls) = nulls.filter(|nulls| nulls.null_count() > 0) {
+            (!nulls.inner()).set_indices().for_each(|row| self.set_null(&mut keys[row * words..]));
+        }
     }
 
     /// Also wipes the value, since a null may hold anything.

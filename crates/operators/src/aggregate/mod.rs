@@ -14,7 +14,8 @@ mod memo;
 mod partial;
 
 use arrow::datatypes::SchemaRef;
-use crossdock_plan::{Aggregate, AggregatePhase, Batches};
+use crossdock_batch::BatchStream;
+use crossdock_plan::{Aggregate, AggregatePhase};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
@@ -25,11 +26,11 @@ use self::partial::Partial;
 use crate::pipeline::stream;
 
 pub(crate) fn open(
-    rows: Batches,
+    rows: BatchStream,
     plan: &Aggregate,
     schema: SchemaRef,
     resources: &Resources,
-) -> Result<Batches> {
+) -> Result<BatchStream> {
     let groups = Groups::new(plan, resources)?;
     let input = match plan.phase {
         AggregatePhase::Final => Input::states(rows, plan.keys.clone(), groups.state_widths(), resources),

@@ -1,7 +1,7 @@
 //! The first of two phases. It only saves work for the second, so it may emit a group any number
 //! of times: it empties its table when memory is short, and stops hashing when that saves nothing.
 
-use arrow::array::RecordBatch;
+use crossdock_batch::Batch;
 use arrow::datatypes::SchemaRef;
 use crossdock_protocol::Result;
 
@@ -39,7 +39,7 @@ impl Partial {
         Self { input, groups, schema, emitted: None, rows_to_pass: 0, rows_for_small_tables: 0, ended: false }
     }
 
-    pub fn next(&mut self) -> Result<Option<RecordBatch>> {
+    pub fn next(&mut self) -> Result<Option<Batch>> {
         loop {
             if let Some(position) = &mut self.emitted {
                 match self.groups.emit(position, Form::States, &self.schema)? {
