@@ -93,6 +93,11 @@ impl Batch {
         self.stored_rows
     }
 
+    /// The same selection of other stored columns.
+    pub fn with_stored_columns(&self, schema: &SchemaRef, columns: Vec<Column>) -> Self {
+        Self { selection: self.selection.clone(), ..Self::new(schema, columns, self.stored_rows) }
+    }
+
     /// `passed` has one flag for each selected row.
     pub fn filter(&self, passed: &BooleanBuffer) -> Self {
         assert_eq!(passed.len(), self.rows());

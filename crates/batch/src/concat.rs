@@ -28,7 +28,7 @@ fn concat_encoded(parts: &[Column]) -> Option<Column> {
     match parts.first()? {
         Column::Narrow(first) => {
             let integers = parts.iter().map(Column::integers).collect::<Option<Vec<_>>>()?;
-            Some(Column::narrow(first.data_type.clone(), concat_integers(&integers, concat_nulls(parts))))
+            Some(Column::narrow(first.data_type.clone(), Integers::concat(&integers)))
         }
         Column::Templated(first) => {
             let numbers = parts.iter().map(|part| match part {
@@ -36,7 +36,7 @@ fn concat_encoded(parts: &[Column]) -> Option<Column> {
                 _ => None,
             });
             let numbers = numbers.collect::<Option<Vec<_>>>()?;
-            Some(Column::templated(first.template.clone(), concat_integers(&numbers, concat_nulls(parts))))
+            Some(Column::templated(first.template.clone(), Integers::concat(&numbers)))
         }
         Column::Dictionary(first) => {
             let codes = parts.iter().map(|part| match part {
@@ -46,34 +46,40 @@ fn concat_encoded(parts: &[Column]) -> Option<Column> {
                 _ => None,
             });
             let codes = codes.collect::<Option<Vec<_>>>()?.concat();
-            Some(Column::dictionary(first.entries().clone(), codes.into(), concat_nulls(parts)))
+            let nulls = concat_nulls(parts.iter().map(|part| (part.len(), part.nulls())));
+            Some(Column::dictionary(first.entries().clone(), codes.into(), nulls))
         }
         Column::Flat(_) | Column::Constant(_) => None,
     }
 }
 
-fn concat_integers(parts: &[Integers], nulls: Option<NullBuffer>) -> Integers {
-    fn at_width<T: Width>(parts: &[Integers]) -> Vec<T> {
-        let mut all = Vec::with_capacity(parts.iter().map(Integers::len).sum());
-        for part in parts {
-            with_values!(part, |values| all
-                .extend(values.iter().map(|&value| T::truncate(Width::widen(value)))));
+impl Integers {
+    /// Always copies the values, at the least width that their bounds allow.
+    pub fn concat(parts: &[Self]) -> Self {
+        fn at_width<T: Width>(parts: &[Integers]) -> Vec<T> {
+            let mut all = Vec::with_capacity(parts.iter().map(Integers::len).sum());
+            for part in parts {
+                with_values!(part, |values| all
+                    .extend(values.iter().map(|&value| T::truncate(Width::widen(value)))));
+            }
+            all
         }
-        all
-    }
-    let bounds = parts.iter().map(Integers::bounds).reduce(Bounds::union).unwrap_or_default();
-    match bounds.fits_i32() {
-        true => Integers::new(at_width::<i32>(parts), nulls, bounds),
-        false => Integers::new(at_width::<i64>(parts), nulls, bounds),
+        let bounds = parts.iter().map(Integers::bounds).reduce(Bounds::union).unwrap_or_default();
+        let nulls = concat_nulls(parts.iter().map(|part| (part.len(), part.nulls().cloned())));
+        match bounds.fits_i32() {
+            true => Integers::new(at_width::<i32>(parts), nulls, bounds),
+            false => Integers::new(at_width::<i64>(parts), nulls, bounds),
+        }
     }
 }
 
-fn concat_nulls(parts: &[Column]) -> Option<NullBuffer> {
-    let mut all = NullBufferBuilder::new(parts.iter().map(Column::len).sum());
-    for part in parts {
-        match part.nulls() {
+/// Each part is a number of rows and their nulls.
+pub fn concat_nulls(parts: impl Iterator<Item = (usize, Option<NullBuffer>)> + Clone) -> Option<NullBuffer> {
+    let mut all = NullBufferBuilder::new(parts.clone().map(|(rows, _)| rows).sum());
+    for (rows, nulls) in parts {
+        match nulls {
             Some(nulls) => all.append_buffer(&nulls),
-            None => all.append_n_non_nulls(part.len()),
+            None => all.append_n_non_nulls(rows),
         }
     }
     all.finish()

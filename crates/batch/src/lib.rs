@@ -20,6 +20,7 @@ pub mod testing;
 pub use batch::{Batch, BatchStream, flattened, from_flat};
 pub use column::{Column, Constant, Dictionary, Entries, flatten_all};
 pub use compress::{compress, expand, filter_nulls};
+pub use concat::concat_nulls;
 pub use flags::{flags_of, flags_of_pairs, set_rows};
 pub use integers::{Bounds, Integers, Narrow, Values, Width, is_narrowable};
 pub use size::{ARRAY_OVERHEAD_BYTES, column_bytes};

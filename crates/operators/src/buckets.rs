@@ -87,7 +87,7 @@ impl Buckets {
     }
 
     /// Sets `numbers` to the likely number of each hash, or to `fallback`, and tells `ask_for` of each.
-    /// The fallback must be in the index. Its key stays in the cache, and comparing with it saves a branch.
+    /// A fallback that is in the index saves a branch: its key stays in the cache, and can be compared like any other.
     #[inline(always)]
     pub fn guess(&self, hashes: &[u64], numbers: &mut [u32], fallback: u32, ask_for: impl Fn(u32)) {
         for (number, &hash) in numbers.iter_mut().zip(hashes) {
@@ -126,7 +126,9 @@ impl Buckets {
                     return Ok(likely);
                 }
                 let mut others = bucket.0.iter().map(|slot| (slot ^ tag).wrapping_sub(1));
-                if let Some(number) = others.find(|&other| other < self.mask && other != likely && has_key(other)) {
+                if let Some(number) =
+                    others.find(|&other| other < self.mask && other != likely && has_key(other))
+                {
                     return Ok(number);
                 }
             }

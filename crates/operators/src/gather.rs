@@ -12,6 +12,7 @@ use arrow::array::{
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::compute::interleave;
 use arrow::datatypes::{BinaryViewType, ByteViewType, DataType, SchemaRef, StringViewType};
+use crossdock_batch::{Column, Integers, take_nulls, with_values};
 use crossdock_keys::prefetch;
 use crossdock_plan::batch_of;
 use crossdock_protocol::Result;
@@ -50,7 +51,21 @@ pub(crate) fn rows(
     batch_of(schema, (0..schema.fields().len()).map(gathered).collect::<Result<_>>()?, places.len())
 }
 
-pub(crate) fn column(arrays: &[&dyn Array], places: &[impl Place]) -> Result<ArrayRef> {
+/// Does what [`Column::take`] does.
+pub(crate) fn encoded(source: &Column, rows: &[u32]) -> Result<Column> {
+    let integers = |source: &Integers| {
+        let nulls = take_nulls(source.nulls(), rows);
+        with_values!(source, |all| Integers::new(values(&[all], rows), nulls, source.bounds()))
+    };
+    Ok(match source {
+        Column::Flat(array) => column(&[array], rows)?.into(),
+        Column::Narrow(narrow) => Column::narrow(source.data_type().clone(), integers(narrow.integers())),
+        Column::Templated(text) => Column::templated(text.template().clone(), integers(text.numbers())),
+        Column::Constant(_) | Column::Dictionary(_) => source.take(rows)?,
+    })
+}
+
+fn column(arrays: &[&dyn Array], places: &[impl Place]) -> Result<ArrayRef> {
     macro_rules! primitive {
         ($type:ty) => {
             primitives::<$type>(arrays, places)

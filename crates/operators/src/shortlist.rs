@@ -106,7 +106,12 @@ impl Shortlisting {
             concat(&batches.iter().map(|batch| &**batch.column(column)).collect::<Vec<_>>())
         };
         let keys = self.partition.iter().map(whole).collect::<Result<Vec<_>, _>>()?;
-        let index = Index::new(&keys, &vec![true; keys.len()], rows, &self.resources)?;
+        let index = Index::new(
+            &keys.iter().cloned().map(Into::into).collect::<Vec<_>>(),
+            &vec![true; keys.len()],
+            rows,
+            &self.resources,
+        )?;
         let (mut kept, mut own) = (vec![true; rows], Vec::new());
         for members in index.repeated_keys().filter(|members| members.len() > self.rows) {
             own.clear();

@@ -37,7 +37,13 @@ impl Function for Count {
         Some(vec![self.term(input)])
     }
 
-    fn update(&mut self, words: Words, inputs: &[ArrayRef], groups: &[u32], filter: Option<&BooleanBuffer>) -> Result<()> {
+    fn update(
+        &mut self,
+        words: Words,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()> {
         self.add(words, &CallInput::flat(inputs, filter, false), groups);
         Ok(())
     }

@@ -28,7 +28,8 @@ pub(super) fn apply(mut words: Words, terms: &[Term], groups: &[u32], overflows:
         let operation = if is_sum { Operation::Add } else { term.operation };
         let total = find_or_add(&mut distinct, Term { operation, ..term.clone() });
         // A sum of no rows must stay null.
-        let count = is_sum.then(|| find_or_add(&mut distinct, Term { operation, values: None, ..term.clone() }));
+        let count =
+            is_sum.then(|| find_or_add(&mut distinct, Term { operation, values: None, ..term.clone() }));
         sources.push((total, count));
     }
     let mut table = totals(&distinct, groups, group_count);
@@ -38,7 +39,8 @@ pub(super) fn apply(mut words: Words, terms: &[Term], groups: &[u32], overflows:
         let group = copy / COPIES;
         for (term, &(total, count)) in terms.iter().zip(&sources) {
             if count.is_none_or(|count| totals[count] > 0)
-                && let Some(amount) = term.operation.apply(words.starting_at(term.word).first(group), totals[total])
+                && let Some(amount) =
+                    term.operation.apply(words.starting_at(term.word).first(group), totals[total])
             {
                 note_overflow(overflows, term.word, group, amount);
             }
@@ -47,7 +49,8 @@ pub(super) fn apply(mut words: Words, terms: &[Term], groups: &[u32], overflows:
 }
 
 fn may_overflow(term: &Term) -> bool {
-    let is_large = |values: &Integers| values.bounds().magnitude().saturating_mul(values.len() as u64) >= SUMMAND_LIMIT;
+    let is_large =
+        |values: &Integers| values.bounds().magnitude().saturating_mul(values.len() as u64) >= SUMMAND_LIMIT;
     term.operation == Operation::Sum && term.values.as_ref().is_some_and(is_large)
 }
 
@@ -58,7 +61,11 @@ fn find_or_add(terms: &mut Vec<Term>, term: Term) -> usize {
             Values::I32(values) => (values.inner().as_ptr(), i32::BITS),
             Values::I64(values) => (values.inner().as_ptr(), i64::BITS),
         });
-        (term.operation, values, term.wanted.as_ref().map(|wanted| (wanted.inner().as_ptr(), wanted.offset())))
+        (
+            term.operation,
+            values,
+            term.wanted.as_ref().map(|wanted| (wanted.inner().as_ptr(), wanted.offset())),
+        )
     };
     terms.iter().position(|other| identity(other) == identity(&term)).unwrap_or_else(|| {
         terms.push(Term { word: terms.len(), ..term });
@@ -76,7 +83,8 @@ fn totals(terms: &[Term], groups: &[u32], group_count: usize) -> WordTable {
     }
     table.add_words(terms.iter().map(|term| term.operation.neutral()).collect());
     table.grow(group_count * COPIES);
-    let dealt = groups.iter().enumerate().map(|(row, &group)| group * COPIES as u32 + row as u32 % COPIES as u32);
+    let dealt =
+        groups.iter().enumerate().map(|(row, &group)| group * COPIES as u32 + row as u32 % COPIES as u32);
     terms::apply(table.starting_at(0), terms, &dealt.collect::<Vec<_>>(), &mut Vec::new());
     table
 }

@@ -22,7 +22,9 @@ pub(super) fn extreme(argument: &DataType, greatest: bool) -> Option<Box<dyn Fun
     ) -> Box<dyn Function> {
         match greatest {
             true => Fold::<T, _>::new(held_as, T::Native::MIN_TOTAL_ORDER, Ord::max).boxed_as(Operation::Max),
-            false => Fold::<T, _>::new(held_as, T::Native::MAX_TOTAL_ORDER, Ord::min).boxed_as(Operation::Min),
+            false => {
+                Fold::<T, _>::new(held_as, T::Native::MAX_TOTAL_ORDER, Ord::min).boxed_as(Operation::Min)
+            }
         }
     }
     Some(match argument {

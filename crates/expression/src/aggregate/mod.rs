@@ -57,7 +57,11 @@ pub struct CallInput {
 
 impl CallInput {
     fn flat(columns: &[ArrayRef], filter: Option<&BooleanBuffer>, holds_states: bool) -> Self {
-        Self { columns: columns.iter().cloned().map(Column::Flat).collect(), filter: filter.cloned(), holds_states }
+        Self {
+            columns: columns.iter().cloned().map(Column::Flat).collect(),
+            filter: filter.cloned(),
+            holds_states,
+        }
     }
 
     /// The rows that pass the filter and are null in none of the first `columns`. `None` means all.
@@ -292,7 +296,10 @@ fn wanted_rows(columns: &[ArrayRef], filter: Option<&BooleanBuffer>) -> Option<B
     intersection(nulls, filter)
 }
 
-fn intersection(nulls: impl Iterator<Item = NullBuffer>, filter: Option<&BooleanBuffer>) -> Option<BooleanBuffer> {
+fn intersection(
+    nulls: impl Iterator<Item = NullBuffer>,
+    filter: Option<&BooleanBuffer>,
+) -> Option<BooleanBuffer> {
     nulls.map(|nulls| nulls.into_inner()).chain(filter.cloned()).reduce(|left, right| &left & &right)
 }
 

@@ -103,7 +103,9 @@ impl Sum {
             input.columns[1].integers().filter(|carries| carries.bounds().magnitude() == 0)?;
         }
         let values = match &input.columns[0] {
-            short if *short.data_type() == DataType::Int16 => Integers::of(&cast(&short.flatten().ok()?, &DataType::Int32).ok()?),
+            short if *short.data_type() == DataType::Int16 => {
+                Integers::of(&cast(&short.flatten().ok()?, &DataType::Int32).ok()?)
+            }
             other => other.integers(),
         };
         let values = values.filter(|values| values.bounds().magnitude() < SUMMAND_LIMIT)?;
@@ -284,7 +286,11 @@ impl Function for Average {
 
     fn terms(&self, input: &CallInput) -> Option<Vec<Term>> {
         let sum = match input.holds_states {
-            true => self.sum.term(&CallInput { columns: input.columns[1..].to_vec(), filter: None, holds_states: true }),
+            true => self.sum.term(&CallInput {
+                columns: input.columns[1..].to_vec(),
+                filter: None,
+                holds_states: true,
+            }),
             false => self.sum.term(input),
         };
         Some(vec![self.count.term(input), Term { word: 1, ..sum? }])

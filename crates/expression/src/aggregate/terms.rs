@@ -120,7 +120,10 @@ impl Term {
     }
 
     fn sparse_rows(&self) -> Option<Vec<u32>> {
-        self.wanted.as_ref().filter(|wanted| wanted.count_set_bits() * SPARSE_ROWS < wanted.len()).map(set_rows)
+        self.wanted
+            .as_ref()
+            .filter(|wanted| wanted.count_set_bits() * SPARSE_ROWS < wanted.len())
+            .map(set_rows)
     }
 }
 

@@ -4,8 +4,8 @@
 //! Each partition is then aggregated in the same way, and divided again, by a different hash, if it
 //! is still too large. That ends with partitions that fit, or with one group that never can.
 
-use crossdock_batch::{Batch, from_flat};
 use arrow::datatypes::SchemaRef;
+use crossdock_batch::{Batch, from_flat};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use crossdock_batch::{Batch, Column};
 use arrow::datatypes::{DataType, SchemaRef};
+use crossdock_batch::{Batch, Column};
 use crossdock_expression::aggregate::Accumulators;
 use crossdock_plan::{Aggregate, AggregatePhase, schema_of};
 use crossdock_protocol::Result;
@@ -133,7 +133,13 @@ impl Groups {
         match &mut self.table {
             Some(table) => {
                 let room_bytes = self.memory.available() / 4;
-                self.memo.find_or_add(table, &chunk.keys, chunk.build_rows.as_ref(), room_bytes, &mut self.row_groups)?;
+                self.memo.find_or_add(
+                    table,
+                    &chunk.keys,
+                    chunk.build_rows.as_ref(),
+                    room_bytes,
+                    &mut self.row_groups,
+                )?;
             }
             None => self.row_groups.resize(chunk.rows, 0),
         }
@@ -175,12 +181,7 @@ impl Groups {
     }
 
     /// The next batch of groups, from `position` on. After the last it forgets them all.
-    pub fn emit(
-        &mut self,
-        position: &mut usize,
-        form: Form,
-        schema: &SchemaRef,
-    ) -> Result<Option<Batch>> {
+    pub fn emit(&mut self, position: &mut usize, form: Form, schema: &SchemaRef) -> Result<Option<Batch>> {
         let len = self.len();
         if *position == len {
             self.last_len = len;
@@ -208,10 +209,14 @@ impl Groups {
     ) -> Result<Batch> {
         for call in 0..self.state_widths.len() {
             let narrow = self.accumulators.narrow_state(call, groups.clone());
-            match (narrow.filter(|state| state.data_type() == schema.field(columns.len()).data_type()), form) {
+            match (narrow.filter(|state| state.data_type() == schema.field(columns.len()).data_type()), form)
+            {
                 (Some(state), _) => columns.push(state),
-                (None, Form::States) => columns.extend(self.accumulators.states(call, groups.clone())?.into_iter().map(Column::Flat)),
-                (None, Form::Results) => columns.push(self.accumulators.results(call, groups.clone())?.into()),
+                (None, Form::States) => columns
+                    .extend(self.accumulators.states(call, groups.clone())?.into_iter().map(Column::Flat)),
+                (None, Form::Results) => {
+                    columns.push(self.accumulators.results(call, groups.clone())?.into())
+                }
             }
         }
         Ok(Batch::new(schema, columns, groups.len()))

@@ -29,12 +29,7 @@ impl Chunk {
             holds_states: call.holds_states,
         });
         let build_rows = self.build_rows.as_ref().map(|numbers| numbers.slice(start, rows));
-        Self {
-            rows,
-            keys: slice(&self.keys),
-            build_rows,
-            calls: calls.collect(),
-        }
+        Self { rows, keys: slice(&self.keys), build_rows, calls: calls.collect() }
     }
 }
 
@@ -127,7 +122,11 @@ impl Input {
         self.large_rows.check_encoded(&keys.iter().cloned().chain(kept).collect::<Vec<_>>())?;
         let call = |call: &CallColumns| {
             let filter = call.filter.map(|column| columns[column].rows_that_are(true)).transpose()?;
-            Ok(CallInput { columns: columns[call.columns.clone()].to_vec(), filter, holds_states: self.computation.is_none() })
+            Ok(CallInput {
+                columns: columns[call.columns.clone()].to_vec(),
+                filter,
+                holds_states: self.computation.is_none(),
+            })
         };
         let build_rows = match self.build_row_column.filter(|&column| column < batch.stored_columns().len()) {
             Some(column) => Some(batch.column(column)?.flatten()?.as_primitive().clone()),

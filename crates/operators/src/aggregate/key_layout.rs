@@ -248,7 +248,9 @@ impl Field {
         with_values!(integers, |values| {
             let pairs = keys.zip(values.iter().map(|&value| Width::widen(value)));
             match self.kind {
-                Kind::Fixed(4) => pairs.for_each(|(key, value)| key[word] |= u64::from(value as u32) << shift),
+                Kind::Fixed(4) => {
+                    pairs.for_each(|(key, value)| key[word] |= u64::from(value as u32) << shift)
+                }
                 Kind::Fixed(16) => pairs.for_each(|(key, value)| {
                     key[word..word + 2].copy_from_slice(&[value as u64, (value >> 63) as u64]);
                 }),

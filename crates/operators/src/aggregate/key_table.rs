@@ -4,8 +4,8 @@
 
 use std::ops::Range;
 
-use crossdock_batch::Column;
 use arrow::datatypes::DataType;
+use crossdock_batch::Column;
 use crossdock_keys::{has_variants, prefetch};
 use crossdock_protocol::Result;
 
@@ -98,7 +98,9 @@ impl KeyTable {
             }
         }
         self.packed = packed;
-        self.firsts.iter_mut().try_for_each(|(column, firsts)| firsts.add(&columns[*column].flatten()?, groups))
+        self.firsts
+            .iter_mut()
+            .try_for_each(|(column, firsts)| firsts.add(&columns[*column].flatten()?, groups))
     }
 
     #[inline(always)]
@@ -110,7 +112,9 @@ impl KeyTable {
         self.hash_and_prefetch(words, keys, &mut hashes);
         let held = self.keys.as_slice();
         self.buckets.guess(&hashes, groups, 0, |group| prefetch(held, group as usize * words));
-        let has_key = |row: usize, group: u32| same(&keys[row * words..][..words], &held[group as usize * words..][..words]);
+        let has_key = |row: usize, group: u32| {
+            same(&keys[row * words..][..words], &held[group as usize * words..][..words])
+        };
         for row in wrong_guesses(groups, &mut [0; PASS_ROWS], has_key).iter().map(|&row| usize::from(row)) {
             let key = &keys[row * words..][..words];
             // In a table that is stored in order of its key, a new key comes several times in a row.

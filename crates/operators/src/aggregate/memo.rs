@@ -44,7 +44,9 @@ impl Digit {
             (Column::Dictionary(key), _) => {
                 Some(Self::Entry { entries_id: key.entries().id(), entries: key.entries().column().len() })
             }
-            (Column::Narrow(key), Some(Self::Value(bounds))) => Some(Self::Value(bounds.union(key.integers().bounds()))),
+            (Column::Narrow(key), Some(Self::Value(bounds))) => {
+                Some(Self::Value(bounds.union(key.integers().bounds())))
+            }
             (Column::Narrow(key), _) => Some(Self::Value(key.integers().bounds())),
             _ => None,
         }
@@ -62,10 +64,13 @@ impl Digit {
         let null_rows = key.nulls().map_or(Vec::new(), |nulls| set_rows(&!nulls.inner()));
         let null_codes: Vec<_> = null_rows.iter().map(|&row| codes[row as usize] * base + base - 1).collect();
         match (self, key) {
-            (Self::Value(Bounds { min, .. }), Column::Narrow(key)) => with_values!(key.integers(), |values| {
-                let digits = values.iter().map(|&value| (Width::widen(value) as u32).wrapping_sub(min as u32));
-                codes.iter_mut().zip(digits).for_each(|(code, digit)| *code = *code * base + digit);
-            }),
+            (Self::Value(Bounds { min, .. }), Column::Narrow(key)) => {
+                with_values!(key.integers(), |values| {
+                    let digits =
+                        values.iter().map(|&value| (Width::widen(value) as u32).wrapping_sub(min as u32));
+                    codes.iter_mut().zip(digits).for_each(|(code, digit)| *code = *code * base + digit);
+                })
+            }
             (_, Column::Dictionary(key)) => {
                 codes.iter_mut().zip(key.codes()).for_each(|(code, digit)| *code = *code * base + digit);
             }
@@ -137,7 +142,13 @@ impl Memo {
         true
     }
 
-    fn look_up(&mut self, table: &mut KeyTable, keys: &[Column], codes: &[u32], row_groups: &mut Vec<u32>) -> Result<()> {
+    fn look_up(
+        &mut self,
+        table: &mut KeyTable,
+        keys: &[Column],
+        codes: &[u32],
+        row_groups: &mut Vec<u32>,
+    ) -> Result<()> {
         let groups = self.groups.as_mut_slice();
         row_groups.clear();
         row_groups.extend(codes.iter().map(|&code| groups[code as usize]));

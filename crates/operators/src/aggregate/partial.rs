@@ -1,8 +1,8 @@
 //! The first of two phases. It only saves work for the second, so it may emit a group any number
 //! of times: it empties its table when memory is short, and stops hashing when that saves nothing.
 
-use crossdock_batch::Batch;
 use arrow::datatypes::SchemaRef;
+use crossdock_batch::Batch;
 use crossdock_protocol::Result;
 
 use super::groups::{Form, Groups};

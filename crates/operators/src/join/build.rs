@@ -1,53 +1,74 @@
-//! Collects the build side within its reservation, and lays each column out in one piece.
+//! Collects the build side within its reservation, and then lays it out and indexes it.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, RecordBatch, new_empty_array};
-use arrow::compute::concat;
-use crossdock_plan::{Side, batch_of};
+use crossdock_batch::{Batch, Column};
+use crossdock_plan::Side;
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
+use super::held::{Addition, HeldColumn, Size};
 use super::index::Index;
+use super::payload::Payload;
 use super::ranges::Ranges;
-use super::shape::Shape;
-use super::slots::MAX_ROWS;
-use crate::batch;
+use super::records::Records;
+use super::shape::{Shape, SideShape};
+use crate::batch::overhead_bytes;
+use crate::buckets::MAX_KEYS;
 use crate::spill::Spill;
 
-#[derive(Default)]
+/// A string of 32 bytes and its view.
+const SHORT_VALUE_BYTES: usize = 48;
+
 pub(super) struct BuildRows {
-    batches: Vec<RecordBatch>,
+    shape: Arc<Shape>,
+    side: Side,
+    columns: Vec<HeldColumn>,
+    /// The number of rows in each batch.
+    batches: Vec<usize>,
     rows: usize,
-    bytes: usize,
-    index_bytes_per_row: usize,
     set_aside_bytes: usize,
     least_spare_bytes: usize,
 }
 
-/// An indexed build side.
+/// An indexed build side. A clone shares its memory.
 #[derive(Clone)]
 pub(super) struct Build {
     pub side: Side,
-    pub rows: RecordBatch,
+    pub rows: usize,
+    pub payload: Arc<Payload>,
     pub index: Index,
     pub ranges: Option<Ranges>,
-    pub bytes: usize,
+    /// What to expect a gathered row to take when it is flat.
+    pub gathered_row_bytes: usize,
+    pub has_only_short_values: bool,
+    column_bytes: usize,
+}
+
+/// The index, the ranges, and a flag for whether the row has matched.
+fn index_bytes(shape: &Shape, rows: usize) -> usize {
+    let for_ranges = if shape.lines.is_empty() { 0 } else { Ranges::MAX_BYTES_PER_ROW };
+    rows * (Index::MAX_BYTES_PER_ROW + for_ranges + size_of::<bool>())
 }
 
 impl BuildRows {
-    pub fn new(shape: &Shape) -> Self {
-        let for_ranges = if shape.lines.is_empty() { 0 } else { Ranges::MAX_BYTES_PER_ROW };
-        Self { index_bytes_per_row: Index::MAX_BYTES_PER_ROW + for_ranges, ..Self::default() }
+    pub fn new(shape: &Arc<Shape>, side: Side) -> Self {
+        let columns =
+            shape.side(side).schema.fields().iter().map(|field| HeldColumn::new(field.data_type())).collect();
+        Self {
+            shape: shape.clone(),
+            side,
+            columns,
+            batches: Vec::new(),
+            rows: 0,
+            set_aside_bytes: 0,
+            least_spare_bytes: 0,
+        }
     }
 
+    /// The most that a build side of these rows can need.
     pub fn bytes_for(shape: &Shape, spill: &Spill) -> usize {
-        Self::new(shape).bytes_needed(spill.bytes(), spill.rows())
-    }
-
-    /// The index's room also serves, before the index is made, for the column being put together.
-    fn bytes_needed(&self, bytes: usize, rows: usize) -> usize {
-        bytes + rows * (self.index_bytes_per_row + size_of::<bool>())
+        spill.bytes() + index_bytes(shape, spill.rows())
     }
 
     /// Keeps `bytes` of the reservation for something else.
@@ -65,53 +86,133 @@ impl BuildRows {
     }
 
     /// The reservation is never made smaller, so that room won for one partition is kept for the next.
-    pub fn try_push(&mut self, batch: &RecordBatch, memory: &mut Reservation) -> Result<bool> {
-        let (bytes, rows) = (self.bytes + batch::bytes_of(batch), self.rows + batch.num_rows());
-        let needed = self.set_aside_bytes + self.bytes_needed(bytes, rows);
-        if rows > MAX_ROWS || needed.max(bytes + self.least_spare_bytes) > memory.available() {
+    pub fn try_push(&mut self, batch: &Batch, memory: &mut Reservation) -> Result<bool> {
+        let (additions, bytes) = self.prepare(batch)?;
+        let rows = self.rows + batch.rows();
+        if rows > MAX_KEYS
+            || self.bytes_needed(bytes, rows).max(bytes + self.least_spare_bytes) > memory.available()
+        {
             return Ok(false);
         }
-        self.push(batch, memory).map(|()| true)
+        self.accept(additions, bytes, batch.rows(), memory).map(|()| true)
     }
 
-    pub fn push(&mut self, batch: &RecordBatch, memory: &mut Reservation) -> Result<()> {
-        self.rows += batch.num_rows();
-        self.bytes += batch::bytes_of(batch);
-        let needed = self.set_aside_bytes + self.bytes_needed(self.bytes, self.rows);
-        memory.resize(needed.max(memory.bytes()))?;
-        self.batches.push(batch::detach(batch)?);
-        Ok(())
+    pub fn push(&mut self, batch: &Batch, memory: &mut Reservation) -> Result<()> {
+        let (additions, bytes) = self.prepare(batch)?;
+        self.accept(additions, bytes, batch.rows(), memory)
     }
 
-    pub fn into_batches(self) -> Vec<RecordBatch> {
-        self.batches
+    /// Also returns what all the columns would take with the batch.
+    fn prepare(&mut self, batch: &Batch) -> Result<(Vec<Addition>, usize)> {
+        let pairs = self.columns.iter_mut().zip(batch.columns()?);
+        let additions: Vec<_> = pairs.map(|(held, column)| held.prepare(column)).collect();
+        let sizes = additions.iter().map(|addition| addition.size).enumerate();
+        let bytes = column_bytes(self.shape.side(self.side), sizes);
+        Ok((additions, bytes))
     }
 
-    pub fn finish(self, shape: &Shape, side: Side, resources: &Resources) -> Result<Build> {
-        let schema = &shape.side(side).schema;
-        let mut parts: Vec<Vec<ArrayRef>> = vec![Vec::new(); schema.fields().len()];
-        for batch in self.batches {
-            parts.iter_mut().zip(batch.columns()).for_each(|(parts, column)| parts.push(column.clone()));
-        }
-        // Each column's parts are freed before the next is copied.
-        let columns = parts.into_iter().zip(schema.fields()).map(|(parts, field)| {
-            resources.check()?;
-            let parts: Vec<&dyn Array> = parts.iter().map(AsRef::as_ref).collect();
-            Ok(if parts.is_empty() { new_empty_array(field.data_type()) } else { concat(&parts)? })
-        });
-        let rows = batch_of(schema, columns.collect::<Result<_>>()?, self.rows)?;
-        let mut index = Index::new(&shape.keys(side, &rows), &shape.nulls_match, self.rows, resources)?;
+    fn accept(
+        &mut self,
+        additions: Vec<Addition>,
+        bytes: usize,
+        rows: usize,
+        memory: &mut Reservation,
+    ) -> Result<()> {
+        self.rows += rows;
+        self.batches.push(rows);
+        memory.resize(self.bytes_needed(bytes, self.rows).max(memory.bytes()))?;
+        self.columns.iter_mut().zip(additions).try_for_each(|(held, addition)| held.push(addition))
+    }
+
+    /// The index's room also serves, before the index is made, for the column being put together.
+    fn bytes_needed(&self, column_bytes: usize, rows: usize) -> usize {
+        self.set_aside_bytes + column_bytes + index_bytes(&self.shape, rows)
+    }
+
+    pub fn into_batches(self) -> Vec<Batch> {
+        let schema = &self.shape.side(self.side).schema;
+        let mut parts: Vec<_> =
+            self.columns.into_iter().map(|column| column.into_parts().into_iter()).collect();
+        let batch = |rows| Batch::new(schema, parts.iter_mut().filter_map(Iterator::next).collect(), rows);
+        self.batches.into_iter().map(batch).collect()
+    }
+
+    /// Also returns the key columns.
+    pub fn finish(mut self, memory: &mut Reservation, resources: &Resources) -> Result<(Build, Vec<Column>)> {
+        let Self { side, rows, .. } = self;
+        let shape = self.shape.clone();
+        let own = shape.side(side);
+        let sizes: Vec<_> = self.columns.iter().map(HeldColumn::size).collect();
+        let (payload, keys) = self.lay_out(memory, resources)?;
+        let mut index = Index::new(&keys, &shape.nulls_match, rows, resources)?;
         let ranges = match &mut index.groups {
-            Some(groups) => Ranges::new(&shape.lines, side, &rows, Arc::make_mut(groups), resources)?,
+            Some(groups) => Ranges::new(&shape.lines, side, &payload, Arc::make_mut(groups), resources)?,
             None => None,
         };
-        Ok(Build { side, rows, index, ranges, bytes: self.bytes })
+        let flat_bytes: usize = own.gathered.iter().map(|&index| sizes[index].flat_bytes).sum();
+        let value_bytes = flat_bytes.saturating_sub(self.batches.len() * overhead_bytes(own.gathered.len()));
+        let largest: Vec<_> =
+            own.gathered.iter().map(|&index| (index, payload.largest_value_bytes(index))).collect();
+        // A long string is shared, and the batch can be cut up afterwards. But a long list is copied for each pair.
+        let nested = largest.iter().filter(|(index, _)| own.schema.field(*index).data_type().is_nested());
+        let build = Build {
+            side,
+            rows,
+            payload: Arc::new(payload),
+            index,
+            ranges,
+            gathered_row_bytes: value_bytes / rows.max(1) + nested.map(|(_, bytes)| bytes).sum::<usize>(),
+            has_only_short_values: largest.iter().all(|&(_, bytes)| bytes <= SHORT_VALUE_BYTES),
+            column_bytes: column_bytes(own, sizes.into_iter().enumerate()),
+        };
+        Ok((build, keys))
     }
+
+    /// Integers become records only if there is room to hold them twice for a moment. Spilling would cost far more.
+    fn lay_out(&mut self, memory: &mut Reservation, resources: &Resources) -> Result<(Payload, Vec<Column>)> {
+        let own = self.shape.side(self.side);
+        let held_bytes =
+            self.set_aside_bytes + column_bytes(own, self.columns.iter().map(HeldColumn::size).enumerate());
+        let mut payload = Payload::new(&own.schema, self.rows);
+        let (mut integers, mut whole): (Vec<_>, Vec<_>) =
+            self.columns.drain(..).enumerate().partition(|(index, column)| {
+                column.bounds().is_some() && own.gathered.contains(index) && !own.keys.contains(index)
+            });
+        let bounds: Vec<_> = integers.iter().filter_map(|(_, column)| column.bounds()).collect();
+        let needed_bytes = held_bytes + self.rows * Records::record_bytes(&bounds);
+        if bounds.len() > 1 && memory.try_resize(needed_bytes.max(memory.bytes())) {
+            payload.store_as_records(integers, &bounds, self.rows, resources)?;
+        } else {
+            whole.append(&mut integers);
+        }
+        let mut keys = vec![None; own.keys.len()];
+        // Each column's parts are freed before the next is copied.
+        for (index, column) in whole {
+            resources.check()?;
+            let column = column.into_column()?;
+            for (key, _) in keys.iter_mut().zip(&own.keys).filter(|&(_, &key)| key == index) {
+                *key = Some(column.clone());
+            }
+            if own.gathered.contains(&index) {
+                payload.store_whole(index, column);
+            }
+        }
+        Ok((payload, keys.into_iter().flatten().collect()))
+    }
+}
+
+/// A key counts as flat, since the index or a runtime filter may need it so.
+fn column_bytes(side: &SideShape, sizes: impl Iterator<Item = (usize, Size)>) -> usize {
+    let bytes = |(index, size): (usize, Size)| match side.keys.contains(&index) {
+        true => size.held_bytes.max(size.flat_bytes),
+        false => size.held_bytes,
+    };
+    sizes.map(bytes).sum()
 }
 
 impl Build {
     pub fn memory_bytes(&self) -> usize {
         let ranges = self.ranges.as_ref().map_or(0, Ranges::memory_bytes);
-        self.bytes + self.index.memory_bytes() + ranges + self.rows.num_rows() * size_of::<bool>()
+        self.column_bytes + self.index.memory_bytes() + ranges + self.rows * size_of::<bool>()
     }
 }

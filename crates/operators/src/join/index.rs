@@ -10,22 +10,25 @@ use arrow::array::{
     Array, ArrayRef, AsArray, DynComparator, MAX_INLINE_VIEW_LEN, StringViewArray, make_comparator,
 };
 use arrow::compute::SortOptions;
+use crossdock_batch::{Column, flags_of, flatten_all, set_rows, take_values};
 use crossdock_keys::{hash_columns, normalize, prefetch};
 use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
 use super::shape::matchable;
-use super::slots::{NO_ROW, Slots};
-use super::words::{NO_WORD, Packing, hash_word};
+use super::words::{NO_WORD, Packing};
+use crate::buckets::{Buckets, PASS_ROWS, hash_words, wrong_guesses};
 use crate::gather::{PREFETCH_DISTANCE, prefetched};
+
+pub(super) const NO_ROW: u32 = u32::MAX;
 
 const SEED: u64 = 0x6a09_e667_f3bc_c908;
 
 /// A direct table this small is worth having however few its rows.
 const SMALL_TABLE_WORDS: u64 = 1 << 14;
 
-const TABLE_BYTES_PER_ROW: usize = Slots::BYTES_PER_ROW + size_of::<u64>();
+const TABLE_BYTES_PER_ROW: usize = Buckets::BYTES_PER_KEY + size_of::<u64>();
 
 /// A clone shares the table and the groups.
 #[derive(Clone)]
@@ -33,6 +36,8 @@ pub(crate) struct Index {
     table: Arc<Table>,
     /// `None` if no key repeats.
     pub(super) groups: Option<Arc<Groups>>,
+    /// Any row that is in the table.
+    fallback: Option<u32>,
     // Buffers for a lookup.
     words: Vec<u64>,
     hashes: Vec<u64>,
@@ -43,9 +48,9 @@ enum Table {
     /// stays empty, for keys that have no word.
     Direct { packing: Packing, rows: Vec<u32> },
     /// Integer keys in a wide range.
-    Words { packing: Packing, words: Vec<u64>, slots: Slots },
+    Words { packing: Packing, words: Vec<u64>, buckets: Buckets },
     /// Any keys. They are held normalised.
-    Columns { keys: Vec<ArrayRef>, slots: Slots },
+    Columns { keys: Vec<ArrayRef>, buckets: Buckets },
 }
 
 #[derive(Clone)]
@@ -66,8 +71,8 @@ impl Index {
     /// The table, a span and a member of the groups, and the row's first row while those are made.
     pub const MAX_BYTES_PER_ROW: usize = TABLE_BYTES_PER_ROW + size_of::<Range<u32>>() + 2 * size_of::<u32>();
 
-    pub fn new(keys: &[ArrayRef], nulls_match: &[bool], rows: usize, resources: &Resources) -> Result<Self> {
-        let mut table = Table::new(keys, nulls_match, rows);
+    pub fn new(keys: &[Column], nulls_match: &[bool], rows: usize, resources: &Resources) -> Result<Self> {
+        let mut table = Table::new(keys, nulls_match, rows)?;
         let mut firsts = Vec::with_capacity(rows);
         for start in (0..rows).step_by(BATCH_ROWS) {
             resources.check()?;
@@ -77,14 +82,15 @@ impl Index {
         }
         let repeats = firsts.iter().zip(0..).any(|(&first, row)| first != row && first != NO_ROW);
         let groups = repeats.then(|| Groups::new(&firsts, resources).map(Arc::new)).transpose()?;
-        Ok(Self { table: Arc::new(table), groups, words: Vec::new(), hashes: Vec::new() })
+        let fallback = firsts.into_iter().find(|&first| first != NO_ROW);
+        Ok(Self { table: Arc::new(table), groups, fallback, words: Vec::new(), hashes: Vec::new() })
     }
 
     pub fn memory_bytes(&self) -> usize {
         let table = match &*self.table {
             Table::Direct { rows, .. } => size_of_val(rows.as_slice()),
-            Table::Words { words, slots, .. } => size_of_val(words.as_slice()) + slots.memory_bytes(),
-            Table::Columns { keys, slots } => keys[0].len() * size_of::<f64>() + slots.memory_bytes(),
+            Table::Words { words, buckets, .. } => size_of_val(words.as_slice()) + buckets.memory_bytes(),
+            Table::Columns { keys, buckets } => keys[0].len() * size_of::<f64>() + buckets.memory_bytes(),
         };
         let groups =
             self.groups.as_ref().map(|groups| size_of_val(&*groups.spans) + size_of_val(&*groups.members));
@@ -97,53 +103,99 @@ impl Index {
     }
 
     /// The first build row with each row's key, or `NO_ROW`.
-    pub fn find(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
-        let Self { words: wanted, hashes, .. } = self;
+    pub fn find(&mut self, keys: &[Column], rows: usize) -> Result<Vec<u32>> {
+        if let [Column::Dictionary(key)] = keys
+            && let entries = key.entries().column()
+            && entries.len() <= rows / 2
+            && key.nulls().is_none()
+        {
+            return Ok(take_values(&self.find(std::slice::from_ref(entries), entries.len())?, key.codes()));
+        }
+        let Some(fallback) = self.fallback else { return Ok(vec![NO_ROW; rows]) };
         Ok(match &*self.table {
             Table::Direct { packing, rows: places } => {
-                packing.pack(keys, rows, wanted);
-                prefetched(wanted, |word| (places, (word as usize).min(places.len() - 1)))
+                packing.pack(keys, rows, &mut self.words)?;
+                prefetched(&self.words, |word| (places, (word as usize).min(places.len() - 1)))
             }
-            Table::Words { packing, words, slots } => {
-                packing.pack(keys, rows, wanted);
-                hashes.clear();
-                hashes.extend(wanted.iter().map(|&word| hash_word(word)));
-                let ask_for = |rows: &[u32]| rows.iter().for_each(|&row| prefetch(words, row as usize));
-                slots.find(hashes, ask_for, |position, row| wanted[position] == words[row as usize])
+            Table::Words { packing, words, buckets } => {
+                packing.pack(keys, rows, &mut self.words)?;
+                find_words(buckets, words, &self.words, fallback)
             }
-            Table::Columns { keys: held, slots } => {
-                hash_columns(keys, SEED, hashes)?;
-                let equality = Equality::new(keys, held)?;
-                slots.find(
-                    hashes,
-                    |rows| equality.prefetch(rows),
-                    |position, row| equality.holds(position, row),
-                )
+            Table::Columns { keys: held, buckets } => {
+                let keys = flatten_all(keys)?;
+                hash_columns(&keys, SEED, &mut self.hashes)?;
+                find_hashed(buckets, &Equality::new(&keys, held)?, &self.hashes)
             }
         })
     }
 }
 
+#[inline(never)]
+fn find_words(buckets: &Buckets, held: &[u64], wanted: &[u64], fallback: u32) -> Vec<u32> {
+    let mut found = vec![0; wanted.len()];
+    let mut hashes = [0; PASS_ROWS];
+    for (wanted, found) in wanted.chunks(PASS_ROWS).zip(found.chunks_mut(PASS_ROWS)) {
+        for (hash, &word) in hashes.iter_mut().zip(wanted) {
+            *hash = hash_words(&[word]);
+            buckets.prefetch(*hash);
+        }
+        buckets.guess(&hashes, found, fallback, |row| prefetch(held, row as usize));
+        correct_guesses(buckets, &hashes, found, |position, row| wanted[position] == held[row as usize]);
+    }
+    found
+}
+
+fn find_hashed(buckets: &Buckets, equality: &Equality, hashes: &[u64]) -> Vec<u32> {
+    let mut found = vec![0; hashes.len()];
+    for (hashes, found) in hashes.chunks(PASS_ROWS).zip(found.chunks_mut(PASS_ROWS)) {
+        hashes.iter().for_each(|&hash| buckets.prefetch(hash));
+        // Comparing such keys costs more than a branch does, so a hash without a likely row gets none.
+        buckets.guess(hashes, found, NO_ROW, |_| ());
+        equality.prefetch(found);
+        correct_guesses(buckets, hashes, found, |position, row| {
+            row != NO_ROW && equality.holds(position, row)
+        });
+    }
+    found
+}
+
+#[inline(always)]
+fn correct_guesses(
+    buckets: &Buckets,
+    hashes: &[u64],
+    rows: &mut [u32],
+    has_key: impl Fn(usize, u32) -> bool,
+) {
+    for position in
+        wrong_guesses(rows, &mut [0; PASS_ROWS], &has_key).iter().map(|&position| usize::from(position))
+    {
+        rows[position] = buckets.find(hashes[position], |row| has_key(position, row)).unwrap_or(NO_ROW);
+    }
+}
+
 impl Table {
     /// An empty table: a direct one, if that takes no more memory than a hash table would.
-    fn new(keys: &[ArrayRef], nulls_match: &[bool], rows: usize) -> Self {
+    fn new(keys: &[Column], nulls_match: &[bool], rows: usize) -> Result<Self> {
         let most_places = SMALL_TABLE_WORDS.max((rows * TABLE_BYTES_PER_ROW / size_of::<u32>()) as u64);
-        match Packing::new(keys, nulls_match) {
+        Ok(match Packing::new(keys, nulls_match) {
             Some(packing) if packing.words <= most_places => {
                 Self::Direct { rows: vec![NO_ROW; packing.words as usize + 1], packing }
             }
             Some(packing) => {
-                Self::Words { packing, words: Vec::with_capacity(rows), slots: Slots::new(rows) }
+                Self::Words { packing, words: Vec::with_capacity(rows), buckets: Buckets::new(rows) }
             }
-            None => Self::Columns { keys: keys.iter().map(normalize).collect(), slots: Slots::new(rows) },
-        }
+            None => Self::Columns {
+                keys: flatten_all(keys)?.iter().map(normalize).collect(),
+                buckets: Buckets::new(rows),
+            },
+        })
     }
 
     /// Adds each row's first row to `firsts`. A row that can match nothing is left out of the
     /// table, so a lookup need not treat nulls specially.
     fn insert(
         &mut self,
-        keys: &[ArrayRef],
+        keys: &[Column],
         nulls_match: &[bool],
         rows: Range<u32>,
         firsts: &mut Vec<u32>,
@@ -151,7 +203,7 @@ impl Table {
         let (mut packed, mut hashes) = (Vec::new(), Vec::new());
         match self {
             Self::Direct { packing, rows: places } => {
-                packing.pack(keys, rows.len(), &mut packed);
+                packing.pack(keys, rows.len(), &mut packed)?;
                 firsts.extend(packed.iter().zip(rows).enumerate().map(|(position, (&word, row))| {
                     prefetch(
                         places,
@@ -163,33 +215,50 @@ impl Table {
                     })
                 }));
             }
-            Self::Words { packing, words, slots } => {
-                packing.pack(keys, rows.len(), &mut packed);
+            Self::Words { packing, words, buckets } => {
+                packing.pack(keys, rows.len(), &mut packed)?;
                 words.extend_from_slice(&packed);
-                hashes.extend(packed.iter().map(|&word| hash_word(word)));
-                firsts.extend(packed.iter().zip(rows).enumerate().map(|(position, (&word, row))| {
-                    slots.expect(hashes.get(position + PREFETCH_DISTANCE));
-                    match word {
-                        NO_WORD => NO_ROW,
-                        _ => slots.insert(hashes[position], row, |other| words[other as usize] == word),
-                    }
-                }));
+                hashes.extend(packed.iter().map(|&word| hash_words(&[word])));
+                let has_key = |position: usize, row: u32| packed[position] == words[row as usize];
+                insert_hashed(
+                    buckets,
+                    &hashes,
+                    rows,
+                    firsts,
+                    |position| packed[position] != NO_WORD,
+                    has_key,
+                );
             }
-            Self::Columns { keys: held, slots } => {
-                hash_columns(keys, SEED, &mut hashes)?;
-                let equality = Equality::new(keys, held)?;
-                let nulls = matchable(keys, nulls_match);
-                firsts.extend(hashes.iter().zip(rows).enumerate().map(|(position, (&hash, row))| {
-                    slots.expect(hashes.get(position + PREFETCH_DISTANCE));
-                    if nulls.as_ref().is_some_and(|nulls| nulls.is_null(position)) {
-                        return NO_ROW;
-                    }
-                    slots.insert(hash, row, |other| equality.holds(position, other))
-                }));
+            Self::Columns { keys: held, buckets } => {
+                let keys = flatten_all(keys)?;
+                hash_columns(&keys, SEED, &mut hashes)?;
+                let equality = Equality::new(&keys, held)?;
+                let nulls = matchable(&keys, nulls_match);
+                let may_match = |position| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(position));
+                insert_hashed(buckets, &hashes, rows, firsts, may_match, |position, row| {
+                    equality.holds(position, row)
+                });
             }
         }
         Ok(())
     }
+}
+
+fn insert_hashed(
+    buckets: &mut Buckets,
+    hashes: &[u64],
+    rows: Range<u32>,
+    firsts: &mut Vec<u32>,
+    may_match: impl Fn(usize) -> bool,
+    has_key: impl Fn(usize, u32) -> bool,
+) {
+    firsts.extend(hashes.iter().zip(rows).enumerate().map(|(position, (&hash, row))| {
+        buckets.prefetch(hashes.get(position + PREFETCH_DISTANCE).copied().unwrap_or(hash));
+        match may_match(position) {
+            true => buckets.find_or_insert(hash, row, |other| has_key(position, other)),
+            false => NO_ROW,
+        }
+    }));
 }
 
 /// Compares the keys of a batch with the build side's. Null equals null.
@@ -276,14 +345,7 @@ impl Groups {
 
 impl Hits {
     pub fn among(found: &[u32]) -> Self {
-        let (mut probe, mut first) = (vec![0; found.len()], vec![0; found.len()]);
-        let mut count = 0;
-        for (position, &row) in found.iter().enumerate() {
-            (probe[count], first[count]) = (position as u32, row);
-            count += usize::from(row != NO_ROW);
-        }
-        probe.truncate(count);
-        first.truncate(count);
-        Self { probe, first }
+        let probe = set_rows(&flags_of(found, |row| row != NO_ROW));
+        Self { first: take_values(found, &probe), probe }
     }
 }

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{Array, ArrayRef, BooleanArray};
-use arrow::buffer::BooleanBuffer;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use arrow::datatypes::{ArrowNativeType, DataType};
 use crossdock_expression::trimmed;
 use crossdock_keys::{hash_columns, prefetch};
 use crossdock_plan::{BATCH_ROWS, KeyFilter};
@@ -17,8 +18,9 @@ use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use datafusion_common::ScalarValue;
 
-use super::words::{hash_word, integers, range_of};
+use super::words::tightest_bounds;
 use crate::batch::{BATCH_BYTES, column_bytes};
+use crate::buckets::hash_words;
 use crate::gather::PREFETCH_DISTANCE;
 
 const SEED: u64 = 0xbb67_ae85_84ca_a73b;
@@ -60,7 +62,8 @@ impl Clone for BuildKeys {
 impl BuildKeys {
     /// `None` if it would take more than `room_bytes`.
     pub fn new(keys: &ArrayRef, room_bytes: usize, resources: &Resources) -> Result<Option<Self>> {
-        let range = range_of(keys).filter(|range| !range.is_empty());
+        let tightest = integers(keys).and_then(|values| tightest_bounds(&values, keys.nulls()));
+        let range = tightest.map(|bounds| bounds.min..=bounds.max);
         let most_bits =
             SMALL_BITMAP_BITS.max(MAX_BITMAP_BITS_PER_KEY * keys.len() as u64).min(8 * room_bytes as u64);
         let narrow = range.clone().filter(|range| range.end().abs_diff(*range.start()) < most_bits);
@@ -164,9 +167,27 @@ fn bounds(keys: &ArrayRef, range: RangeInclusive<i64>) -> Result<(ScalarValue, S
     Ok((scalar(*range.start())?, scalar(*range.end())?))
 }
 
+/// The values of a column that holds signed integers, or dates or times, which are stored as such.
+fn integers(column: &ArrayRef) -> Option<ScalarBuffer<i64>> {
+    fn native<T: ArrowNativeType>(column: &ArrayRef) -> ScalarBuffer<T> {
+        let data = column.to_data();
+        ScalarBuffer::new(data.buffers()[0].clone(), data.offset(), data.len())
+    }
+    fn widened<T: ArrowNativeType + Into<i64>>(column: &ArrayRef) -> ScalarBuffer<i64> {
+        native::<T>(column).iter().map(|&value| value.into()).collect()
+    }
+    Some(match column.data_type() {
+        DataType::Int8 => widened::<i8>(column),
+        DataType::Int16 => widened::<i16>(column),
+        DataType::Int32 | DataType::Date32 => widened::<i32>(column),
+        DataType::Int64 | DataType::Time64(_) | DataType::Timestamp(..) => native(column),
+        _ => return None,
+    })
+}
+
 fn hashes(keys: &ArrayRef) -> Result<Vec<u64>> {
     if let Some(values) = integers(keys) {
-        return Ok(values.iter().map(|&value| hash_word(value as u64)).collect());
+        return Ok(values.iter().map(|&value| hash_words(&[value as u64])).collect());
     }
     // Nested keys are encoded to be hashed, which copies a string for each row that shares it.
     if keys.data_type().is_nested() && keys.len() > 1 && column_bytes(keys) > BATCH_BYTES {

@@ -11,14 +11,16 @@
 
 mod build;
 mod candidates;
+mod held;
 mod index;
 mod key_filter;
+mod payload;
 mod places;
 mod probe;
 mod ranges;
+mod records;
 mod shape;
 mod shared;
-mod slots;
 mod swaps;
 mod words;
 
@@ -27,8 +29,8 @@ use std::sync::Arc;
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
-use crossdock_batch::{BatchStream, flattened, from_flat};
-use crossdock_plan::{Batches, Join, Side};
+use crossdock_batch::{Batch, BatchStream, Column, flattened, from_flat};
+use crossdock_plan::{Join, Side};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
@@ -89,15 +91,15 @@ pub(crate) fn open(
     probe_filters.extend(promises.iter().map(|(_, promise)| promise.clone()));
 
     let open_side = |side, filters| match side {
-        Side::Left => pipeline.first_input().open_filtered(&plan.left, filters).map(flattened),
-        Side::Right => {
-            pipeline.first_input().after(&plan.left).open_filtered(&plan.right, filters).map(flattened)
-        }
+        Side::Left => pipeline.first_input().open_filtered(&plan.left, filters),
+        Side::Right => pipeline.first_input().after(&plan.left).open_filtered(&plan.right, filters),
     };
     let inputs = Inputs {
         build_side,
-        build: LargeRows::held(&pipeline.resources).checking(open_side(build_side, inherited(build_side))?),
-        probe: LargeRows::written(&pipeline.resources).checking(open_side(probe_side, probe_filters)?),
+        build: LargeRows::held(&pipeline.resources)
+            .checking_encoded(open_side(build_side, inherited(build_side))?),
+        probe: LargeRows::written(&pipeline.resources)
+            .checking_encoded(open_side(probe_side, probe_filters)?),
         promises,
         table_key: table_key(plan, &shape, pipeline),
     };
@@ -112,7 +114,7 @@ pub(crate) fn open(
         probe: None,
         ready: Vec::new().into_iter(),
     };
-    Ok(from_flat(stream(move || join.next())))
+    Ok(stream(move || join.next()))
 }
 
 /// `None` if the table cannot be shared. A search among ranges changes it while probing, and so does a
@@ -142,8 +144,8 @@ struct HashJoin {
 
 struct Inputs {
     build_side: Side,
-    build: Batches,
-    probe: Batches,
+    build: BatchStream,
+    probe: BatchStream,
     /// Filters for the probe side, each with the build column that it is to be made from.
     promises: Vec<(usize, PromisedFilter)>,
     /// Set if other tasks may need the same table.
@@ -154,7 +156,7 @@ enum BuildOutcome {
     NothingToJoin,
     InMemory(Box<Built>),
     /// All the rows of the build side, which must be partitioned to disk.
-    TooLarge(Batches),
+    TooLarge(BatchStream),
 }
 
 /// The rows of both sides that have some range of hashes.
@@ -169,18 +171,20 @@ struct Pair {
 }
 
 impl HashJoin {
-    fn next(&mut self) -> Result<Option<RecordBatch>> {
+    fn next(&mut self) -> Result<Option<Batch>> {
         loop {
             if let Some(batch) = self.ready.next() {
-                return Ok(Some(batch));
+                return Ok(Some(batch.into()));
             }
             if let Some(probe) = &mut self.probe
                 && let Some(batch) = probe.next()?
             {
-                if probe.is_output_even() {
+                let limit_bytes = batch::batch_bytes(&self.resources);
+                let overhead_bytes = batch::overhead_bytes(batch.stored_columns().len());
+                if probe.is_output_even() || batch.flat_bytes_are_within(limit_bytes + overhead_bytes) {
                     return Ok(Some(batch));
                 }
-                self.ready = batch::split(batch, batch::batch_bytes(&self.resources)).into_iter();
+                self.ready = batch::split(batch.flatten()?, limit_bytes).into_iter();
                 continue;
             }
             let chunk = self.probe.take().and_then(Probe::into_next_chunk);
@@ -247,10 +251,10 @@ impl HashJoin {
     fn read_build_side(
         &mut self,
         side: Side,
-        mut build: Batches,
+        mut build: BatchStream,
         promises: &[(usize, PromisedFilter)],
     ) -> Result<BuildOutcome> {
-        let mut rows = BuildRows::new(&self.shape);
+        let mut rows = BuildRows::new(&self.shape, side);
         rows.keep_spare(self.partition_buffer_bytes());
         while let Some(batch) = build.next().transpose()? {
             if !rows.try_push(&batch, &mut self.memory)? {
@@ -261,17 +265,27 @@ impl HashJoin {
         if rows.is_empty() && !self.shape.kind.keeps_unmatched(side.other()) {
             return Ok(BuildOutcome::NothingToJoin);
         }
-        let build = rows.finish(&self.shape, side, &self.resources)?;
-        Ok(BuildOutcome::InMemory(Box::new(self.with_filters(build, promises)?)))
+        let (build, keys) = rows.finish(&mut self.memory, &self.resources)?;
+        Ok(BuildOutcome::InMemory(Box::new(self.with_filters(build, &keys, promises)?)))
     }
 
     /// Makes the runtime filters for which there is room.
-    fn with_filters(&self, build: Build, promises: &[(usize, PromisedFilter)]) -> Result<Built> {
+    fn with_filters(
+        &self,
+        build: Build,
+        keys: &[Column],
+        promises: &[(usize, PromisedFilter)],
+    ) -> Result<Built> {
         let mut built = Built { build, filters: Vec::new() };
         // A promise that nobody else holds did not reach a scan.
         for &(column, _) in promises.iter().filter(|(_, promise)| Arc::strong_count(&promise.filter) > 1) {
             let room = self.memory.available().saturating_sub(built.memory_bytes());
-            let filter = BuildKeys::new(built.build.rows.column(column), room, &self.resources)?;
+            let key = self.shape.side(built.build.side).keys.iter().position(|&key| key == column);
+            let filter = BuildKeys::new(
+                &keys[key.expect("only keys have filters")].flatten()?,
+                room,
+                &self.resources,
+            )?;
             built.filters.extend(filter.map(|filter| (column, filter)));
         }
         Ok(built)
@@ -280,7 +294,7 @@ impl HashJoin {
     fn start_probing(
         &mut self,
         built: Built,
-        probe: Batches,
+        probe: BatchStream,
         promises: &[(usize, PromisedFilter)],
     ) -> Result<()> {
         for (column, promise) in promises {
@@ -304,8 +318,8 @@ impl HashJoin {
         let count = (2 * needed / available.max(1)).clamp(2, FAN_OUT);
         self.partition(
             pair.build_side,
-            pair.build.read(),
-            pair.probe.read(),
+            from_flat(pair.build.read()),
+            from_flat(pair.probe.read()),
             count,
             pair.level,
             pair.build.bytes(),
@@ -314,12 +328,12 @@ impl HashJoin {
 
     /// Joins as much of the build side as fits, from `block` on, with the whole probe side.
     fn start_chunk(&mut self, pair: Pair, mut block: usize, mut chunk: Chunk) -> Result<()> {
-        let mut rows = BuildRows::new(&self.shape);
+        let mut rows = BuildRows::new(&self.shape, pair.build_side);
         if BuildRows::bytes_for(&self.shape, &pair.build) > self.memory.available() {
             rows.set_aside(Chunk::memory_bytes(pair.probe.rows()));
         }
         while block < pair.build.blocks() {
-            let batch = pair.build.block(block)?;
+            let batch = pair.build.block(block)?.into();
             if rows.is_empty() {
                 rows.push(&batch, &mut self.memory)?;
             } else if !rows.try_push(&batch, &mut self.memory)? {
@@ -328,8 +342,9 @@ impl HashJoin {
             block += 1;
         }
         chunk.is_last = block == pair.build.blocks();
-        let build = rows.finish(&self.shape, pair.build_side, &self.resources)?;
-        self.probe = Some(Probe::new(self.shape.clone(), build, pair.probe.read(), chunk, &self.resources));
+        let (build, _) = rows.finish(&mut self.memory, &self.resources)?;
+        self.probe =
+            Some(Probe::new(self.shape.clone(), build, from_flat(pair.probe.read()), chunk, &self.resources));
         self.pair = Some((pair, block));
         Ok(())
     }
@@ -337,8 +352,8 @@ impl HashJoin {
     fn partition(
         &mut self,
         build_side: Side,
-        build: Batches,
-        probe: Batches,
+        build: BatchStream,
+        probe: BatchStream,
         count: usize,
         level: u32,
         build_bytes: usize,
@@ -364,14 +379,20 @@ impl HashJoin {
         PARTITION_BUFFER_BYTES.min(self.memory.available() / 8)
     }
 
-    fn partition_side(&mut self, side: Side, rows: Batches, count: usize, level: u32) -> Result<Vec<Spill>> {
+    fn partition_side(
+        &mut self,
+        side: Side,
+        rows: BatchStream,
+        count: usize,
+        level: u32,
+    ) -> Result<Vec<Spill>> {
         let buffer_bytes = self.partition_buffer_bytes();
         let schema = self.shape.side(side).schema.clone();
         // Null keys are often very many. Left in, they would all meet in one partition for nothing.
         let mut hopeless = Spill::new(schema.clone(), &self.resources);
         let mut partitions = Partitions::new(schema, count, level, buffer_bytes, &self.resources);
         self.memory.resize(self.memory.available().min(self.memory.bytes() + 2 * buffer_bytes))?;
-        for batch in rows {
+        for batch in flattened(rows) {
             let mut batch = batch?;
             if let Some(matchable) = matchable(&self.shape.keys(side, &batch), &self.shape.nulls_match) {
                 let rows_where =

@@ -3,7 +3,10 @@
 //! Values that differ may share a place, but their order is never turned round. So comparing places
 //! lets some pairs through that do not match, which the residual then drops, and loses none that do.
 
-use arrow::array::{Array, ArrayRef, RecordBatch};
+use std::collections::BTreeSet;
+
+use arrow::array::{Array, ArrayRef};
+use crossdock_batch::Batch;
 use crossdock_expression::{Evaluator, places};
 use crossdock_plan::{Inequality, Margin, Side};
 use crossdock_protocol::Result;
@@ -24,6 +27,8 @@ pub(super) struct Line {
     left: Evaluator,
     right: Evaluator,
     margin: Option<f64>,
+    left_columns: BTreeSet<usize>,
+    right_columns: BTreeSet<usize>,
 }
 
 impl Line {
@@ -38,24 +43,32 @@ impl Line {
             lesser: inequality.lesser,
             left: Evaluator::new(inequality.value(Side::Left))?,
             right: Evaluator::new(inequality.value(Side::Right))?,
+            left_columns: inequality.value(Side::Left).columns(),
+            right_columns: inequality.value(Side::Right).columns(),
             margin: margin.map(|margin| if margin.abs() <= MAX_MARGIN { margin } else { f64::INFINITY }),
         })
     }
 
-    pub fn of_build_rows(&self, side: Side, rows: &RecordBatch) -> Vec<f64> {
+    /// The columns that the places of `side` are computed from.
+    pub fn columns(&self, side: Side) -> &BTreeSet<usize> {
+        if side == Side::Left { &self.left_columns } else { &self.right_columns }
+    }
+
+    pub fn of_build_rows(&self, side: Side, rows: &Batch) -> Vec<f64> {
         self.of_rows(side, rows, if side == self.lesser { 1.0 } else { -1.0 }, NOWHERE)
     }
 
-    pub fn of_probe_rows(&self, side: Side, rows: &RecordBatch) -> Vec<f64> {
+    pub fn of_probe_rows(&self, side: Side, rows: &Batch) -> Vec<f64> {
         self.of_rows(side, rows, if side == self.lesser { -1.0 } else { 1.0 }, -NOWHERE)
     }
 
-    fn of_rows(&self, side: Side, rows: &RecordBatch, sign: f64, of_null: f64) -> Vec<f64> {
+    fn of_rows(&self, side: Side, rows: &Batch, sign: f64, of_null: f64) -> Vec<f64> {
         // A value that fails is an error only in a pair that gets as far as the residual.
-        let values = if side == Side::Left { &self.left } else { &self.right }.evaluate(rows);
+        let values = if side == Side::Left { &self.left } else { &self.right }.evaluate_batch(rows);
+        let values = values.and_then(|values| values.flatten());
         let Some((mut places, values)) = values.ok().and_then(|values| Some((places(&values)?, values)))
         else {
-            return vec![-of_null.clamp(f64::MIN, f64::MAX); rows.num_rows()];
+            return vec![-of_null.clamp(f64::MIN, f64::MAX); rows.rows()];
         };
         if let Some(margin) = self.margin.filter(|_| side != self.lesser) {
             for place in &mut places {

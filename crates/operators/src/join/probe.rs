@@ -6,25 +6,22 @@
 
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, BooleanArray, BooleanBufferBuilder, RecordBatch, UInt32Array, new_null_array,
-};
+use arrow::array::{BooleanArray, BooleanBufferBuilder, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
-use crossdock_expression::take;
-use crossdock_plan::{BATCH_ROWS, Batches, JoinKind, Side, batch_of};
+use crossdock_batch::{Batch, BatchStream, Column, flags_of, set_rows, take_values};
+use crossdock_plan::{JoinKind, Side};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::Resources;
 
 use super::build::Build;
 use super::candidates::{Candidates, Pairs, Wanted};
 use super::index::Hits;
+use super::payload::null_columns;
 use super::ranges::Searches;
 use super::shape::{Alone, Shape, Source, emits_pairs};
 use super::swaps::hits_first;
-use crate::{batch, gather};
-
-const SHORT_STRING_BYTES: usize = 32;
+use crate::batch;
 
 /// What one chunk of a build side hands to the next.
 pub(super) struct Chunk {
@@ -69,9 +66,7 @@ pub(super) struct Probe {
     build: Build,
     /// Empty if the kind does not ask. So too for the probe rows.
     build_matched: Vec<bool>,
-    build_row_bytes: usize,
-    has_short_build_strings: bool,
-    input: Batches,
+    input: BatchStream,
     current: Option<Current>,
     chunk: Chunk,
     probe_rows_done: usize,
@@ -80,7 +75,7 @@ pub(super) struct Probe {
 }
 
 struct Current {
-    rows: RecordBatch,
+    rows: Batch,
     matched: Vec<bool>,
     listing: Listing,
     most_pairs: usize,
@@ -103,11 +98,15 @@ impl Listing {
 }
 
 impl Probe {
-    pub fn new(shape: Arc<Shape>, build: Build, input: Batches, chunk: Chunk, resources: &Resources) -> Self {
+    pub fn new(
+        shape: Arc<Shape>,
+        build: Build,
+        input: BatchStream,
+        chunk: Chunk,
+        resources: &Resources,
+    ) -> Self {
         Self {
-            build_matched: no_matches(&shape, build.side, &build.rows),
-            build_row_bytes: gathered_row_bytes(&build.rows, build.bytes),
-            has_short_build_strings: batch::largest_value(build.rows.columns()) <= SHORT_STRING_BYTES,
+            build_matched: no_matches(&shape, build.side, build.rows),
             resources: resources.clone(),
             shape,
             build,
@@ -125,10 +124,10 @@ impl Probe {
 
     /// Whether a batch of output is sure to be near the size that was meant, and need not be measured.
     pub fn is_output_even(&self) -> bool {
-        self.has_short_build_strings && self.build.index.groups.is_none() && self.build_matched.is_empty()
+        self.build.has_only_short_values && self.build.index.groups.is_none() && self.build_matched.is_empty()
     }
 
-    pub fn next(&mut self) -> Result<Option<RecordBatch>> {
+    pub fn next(&mut self) -> Result<Option<Batch>> {
         loop {
             self.resources.check()?;
             let output = if let Some(mut current) = self.current.take() {
@@ -145,10 +144,7 @@ impl Probe {
                 self.current = Some(self.start_batch(rows)?);
                 None
             } else if self.next_build_row < self.build_matched.len() {
-                let start = self.next_build_row;
-                self.next_build_row = self.build_matched.len().min(start + BATCH_ROWS);
-                let rows = self.build.rows.slice(start, self.next_build_row - start);
-                self.alone(self.build.side, &rows, &self.build_matched[start..self.next_build_row])?
+                self.next_build_rows_alone()?
             } else {
                 return Ok(None);
             };
@@ -158,11 +154,12 @@ impl Probe {
         }
     }
 
-    fn start_batch(&mut self, rows: RecordBatch) -> Result<Current> {
+    fn start_batch(&mut self, rows: Batch) -> Result<Current> {
         let side = self.build.side.other();
-        let mut matched = no_matches(&self.shape, side, &rows);
+        let mut matched = no_matches(&self.shape, side, rows.rows());
         self.chunk.recall(self.probe_rows_done, &mut matched);
-        let found = self.build.index.find(&self.shape.keys(side, &rows), rows.num_rows())?;
+        let keys = self.shape.side(side).keys.iter().map(|&key| rows.column(key));
+        let found = self.build.index.find(&keys.collect::<Result<Vec<_>>>()?, rows.rows())?;
         let repeated = self.build.index.groups.is_some();
         // From one chunk to the next, a probe row is known by its place.
         let may_reorder = self.chunk.is_last && self.chunk.probe_matched.is_empty();
@@ -175,9 +172,12 @@ impl Probe {
             self.note_hits(&std::mem::take(&mut hits), &mut matched);
         }
         // A probe row that is gathered at most once makes the output no larger than the input.
-        let row_bytes = if repeated { gathered_row_bytes(&rows, batch::bytes_of(&rows)) } else { 0 };
-        let most_pairs =
-            batch::rows_within(batch::batch_bytes(&self.resources), self.build_row_bytes + row_bytes, 1);
+        let row_bytes = if repeated { gathered_row_bytes(&rows) } else { 0 };
+        let most_pairs = batch::rows_within(
+            batch::batch_bytes(&self.resources),
+            self.build.gathered_row_bytes + row_bytes,
+            1,
+        );
         let listing = match self.build.ranges.as_ref().zip(self.build.index.groups.as_ref()) {
             Some((ranges, groups)) => {
                 Listing::ByKeyAndRange(ranges.search(&self.shape.lines, side, &rows, &hits, groups))
@@ -200,58 +200,62 @@ impl Probe {
         }
     }
 
-    fn join_pairs(&mut self, current: &mut Current, pairs: Pairs) -> Result<Option<RecordBatch>> {
-        let (mut probe, mut build) = (UInt32Array::from(pairs.probe), UInt32Array::from(pairs.build));
+    fn join_pairs(&mut self, current: &mut Current, mut pairs: Pairs) -> Result<Option<Batch>> {
         if let Some(residual) = &self.shape.residual {
-            let operands = self.gather(&residual.columns, &residual.schema, &current.rows, &probe, &build)?;
-            let passed = residual.evaluator.select(&operands)?;
-            if passed.true_count() < passed.len() {
-                let passed: Vec<usize> = passed.values().set_indices().collect();
-                let keep = |rows: &UInt32Array| {
-                    UInt32Array::from_iter_values(passed.iter().map(|&pair| rows.value(pair)))
+            let operands = self.gather(&residual.columns, &residual.schema, &current.rows, &pairs)?;
+            let passed = residual.evaluator.select_batch(&operands)?;
+            if passed.count_set_bits() < passed.len() {
+                let passed = set_rows(&passed);
+                pairs = Pairs {
+                    probe: take_values(&pairs.probe, &passed),
+                    build: take_values(&pairs.build, &passed),
                 };
-                (probe, build) = (keep(&probe), keep(&build));
             }
         }
-        note_matches(self.shape.kind, probe.values(), &mut current.matched)?;
-        note_matches(self.shape.kind, build.values(), &mut self.build_matched)?;
-        if probe.is_empty() || !emits_pairs(self.shape.kind) {
+        note_matches(self.shape.kind, &pairs.probe, &mut current.matched)?;
+        note_matches(self.shape.kind, &pairs.build, &mut self.build_matched)?;
+        if pairs.probe.is_empty() || !emits_pairs(self.shape.kind) {
             return Ok(None);
         }
-        self.gather(&self.shape.output, &self.shape.schema, &current.rows, &probe, &build).map(Some)
+        self.gather(&self.shape.output, &self.shape.schema, &current.rows, &pairs).map(Some)
     }
 
     fn gather(
         &self,
         sources: &[Source],
         schema: &SchemaRef,
-        probe_rows: &RecordBatch,
-        probe: &UInt32Array,
-        build: &UInt32Array,
-    ) -> Result<RecordBatch> {
-        let count = probe.len();
+        probe_rows: &Batch,
+        pairs: &Pairs,
+    ) -> Result<Batch> {
+        let count = pairs.probe.len();
+        let selected = probe_rows.selection().map(|selection| take_values(selection, &pairs.probe));
+        let stored = selected.as_ref().unwrap_or(&pairs.probe);
         // Probe rows come in order, so if none repeats, the ends tell whether any is missing.
         let unbroken = self.build.index.groups.is_none()
             && count > 0
-            && (probe.value(count - 1) - probe.value(0)) as usize == count - 1;
+            && (stored[count - 1] - stored[0]) as usize == count - 1;
+        let built = sources.iter().filter_map(|source| source.column_of(self.build.side));
+        let mut built = self.build.payload.gather(&built.collect::<Vec<_>>(), &pairs.build)?.into_iter();
         let columns = sources.iter().map(|source| match *source {
-            Source::Column(side, index) if side == self.build.side => {
-                gather::column(&[self.build.rows.column(index)], build.values())
+            Source::Column(side, _) if side == self.build.side => {
+                Ok(built.next().expect("each was gathered"))
             }
             Source::Column(_, index) if unbroken => {
-                Ok(probe_rows.column(index).slice(probe.value(0) as usize, count))
+                Ok(probe_rows.stored_columns()[index].slice(stored[0] as usize, count))
             }
-            Source::Column(_, index) => Ok(take(probe_rows.column(index), probe)?),
-            Source::BuildRowNumber if self.chunk.is_whole_side => Ok(Arc::new(build.clone()) as ArrayRef),
-            Source::BuildRowNumber => Ok(Arc::new(UInt32Array::new_null(count)) as ArrayRef),
+            Source::Column(_, index) => probe_rows.stored_columns()[index].take(stored),
+            Source::BuildRowNumber if self.chunk.is_whole_side => {
+                Ok(Column::Flat(Arc::new(UInt32Array::from(pairs.build.clone()))))
+            }
+            Source::BuildRowNumber => Ok(Column::Flat(Arc::new(UInt32Array::new_null(count)))),
             Source::Mark => Err(ErrorKind::Internal.with("a pair of rows has no mark")),
         });
-        batch_of(schema, columns.collect::<Result<_>>()?, count)
+        Ok(Batch::new(schema, columns.collect::<Result<_>>()?, count))
     }
 
-    fn finish_batch(&mut self, current: Current) -> Result<Option<RecordBatch>> {
+    fn finish_batch(&mut self, current: Current) -> Result<Option<Batch>> {
         let first_row = self.probe_rows_done;
-        self.probe_rows_done += current.rows.num_rows();
+        self.probe_rows_done += current.rows.rows();
         if current.matched.is_empty() {
             return Ok(None);
         }
@@ -259,39 +263,57 @@ impl Probe {
             self.chunk.remember(first_row, &current.matched);
             return Ok(None);
         }
-        self.alone(self.build.side.other(), &current.rows, &current.matched)
+        let side = self.build.side.other();
+        let chosen = self.chosen_alone(side, &current.matched);
+        self.alone(side, current.rows.filter(&chosen), &current.matched)
     }
 
-    /// Those of `rows` that are emitted without a partner, with nulls in its place.
-    fn alone(&self, side: Side, rows: &RecordBatch, matched: &[bool]) -> Result<Option<RecordBatch>> {
-        let matched = BooleanBuffer::collect_bool(matched.len(), |row| matched[row]);
-        let chosen = match self.shape.alone(side) {
-            Alone::None => return Ok(None),
-            Alone::Matched => matched.clone(),
-            Alone::Unmatched => !&matched,
+    fn next_build_rows_alone(&mut self) -> Result<Option<Batch>> {
+        let side = self.build.side;
+        let start = self.next_build_row;
+        let count = batch::rows_within(batch::batch_bytes(&self.resources), self.build.gathered_row_bytes, 1);
+        self.next_build_row = self.build_matched.len().min(start + count);
+        let matched = &self.build_matched[start..self.next_build_row];
+        let mut rows = set_rows(&self.chosen_alone(side, matched));
+        rows.iter_mut().for_each(|row| *row += start as u32);
+        let wanted: Vec<_> = self.shape.output.iter().filter_map(|source| source.column_of(side)).collect();
+        self.alone(side, self.build.payload.batch(&wanted, &rows)?, matched)
+    }
+
+    /// Which rows are emitted without a partner.
+    fn chosen_alone(&self, side: Side, matched: &[bool]) -> BooleanBuffer {
+        match self.shape.alone(side) {
+            Alone::None => BooleanBuffer::new_unset(matched.len()),
+            Alone::Matched => flags_of(matched, |matched| matched),
+            Alone::Unmatched => flags_of(matched, |matched| !matched),
             Alone::All => BooleanBuffer::new_set(matched.len()),
-        };
-        let count = chosen.count_set_bits();
-        if count == 0 {
+        }
+    }
+
+    /// The output for the chosen `rows`, with nulls in place of a partner. A join that marks rows chooses them all.
+    fn alone(&self, side: Side, mut rows: Batch, matched: &[bool]) -> Result<Option<Batch>> {
+        if rows.rows() == 0 {
             return Ok(None);
         }
-        let chosen =
-            (count < rows.num_rows()).then(|| UInt32Array::from_iter_values(chosen.set_indices_u32()));
-        let columns = self.shape.output.iter().zip(self.shape.schema.fields()).map(|(source, field)| {
-            Ok(match (*source, &chosen) {
-                (Source::Column(from, _), _) if from != side => new_null_array(field.data_type(), count),
-                (Source::Column(_, index), Some(chosen)) => take(rows.column(index), chosen)?,
-                (Source::Column(_, index), None) => rows.column(index).clone(),
-                (Source::BuildRowNumber, _) => new_null_array(field.data_type(), count),
-                (Source::Mark, _) => Arc::new(BooleanArray::new(matched.clone(), None)) as ArrayRef,
-            })
-        });
-        batch_of(&self.shape.schema, columns.collect::<Result<_>>()?, count).map(Some)
+        if self.shape.kind == JoinKind::Mark {
+            // Only the selected rows have marks.
+            rows = Batch::new(rows.schema(), rows.columns()?, rows.rows());
+        }
+        let mut columns = null_columns(&self.shape.schema, rows.stored_rows());
+        for (column, source) in columns.iter_mut().zip(&self.shape.output) {
+            if let Some(index) = source.column_of(side) {
+                *column = rows.stored_columns()[index].clone();
+            } else if matches!(source, Source::Mark) {
+                *column =
+                    Column::Flat(Arc::new(BooleanArray::new(flags_of(matched, |matched| matched), None)));
+            }
+        }
+        Ok(Some(rows.with_stored_columns(&self.shape.schema, columns)))
     }
 }
 
-fn no_matches(shape: &Shape, side: Side, rows: &RecordBatch) -> Vec<bool> {
-    vec![false; if shape.alone(side) == Alone::None { 0 } else { rows.num_rows() }]
+fn no_matches(shape: &Shape, side: Side, rows: usize) -> Vec<bool> {
+    vec![false; if shape.alone(side) == Alone::None { 0 } else { rows }]
 }
 
 /// Of a scalar subquery only the left rows are tracked, and each may match once.
@@ -326,9 +348,9 @@ fn wanted<'a>(
 
 /// What to expect a gathered row to take. A long string is shared, and the batch can be cut up
 /// afterwards, but a long list is copied each time, so for those the largest counts.
-fn gathered_row_bytes(rows: &RecordBatch, bytes: usize) -> usize {
-    let nested = rows.columns().iter().filter(|column| column.data_type().is_nested());
-    let largest =
-        |column: &ArrayRef| (0..column.len()).map(|row| batch::column_bytes(&column.slice(row, 1))).max();
-    batch::value_bytes(rows, bytes) / rows.num_rows().max(1) + nested.filter_map(largest).sum::<usize>()
+fn gathered_row_bytes(rows: &Batch) -> usize {
+    let columns = rows.stored_columns();
+    let nested = columns.iter().filter(|column| column.data_type().is_nested());
+    let value_bytes = rows.flat_bytes().saturating_sub(batch::overhead_bytes(columns.len()));
+    value_bytes / rows.stored_rows().max(1) + nested.map(Column::largest_row_bytes).sum::<usize>()
 }

@@ -7,13 +7,14 @@
 
 use std::ops::Range;
 
-use arrow::array::RecordBatch;
+use crossdock_batch::Batch;
 use crossdock_plan::{BATCH_ROWS, Side};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
 use super::candidates::{Pairs, ROUND_GROWTH, Wanted};
 use super::index::{Groups, Hits};
+use super::payload::Payload;
 use super::places::{Line, NOWHERE};
 
 /// If the usual build row shares its key with fewer, trying them all is as quick as a search.
@@ -42,7 +43,7 @@ impl Ranges {
     pub fn new(
         lines: &[Line],
         side: Side,
-        rows: &RecordBatch,
+        rows: &Payload,
         groups: &mut Groups,
         resources: &Resources,
     ) -> Result<Option<Self>> {
@@ -85,14 +86,7 @@ impl Ranges {
     }
 
     /// `rows` are a batch of the probe side, which is `side`.
-    pub fn search(
-        &self,
-        lines: &[Line],
-        side: Side,
-        rows: &RecordBatch,
-        hits: &Hits,
-        groups: &Groups,
-    ) -> Searches {
+    pub fn search(&self, lines: &[Line], side: Side, rows: &Batch, hits: &Hits, groups: &Groups) -> Searches {
         let firsts = lines[0].of_probe_rows(side, rows);
         let seconds = lines.get(1).map(|line| line.of_probe_rows(side, rows));
         let searches = hits.probe.iter().zip(&hits.first).map(|(&row, &first)| {
@@ -210,15 +204,15 @@ fn places_of(
     members: &[u32],
     line: &Line,
     side: Side,
-    rows: &RecordBatch,
+    rows: &Payload,
     resources: &Resources,
 ) -> Result<Vec<f64>> {
-    let mut by_row = Vec::with_capacity(rows.num_rows());
-    for start in (0..rows.num_rows()).step_by(BATCH_ROWS) {
+    let mut places = Vec::with_capacity(members.len());
+    for members in members.chunks(BATCH_ROWS) {
         resources.check()?;
-        by_row.extend(line.of_build_rows(side, &rows.slice(start, BATCH_ROWS.min(rows.num_rows() - start))));
+        places.extend(line.of_build_rows(side, &rows.batch(line.columns(side), members)?));
     }
-    Ok(members.iter().map(|&row| by_row[row as usize]).collect())
+    Ok(places)
 }
 
 fn sort(entries: &mut [(f64, u32)], resources: &Resources) -> Result<()> {

@@ -4,7 +4,7 @@ use arrow::array::{Array, ArrayRef, RecordBatch};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use crossdock_expression::Evaluator;
-use crossdock_plan::{BATCH_ROWS, Join, JoinKind, Side, schema_of};
+use crossdock_plan::{BATCH_ROWS, Expression, Join, JoinKind, Side, schema_of};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
@@ -26,7 +26,9 @@ pub(super) struct Shape {
 
 pub(super) struct SideShape {
     pub schema: SchemaRef,
-    keys: Vec<usize>,
+    pub keys: Vec<usize>,
+    /// The columns that the output or the residual reads.
+    pub gathered: Vec<usize>,
 }
 
 /// The test for a pair, over only the columns that it reads.
@@ -44,6 +46,15 @@ pub(super) enum Source {
     BuildRowNumber,
 }
 
+impl Source {
+    pub fn column_of(self, side: Side) -> Option<usize> {
+        match self {
+            Self::Column(from, index) if from == side => Some(index),
+            _ => None,
+        }
+    }
+}
+
 /// Which rows of a side are emitted by themselves, once all their matches are known.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Alone {
@@ -55,9 +66,19 @@ pub(super) enum Alone {
 
 impl Shape {
     pub fn new(plan: &Join, number_build_rows: bool, resources: &Resources) -> Result<Self> {
-        let side = |side| SideShape { schema: plan.side(side).schema(), keys: plan.key_columns(side) };
-        let (left, right) = (side(Side::Left), side(Side::Right));
-        let left_width = left.schema.fields().len();
+        let left_width = plan.left.types().len();
+        let in_residual = plan.residual.as_ref().map(Expression::columns).unwrap_or_default();
+        let side = |side, first_column: usize| {
+            let schema = plan.side(side).schema();
+            let is_read = |column: usize| {
+                in_residual.contains(&column)
+                    || (plan.output.contains(&column) && (side == Side::Left || emits_pairs(plan.kind)))
+            };
+            let gathered = (0..schema.fields().len()).filter(|index| is_read(first_column + index)).collect();
+            SideShape { schema, keys: plan.key_columns(side), gathered }
+        };
+        let left = side(Side::Left, 0);
+        let right = side(Side::Right, left_width);
         let source = |column: usize| match column.checked_sub(left_width) {
             None => Source::Column(Side::Left, column),
             Some(index) => Source::Column(Side::Right, index),

@@ -7,16 +7,14 @@ use std::sync::Arc;
 
 use arrow::array::{
     ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, BooleanBufferBuilder, GenericByteViewArray,
-    PrimitiveArray, RecordBatch, UInt32Array, downcast_primitive,
+    PrimitiveArray, UInt32Array, downcast_primitive,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, BinaryViewType, ByteViewType, DataType, StringViewType};
-use crossdock_expression::take;
-use crossdock_plan::batch_of;
+use crossdock_batch::{Batch, Column, Integers, Values, flags_of, take};
 use crossdock_protocol::Result;
 
-use super::index::Hits;
-use super::slots::NO_ROW;
+use super::index::{Hits, NO_ROW};
 
 /// With more than one row in this many to move, gathering is as quick.
 const ROWS_FOR_EACH_MISS: usize = 8;
@@ -25,10 +23,11 @@ const ROWS_FOR_EACH_MISS: usize = 8;
 type Swaps = [(usize, usize)];
 
 /// `found` has each row's first build row, or `NO_ROW`. The batch comes back in an order that suits the hits.
-pub(super) fn hits_first(rows: RecordBatch, mut found: Vec<u32>) -> Result<(RecordBatch, Hits)> {
-    let missed = BooleanBuffer::collect_bool(found.len(), |row| found[row] == NO_ROW);
+pub(super) fn hits_first(rows: Batch, mut found: Vec<u32>) -> Result<(Batch, Hits)> {
+    let missed = flags_of(&found, |row| row == NO_ROW);
     let count = found.len() - missed.count_set_bits();
-    if (found.len() - count) * ROWS_FOR_EACH_MISS > found.len() {
+    let misses = found.len() - count;
+    if misses * ROWS_FOR_EACH_MISS > found.len() || (misses > 0 && rows.selection().is_some()) {
         return Ok((rows, Hits::among(&found)));
     }
     let late_hits = (count..found.len()).filter(|&row| !missed.value(row));
@@ -39,12 +38,52 @@ pub(super) fn hits_first(rows: RecordBatch, mut found: Vec<u32>) -> Result<(Reco
     if swaps.is_empty() {
         return Ok((rows, hits));
     }
-    let (schema, columns, length) = rows.into_parts();
+    let schema = rows.schema().clone();
+    let columns = rows.columns()?;
+    drop(rows);
     let columns = columns.into_iter().map(|column| swapped(column, &swaps)).collect::<Result<_>>()?;
-    Ok((batch_of(&schema, columns, length)?, hits))
+    Ok((Batch::new(&schema, columns, count + misses), hits))
 }
 
-fn swapped(column: ArrayRef, swaps: &Swaps) -> Result<ArrayRef> {
+/// The column is dropped before its values are changed, so that they need not be copied.
+fn swapped(column: Column, swaps: &Swaps) -> Result<Column> {
+    let data_type = column.data_type().clone();
+    Ok(match column {
+        Column::Flat(array) => swapped_array(array, swaps)?.into(),
+        Column::Constant(_) => column,
+        Column::Narrow(narrow) => {
+            let integers = narrow.integers().clone();
+            drop(narrow);
+            Column::narrow(data_type, swapped_integers(integers, swaps))
+        }
+        Column::Templated(text) => {
+            let template = text.template().clone();
+            let numbers = text.numbers().clone();
+            drop(text);
+            Column::templated(template, swapped_integers(numbers, swaps))
+        }
+        Column::Dictionary(dictionary) => {
+            let entries = dictionary.entries().clone();
+            let nulls = swapped_nulls(dictionary.nulls().cloned(), swaps);
+            let codes = dictionary.codes().clone();
+            drop(dictionary);
+            Column::dictionary(entries, swapped_values(codes, swaps), nulls)
+        }
+    })
+}
+
+fn swapped_integers(integers: Integers, swaps: &Swaps) -> Integers {
+    let nulls = swapped_nulls(integers.nulls().cloned(), swaps);
+    let bounds = integers.bounds();
+    let values = integers.values().clone();
+    drop(integers);
+    match values {
+        Values::I32(values) => Integers::new(swapped_values(values, swaps), nulls, bounds),
+        Values::I64(values) => Integers::new(swapped_values(values, swaps), nulls, bounds),
+    }
+}
+
+fn swapped_array(column: ArrayRef, swaps: &Swaps) -> Result<ArrayRef> {
     macro_rules! primitive {
         ($type:ty) => {
             swapped_primitives::<$type>(column, swaps)

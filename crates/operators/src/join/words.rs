@@ -1,10 +1,12 @@
-//! Packs integer keys, however many, into one word, using the ranges that the build side has.
+//! Packs keys that are integers or templated strings, however many, into one word, by their ranges on the build side.
 
-use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef};
-use arrow::buffer::ScalarBuffer;
-use arrow::datatypes::{ArrowNativeType, DataType};
+use arrow::array::AsArray;
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{DataType, Decimal128Type};
+use crossdock_batch::{Bounds, Column, Integers, Template, Templated, Width, set_rows, with_values};
+use crossdock_protocol::{ErrorKind, Result};
 
 /// Stands for a key that can match nothing: it has a null, or lies outside the build side's range.
 pub(super) const NO_WORD: u64 = u64::MAX;
@@ -21,80 +23,110 @@ struct Digit {
     values: u64,
     /// If so, null is one more value, after the others.
     nulls_match: bool,
+    /// If the key is text, this gives its numbers.
+    template: Option<Arc<Template>>,
 }
 
 impl Packing {
-    /// `None` if a key is not an integer, or their ranges are together too wide.
-    pub fn new(keys: &[ArrayRef], nulls_match: &[bool]) -> Option<Self> {
+    /// `None` if a key has no integers, or their ranges are together too wide.
+    pub fn new(keys: &[Column], nulls_match: &[bool]) -> Option<Self> {
         let mut packing = Self { digits: Vec::new(), words: 1 };
         for (column, &nulls_match) in keys.iter().zip(nulls_match) {
-            let range = range_of(column)?;
-            let values =
-                if range.is_empty() { 1 } else { range.end().abs_diff(*range.start()).checked_add(1)? };
+            let (integers, template) = match column {
+                Column::Templated(text) => (text.numbers().clone(), Some(text.template().clone())),
+                _ => (integers_of(column)?, None),
+            };
+            let bounds = with_values!(integers, |values| tightest_bounds(values, integers.nulls()))
+                .unwrap_or_default();
+            let values = bounds.max.abs_diff(bounds.min).checked_add(1)?;
             packing.words = packing.words.checked_mul(values.checked_add(nulls_match.into())?)?;
-            packing.digits.push(Digit { least: *range.start(), values, nulls_match });
+            packing.digits.push(Digit { least: bounds.min, values, nulls_match, template });
         }
         Some(packing)
     }
 
     /// Replaces `words` by a word for each of `rows` rows.
-    pub fn pack(&self, keys: &[ArrayRef], rows: usize, words: &mut Vec<u64>) {
-        words.clear();
+    pub fn pack(&self, keys: &[Column], rows: usize, words: &mut Vec<u64>) -> Result<()> {
+        // Without keys the words stay zero, and the first key overwrites them.
         words.resize(rows, 0);
         for (position, (column, digit)) in keys.iter().zip(&self.digits).enumerate() {
-            let Some(values) = integers(column) else { continue };
-            let base = digit.values + u64::from(digit.nulls_match);
-            let append = |word: u64, value: u64| if word == NO_WORD { NO_WORD } else { word * base + value };
-            let null_rows = column.nulls().map(|nulls| !nulls.inner());
-            let null_rows = null_rows.iter().flat_map(|rows| rows.set_indices());
-            let null_words: Vec<_> = null_rows
-                .map(|row| (row, if digit.nulls_match { append(words[row], digit.values) } else { NO_WORD }))
-                .collect();
-            let offsets = values.iter().map(|value| value.wrapping_sub(digit.least) as u64);
-            let pairs = words.iter_mut().zip(offsets);
-            if position == 0 {
-                pairs.for_each(|(word, offset)| *word = if offset < digit.values { offset } else { NO_WORD });
-            } else {
-                pairs.for_each(|(word, offset)| {
-                    *word = if offset < digit.values { append(*word, offset) } else { NO_WORD };
-                });
+            match position {
+                0 => digit.append(column, words, |_, value| value)?,
+                _ => {
+                    let base = digit.values + u64::from(digit.nulls_match);
+                    digit.append(column, words, |word, value| {
+                        if word == NO_WORD { NO_WORD } else { word * base + value }
+                    })?;
+                }
             }
-            null_words.into_iter().for_each(|(row, word)| words[row] = word);
+        }
+        Ok(())
+    }
+}
+
+impl Digit {
+    fn append(&self, column: &Column, words: &mut [u64], combine: impl Fn(u64, u64) -> u64) -> Result<()> {
+        let Self { least, values: count, .. } = *self;
+        let numbers = self.numbers(column)?;
+        let null_rows =
+            |nulls: Option<&NullBuffer>| nulls.map_or(Vec::new(), |nulls| set_rows(&!nulls.inner()));
+        let matching_nulls = null_rows(column.nulls().filter(|_| self.nulls_match).as_ref());
+        let null_words: Vec<_> =
+            matching_nulls.iter().map(|&row| combine(words[row as usize], count)).collect();
+        with_values!(numbers, |numbers| for (word, &number) in words.iter_mut().zip(numbers) {
+            let offset = Width::widen(number).wrapping_sub(least) as u64;
+            *word = if offset < count { combine(*word, offset) } else { NO_WORD };
+        });
+        null_rows(numbers.nulls()).into_iter().for_each(|row| words[row as usize] = NO_WORD);
+        matching_nulls.into_iter().zip(null_words).for_each(|(row, word)| words[row as usize] = word);
+        Ok(())
+    }
+
+    /// A value that has no number, and so is not on the build side, becomes a null.
+    fn numbers(&self, column: &Column) -> Result<Integers> {
+        let numbers: Vec<Option<i64>> = match (&self.template, column) {
+            (Some(template), Column::Templated(text)) if text.template() == template => {
+                return Ok(text.numbers().clone());
+            }
+            (Some(template), _) => {
+                let strings = column.flatten()?;
+                if let Some(text) = Templated::under(template.clone(), strings.as_string_view()) {
+                    return Ok(text.numbers().clone());
+                }
+                strings.as_string_view().iter().map(|string| template.parse(string?.as_bytes())).collect()
+            }
+            (None, _) if let Some(integers) = integers_of(column) => return Ok(integers),
+            (None, _) => {
+                let values = column.flatten()?;
+                let mismatch = || ErrorKind::Internal.with("a join's keys have different types");
+                let decimals = values.as_primitive_opt::<Decimal128Type>().ok_or_else(mismatch)?;
+                decimals.iter().map(|decimal| decimal?.try_into().ok()).collect()
+            }
+        };
+        let nulls = numbers.iter().map(Option::is_some).collect();
+        Ok(Integers::measured(
+            numbers.iter().map(|number| number.unwrap_or(0)).collect::<Vec<_>>(),
+            Some(nulls),
+        ))
+    }
+}
+
+/// [`Column::integers`], but for short integers too.
+fn integers_of(column: &Column) -> Option<Integers> {
+    match column.data_type() {
+        DataType::Int8 | DataType::Int16 => {
+            Integers::of(&arrow::compute::cast(&column.flatten().ok()?, &DataType::Int32).ok()?)
+        }
+        _ => column.integers(),
+    }
+}
+
+/// The least and the greatest value. `None` if all are null.
+pub(super) fn tightest_bounds<T: Width>(values: &[T], nulls: Option<&NullBuffer>) -> Option<Bounds> {
+    match nulls {
+        None => (!values.is_empty()).then(|| Bounds::of(values)),
+        Some(nulls) => {
+            nulls.valid_slices().map(|(start, end)| Bounds::of(&values[start..end])).reduce(Bounds::union)
         }
     }
-}
-
-/// From the least to the greatest value of an integer column. Empty if all are null.
-pub(super) fn range_of(column: &ArrayRef) -> Option<RangeInclusive<i64>> {
-    let values = integers(column)?;
-    let widen = |(least, greatest): (i64, i64), value: i64| (least.min(value), greatest.max(value));
-    let (least, greatest) = match column.nulls() {
-        None => values.iter().copied().fold((i64::MAX, i64::MIN), widen),
-        Some(nulls) => nulls.valid_indices().map(|row| values[row]).fold((i64::MAX, i64::MIN), widen),
-    };
-    Some(least..=greatest)
-}
-
-/// The values of a column that holds signed integers, or dates or times, which are stored as such.
-pub(super) fn integers(column: &ArrayRef) -> Option<ScalarBuffer<i64>> {
-    fn native<T: ArrowNativeType>(column: &ArrayRef) -> ScalarBuffer<T> {
-        let data = column.to_data();
-        ScalarBuffer::new(data.buffers()[0].clone(), data.offset(), data.len())
-    }
-    fn widened<T: ArrowNativeType + Into<i64>>(column: &ArrayRef) -> ScalarBuffer<i64> {
-        native::<T>(column).iter().map(|&value| value.into()).collect()
-    }
-    Some(match column.data_type() {
-        DataType::Int8 => widened::<i8>(column),
-        DataType::Int16 => widened::<i16>(column),
-        DataType::Int32 | DataType::Date32 => widened::<i32>(column),
-        DataType::Int64 | DataType::Time64(_) | DataType::Timestamp(..) => native(column),
-        _ => return None,
-    })
-}
-
-/// Cheaper than the exchange's hash, and unrelated to it.
-pub(super) fn hash_word(word: u64) -> u64 {
-    let product = u128::from(word ^ 0x2d35_8dcc_aa6c_78a5) * 0x8bb8_4b93_962e_acc9;
-    (product as u64 ^ (product >> 64) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
