@@ -44,17 +44,17 @@ pub fn partial(input: Relation, keys: &[usize], calls: &[AggregateCall]) -> Rela
     }))
 }
 
-fn in_two_phases(inputs: Vec<Relation>, keys: &[usize], calls: &[AggregateCall]) -> Relation {
+pub fn in_two_phases(inputs: Vec<Relation>, keys: &[usize], calls: &[AggregateCall]) -> Relation {
     let input = Relation::Union(inputs.into_iter().map(|input| partial(input, keys, calls)).collect());
     let (keys, calls) = ((0..keys.len()).collect(), calls.to_vec());
     Relation::Aggregate(Box::new(Aggregate { input, keys, calls, phase: AggregatePhase::Final }))
 }
 
 /// The columns after the keys: a value of any type, a decimal, a flag, and the row's number.
-struct Case {
-    table: Table,
-    keys: Vec<usize>,
-    calls: Vec<AggregateCall>,
+pub struct Case {
+    pub table: Table,
+    pub keys: Vec<usize>,
+    pub calls: Vec<AggregateCall>,
 }
 
 impl Case {
@@ -102,7 +102,7 @@ impl Case {
         Self { keys: (0..keys).rev().collect(), calls, table }
     }
 
-    fn expected(&self) -> Vec<Row> {
+    pub fn expected(&self) -> Vec<Row> {
         let mut groups: BTreeMap<Row, Vec<&Row>> = BTreeMap::new();
         if self.keys.is_empty() {
             groups.insert(Vec::new(), Vec::new());

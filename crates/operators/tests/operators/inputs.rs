@@ -40,6 +40,7 @@ pub struct Inputs {
     rows_read: Arc<Vec<AtomicUsize>>,
     /// Each scan gives its batches other encodings.
     next_seed: AtomicUsize,
+    slice_rows: usize,
 }
 
 pub struct Outcome {
@@ -50,9 +51,15 @@ pub struct Outcome {
 
 impl Inputs {
     pub fn new(batches: Vec<Vec<RecordBatch>>) -> Arc<Self> {
+        Self::in_slices(batches, usize::MAX)
+    }
+
+    /// Each batch is given as slices that all have the same encodings.
+    pub fn in_slices(batches: Vec<Vec<RecordBatch>>, slice_rows: usize) -> Arc<Self> {
         let next_seed = AtomicUsize::new(batches.iter().flatten().map(RecordBatch::num_rows).sum());
         Arc::new(Self {
             next_seed,
+            slice_rows,
             rows_read: Arc::new(batches.iter().map(|_| AtomicUsize::new(0)).collect()),
             batches,
         })
@@ -77,7 +84,7 @@ impl Leaves for Inputs {
     fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<BatchStream> {
         let (source, rows_read) = (scan.source.0 as usize, self.rows_read.clone());
         let mut scrambler = Scrambler::new(self.next_seed.fetch_add(1, Relaxed) as u64);
-        Ok(Box::new(self.batches[source].clone().into_iter().map(move |mut batch| {
+        let batches = self.batches[source].clone().into_iter().map(move |mut batch| -> Result<_> {
             for (column, filter) in &key_filters {
                 batch = filter_record_batch(&batch, &filter.may_match(batch.column(*column))?)?;
                 if let Some((least, greatest)) = filter.bounds() {
@@ -89,6 +96,12 @@ impl Leaves for Inputs {
             }
             rows_read[source].fetch_add(batch.num_rows(), Relaxed);
             Ok(scrambler.batch(&batch))
+        });
+        let slice_rows = self.slice_rows;
+        Ok(Box::new(batches.flat_map(move |batch| {
+            let batch = batch.unwrap();
+            let firsts = (0..batch.rows().max(1)).step_by(slice_rows);
+            firsts.map(move |first| Ok(batch.slice(first, slice_rows.min(batch.rows() - first))))
         })))
     }
 

@@ -13,13 +13,13 @@ use crate::table::{Cell, Domain, Row, Table, draw_table};
 
 const TINY: usize = 64 << 10;
 
-const KINDS: [JoinKind; 8] = {
+pub const KINDS: [JoinKind; 8] = {
     use JoinKind::*;
     [Inner, Left, Right, Full, Semi, Anti, Mark, Single]
 };
 
 /// Both tables have the key columns first, and then the column that the residual compares.
-fn join_of(
+pub fn join_of(
     left: &Table,
     right: &Table,
     kind: JoinKind,
@@ -46,7 +46,7 @@ fn join_of(
 }
 
 /// `None` if a scalar subquery has two rows.
-fn nested_loop(join: &Join, left: &[Row], right: &[Row]) -> Option<Vec<Row>> {
+pub fn nested_loop(join: &Join, left: &[Row], right: &[Row]) -> Option<Vec<Row>> {
     let tests: Vec<_> = join.residual.iter().flat_map(Expression::conjuncts).collect();
     let matches = |left: &Row, right: &Row| {
         let equal = |key: &JoinKey| {
@@ -95,7 +95,7 @@ fn less(join: &Join, lesser: usize, greater: usize) -> Expression {
     Expression::predicate(column(lesser), BinaryOperator::Less, column(greater))
 }
 
-fn relation(join: Join) -> Relation {
+pub fn relation(join: Join) -> Relation {
     Relation::Join(Box::new(join))
 }
 

@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod bounds;
+mod encodings;
 mod inputs;
 mod join;
 mod recursion;

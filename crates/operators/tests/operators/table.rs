@@ -75,13 +75,17 @@ pub struct Table {
 }
 
 impl Table {
-    /// Slices, of random lengths up to `most_rows`, of one large batch.
-    pub fn batches(&self, most_rows: usize, random: &mut StdRng) -> Vec<RecordBatch> {
+    pub fn batch(&self) -> RecordBatch {
         let column = |(index, data_type)| {
             array(data_type, &self.rows.iter().map(|row: &Row| &row[index]).collect::<Vec<_>>())
         };
         let columns = self.types.iter().enumerate().map(column).collect();
-        let all = batch_of(&schema_of(self.types.clone()), columns, self.rows.len()).unwrap();
+        batch_of(&schema_of(self.types.clone()), columns, self.rows.len()).unwrap()
+    }
+
+    /// Slices, of random lengths up to `most_rows`, of one large batch.
+    pub fn batches(&self, most_rows: usize, random: &mut StdRng) -> Vec<RecordBatch> {
+        let all = self.batch();
         let (mut batches, mut start) = (Vec::new(), 0);
         while start < all.num_rows() {
             let rows = random.random_range(0..=most_rows).min(all.num_rows() - start);
