@@ -6,6 +6,8 @@
 //! Keys are looked up in passes: hash them, guess their numbers, and compare them. Each pass prefetches what the next
 //! will read, so that cache misses overlap. Only the keys whose guess was wrong are then searched for one by one.
 
+use std::hint::select_unpredictable;
+
 use crossdock_keys::prefetch;
 
 /// What one pass over this many rows touches is still in the first-level cache for the next.
@@ -15,6 +17,7 @@ pub(crate) const PASS_ROWS: usize = 256;
 pub(crate) const MAX_KEYS: usize = (1 << 28) - 1;
 
 const BUCKET_SLOTS: usize = 8;
+const FLAG_BITS: usize = u64::BITS as usize;
 
 /// At this load, fewer than one bucket in a hundred is full.
 const SLOTS_PER_KEY: usize = 3;
@@ -27,16 +30,44 @@ pub(crate) struct Buckets {
 }
 
 /// A slot is zero if it is free. Otherwise its bits under the mask are a number plus one, and the others are the tag.
-/// Slots fill in order, and then the next bucket does.
+/// Free slots come last. The keys that a full bucket has no room for go to the next.
 #[derive(Clone, Copy, Default)]
 #[repr(align(32))]
 struct Bucket([u32; BUCKET_SLOTS]);
 
+/// Left to itself, the compiler vectorises only half of each search, because `is_full` reads one slot apart.
 impl Bucket {
     /// The least number whose slot has this tag, or else one that is no less than the mask.
     #[inline(always)]
     fn likely_number(&self, tag: u32) -> u32 {
+        #[cfg(target_feature = "avx2")]
+        // SAFETY: the build requires AVX2, and a bucket has a vector's size and alignment.
+        unsafe {
+            use std::arch::x86_64::*;
+            let untagged =
+                _mm256_xor_si256(_mm256_load_si256(self.0.as_ptr().cast()), _mm256_set1_epi32(tag as i32));
+            let eight = _mm256_sub_epi32(untagged, _mm256_set1_epi32(1));
+            let four = _mm_min_epu32(_mm256_castsi256_si128(eight), _mm256_extracti128_si256::<1>(eight));
+            let two = _mm_min_epu32(four, _mm_shuffle_epi32::<0b1110>(four));
+            _mm_cvtsi128_si32(_mm_min_epu32(two, _mm_shuffle_epi32::<1>(two))) as u32
+        }
+        #[cfg(not(target_feature = "avx2"))]
         self.0.iter().fold(u32::MAX, |least, slot| least.min((slot ^ tag).wrapping_sub(1)))
+    }
+
+    /// A free slot counts as having the tag zero.
+    #[inline(always)]
+    fn has_tag(&self, tag: u32, mask: u32) -> bool {
+        #[cfg(target_feature = "avx2")]
+        // SAFETY: the build requires AVX2, and a bucket has a vector's size and alignment.
+        unsafe {
+            use std::arch::x86_64::*;
+            let slots = _mm256_load_si256(self.0.as_ptr().cast());
+            let tags = _mm256_andnot_si256(_mm256_set1_epi32(mask as i32), slots);
+            _mm256_movemask_epi8(_mm256_cmpeq_epi32(tags, _mm256_set1_epi32(tag as i32))) != 0
+        }
+        #[cfg(not(target_feature = "avx2"))]
+        self.0.iter().fold(false, |any, slot| any | (slot & !mask == tag))
     }
 
     #[inline(always)]
@@ -44,10 +75,11 @@ impl Bucket {
         self.0[BUCKET_SLOTS - 1] != 0
     }
 
+    /// The others move up, since a store whose address depended on them would hold back the next key's loads.
     #[inline(always)]
     fn push(&mut self, slot: u32) {
-        let used: u32 = self.0.iter().map(|&slot| u32::from(slot != 0)).sum();
-        self.0[used as usize % BUCKET_SLOTS] = slot;
+        self.0.copy_within(..BUCKET_SLOTS - 1, 1);
+        self.0[0] = slot;
     }
 }
 
@@ -86,14 +118,23 @@ impl Buckets {
         prefetch(&self.buckets, self.home(hash).0);
     }
 
-    /// Sets `numbers` to the likely number of each hash, or to `fallback`, and tells `ask_for` of each.
-    /// A fallback that is in the index saves a branch: its key stays in the cache, and can be compared like any other.
+    /// Sets `numbers` to the likely number of each hash, and tells `ask_for` of each. A hash without one gets `absent`
+    /// if its key is surely not in the index, and otherwise `fallback`.
     #[inline(always)]
-    pub fn guess(&self, hashes: &[u64], numbers: &mut [u32], fallback: u32, ask_for: impl Fn(u32)) {
+    pub fn guess(
+        &self,
+        hashes: &[u64],
+        numbers: &mut [u32],
+        absent: u32,
+        fallback: u32,
+        ask_for: impl Fn(u32),
+    ) {
         for (number, &hash) in numbers.iter_mut().zip(hashes) {
-            let (bucket, tag) = self.home(hash);
-            let likely = self.buckets[bucket].likely_number(tag);
-            *number = std::hint::select_unpredictable(likely < self.mask, likely, fallback);
+            let (index, tag) = self.home(hash);
+            let bucket = &self.buckets[index];
+            let likely = bucket.likely_number(tag);
+            let otherwise = select_unpredictable(bucket.is_full(), fallback, absent);
+            *number = select_unpredictable(likely < self.mask, likely, otherwise);
             ask_for(*number);
         }
     }
@@ -120,9 +161,9 @@ impl Buckets {
         let (mut index, tag) = self.home(hash);
         loop {
             let bucket = &self.buckets[index];
-            let likely = bucket.likely_number(tag);
-            if likely < self.mask {
-                if has_key(likely) {
+            if bucket.has_tag(tag, self.mask) {
+                let likely = bucket.likely_number(tag);
+                if likely < self.mask && has_key(likely) {
                     return Ok(likely);
                 }
                 let mut others = bucket.0.iter().map(|slot| (slot ^ tag).wrapping_sub(1));
@@ -140,17 +181,32 @@ impl Buckets {
     }
 }
 
-/// Lists the positions, among at most [`PASS_ROWS`] guessed `numbers`, at which `has_key` does not hold.
+/// The positions, among at most [`PASS_ROWS`] guessed `numbers`, at which `is_right` does not hold.
 #[inline(always)]
-pub(crate) fn wrong_guesses<'a>(
-    numbers: &[u32],
-    positions: &'a mut [u8; PASS_ROWS],
-    has_key: impl Fn(usize, u32) -> bool,
-) -> &'a [u8] {
-    let mut count = 0;
-    for (position, &number) in numbers.iter().enumerate() {
-        positions[count % PASS_ROWS] = position as u8;
-        count += usize::from(!has_key(position, number));
+pub(crate) fn wrong_guesses(numbers: &[u32], is_right: impl Fn(usize, u32) -> bool) -> Positions {
+    let mut positions = Positions::default();
+    for (index, (numbers, flags)) in numbers.chunks(FLAG_BITS).zip(&mut positions.0).enumerate() {
+        let wrong = numbers
+            .iter()
+            .enumerate()
+            .map(|(bit, &number)| u64::from(!is_right(index * FLAG_BITS + bit, number)) << bit);
+        *flags = wrong.fold(0, |flags, flag| flags | flag);
     }
-    &positions[..count]
+    positions
+}
+
+/// One flag for each row of a pass.
+#[derive(Default)]
+pub(crate) struct Positions([u64; PASS_ROWS / FLAG_BITS]);
+
+impl Positions {
+    #[inline(always)]
+    pub fn for_each(self, mut visit: impl FnMut(usize)) {
+        for (index, mut flags) in self.0.into_iter().enumerate() {
+            while flags != 0 {
+                visit(index * FLAG_BITS + flags.trailing_zeros() as usize);
+                flags &= flags - 1;
+            }
+        }
+    }
 }

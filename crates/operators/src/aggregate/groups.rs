@@ -19,6 +19,9 @@ use crate::buckets::MAX_KEYS;
 /// However little memory is free, this many groups are held, or else the query is refused.
 const MIN_GROUPS: usize = 2;
 
+/// A table with more rows than this in its average group is not expected to grow much further.
+const MOST_ROWS_FOR_EACH_NEW_GROUP: usize = 5;
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Form {
     States,
@@ -36,6 +39,8 @@ pub(super) struct Groups {
     capacity: usize,
     /// How many it held before it was last emptied. Starting there saves growing step by step.
     last_len: usize,
+    /// How many rows it has taken since then.
+    rows: usize,
     empty_group_bytes: usize,
     memory: Reservation,
     /// The group of each row of the latest chunk.
@@ -70,6 +75,7 @@ impl Groups {
             state_schema,
             capacity: 0,
             last_len: 0,
+            rows: 0,
             empty_group_bytes,
             memory,
             row_groups,
@@ -102,8 +108,11 @@ impl Groups {
         // A quarter is left for states that grow, and for arrays that are copied as they do.
         let affordable =
             self.capacity + (self.memory.available() / 4 * 3).saturating_sub(held) / self.empty_group_bytes;
+        // Each step hashes every key again. So a table that is filling quickly takes longer steps, if memory is plentiful.
+        let is_filling_quickly = len * MOST_ROWS_FOR_EACH_NEW_GROUP > self.rows;
+        let growth = if is_filling_quickly && 8 * self.capacity < affordable { 4 } else { 2 };
         let capacity = (len + rows)
-            .max(2 * self.capacity)
+            .max(growth * self.capacity)
             .max(self.last_len + rows)
             .min(affordable)
             .clamp(MIN_GROUPS, MAX_KEYS);
@@ -121,6 +130,7 @@ impl Groups {
     /// Adds the chunk's first rows, and returns how many. Zero means full.
     pub fn add_what_fits(&mut self, chunk: &Chunk) -> Result<usize> {
         let rows = self.make_room(chunk.rows)?;
+        self.rows += rows;
         match rows {
             0 => {}
             _ if rows == chunk.rows => self.add(chunk)?,
@@ -228,6 +238,7 @@ impl Groups {
         self.accumulators.clear();
         self.accumulators.grow(self.len());
         self.capacity = 0;
+        self.rows = 0;
         self.memory.release();
     }
 

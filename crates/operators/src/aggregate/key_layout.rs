@@ -27,7 +27,9 @@ const NULL_STRING: u64 = u32::MAX as u64;
 
 pub(super) struct KeyLayout {
     fields: Vec<Field>,
+    /// Words that hold only null flags are left out until a null needs them.
     pub words: usize,
+    pub most_words: usize,
     pub dictionary: Dictionary,
 }
 
@@ -85,10 +87,18 @@ impl KeyLayout {
             let value = allocate(&mut used, bits);
             fields.push(Field { data_type: data_type.clone(), kind, value, null: Place::default() });
         }
+        let words = used.len();
         for field in fields.iter_mut().filter(|field| !field.is_string()) {
             field.null = allocate(&mut used, 1);
         }
-        Ok(Self { fields, words: used.len(), dictionary: Dictionary::default() })
+        Ok(Self { fields, words, most_words: used.len(), dictionary: Dictionary::default() })
+    }
+
+    pub fn lacks_room_for_nulls(&self, columns: &[Column]) -> bool {
+        self.fields
+            .iter()
+            .zip(columns)
+            .any(|(field, column)| field.null.word >= self.words && column.nulls().is_some())
     }
 
     /// Replaces `keys` by the words of each row in turn.
@@ -171,6 +181,9 @@ impl KeyLayout {
         let (rows, word) = (keys.chunks_exact(self.words), field.value.word);
         let values = rows.clone().map(|key| key[word] >> field.value.shift);
         let nulls = || {
+            if field.null.word >= self.words {
+                return None;
+            }
             let is_valid = |row: usize| keys[row * self.words + field.null.word] >> field.null.shift & 1 == 0;
             Some(NullBuffer::new(BooleanBuffer::collect_bool(rows.len(), is_valid)))
                 .filter(|nulls| nulls.null_count() > 0)

@@ -47,11 +47,12 @@ impl KeyTable {
 
     /// The most that room for one more group can cost, apart from long strings.
     pub fn group_bytes(&self) -> usize {
-        size_of::<u64>() * self.layout.words + Buckets::BYTES_PER_KEY
+        size_of::<u64>() * self.layout.most_words + Buckets::BYTES_PER_KEY
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of::<u64>() * self.keys.capacity()
+        // The words for nulls count before they are needed, since they are then added to every key at once.
+        size_of::<u64>() * self.keys.capacity() / self.layout.words * self.layout.most_words
             + self.buckets.memory_bytes()
             + self.firsts.iter().map(|(_, firsts)| firsts.memory_bytes()).sum::<usize>()
             + self.layout.dictionary.memory_bytes()
@@ -73,6 +74,21 @@ impl KeyTable {
         }
     }
 
+    fn add_null_words(&mut self) {
+        let groups = self.len();
+        let old_words = self.layout.words;
+        let capacity = self.keys.capacity() / old_words;
+        let words = self.layout.most_words;
+        self.layout.words = words;
+        self.keys.reserve_exact(capacity * words - self.keys.len());
+        self.keys.resize(groups * words, 0);
+        for group in (0..groups).rev() {
+            self.keys.copy_within(group * old_words..(group + 1) * old_words, group * words);
+            self.keys[group * words..][old_words..words].fill(0);
+        }
+        self.grow(capacity);
+    }
+
     #[inline(always)]
     fn hash_and_prefetch(&self, words: usize, keys: &[u64], hashes: &mut [u64; PASS_ROWS]) {
         for (key, hash) in keys.chunks_exact(words).zip(hashes) {
@@ -83,6 +99,9 @@ impl KeyTable {
 
     /// Sets `groups` to the number of each row's key. There must be room for every row to be new.
     pub fn find_or_add(&mut self, columns: &[Column], groups: &mut Vec<u32>) -> Result<()> {
+        if self.layout.lacks_room_for_nulls(columns) {
+            self.add_null_words();
+        }
         let mut packed = std::mem::take(&mut self.packed);
         self.layout.pack(columns, &mut packed)?;
         groups.resize(columns[0].len(), 0);
@@ -111,16 +130,19 @@ impl KeyTable {
         }
         self.hash_and_prefetch(words, keys, &mut hashes);
         let held = self.keys.as_slice();
-        self.buckets.guess(&hashes, groups, 0, |group| prefetch(held, group as usize * words));
+        self.buckets.guess(&hashes, groups, 0, 0, |group| prefetch(held, group as usize * words));
         let has_key = |row: usize, group: u32| {
             same(&keys[row * words..][..words], &held[group as usize * words..][..words])
         };
-        for row in wrong_guesses(groups, &mut [0; PASS_ROWS], has_key).iter().map(|&row| usize::from(row)) {
-            let key = &keys[row * words..][..words];
-            // In a table that is stored in order of its key, a new key comes several times in a row.
-            let repeats = row > 0 && same(key, &keys[(row - 1) * words..][..words]);
-            groups[row] = if repeats { groups[row - 1] } else { self.probe(key, hashes[row]) };
-        }
+        wrong_guesses(groups, has_key).for_each(
+            #[inline(always)]
+            |row| {
+                let key = &keys[row * words..][..words];
+                // In a table that is stored in order of its key, a new key comes several times in a row.
+                let repeats = row > 0 && same(key, &keys[(row - 1) * words..][..words]);
+                groups[row] = if repeats { groups[row - 1] } else { self.probe(key, hashes[row]) };
+            },
+        );
     }
 
     #[inline(always)]

@@ -5,7 +5,8 @@
 //! keys may have different codes, since each code's group is looked up in the key table once.
 
 use arrow::array::{Array, UInt32Array};
-use crossdock_batch::{Bounds, Column, Width, flags_of, set_rows, with_values};
+use arrow::buffer::BooleanBuffer;
+use crossdock_batch::{Bounds, Column, Width, compress, flags_of, set_rows, with_values};
 use crossdock_protocol::Result;
 
 use super::key_table::KeyTable;
@@ -156,15 +157,11 @@ impl Memo {
         if unknown_rows.is_empty() {
             return Ok(());
         }
-        let mut first_rows = unknown_rows.clone();
-        let mut count = 0;
-        for &row in &unknown_rows {
-            // Any other number keeps the code from being listed twice until its group is known.
-            let is_new = std::mem::take(&mut groups[codes[row as usize] as usize]) == UNKNOWN;
-            first_rows[count] = row;
-            count += usize::from(is_new);
-        }
-        first_rows.truncate(count);
+        // Any other number keeps a code from being listed twice until its group is known.
+        let is_first = |index: usize| {
+            std::mem::take(&mut groups[codes[unknown_rows[index] as usize] as usize]) == UNKNOWN
+        };
+        let first_rows = compress(&unknown_rows, &BooleanBuffer::collect_bool(unknown_rows.len(), is_first));
         let keys: Vec<_> = keys.iter().map(|key| key.take(&first_rows)).collect::<Result<_>>()?;
         table.find_or_add(&keys, &mut self.new_groups)?;
         for (&row, &group) in first_rows.iter().zip(&self.new_groups) {

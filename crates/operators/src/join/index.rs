@@ -124,7 +124,7 @@ impl Index {
             Table::Columns { keys: held, buckets } => {
                 let keys = flatten_all(keys)?;
                 hash_columns(&keys, SEED, &mut self.hashes)?;
-                find_hashed(buckets, &Equality::new(&keys, held)?, &self.hashes)
+                find_hashed(buckets, &Equality::new(&keys, held)?, &self.hashes, fallback)
             }
         })
     }
@@ -134,31 +134,35 @@ impl Index {
 fn find_words(buckets: &Buckets, held: &[u64], wanted: &[u64], fallback: u32) -> Vec<u32> {
     let mut found = vec![0; wanted.len()];
     let mut hashes = [0; PASS_ROWS];
+    let last = held.len() - 1;
     for (wanted, found) in wanted.chunks(PASS_ROWS).zip(found.chunks_mut(PASS_ROWS)) {
         for (hash, &word) in hashes.iter_mut().zip(wanted) {
             *hash = hash_words(&[word]);
             buckets.prefetch(*hash);
         }
-        buckets.guess(&hashes, found, fallback, |row| prefetch(held, row as usize));
-        correct_guesses(buckets, &hashes, found, |position, row| wanted[position] == held[row as usize]);
-    }
-    found
-}
-
-fn find_hashed(buckets: &Buckets, equality: &Equality, hashes: &[u64]) -> Vec<u32> {
-    let mut found = vec![0; hashes.len()];
-    for (hashes, found) in hashes.chunks(PASS_ROWS).zip(found.chunks_mut(PASS_ROWS)) {
-        hashes.iter().for_each(|&hash| buckets.prefetch(hash));
-        // Comparing such keys costs more than a branch does, so a hash without a likely row gets none.
-        buckets.guess(hashes, found, NO_ROW, |_| ());
-        equality.prefetch(found);
-        correct_guesses(buckets, hashes, found, |position, row| {
-            row != NO_ROW && equality.holds(position, row)
+        buckets.guess(&hashes, found, NO_ROW, fallback, |row| prefetch(held, (row as usize).min(last)));
+        correct_guesses(buckets, &hashes, found, |position, row| {
+            (row == NO_ROW) | (wanted[position] == held[(row as usize).min(last)])
         });
     }
     found
 }
 
+fn find_hashed(buckets: &Buckets, equality: &Equality, hashes: &[u64], fallback: u32) -> Vec<u32> {
+    let mut found = vec![0; hashes.len()];
+    for (found, first) in found.chunks_mut(PASS_ROWS).zip((0..).step_by(PASS_ROWS)) {
+        let hashes = &hashes[first..][..found.len()];
+        hashes.iter().for_each(|&hash| buckets.prefetch(hash));
+        buckets.guess(hashes, found, NO_ROW, fallback, |_| ());
+        equality.prefetch(found);
+        correct_guesses(buckets, hashes, found, |position, row| {
+            row == NO_ROW || equality.holds(first + position, row)
+        });
+    }
+    found
+}
+
+/// `has_key` must hold for `NO_ROW`, which is only guessed when it is right.
 #[inline(always)]
 fn correct_guesses(
     buckets: &Buckets,
@@ -166,11 +170,9 @@ fn correct_guesses(
     rows: &mut [u32],
     has_key: impl Fn(usize, u32) -> bool,
 ) {
-    for position in
-        wrong_guesses(rows, &mut [0; PASS_ROWS], &has_key).iter().map(|&position| usize::from(position))
-    {
+    wrong_guesses(rows, &has_key).for_each(|position| {
         rows[position] = buckets.find(hashes[position], |row| has_key(position, row)).unwrap_or(NO_ROW);
-    }
+    });
 }
 
 impl Table {

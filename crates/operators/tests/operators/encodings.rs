@@ -41,8 +41,10 @@ fn joins_equal_a_nested_loop() {
         let random = &mut StdRng::seed_from_u64(seed);
         let keys = *[1, 1, 2].choose(random).unwrap();
         let types = draw_types(keys + 5, random);
-        let right = draw_stretches(&types, 150, random);
-        let mut left = draw_stretches(&types, 40, random);
+        // The longer batches take several passes of a lookup or a gather.
+        let (left_rows, right_rows, slice_rows) = if seed % 3 == 0 { (300, 300, 290) } else { (40, 150, 37) };
+        let right = draw_stretches(&types, right_rows, random);
+        let mut left = draw_stretches(&types, left_rows, random);
         for stretch in &mut left {
             let share = *[0.5, 0.95, 1.0].choose(random).unwrap();
             for row in stretch {
@@ -51,7 +53,8 @@ fn joins_equal_a_nested_loop() {
                 }
             }
         }
-        let inputs = Inputs::in_slices(vec![batches_of(&types, &left), batches_of(&types, &right)], 37);
+        let inputs =
+            Inputs::in_slices(vec![batches_of(&types, &left), batches_of(&types, &right)], slice_rows);
         let [left, right] =
             [left, right].map(|stretches| Table { types: types.clone(), rows: stretches.concat() });
         let nulls_match: Vec<_> = (0..keys).map(|_| random.random_bool(0.3)).collect();
@@ -82,11 +85,11 @@ fn draw_calls(types: &[DataType], random: &mut StdRng) -> Vec<AggregateCall> {
     let column = |index: usize| Some(Expression::column(index, types[index].clone()));
     let flag = types.len() - 1;
     let mut calls = vec![call("count", None, Int64)];
-    for index in flag - 3..flag {
-        let scale = if types[index].is_decimal() { 2 } else { 0 };
+    for (index, data_type) in types[..flag].iter().enumerate().skip(flag - 3) {
+        let scale = if data_type.is_decimal() { 2 } else { 0 };
         let sum = call("sum", column(index), Decimal128(38, scale));
         calls.extend([sum.clone(), sum, call("count", column(index), Int64)]);
-        calls.extend(["min", "max"].map(|function| call(function, column(index), types[index].clone())));
+        calls.extend(["min", "max"].map(|function| call(function, column(index), data_type.clone())));
     }
     calls.shuffle(random);
     calls.truncate(random.random_range(1..=calls.len()));
