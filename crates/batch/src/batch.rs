@@ -39,6 +39,12 @@ impl From<RecordBatch> for Batch {
     }
 }
 
+impl From<&RecordBatch> for Batch {
+    fn from(batch: &RecordBatch) -> Self {
+        batch.clone().into()
+    }
+}
+
 impl Batch {
     /// The row count is explicit because a batch may have no columns, as under `count(*)`.
     pub fn new(schema: &SchemaRef, columns: Vec<Column>, rows: usize) -> Self {
@@ -85,6 +91,11 @@ impl Batch {
 
     pub fn stored_rows(&self) -> usize {
         self.stored_rows
+    }
+
+    /// The same selection of other stored columns.
+    pub fn with_stored_columns(&self, schema: &SchemaRef, columns: Vec<Column>) -> Self {
+        Self { selection: self.selection.clone(), ..Self::new(schema, columns, self.stored_rows) }
     }
 
     /// `passed` has one flag for each selected row.

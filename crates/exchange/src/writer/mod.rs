@@ -1,22 +1,24 @@
 //! Turns one attempt's rows into segments, within a bounded amount of memory.
 //!
-//! Rows pass three buffers. They are gathered until a *chunk* has enough for every extent to get a
+//! Rows pass three buffers. They are packed and placed by partition (see `pages`) until a *chunk* has enough for every extent to get a
 //! block of useful size. The chunk is then encoded into the open *segment*. A full segment is sent on
 //! its way (see `output`) while the next one fills. When memory is short, each step happens sooner,
 //! so segments get smaller and nothing spills.
 
 mod clustering;
+mod hashing;
 mod output;
+mod pages;
 mod placement;
 mod ranges;
 mod routing;
 mod sample;
 mod segment;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
-use crossdock_plan::{BATCH_ROWS, Partitioning, batch_of, schema_of};
-use crossdock_protocol::{AttemptId, Manifest, Result};
+use crossdock_batch::Batch;
+use crossdock_plan::{BATCH_ROWS, Partitioning, schema_of};
+use crossdock_protocol::{AttemptId, ErrorKind, Manifest, Result};
 use crossdock_resources::{Reservation, Resources};
 use output::Output;
 pub use placement::Destination;
@@ -25,7 +27,7 @@ use routing::Router;
 use crate::Exchange;
 use crate::block::{self, Encoder};
 
-const MAX_CHUNK_BYTES: usize = 64 << 20;
+const LARGE_OUTPUT_ROWS: usize = 4 * BATCH_ROWS;
 
 pub struct Writer {
     schema: SchemaRef,
@@ -50,7 +52,7 @@ impl Writer {
         resources: Resources,
     ) -> Result<Self> {
         let schema = schema_of(types.iter().cloned());
-        let router = Router::new(partitioning, types, attempt.task.number.into())?;
+        let router = Router::new(partitioning, types, resources.memory_bytes(), attempt.task.number.into())?;
         Ok(Self {
             output: Output::new(attempt, router.extents(), destination, exchange, resources.clone())?,
             reservation: resources.reservation("the exchange's writer"),
@@ -63,10 +65,22 @@ impl Writer {
         })
     }
 
-    pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
+    pub fn write(&mut self, batch: impl Into<Batch>) -> Result<()> {
+        let batch = batch.into();
+        let columns = batch.columns()?;
         // Encoding trusts the types, so a batch of others must stop here.
-        let batch = batch_of(&self.schema, batch.columns().to_vec(), batch.num_rows())?;
-        self.add(&batch)
+        let fields = self.schema.fields();
+        let mut pairs = columns.iter().zip(fields);
+        if columns.len() != fields.len()
+            || !pairs.all(|(column, field)| column.data_type().equals_datatype(field.data_type()))
+        {
+            return Err(ErrorKind::Internal.with(format!(
+                "expected rows of {}, not of {}",
+                self.schema,
+                batch.schema()
+            )));
+        }
+        self.add(&Batch::new(&self.schema, columns, batch.rows()))
     }
 
     /// Returns once every segment would outlast this machine.
@@ -77,30 +91,38 @@ impl Writer {
     }
 
     /// A large batch is taken in halves, so that memory is accounted for in small steps.
-    fn add(&mut self, batch: &RecordBatch) -> Result<()> {
+    fn add(&mut self, batch: &Batch) -> Result<()> {
         self.resources.check()?;
-        let (rows, bytes) = (batch.num_rows(), block::decoded_bytes(batch));
-        if rows > 2 * BATCH_ROWS || (rows > 1 && bytes > self.chunk_limit_bytes() / 2) {
+        let rows = batch.rows();
+        let bytes = block::decoded_bytes(batch.stored_columns())?;
+        // On its way into a record, even a boolean takes about a word.
+        let working_bytes = bytes.max(rows * self.schema.fields().len() * size_of::<u64>());
+        if rows > 2 * BATCH_ROWS || (rows > 1 && working_bytes > self.router.chunk_limit_bytes / 2) {
             self.add(&batch.slice(0, rows / 2))?;
             return self.add(&batch.slice(rows / 2, rows - rows / 2));
         }
         if rows > 0 {
-            self.router.route(batch)?;
-            self.chunk.push(batch)?;
+            self.router.route(batch, &mut self.chunk)?;
             self.chunk_bytes += bytes;
+            self.reserve_chunk();
         }
         self.make_room()
     }
 
-    /// Gathering and encoding a chunk can take about three times this.
-    fn chunk_limit_bytes(&self) -> usize {
-        (self.resources.memory_bytes() / 10).min(MAX_CHUNK_BYTES)
+    /// Once the output proves large, a whole chunk is allocated at once. Growing by doubling would copy every record again.
+    fn reserve_chunk(&mut self) {
+        let limit_bytes = self.router.chunk_limit_bytes;
+        if self.router.rows() >= LARGE_OUTPUT_ROWS && self.reservation.available() >= 3 * limit_bytes {
+            // The last batch overshoots, and each partition's last page is partly empty.
+            let rows = self.router.full_chunk_rows();
+            self.chunk.reserve(rows + rows / 8, limit_bytes + limit_bytes / 8);
+        }
     }
 
-    /// Strings that are staged as codes or integers may yet have to be spelled out, so their decoded size counts too.
+    /// One unusual row can widen every record of the chunk, so the rows' decoded size counts too.
     fn has_full_chunk(&self) -> bool {
         let bytes = self.chunk.staged_bytes().max(self.chunk_bytes * 2 / 5);
-        self.router.has_full_chunk() || bytes >= self.chunk_limit_bytes()
+        self.router.rows() >= self.router.full_chunk_rows() || bytes >= self.router.chunk_limit_bytes
     }
 
     fn make_room(&mut self) -> Result<()> {
@@ -129,14 +151,12 @@ impl Writer {
     }
 
     fn encode_chunk(&mut self) -> Result<()> {
-        if self.router.is_empty() {
+        if self.router.rows() == 0 {
             return Ok(());
         }
         self.decoded_bytes += self.chunk_bytes as u64;
-        let (rows, labels) = self.router.cut(std::mem::take(&mut self.chunk_bytes), &mut self.chunk)?;
-        let mut bytes = Vec::new();
-        let spans = self.chunk.encode(&rows, &mut bytes)?;
-        self.output.add(bytes, spans, &labels);
+        let blocks = self.router.cut(std::mem::take(&mut self.chunk_bytes), &mut self.chunk)?;
+        self.output.add(blocks.bytes, blocks.spans, &blocks.labels);
         Ok(())
     }
 }

@@ -12,6 +12,7 @@ use arrow::array::{
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::row::{RowConverter, SortField};
+use crossdock_batch::{Column, Integers, Width, with_values};
 use crossdock_keys::normalize;
 use crossdock_protocol::{ErrorKind, Result};
 
@@ -26,7 +27,9 @@ const NULL_STRING: u64 = u32::MAX as u64;
 
 pub(super) struct KeyLayout {
     fields: Vec<Field>,
+    /// Words that hold only null flags are left out until a null needs them.
     pub words: usize,
+    pub most_words: usize,
     pub dictionary: Dictionary,
 }
 
@@ -84,18 +87,32 @@ impl KeyLayout {
             let value = allocate(&mut used, bits);
             fields.push(Field { data_type: data_type.clone(), kind, value, null: Place::default() });
         }
+        let words = used.len();
         for field in fields.iter_mut().filter(|field| !field.is_string()) {
             field.null = allocate(&mut used, 1);
         }
-        Ok(Self { fields, words: used.len(), dictionary: Dictionary::default() })
+        Ok(Self { fields, words, most_words: used.len(), dictionary: Dictionary::default() })
+    }
+
+    pub fn lacks_room_for_nulls(&self, columns: &[Column]) -> bool {
+        self.fields
+            .iter()
+            .zip(columns)
+            .any(|(field, column)| field.null.word >= self.words && column.nulls().is_some())
     }
 
     /// Replaces `keys` by the words of each row in turn.
-    pub fn pack(&mut self, columns: &[ArrayRef], keys: &mut Vec<u64>) -> Result<()> {
+    pub fn pack(&mut self, columns: &[Column], keys: &mut Vec<u64>) -> Result<()> {
         keys.clear();
         keys.resize(columns[0].len() * self.words, 0);
         for (field, column) in self.fields.iter().zip(columns) {
-            let (column, place) = (normalize(column), field.value);
+            if let Column::Narrow(narrow) = column {
+                field.put_integers(keys.chunks_exact_mut(self.words), narrow.integers());
+                field.set_nulls(keys, self.words, narrow.integers().nulls());
+                continue;
+            }
+            let column = normalize(&column.flatten()?);
+            let place = field.value;
             let rows = keys.chunks_exact_mut(self.words);
             match &field.kind {
                 Kind::AlwaysNull => continue,
@@ -133,9 +150,7 @@ impl KeyLayout {
                     continue;
                 }
             }
-            if let Some(nulls) = column.nulls().filter(|nulls| nulls.null_count() > 0) {
-                (!nulls.inner()).set_indices().for_each(|row| field.set_null(&mut keys[row * self.words..]));
-            }
+            field.set_nulls(keys, self.words, column.nulls());
         }
         Ok(())
     }
@@ -166,6 +181,9 @@ impl KeyLayout {
         let (rows, word) = (keys.chunks_exact(self.words), field.value.word);
         let values = rows.clone().map(|key| key[word] >> field.value.shift);
         let nulls = || {
+            if field.null.word >= self.words {
+                return None;
+            }
             let is_valid = |row: usize| keys[row * self.words + field.null.word] >> field.null.shift & 1 == 0;
             Some(NullBuffer::new(BooleanBuffer::collect_bool(rows.len(), is_valid)))
                 .filter(|nulls| nulls.null_count() > 0)
@@ -235,6 +253,30 @@ impl KeyLayout {
 impl Field {
     fn is_string(&self) -> bool {
         matches!(self.kind, Kind::String | Kind::Nested(_))
+    }
+
+    /// Gives each value the bits that it would get from a flat column.
+    fn put_integers(&self, keys: KeysMut, integers: &Integers) {
+        let Place { word, shift } = self.value;
+        with_values!(integers, |values| {
+            let pairs = keys.zip(values.iter().map(|&value| Width::widen(value)));
+            match self.kind {
+                Kind::Fixed(4) => {
+                    pairs.for_each(|(key, value)| key[word] |= u64::from(value as u32) << shift)
+                }
+                Kind::Fixed(16) => pairs.for_each(|(key, value)| {
+                    key[word..word + 2].copy_from_slice(&[value as u64, (value >> 63) as u64]);
+                }),
+                _ => pairs.for_each(|(key, value)| key[word] = value as u64),
+            }
+        });
+    }
+
+    /// `keys` has `words` words for each row.
+    fn set_nulls(&self, keys: &mut [u64], words: usize, nulls: Option<&NullBuffer>) {
+        if let Some(nulls) = nulls.filter(|nulls| nulls.null_count() > 0) {
+            (!nulls.inner()).set_indices().for_each(|row| self.set_null(&mut keys[row * words..]));
+        }
     }
 
     /// Also wipes the value, since a null may hold anything.
