@@ -18,6 +18,7 @@ use itertools::Itertools;
 
 use crate::cast::{cast, cast_bytes, try_cast};
 use crate::dictionaries::{self, Verdicts};
+use crate::functions::measured_bytes;
 use crate::kernels::{self, Room, choose::choose, narrow, text::variable_bytes};
 use crate::program::{Inputs, Node, NodeId, Operation, Program};
 use crate::repeats::Repeats;
@@ -252,6 +253,11 @@ impl<'a> Evaluation<'a> {
                     let best = converted(best.into_column(rows), data_type)?;
                     Value::of(&self.overlay(Some(best), &replaced, other.clone().into_column(rows), node)?)
                 })
+            }
+            (Operation::OfQuotient(quotient_use), [dividend, divisor]) => {
+                let value = quotient_use.apply(dividend, divisor, data_type)?;
+                self.room.take(measured_bytes(&value.array), "arithmetic")?;
+                Ok(value)
             }
             (Operation::InSet(set), [operand]) => operand.map(|array| set.contains(array)),
             (Operation::Like { ignore_case }, [text, pattern]) => {

@@ -4,12 +4,17 @@ use std::collections::HashMap;
 
 use arrow::array::Array;
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, UnaryOperator};
+use crossdock_plan::number::Rounding;
+use crossdock_plan::{
+    BinaryOperator, Expression, ExpressionKind, Numeric, UnaryOperator, is_decimal_or_numeric,
+};
 use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
 
 use crate::cast::cast;
 use crate::functions::Call;
 use crate::kernels::membership::{ValueSet, constants_of_list};
+use crate::kernels::quotients::QuotientUse;
 use crate::value::Value;
 
 /// `(condition)`: whether the condition is true, or fails on the row's values.
@@ -69,6 +74,8 @@ pub(crate) enum Operation {
     Cast {
         null_on_failure: bool,
     },
+    /// A rounding or a comparison together with the division below it, whose operands it has.
+    OfQuotient(QuotientUse),
     InSet(ValueSet),
     Like {
         ignore_case: bool,
@@ -111,12 +118,64 @@ impl<'a> Compiler<'a> {
         }
         let id = match expression.kind {
             ExpressionKind::InList => self.in_list(expression, &operands)?,
+            _ if let Some(division) = operands.first().and_then(|&first| self.exact_division(first))
+                && let Some(quotient_use) = self.quotient_use(expression, &operands) =>
+            {
+                self.add(Operation::OfQuotient(quotient_use), division, expression.data_type.clone())
+            }
             _ => self.add(operation(expression)?, operands, expression.data_type.clone()),
         };
         if !matches!(expression.kind, ExpressionKind::Call { volatile: true, .. }) {
             self.known.insert(key, id);
         }
         Ok(id)
+    }
+
+    /// The dividend and the divisor, if a node is their quotient as a [`Numeric`].
+    fn exact_division(&self, id: NodeId) -> Option<Vec<NodeId>> {
+        let node = &self.nodes[id.0];
+        Numeric::of(&node.data_type)?;
+        let mut types = node.operands.iter().map(|operand| &self.nodes[operand.0].data_type);
+        match node.operation {
+            // One `Numeric` becomes another without any change of its values.
+            Operation::Cast { .. } => self.exact_division(*node.operands.first()?),
+            Operation::Binary(BinaryOperator::Divide) => types
+                .all(|operand| operand.is_integer() || is_decimal_or_numeric(operand))
+                .then(|| node.operands.clone()),
+            _ => None,
+        }
+    }
+
+    /// What `expression` does with its first operand, if an estimate of that can settle it.
+    fn quotient_use(&self, expression: &Expression, operands: &[NodeId]) -> Option<QuotientUse> {
+        use BinaryOperator::*;
+        let function = match &expression.kind {
+            &ExpressionKind::Binary(
+                operator @ (Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual),
+            ) => {
+                let Operation::Literal(constant) = &self.nodes[operands.get(1)?.0].operation else {
+                    return None;
+                };
+                let is_number = !constant.is_null_constant() && is_decimal_or_numeric(constant.data_type());
+                return is_number
+                    .then(|| QuotientUse::Compare { operator, constant: constant.array.clone() });
+            }
+            ExpressionKind::Call { function, .. } if Numeric::of(&expression.data_type).is_some() => function,
+            _ => return None,
+        };
+        let rounding = match function.as_str() {
+            "round" => Rounding::Nearest,
+            "trunc" => Rounding::TowardZero,
+            "floor" => Rounding::Down,
+            "ceil" | "ceiling" => Rounding::Up,
+            _ => return None,
+        };
+        let places = match expression.operands.get(1).map(Expression::as_literal) {
+            None => 0,
+            Some(Some(&ScalarValue::Int64(Some(places)))) => places.try_into().ok()?,
+            Some(_) => return None,
+        };
+        Some(QuotientUse::Round { places, rounding })
     }
 
     fn in_list(&mut self, expression: &Expression, operands: &[NodeId]) -> Result<NodeId> {

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
 use crossdock_plan::Numeric;
 use crossdock_plan::number::{Number, Numbers, NumbersBuilder, Small};
 use crossdock_protocol::Result;
@@ -86,7 +87,26 @@ impl Totals {
     }
 
     fn add_all(&mut self, terms: Numbers, groups: &[u32], wanted: Option<&BooleanBuffer>) {
-        for_each_row(groups, wanted, |row, group| self.add(group, terms.small(row), || terms.get(row)));
+        self.add_each(groups, wanted, |row| terms.small(row), |row| terms.get(row));
+    }
+
+    /// Adds each wanted row's term, which is what `small` gives if that can hold it, and in any case what `general` does.
+    #[inline(always)]
+    fn add_each(
+        &mut self,
+        groups: &[u32],
+        wanted: Option<&BooleanBuffer>,
+        small: impl Fn(usize) -> Option<Small>,
+        general: impl Fn(usize) -> Number,
+    ) {
+        // The rows of one group are summed in registers, so that none waits for the last one's total to be stored.
+        if let Some(&group) = groups.first()
+            && groups[1..] == groups[..groups.len() - 1]
+            && let Some(sum) = small_sum(groups.len(), wanted, &small)
+        {
+            return self.add(group as usize, Some(sum), || sum.into());
+        }
+        for_each_row(groups, wanted, |row, group| self.add(group, small(row), || general(row)));
     }
 
     fn states(&self, groups: Range<usize>) -> ArrayRef {
@@ -99,6 +119,21 @@ impl Totals {
         }
         builder.finish(Numeric::EXACT, None)
     }
+}
+
+#[inline(always)]
+fn small_sum(
+    rows: usize,
+    wanted: Option<&BooleanBuffer>,
+    term: impl Fn(usize) -> Option<Small>,
+) -> Option<Small> {
+    let mut sum = Small::default();
+    for row in 0..rows {
+        if wanted.is_none_or(|wanted| wanted.value(row)) {
+            sum = sum.plus(term(row)?)?;
+        }
+    }
+    Some(sum)
 }
 
 impl NumericSum {
@@ -143,15 +178,15 @@ impl Function for NumericSum {
         groups: &[u32],
         filter: Option<&BooleanBuffer>,
     ) -> Result<()> {
-        let values = cast(&inputs[0], &Numeric::EXACT.data_type())?;
+        let is_fixed = matches!(inputs[0].data_type(), DataType::Decimal128(_, 0..));
+        let values =
+            if is_fixed { inputs[0].clone() } else { cast(&inputs[0], &Numeric::EXACT.data_type())? };
         let terms = Numbers::of(&values)?;
         let wanted = wanted_rows(&inputs[..1], filter);
         self.totals[0].add_all(terms, groups, wanted.as_ref());
         if let Some(squares) = self.totals.get_mut(1) {
-            for_each_row(groups, wanted.as_ref(), |row, group| {
-                let small = terms.small(row).and_then(|term| term.times(term));
-                squares.add(group, small, || terms.get(row).times(&terms.get(row)));
-            });
+            let small = |row| terms.small(row).and_then(|term| term.times(term));
+            squares.add_each(groups, wanted.as_ref(), small, |row| terms.get(row).times(&terms.get(row)));
         }
         self.count.update(words, inputs, groups, filter)
     }

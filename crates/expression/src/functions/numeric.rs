@@ -1,5 +1,7 @@
 //! The kernels of functions whose results each have their own scale. An operand is a decimal or a [`Numeric`].
 
+use std::cell::Cell;
+
 use arrow::array::{ArrayRef, make_array};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use crossdock_plan::Numeric;
@@ -84,7 +86,13 @@ pub(super) fn invalid_buckets() -> crossdock_protocol::Error {
 pub(super) fn trim_scales(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
     let parts = match target {
         _ if Numeric::of(target).is_some() => {
-            return map_values(array, target, Small::trimmed, Number::trimmed);
+            // A column's values tend to need about as many places as its earlier ones did.
+            let most_places = Cell::new(0);
+            let note = |trimmed: &Small| most_places.set(most_places.get().max(trimmed.scale));
+            let quick = |value: Small| {
+                value.trimmed_from(most_places.get()).or_else(|| value.trimmed().inspect(note))
+            };
+            return map_values(array, target, quick, Number::trimmed);
         }
         DataType::List(part) | DataType::Map(part, _) => std::slice::from_ref(part),
         DataType::Struct(members) => members,

@@ -8,6 +8,7 @@ pub mod membership;
 pub mod narrow;
 pub mod numeric;
 pub mod places;
+pub mod quotients;
 pub mod temporal;
 pub mod text;
 

@@ -1,9 +1,15 @@
 //! The 128-bit kernels and the keys of numbers, against integers of any size.
 
 use arrow::array::{ArrayRef, AsArray};
-use crossdock_plan::Numeric;
+use arrow::datatypes::DataType;
+use crossdock_expression::{cast, only_value};
+use crossdock_plan::BinaryOperator::*;
 use crossdock_plan::number::{Number, Numbers, NumbersBuilder, Rounding, Small, shifted};
+use crossdock_plan::{Expression, ExpressionKind, Numeric};
+use crossdock_protocol::ErrorKind;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::evaluate;
 
 fn draw(random: &mut StdRng) -> Small {
     let edge = *[1 << 63, 1 << 64, 1 << 79, i128::MAX, 10_i128.pow(random.random_range(0..=38))]
@@ -73,5 +79,69 @@ fn keys_have_the_order_and_the_values_of_their_numbers() {
         assert_eq!(bytes.value(0).cmp(bytes.value(1)), left.compare(right), "{left} and {right}");
         assert!(Numbers::of(&keys).unwrap().get(1).compare(right).is_eq(), "{right}");
         assert_eq!(&crossdock_keys::normalize(&keys), &keys);
+    }
+}
+
+#[test]
+fn trimming_from_a_guessed_scale_gives_up_or_agrees() {
+    let random = &mut StdRng::seed_from_u64(3);
+    let mut answered = 0;
+    for _ in 0..100_000 {
+        let units = random.random_range(-3000..3000)
+            * [2_i128, 5, 10].choose(random).unwrap().pow(random.random_range(0..34));
+        let value =
+            *[Small { units, scale: random.random_range(0..40) }, draw(random)].choose(random).unwrap();
+        let Some(quick) = value.trimmed_from(random.random_range(0..20)) else { continue };
+        assert_eq!(Number::from(quick).to_string(), Number::from(value).trimmed().to_string());
+        answered += 1;
+    }
+    assert!(answered > 5000);
+}
+
+#[test]
+fn an_estimated_quotient_is_rounded_and_compared_as_the_exact_one_is() {
+    let random = &mut StdRng::seed_from_u64(4);
+    let numeric = Numeric::EXACT.data_type();
+    let column = |index| Expression::column(index, numeric.clone());
+    let operands = vec![column(0), column(1)];
+    let division = Expression { kind: ExpressionKind::Binary(Divide), operands, data_type: numeric.clone() };
+    for _ in 0..400 {
+        // Most quotients are on or very near a number at which the answer changes.
+        let edge = Small { units: 5 * random.random_range(-400..400), scale: random.random_range(0..4) };
+        let operands = |_| {
+            let limit = 10_i128.pow(random.random_range(1..18));
+            let divisor =
+                Small { units: random.random_range(-limit..limit) | 1, scale: random.random_range(0..6) };
+            let product = divisor.times(edge).unwrap();
+            let nearby = Small { units: product.units + random.random_range(-1..=1), ..product };
+            (
+                Number::from(if random.random_ratio(1, 8) { draw(random) } else { nearby }),
+                Number::from(divisor),
+            )
+        };
+        let (dividends, divisors): (Vec<_>, Vec<_>) = (0..100).map(operands).unzip();
+        let columns = [array(&dividends), array(&divisors)];
+        let quotients = [evaluate(&division, &columns).unwrap()];
+
+        let operator = *[Equal, NotEqual, Less, LessOrEqual, Greater, GreaterOrEqual].choose(random).unwrap();
+        let constant = Expression::literal(only_value(array(&[edge.into()])).unwrap());
+        let &(function, count) =
+            [("round", 2), ("round", 1), ("trunc", 2), ("floor", 1), ("ceil", 1)].choose(random).unwrap();
+        let places = Expression::literal((*[-1_i64, 0, 1, 2, 3, 12, 18, 30].choose(random).unwrap()).into());
+        let rounding = Expression {
+            kind: ExpressionKind::Call { function: function.into(), volatile: false },
+            operands: [column(0), places][..count].to_vec(),
+            data_type: numeric.clone(),
+        };
+        for separate in [Expression::predicate(column(0), operator, constant), rounding] {
+            let mut fused = separate.clone();
+            fused.operands[0] = division.clone();
+            let text = |expression, columns| {
+                cast(&evaluate(expression, columns).unwrap(), &DataType::Utf8View).unwrap()
+            };
+            assert_eq!(&text(&fused, &columns[..]), &text(&separate, &quotients[..]), "{fused:?}");
+            let by_zero = [array(&dividends[..1]), array(&[Number::default()])];
+            assert_eq!(evaluate(&fused, &by_zero).unwrap_err().kind, ErrorKind::DivisionByZero);
+        }
     }
 }

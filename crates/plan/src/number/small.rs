@@ -13,14 +13,25 @@ const POWERS_OF_TEN: [i128; 39] = {
     powers
 };
 
-/// For 16, 8, 4, 2 and 1 zeros: their count, the inverse of that power of five modulo 2¹²⁸, and the greatest quotient by it.
-const EXACT_DIVISORS: [(u32, u128, u128); 5] = {
+/// For each power of five: its inverse modulo 2¹²⁸, and the greatest quotient by it.
+const EXACT_DIVISORS: [(u128, u128); 32] = {
     const INVERSE_OF_FIVE: u128 = u128::MAX / 5 * 4 + 1;
-    const fn divisor(zeros: u32) -> (u32, u128, u128) {
-        (zeros, INVERSE_OF_FIVE.wrapping_pow(zeros), u128::MAX / 5_u128.pow(zeros))
+    let mut divisors = [(0, 0); 32];
+    let mut zeros = 0;
+    while zeros < 32 {
+        divisors[zeros as usize] = (INVERSE_OF_FIVE.wrapping_pow(zeros), u128::MAX / 5_u128.pow(zeros));
+        zeros += 1;
     }
-    [divisor(16), divisor(8), divisor(4), divisor(2), divisor(1)]
+    divisors
 };
+
+/// `None` unless `magnitude` ends in so many zeros.
+#[inline(always)]
+fn without_zeros(magnitude: u128, zeros: u32) -> Option<u128> {
+    let &(inverse, greatest) = EXACT_DIVISORS.get(zeros as usize)?;
+    let quotient = (magnitude >> zeros).wrapping_mul(inverse);
+    ((zeros <= (magnitude as u64).trailing_zeros()) & (quotient <= greatest)).then_some(quotient)
+}
 
 /// `None` if the exponent is negative, or the power too large.
 #[inline]
@@ -143,13 +154,25 @@ impl Small {
     pub fn trimmed(self) -> Option<Self> {
         let mut magnitude = self.units.checked_abs().filter(|_| self.scale < 32)? as u128;
         let mut scale = self.scale;
-        for (zeros, inverse, greatest) in EXACT_DIVISORS {
-            let quotient = (magnitude >> zeros).wrapping_mul(inverse);
-            if zeros <= scale.min(magnitude.trailing_zeros()) && quotient <= greatest {
+        for zeros in [16, 8, 4, 2, 1] {
+            if let Some(quotient) = without_zeros(magnitude, zeros).filter(|_| zeros <= scale) {
                 magnitude = quotient;
                 scale -= zeros;
             }
         }
         Some(Self { units: magnitude as i128 * self.units.signum(), scale })
+    }
+
+    /// A faster [`Self::trimmed`] for a number that is expected to need `scale` places, or a few less.
+    /// `None` if it needs more, or more than 64 bits.
+    #[inline(always)]
+    pub fn trimmed_from(self, mut scale: u32) -> Option<Self> {
+        let magnitude = without_zeros(self.units.unsigned_abs(), self.scale.checked_sub(scale)?)?;
+        let mut magnitude = i64::try_from(magnitude).ok()?;
+        while scale > 0 && magnitude % 10 == 0 {
+            magnitude /= 10;
+            scale -= 1;
+        }
+        Some(Self { units: if self.units < 0 { -magnitude } else { magnitude }.into(), scale })
     }
 }
