@@ -59,6 +59,14 @@ pub fn trimmed(array: &ArrayRef) -> ArrayRef {
 
 /// The value at each of `rows`.
 pub fn take_values<T: Copy>(values: &[T], rows: &[u32]) -> Vec<T> {
+    const LINE_BYTES: usize = 64;
+    // If most cache lines will be needed, reading them in order first is faster than missing each at random.
+    if size_of_val(values) / LINE_BYTES <= rows.len() {
+        values
+            .iter()
+            .step_by(LINE_BYTES.div_ceil(size_of::<T>()))
+            .for_each(|&value| _ = std::hint::black_box(value));
+    }
     rows.iter().map(|&row| values[row as usize]).collect()
 }
 

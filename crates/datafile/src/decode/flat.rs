@@ -119,7 +119,8 @@ impl Decoder {
 
     /// Values keep their encoding if the file has them as the table does.
     fn converted(&self, values: Column) -> Result<Column> {
-        let is_shifted = self.calendar.is_some() || self.column.scan.zone_of_local_times.is_some();
+        let is_rebased = self.calendar.is_some() && values.data_type().is_temporal();
+        let is_shifted = is_rebased || self.column.scan.zone_of_local_times.is_some();
         if *values.data_type() == self.column.data_type && !is_shifted {
             return Ok(values);
         }

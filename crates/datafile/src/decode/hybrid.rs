@@ -4,13 +4,9 @@ use arrow::buffer::{BooleanBuffer, Buffer};
 use bytes::Bytes;
 use crossdock_protocol::Result;
 
+use super::bit_packing::{GROUP, unpack};
 use super::damaged;
 use super::pages::too_short;
-
-/// Values are packed eight at a time, so a group takes as many bytes as a value takes bits.
-const GROUP: usize = 8;
-/// Lets every group be read as whole words, even a last one that its writer cut short.
-const PADDING_BYTES: usize = 40;
 
 enum Run {
     Repeated { value: u32, count: usize },
@@ -64,7 +60,13 @@ pub(super) fn decode_flags(bytes: &[u8], count: usize) -> Result<BooleanBuffer> 
                 }
             }
             Run::Packed { start, groups } => {
-                for &byte in &bytes[start..start + groups.min((count - row).div_ceil(GROUP))] {
+                let (whole, rest) =
+                    bytes[start..start + groups.min((count - row).div_ceil(GROUP))].as_chunks();
+                for &word in whole {
+                    put(row, u64::from_le_bytes(word));
+                    row += 64;
+                }
+                for &byte in rest {
                     put(row, byte.into());
                     row += GROUP;
                 }
@@ -150,30 +152,4 @@ impl Indices {
         self.run = next_run(&self.bytes, &mut self.position, self.width)?;
         Ok(())
     }
-}
-
-/// With the width a constant, every offset and shift in the loop is one too.
-fn unpack(width: usize, bytes: &[u8], output: &mut [[u32; GROUP]]) {
-    fn unpack_fixed<const WIDTH: usize>(bytes: &[u8], output: &mut [[u32; GROUP]]) {
-        for (group, values) in output.iter_mut().enumerate() {
-            let packed = &bytes[group * WIDTH..][..WIDTH + 8];
-            for (index, value) in values.iter_mut().enumerate() {
-                let word = u64::from_le_bytes(std::array::from_fn(|byte| packed[index * WIDTH / 8 + byte]));
-                *value = ((word >> (index * WIDTH % 8)) & ((1 << WIDTH) - 1)) as u32;
-            }
-        }
-    }
-    // Only a page's last run is short of bytes after it.
-    let padded =
-        (bytes.len() < output.len() * width + PADDING_BYTES).then(|| [bytes, &[0; PADDING_BYTES]].concat());
-    let bytes = padded.as_deref().unwrap_or(bytes);
-    macro_rules! dispatch {
-        ($($width:literal)*) => {
-            match width {
-                $($width => unpack_fixed::<$width>(bytes, output),)*
-                _ => output.fill([0; GROUP]),
-            }
-        };
-    }
-    dispatch!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32);
 }

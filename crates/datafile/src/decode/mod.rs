@@ -5,6 +5,7 @@
 //! skips what is not wanted. It gives narrow, templated and dictionary-encoded columns. The `parquet` crate decodes
 //! everything else. `journal/parquet-decoder.md` has the measurements.
 
+mod bit_packing;
 mod evolution;
 mod expansion;
 mod flat;
@@ -134,6 +135,9 @@ impl ColumnDecoder {
 
     pub fn read(&mut self, rows: &Rows) -> Result<Column> {
         match self {
+            Self::Missing(column) if !column.data_type.is_nested() => {
+                Ok(Column::constant(defaults(column, 1)?, rows.wanted_count))
+            }
             Self::Missing(column) => defaults(column, rows.wanted_count).map(Column::Flat),
             Self::Position(group_start) => {
                 let position = |row: usize| (*group_start + (rows.first + row) as u64) as i64;
