@@ -25,8 +25,14 @@ const FENCING_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const FIRST_REMINDER: Duration = Duration::from_millis(500);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
-/// The machine makes at most three requests, and sets a timer or two, before it needs one of their answers.
-const MAX_QUEUED_REQUESTS: usize = 64;
+/// The machine makes two requests and sets a timer for each of a few checks, before it needs one of their answers.
+const MAX_QUEUED_REQUESTS: usize = 256;
+/// A caller waits this long for the check that is under way, and then has its own begin beside that one.
+const SHARING_WAIT: Duration = Duration::from_millis(1);
+/// S3's slowest answers take several times its median. So a caller that has waited this long asks once more.
+const HEDGE_WAIT: Duration = Duration::from_millis(40);
+/// A store that has let no check end for this long is away, and more requests would not help.
+const LONGEST_HURRY: Duration = Duration::from_millis(400);
 
 type Machine = Leader<Root, Version>;
 /// The root that has become durable, if any, and the proposal's outcome.
@@ -39,6 +45,8 @@ pub struct Leadership {
     requests: mpsc::Sender<Command<Root, Version>>,
     queued_requests: tokio::sync::Mutex<mpsc::Receiver<Command<Root, Version>>>,
     last_ticket: AtomicU64,
+    /// When the first ticket was drawn since a check last ended.
+    waiting_since: Mutex<Option<Instant>>,
     confirmed: watch::Sender<(u64, Result<()>)>,
     proposer: Mutex<Option<oneshot::Sender<Finished>>>,
     notices: watch::Sender<Notice>,
@@ -49,14 +57,20 @@ pub struct Leadership {
 }
 
 impl Leadership {
-    pub(crate) fn new(machine: Machine, storage: &Storage, file: Option<CheckpointFile>) -> Self {
+    pub(crate) fn new(
+        machine: Machine,
+        roots: RootStore,
+        storage: &Storage,
+        file: Option<CheckpointFile>,
+    ) -> Self {
         let (requests, queued_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
         Self {
-            roots: RootStore::new(storage),
+            roots,
             storage: storage.clone(),
             requests,
             queued_requests: queued_requests.into(),
             last_ticket: 0.into(),
+            waiting_since: Mutex::default(),
             confirmed: watch::Sender::new((0, Ok(()))),
             proposer: Mutex::default(),
             notices: watch::Sender::new(machine.notice()),
@@ -110,8 +124,18 @@ impl Leadership {
     pub(crate) async fn confirm(&self) -> Result<()> {
         let ticket = self.ask_for_check();
         let mut confirmed = self.confirmed.subscribe();
-        let answer = confirmed.wait_for(|(answered, _)| *answered >= ticket).await;
-        answer.expect("we hold the sender").1.clone()
+        let hurry = async {
+            sleep(SHARING_WAIT).await;
+            self.hurry(ticket);
+            sleep(HEDGE_WAIT).await;
+            self.hurry(self.ask_for_check());
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            answer = confirmed.wait_for(|(answered, _)| *answered >= ticket) => answer.expect("we hold the sender").1.clone(),
+            never = hurry => never,
+        }
     }
 
     pub(crate) async fn until_fenced(&self) -> Result<()> {
@@ -169,15 +193,26 @@ impl Leadership {
         // Tickets are drawn under the lock, so that the machine sees them rise.
         let machine = self.machine.lock();
         let ticket = self.last_ticket.fetch_add(1, Relaxed) + 1;
+        self.waiting_since.lock().get_or_insert_with(Instant::now);
         self.handle(machine, Event::Confirm { ticket });
         ticket
+    }
+
+    fn hurry(&self, ticket: u64) {
+        let is_away = self.waiting_since.lock().is_some_and(|since| since.elapsed() > LONGEST_HURRY);
+        if !is_away {
+            self.handle(self.machine.lock(), Event::Hurry { ticket });
+        }
     }
 
     fn handle(&self, mut machine: MutexGuard<'_, Machine>, event: Event<Root, Version>) {
         for command in machine.handle(event) {
             match command {
                 Command::Notify(notice) => _ = self.notices.send_replace(notice),
-                Command::Confirmed { ticket, outcome } => _ = self.confirmed.send_replace((ticket, outcome)),
+                Command::Confirmed { ticket, outcome } => {
+                    *self.waiting_since.lock() = None;
+                    self.confirmed.send_modify(|latest| *latest = (ticket, outcome));
+                }
                 Command::Finished { durable, outcome } => {
                     let proposer = self.proposer.lock().take().expect("only a proposal finishes");
                     proposer.send((durable, outcome)).ok();

@@ -57,6 +57,8 @@ mod requester;
 mod reused_names;
 mod rights;
 mod root;
+mod root_base;
+mod root_slot;
 mod root_store;
 mod snapshot;
 mod sources;
@@ -166,8 +168,9 @@ impl Catalog {
 
     async fn take_over(storage: Storage, takeover: Takeover) -> Result<Self> {
         let file = takeover.file.clone();
-        let takeover::Taken { root, leader, reached } = takeover::take_over(&storage, takeover).await?;
-        let leadership = Leadership::new(leader, &storage, file);
+        let takeover::Taken { root, leader, roots, reached } =
+            takeover::take_over(&storage, takeover).await?;
+        let leadership = Leadership::new(leader, roots, &storage, file);
         leadership.remember(root.checkpoint()).await;
         let shared = Arc::new(Shared {
             ledger: Ledger::new(&storage, leadership, root, reached),

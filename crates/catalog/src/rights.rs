@@ -178,7 +178,7 @@ impl Acl {
 /// Every list that is not [`Acl::initial`]. JSON has no keys but strings, so it is stored as pairs.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<(Object, Acl)>", into = "Vec<(Object, Acl)>")]
-pub(crate) struct Acls(Arc<BTreeMap<Object, Acl>>);
+pub(crate) struct Acls(pub Arc<BTreeMap<Object, Acl>>);
 
 impl From<Vec<(Object, Acl)>> for Acls {
     fn from(pairs: Vec<(Object, Acl)>) -> Self {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::names::{already_exists, changed_meanwhile, missing_schema};
-use crate::rights::Acls;
+use crate::rights::{Acls, Object};
 use crate::sources::staging::Leftovers;
 use crate::stores::Sequence;
 use crate::succession::Vacancies;
@@ -43,7 +43,10 @@ pub(crate) struct Root {
     /// What earlier versions had instead of `sequence`: every other store's mark has reached this revision.
     #[serde(default)]
     pub marked_revision: u64,
-    pub schemas: BTreeMap<String, BTreeMap<String, Entry>>,
+    /// Only the stored form of a large root has this. Its `schemas` and `acls` then hold only what differs from the base.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base: Option<BaseReference>,
+    pub schemas: Schemas,
     pub values: BTreeMap<String, String>,
     #[serde(default)]
     pub acls: Acls,
@@ -57,6 +60,17 @@ pub(crate) struct Root {
     /// The paths of other tools' files for which a delete may be on its way. See [`crate::reused_names`].
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub being_deleted: BTreeSet<String>,
+}
+
+pub(crate) type Schemas = BTreeMap<String, BTreeMap<String, Entry>>;
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct BaseReference {
+    pub path: String,
+    /// The base's entries that are gone from the schemas that remain.
+    pub removed_entries: Vec<(String, String)>,
+    pub removed_acls: Vec<Object>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -108,6 +122,7 @@ impl Root {
             sequence: None,
             location: None,
             marked_revision: 0,
+            base: None,
             schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), BTreeMap::new())]),
             values: BTreeMap::new(),
             acls: Acls::default(),

@@ -2,15 +2,13 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use crossdock_commit::{Layout, Recovery, Slot};
 use crossdock_protocol::{Checkpoint, Error, Result};
 use crossdock_storage::wire::Restart;
 use crossdock_storage::{Storage, Version};
-use parking_lot::Mutex;
 
-use crate::checksum;
 use crate::root::Root;
+use crate::root_slot::{Damage, RootSlot};
 
 /// The root's path in each slot.
 const PATHS: [&str; 2] = ["catalog/root.json", "catalog/root-copy.json"];
@@ -20,14 +18,10 @@ const RECOVERY_PATH: &str = "catalog/recovery.json";
 
 pub(crate) type Stored = crossdock_commit::Stored<Root, Version>;
 pub(crate) type Survey = crossdock_commit::Survey<Root, Version>;
-type Decoded = (Bytes, Arc<Root>);
 
 pub(crate) struct RootStore {
     pub layout: Layout,
-    /// The store of each slot.
-    stores: Vec<Storage>,
-    /// What each slot held when it was last read. Every statement reads the root, and most find it unchanged.
-    decoded: Mutex<[Option<Decoded>; 2]>,
+    slots: Vec<RootSlot>,
 }
 
 impl RootStore {
@@ -37,7 +31,10 @@ impl RootStore {
             1 => Layout::OneStore,
             _ => Layout::Mirrored,
         };
-        Self { layout, stores: storage.each_store().take(2).collect(), decoded: Mutex::default() }
+        Self {
+            layout,
+            slots: storage.each_store().zip(PATHS).map(|(store, path)| RootSlot::new(store, path)).collect(),
+        }
     }
 
     /// `marks` are the commits that the stores' marks remembered just now.
@@ -80,70 +77,46 @@ impl RootStore {
         incarnation: Option<u64>,
         expected: Option<&Version>,
     ) -> Result<Version> {
-        let bytes = if root.incarnation == incarnation {
-            root.encode()
-        } else {
-            root.written_in(incarnation).encode()
-        };
-        let store = &self.stores[slot as usize];
-        match expected {
-            Some(version) => store.put_if_unchanged(PATHS[slot as usize], bytes?, version).await,
-            None => store.put_if_absent(PATHS[slot as usize], bytes?).await,
-        }
+        self.slots[slot as usize].write(root, incarnation, expected).await
     }
 
     /// Returns once the second store answers. A commit that found it away only after writing to the first
     /// would be left in doubt, and would hold up every read.
     pub async fn wait_for_second_store(&self) -> Result<()> {
-        let Some(second) = self.stores.get(1) else { return Ok(()) };
-        second.find(PATHS[1]).await.map(drop)
+        let Some(second) = self.slots.get(1) else { return Ok(()) };
+        second.store.find(PATHS[1]).await.map(drop)
     }
 
     /// Returns once the second store takes a write. One whose disk has gone read-only still answers.
     pub async fn wait_until_second_store_writes(&self) -> Result<()> {
-        let Some(second) = self.stores.get(1) else { return Ok(()) };
-        second.put(PROBE_PATH, "{}".into()).await
+        let Some(second) = self.slots.get(1) else { return Ok(()) };
+        second.store.put(PROBE_PATH, "{}".into()).await
     }
 
     /// A damaged recovery counts as none, and the operator's next one replaces it.
     pub async fn read_recovery(&self) -> Result<Option<Recovery>> {
-        let found = self.stores[0].get_versioned(RECOVERY_PATH).await?;
+        let found = self.slots[0].store.get_versioned(RECOVERY_PATH).await?;
         Ok(found.and_then(|(bytes, _)| serde_json::from_slice(&bytes).ok()))
     }
 
     pub async fn write_recovery(&self, recovery: &Recovery) -> Result<()> {
-        self.stores[0].put(RECOVERY_PATH, serde_json::json!(recovery).to_string().into()).await
+        self.slots[0].store.put(RECOVERY_PATH, serde_json::json!(recovery).to_string().into()).await
     }
 
     async fn read_with_damage(&self, slot: Slot) -> Result<(Stored, Option<Error>)> {
-        let Some(store) = self.stores.get(slot as usize) else { return Ok(Default::default()) };
-        let Some((bytes, version)) = store.get_versioned(PATHS[slot as usize]).await? else {
-            return Ok(Default::default());
-        };
+        let Some(slot) = self.slots.get(slot as usize) else { return Ok(Default::default()) };
+        let Some((root, version)) = slot.read().await? else { return Ok(Default::default()) };
         let stored =
             Stored { incarnation: version.incarnation(), version: Some(version), ..Stored::default() };
-        match self.decode(slot, &bytes) {
+        match root {
             Ok(root) => {
                 let is_moved = Restart::between(root.incarnation, stored.incarnation) != Restart::InPlace;
                 Ok((Stored { root: Some(root), is_moved, ..stored }, None))
             }
-            // A later version wrote it, and it must not be replaced.
-            Err(error) if checksum::proves_whole(bytes) => Err(error),
-            Err(error) => {
+            Err(Damage(error)) => {
                 tracing::warn!(%error, "a store holds a damaged root");
                 Ok((stored, Some(error)))
             }
         }
-    }
-
-    fn decode(&self, slot: Slot, bytes: &Bytes) -> Result<Arc<Root>> {
-        if let Some((last_bytes, root)) = &self.decoded.lock()[slot as usize]
-            && last_bytes == bytes
-        {
-            return Ok(root.clone());
-        }
-        let root = Arc::new(Root::decode(PATHS[slot as usize], bytes.clone())?);
-        self.decoded.lock()[slot as usize] = Some((bytes.clone(), root.clone()));
-        Ok(root)
     }
 }

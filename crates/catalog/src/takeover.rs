@@ -51,6 +51,7 @@ pub struct Takeover {
 pub(crate) struct Taken {
     pub root: Arc<Root>,
     pub leader: Leader<Root, Version>,
+    pub roots: RootStore,
     /// Every store's mark has reached this sequence.
     pub reached: Sequence,
 }
@@ -83,7 +84,8 @@ pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<T
             workers.is_none() || campaign.candidate.has_witness() || began.elapsed() > FIRST_WORKER_WAIT;
         match campaign.step(may_decide).await {
             Ok(Step::Won(root, leader)) => {
-                return Ok(Taken { reached: catch_up(storage, &root).await?, root, leader: *leader });
+                let reached = catch_up(storage, &root).await?;
+                return Ok(Taken { reached, root, leader: *leader, roots: campaign.roots });
             }
             Ok(Step::StartOver) => {
                 return Err(ErrorKind::StoreUnavailable.with("a store has restarted during the takeover"));

@@ -300,6 +300,11 @@ impl Coordinator {
         self.0.catalog.leadership().is_challenged()
     }
 
+    /// Whether checks of the epoch are slow or failing. No query should then start before its own has succeeded.
+    pub fn is_check_overdue(&self) -> bool {
+        self.0.tenure.is_overdue()
+    }
+
     /// Whether the epoch could not be confirmed, so that a successor may have changed anyone's rights.
     pub fn may_have_been_replaced(&self) -> bool {
         self.0.tenure.note_use();

@@ -33,6 +33,8 @@ pub(crate) struct Tenure {
     store_checks: SharedChecks,
     /// Whether somebody has stopped waiting for a check since the last that succeeded.
     is_in_doubt: AtomicBool,
+    /// Whether a check has been slow, or has failed, since the last that succeeded.
+    is_overdue: AtomicBool,
     /// When a statement last needed the catalog.
     last_used: watch::Sender<Instant>,
 }
@@ -62,7 +64,14 @@ impl SharedChecks {
 impl Tenure {
     pub(crate) fn new(catalog: Catalog, control: Arc<Control>) -> Self {
         let last_used = watch::Sender::new(Instant::now());
-        Self { catalog, control, store_checks: SharedChecks::default(), is_in_doubt: false.into(), last_used }
+        Self {
+            catalog,
+            control,
+            store_checks: SharedChecks::default(),
+            is_in_doubt: false.into(),
+            is_overdue: false.into(),
+            last_used,
+        }
     }
 
     /// This runs apart from the sweeper, which waits for the slowest of all stores and for its own deletions.
@@ -88,8 +97,15 @@ impl Tenure {
 
     /// Returns once a check that began after this call has succeeded.
     pub(crate) async fn confirm_now(&self) -> Result<()> {
-        let check = timeout_unpaused(STORE_PATIENCE, self.catalog.confirm_epoch()).await;
-        self.stop_if_deposed(check.ok_or_else(|| self.why_unconfirmed())?)?;
+        let mut check = std::pin::pin!(timeout_unpaused(STORE_PATIENCE, self.catalog.confirm_epoch()));
+        let in_time = tokio::time::timeout(DOUBT_TIMEOUT, &mut check).await;
+        self.is_overdue.fetch_or(!matches!(in_time, Ok(Some(Ok(())))), SeqCst);
+        let outcome = match in_time {
+            Ok(outcome) => outcome,
+            Err(_) => check.await,
+        };
+        self.stop_if_deposed(outcome.ok_or_else(|| self.why_unconfirmed())?)?;
+        self.is_overdue.store(false, SeqCst);
         self.is_in_doubt.store(false, SeqCst);
         Ok(())
     }
@@ -105,6 +121,10 @@ impl Tenure {
             _ => self.is_in_doubt.store(true, SeqCst),
         }
         Ok(())
+    }
+
+    pub(crate) fn is_overdue(&self) -> bool {
+        self.is_overdue.load(SeqCst)
     }
 
     pub(crate) fn is_in_doubt(&self) -> bool {

@@ -210,7 +210,12 @@ impl Database {
 pub(crate) const HIDDEN: &str = "<hidden while the catalog cannot be read>";
 
 /// `is_doubted` says that an administrator may have been dropped without our knowing.
-fn as_seen_by(user: &User, query: QueryStatus, is_doubted: bool) -> Option<QueryStatus> {
+fn as_seen_by(user: &User, mut query: QueryStatus, is_doubted: bool) -> Option<QueryStatus> {
+    // A query may have run beside a check that has not succeeded, and its error may quote a row.
+    if let Some(error) = query.error.as_mut().filter(|error| is_doubted && error.kind != ErrorKind::Cancelled)
+    {
+        *error = error.kind.with(HIDDEN);
+    }
     match user.role {
         Role::Administer if is_doubted && query.user_id != user.id => {
             let error = query.error.as_ref().map(|error| error.kind.with(HIDDEN));

@@ -11,6 +11,7 @@ mod column_names;
 mod copy;
 mod cursors;
 mod database;
+mod epoch;
 mod groups;
 mod pending_commits;
 mod pg_catalog;

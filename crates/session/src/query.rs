@@ -32,9 +32,6 @@ pub(crate) const MAX_TABLES: usize = 1000;
 /// One can be as large as the history of queries, and is charged to its reader only once it is made.
 static SYSTEM_TABLES_AT_ONCE: Semaphore = Semaphore::const_new(4);
 
-/// A statement that waits for the catalog for longer than this is listed as a query, and can be cancelled.
-const UNLISTED_WAIT: Duration = Duration::from_millis(250);
-
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
 #[derive(Default)]
@@ -72,10 +69,7 @@ impl Session {
     ) -> Result<Description> {
         self.database.users().refresh(&self.user)?;
         self.check_transaction(statement)?;
-        if statement.needs_the_catalog() && !self.is_batched(statement) {
-            self.confirm_epoch().await?;
-            *self.confirmed_arrivals.lock() = self.arrivals;
-        }
+        self.confirm_for_description(statement).await?;
         if statement.takes_a_snapshot() {
             self.catalog.check_changes_still_apply()?;
         }
@@ -191,54 +185,6 @@ impl Session {
         Ok((handle, deadline))
     }
 
-    /// `count` rises whenever more of the client's requests arrive. A check of the epoch serves all that had arrived when
-    /// it began, so a statement that is described and run in one round trip needs only one.
-    pub fn note_arrivals(&mut self, count: u64) {
-        self.arrivals = Some(count);
-    }
-
-    fn confirm_epoch(&self) -> BoxFuture<'_, Result<()>> {
-        let coordinator = self.database.coordinator();
-        let is_confirmed = self.arrivals.is_some() && *self.confirmed_arrivals.lock() == self.arrivals;
-        if is_confirmed { coordinator.settle() } else { coordinator.confirm_epoch() }
-    }
-
-    /// After its first, a batch of inserts only gathers rows for a commit, which is fenced by itself.
-    fn is_batched(&self, statement: &Statement) -> bool {
-        statement.inserts_only_values() && !self.ingestions.is_empty()
-    }
-
-    /// Makes sure that the catalog is current. Every statement passes here before it takes its snapshot.
-    pub(crate) async fn confirm_catalog(&self, statement: &Statement) -> Result<()> {
-        // The first statement of such a block takes the snapshot of them all.
-        let fixes_a_snapshot = self.is_in_repeatable_block() && !self.catalog.has_snapshot();
-        let coordinator = self.database.coordinator();
-        if !statement.needs_the_catalog() && !fixes_a_snapshot && !coordinator.is_challenged() {
-            return if statement.reads_a_table() {
-                coordinator.confirm_epoch_or_doubt().await
-            } else {
-                Ok(())
-            };
-        }
-        if self.is_batched(statement) {
-            return Ok(());
-        }
-        let epoch = self.confirm_epoch();
-        let mut confirm =
-            Box::pin(async { tokio::try_join!(self.wait_for_dated_commits(statement), epoch).map(drop) });
-        if let Ok(confirmed) = tokio::time::timeout(UNLISTED_WAIT, &mut confirm).await {
-            return confirmed;
-        }
-        let (handle, deadline) = self.begin_wait(statement)?;
-        handle.attend(confirm).await?;
-        // Nothing would notice a cancel of a query that the statement does not go on with.
-        if !statement.begins_with_a_query() {
-            return handle.succeed();
-        }
-        *self.early_query.lock() = Some((handle, deadline));
-        Ok(())
-    }
-
     /// If `work` has to wait, the statement can be seen and cancelled meanwhile.
     pub(crate) async fn wait_cancellably<T>(
         &self,
@@ -254,7 +200,7 @@ impl Session {
         handle.succeed().map(|()| outcome)
     }
 
-    fn begin_wait(&self, statement: &Statement) -> Result<(QueryHandle, Deadline)> {
+    pub(crate) fn begin_wait(&self, statement: &Statement) -> Result<(QueryHandle, Deadline)> {
         let (handle, deadline) = self.begin_query_of(&statement.text_while_waiting())?;
         if matches!(statement.parsed.kind, crossdock_sql::StatementKind::User { .. }) {
             handle.forget_when_ended();

@@ -242,12 +242,17 @@ impl Session {
             self.finish_ingestions().await?;
         }
         let outcome = async {
+            let mut check = None;
             if statement.takes_a_snapshot() {
-                self.confirm_catalog(statement).await?;
+                check = self.confirm_catalog(statement).await?;
                 self.take_snapshot()?;
             }
             entry.note_start_of(statement);
-            self.dispatch(&self.qualify(statement), parameters).await
+            let statement = self.qualify(statement);
+            match check {
+                Some(check) => self.dispatch_beside(check, &statement, parameters).await,
+                None => self.dispatch(&statement, parameters).await,
+            }
         };
         let outcome = outcome.await;
         self.release_snapshot();
@@ -257,7 +262,11 @@ impl Session {
         outcome
     }
 
-    async fn dispatch(&mut self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Outcome> {
+    pub(crate) async fn dispatch(
+        &mut self,
+        statement: &Statement,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome> {
         self.watch_tables_read_for_update(statement)?;
         match &statement.parsed.kind {
             _ if let Some((catalog, name)) = crate::tables::lake::attached_target(statement) => {

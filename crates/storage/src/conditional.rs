@@ -124,9 +124,21 @@ impl Storage {
 
     /// `None` if there is no such object.
     pub async fn get_versioned(&self, path: &str) -> Result<Option<(Bytes, Version)>> {
+        self.get_again(path, None).await
+    }
+
+    /// Like [`Self::get_versioned`], but the store sends no bytes if it still has the `known` version.
+    pub async fn get_again(
+        &self,
+        path: &str,
+        known: Option<&(Bytes, Version)>,
+    ) -> Result<Option<(Bytes, Version)>> {
         let (shard, location) = self.locate(path)?;
         let read = || async {
-            let object = match shard.objects.get(&location).await {
+            let if_none_match = known.and_then(|(_, version)| version.0.e_tag.clone());
+            let options = object_store::GetOptions { if_none_match, ..Default::default() };
+            let object = match shard.objects.get_opts(&location, options).await {
+                Err(object_store::Error::NotModified { .. }) if known.is_some() => return Ok(known.cloned()),
                 Err(object_store::Error::NotFound { .. }) => return Ok(None),
                 found => found?,
             };

@@ -12,6 +12,10 @@ pub enum Event<R, V> {
     Confirm {
         ticket: u64,
     },
+    /// Asks that this ticket's check begin without waiting for those that are under way.
+    Hurry {
+        ticket: u64,
+    },
     /// Asks to commit a root whose head came from [`crate::Leader::next_head`]. The previous proposal must have finished.
     Propose {
         root: Arc<R>,

@@ -1,6 +1,6 @@
 //! A coordinator that has taken over: events in, commands out.
 //!
-//! It runs at most one `check` of its epoch and one `write` of the root at a time.
+//! It runs a few `check`s of its epoch at a time, and one `write` of the root.
 
 mod check;
 mod messages;
@@ -71,6 +71,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         let open_fences = self.fence.open.len();
         match event {
             Event::Confirm { ticket } => self.ask_for_check(ticket),
+            Event::Hurry { ticket } => self.hurry(ticket),
             Event::Propose { root, is_visible } => self.propose(root, is_visible),
             Event::Read(Read { slot, check: Some(check) }, found) => self.note_read(slot, check, found),
             Event::Withdraw(root) => self.withdraw(root),

@@ -142,7 +142,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             (Slot::First, Ok(version), _) => self.read_copy(Write { version, ..write }, 1),
             (Slot::First, Err(failure), _) if write.failure.is_none() => {
                 self.write = Some(Write { failure: Some(failure), stage: Stage::Checking, ..write });
-                self.begin_check();
+                self.restart_checks();
             }
             (Slot::Second, Ok(_), _) => self.tell_workers(write),
             (Slot::Second, Err(error), Stage::Copying { tries })

@@ -211,6 +211,9 @@ impl World {
         if choice == 0 {
             term.reads.push((number, now));
             self.tell_leader(life, Event::Confirm { ticket: number });
+            if self.hurries {
+                self.tell_leader(life, Event::Hurry { ticket: number });
+            }
         } else if withdraws && let Some(head) = term.leader.withdrawal_head() {
             term.has_withdrawn = true;
             let root = term.shown.child(head, None);

@@ -21,11 +21,12 @@ fn seeds(usual_count: u64) -> Range<u64> {
     number("SEED").map_or(0..number("SEEDS").unwrap_or(usual_count), |seed| seed..seed + 1)
 }
 
-/// Each seed runs without resignations and with them.
+/// Each seed runs plainly, with resignations, and with overlapping checks too.
 fn worlds() -> impl Iterator<Item = (u64, World)> {
-    seeds(2000).flat_map(|seed| [(seed, false), (seed, true)]).map(|(seed, resigns)| {
+    seeds(2000).flat_map(|seed| (0..3).map(move |variant| (seed, variant))).map(|(seed, variant)| {
         let mut world = World::new(seed, None);
-        world.resigns = resigns;
+        world.resigns = variant >= 1;
+        world.hurries = variant == 2;
         (seed, world)
     })
 }

@@ -63,6 +63,8 @@ pub struct World {
     pub withdraws: bool,
     /// Whether leaders stop in good order too.
     pub resigns: bool,
+    /// Whether leaders run several checks at once.
+    pub hurries: bool,
     pub layout: Layout,
     /// The second store is always at position 1.
     pub stores: Vec<Store>,
@@ -95,6 +97,7 @@ impl World {
         let mut world = Self {
             defect,
             withdraws: false,
+            hurries: false,
             resigns: false,
             layout: if rng.random() { Layout::OneStore } else { Layout::Mirrored },
             stores: vec![Store::start(Some(Arc::new(root)), 1), Store::start(None, 2)],
