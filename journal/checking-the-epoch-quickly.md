@@ -1,0 +1,46 @@
+# Checking the epoch quickly
+
+**Decision.** Checks of the epoch overlap, ask only whether the root has changed, and run beside a plain query. A root that would pass
+256 KiB is stored as its differences from an immutable base.
+
+## The problem
+
+On S3 with a median of 30 ms, a read of one row took 95 ms with 18 tables and 452 ms with 9,450. A statement waited for the read of
+the root that was under way, then for its own, and only then ran. Each read also downloaded the whole catalog.
+
+## The check
+
+| Option | Verdict |
+|---|---|
+| Trust a lease for some time | Not built. A suspended machine's clock stands still |
+| Ask the workers instead of the store | Not built. On a bucket a successor does not fence them, and making it do so would make failovers wait |
+| A second, small object that holds the epoch | Not built. A takeover would be two writes, and a store that went back between them would not show it |
+| A conditional GET of the root | Chosen. The compare-and-swap trusts the same tag |
+| Several checks at once | Chosen, up to eight. Whichever ends first answers all who asked before it began, so traffic cuts S3's tail. A lone caller asks again after 40 ms |
+| Run the query beside the check | Chosen, for a query that changes nothing and fixes no snapshot for later ones |
+
+A caller first waits 1 ms to share the next check, so a near store is sent no more requests than before. At first checks also overlapped while the
+first store was away. That only piled up requests, so they now stop doing so after 400 ms.
+
+The gate is in the session, and not at the rows, because the names of a result's columns and a binder's error are answers too. A query that has run beside
+a failed check could still tell a dropped user something through `system.queries`. So errors' messages are hidden there while the epoch is in doubt, and no query
+starts early once a check has taken a second. What is left is the state and the counts of the queries that began in that second.
+
+A statement whose parameters' types must be inferred still waits for its check first, since its description is an answer.
+
+## The base
+
+| Option | Verdict |
+|---|---|
+| A tree of immutable objects | Not built. Every commit would be two writes in a row |
+| Objects among the tables' files | Not built. They could lie on a store that is away, and catching up needs the root first |
+| One base beside each copy of the root, and the changes in the root | Chosen. A small catalog is stored as before, and a commit is still one write |
+
+The commit that fills the root writes the whole base. Users, workers and the sweeper's list stay in the root. Creating 10,000 tables
+left 1 MB of that list there, because the sweeper looked at one folder at a time.
+
+## The simulation
+
+Each seed now also runs with overlapping checks. Of 12,000 seeds in six variants, one run failed, in a variant without them: seed 3289 with withdrawals.
+There the first store goes back to before a withdrawal, the second is emptied, and the operator runs `recover`, so the withdrawn write shows. The checker excuses that
+after a restore, but not after `recover`, which vouches for an old disk in the same way. No acknowledged write is lost.
