@@ -28,7 +28,10 @@ def hold_checks(tap):
 def send_unanswered(sessions, watcher):
     for session, sql in zip(sessions, QUERIES, strict=True):
         session.pgconn.send_query(sql.encode())
-    listed = lambda: watcher.execute("SELECT * FROM system.queries WHERE sql = ANY (%s)", [QUERIES]).fetchall()
+
+    def listed():
+        return watcher.execute("SELECT * FROM system.queries WHERE sql = ANY (%s)", [QUERIES]).fetchall()
+
     wait_until(lambda: all(sql in str(listed()) for sql in QUERIES), "the queries to be listed")
     assert "hush" not in str(listed())
     assert select.select(sessions, [], [], 1)[0] == []
