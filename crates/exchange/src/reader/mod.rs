@@ -3,9 +3,9 @@
 mod blocks;
 mod prefetch;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use blocks::Blocks;
+use crossdock_batch::{Batch, BatchStream, flattened};
 use crossdock_plan::{BATCH_ROWS, Batches, schema_of};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
@@ -17,9 +17,19 @@ use crate::source::Source;
 /// A batch ends at the first block that takes it past this, or close to `BATCH_ROWS`.
 const BATCH_BYTES: usize = 1 << 20;
 
-/// The rows of `source`, in order. Nothing is fetched before the first pull. Small blocks are joined into full
-/// batches, which share no memory with each other.
+/// Like [`read_encoded`], as flat arrays.
 pub fn read(source: Source, types: &[DataType], exchange: Exchange, resources: Resources) -> Batches {
+    flattened(read_encoded(source, types, exchange, resources))
+}
+
+/// The rows of `source`, in order. Nothing is fetched before the first pull. Small blocks are joined into full
+/// batches, which share only small dictionaries with each other.
+pub fn read_encoded(
+    source: Source,
+    types: &[DataType],
+    exchange: Exchange,
+    resources: Resources,
+) -> BatchStream {
     let mut reader = Some(Reader {
         blocks: Blocks::new(source, exchange, resources.clone()),
         decoder: Decoder::new(&schema_of(types.iter().cloned())),
@@ -41,7 +51,7 @@ struct Reader {
 }
 
 impl Reader {
-    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+    fn next_batch(&mut self) -> Result<Option<Batch>> {
         self.resources.check()?;
         let mut bytes = 0;
         while self.decoder.rows() < BATCH_ROWS * 7 / 8 && self.decoder.decoded_bytes() < BATCH_BYTES {
@@ -53,7 +63,7 @@ impl Reader {
             return Ok(None);
         }
         let batch = self.decoder.finish()?;
-        self.resources.record_input(batch.num_rows() as u64, bytes as u64);
+        self.resources.record_input(batch.rows() as u64, bytes as u64);
         Ok(Some(batch))
     }
 }

@@ -1,91 +1,101 @@
 //! Decides which rows of a chunk go into which block.
 
-use arrow::array::{AsArray, RecordBatch};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int64Type};
+use std::ops::Range;
+
+use arrow::datatypes::DataType;
 use bytes::Bytes;
-use crossdock_keys::{hash_columns, prefetch};
+use crossdock_batch::Batch;
 use crossdock_plan::{BATCH_ROWS, Partitioning};
 use crossdock_protocol::{ErrorKind, Result};
 
-use super::clustering::cluster;
+use super::clustering::{Clustering, MAX_SORTED_ROWS};
+use super::hashing::Hashing;
+use super::pages::Pages;
 use super::ranges::Ranges;
 use super::sample::Sampler;
 use crate::block::{EFFICIENT_ROWS, Encoder, Partitioner};
 
-/// No operator uses this seed, so the rows of one partition still spread over a hash table.
-const SEED: u64 = 0x6578_6368_616e_6765;
 /// A reader cannot make a batch smaller than a block.
 const MAX_BLOCK_BYTES: usize = 1 << 20;
-/// Rows are picked from a chunk at random, which gets slow once a column is far larger than the cache.
-const MAX_CHUNK_ROWS: usize = 1 << 20;
-const ROWS_IN_A_CACHE_LINE: usize = 16;
+/// A larger chunk leaves more to encode and send after the last row, when nothing overlaps with it.
+const USUAL_CHUNK_ROWS: usize = 1 << 20;
+/// With fewer rows, a block's headers and the choice of its encodings cost about as much as the rows. So a chunk for
+/// thousands of partitions is larger than usual, if memory allows.
+const MIN_USEFUL_BLOCK_ROWS: usize = 512;
+const USUAL_CHUNK_BYTES: usize = 64 << 20;
+const CHUNK_BYTES_FOR_EACH_PARTITION: usize = 32 << 10;
+const MAX_CHUNK_BYTES: usize = 256 << 20;
 
 /// What a segment needs to know about one block.
 pub struct Label {
     /// Zero unless the output is partitioned.
-    pub partition: u16,
+    pub partition: u32,
     pub rows: usize,
+}
+
+/// The blocks of one chunk.
+#[derive(Default)]
+pub struct Blocks {
+    pub bytes: Vec<u8>,
+    pub spans: Vec<Range<usize>>,
+    pub labels: Vec<Label>,
 }
 
 pub struct Router {
     rule: Rule,
     extents: usize,
+    pub chunk_limit_bytes: usize,
     rows: usize,
-    /// The chunk's row numbers, block after block.
-    order: Vec<u32>,
+    pages: Pages,
+    clustering: Clustering,
 }
 
 enum Rule {
     Whole,
-    Hash(Hashed),
+    Hash(Hashing),
     Sampled(Sampler),
-    /// The partition of each row of the chunk comes with it.
-    Range(Ranges, Vec<u16>),
-}
-
-struct Hashed {
-    columns: Vec<usize>,
-    count: usize,
-    /// Takes the place of hashing if the key is one integer.
-    partitioner: Option<Partitioner>,
-    hashes: Vec<u64>,
-    /// One for each row of the chunk: its key's quotient, or else some bits of its hash.
-    ranks: Vec<u64>,
-    /// One for each row of the chunk.
-    partitions: Vec<u16>,
+    Range(Ranges),
 }
 
 impl Router {
-    /// `seed` decides which rows a sample has.
-    pub fn new(partitioning: &Partitioning, types: &[DataType], seed: u64) -> Result<Self> {
+    /// `grant_bytes` is all the memory of the attempt. `seed` decides which rows a sample has.
+    pub fn new(
+        partitioning: &Partitioning,
+        types: &[DataType],
+        grant_bytes: usize,
+        seed: u64,
+    ) -> Result<Self> {
         let extents = partitioning.partitions().unwrap_or(1) as usize;
-        if !matches!(u16::try_from(extents), Ok(1..)) {
+        if !matches!(u32::try_from(extents), Ok(1..)) {
             return Err(ErrorKind::Internal.with(format!("cannot write {extents} partitions")));
         }
         let rule = match partitioning {
             Partitioning::Whole => Rule::Whole,
-            Partitioning::Hash { columns, count } => Rule::Hash(Hashed {
-                columns: columns.clone(),
-                count: extents,
-                partitioner: Partitioner::new(*count as u16)
-                    .filter(|_| matches!(columns[..], [key] if types[key].is_signed_integer())),
-                hashes: Vec::new(),
-                ranks: Vec::new(),
-                partitions: Vec::new(),
-            }),
+            Partitioning::Hash { columns, .. } => Rule::Hash(Hashing::new(columns, extents as u32, types)),
             Partitioning::Sampled { keys, size } => Rule::Sampled(Sampler::new(keys, *size, types, seed)?),
-            Partitioning::Range { keys, bounds } => {
-                Rule::Range(Ranges::new(keys, bounds, types)?, Vec::new())
-            }
+            Partitioning::Range { keys, bounds } => Rule::Range(Ranges::new(keys, bounds, types)?),
         };
-        Ok(Self { rule, extents, rows: 0, order: Vec::new() })
+        // Gathering and encoding a chunk can take about three times its size.
+        let chunk_limit_bytes = (extents * CHUNK_BYTES_FOR_EACH_PARTITION)
+            .clamp(USUAL_CHUNK_BYTES, MAX_CHUNK_BYTES)
+            .min(grant_bytes / 10);
+        // A value seldom takes more than a word of its record.
+        let chunk_rows =
+            (chunk_limit_bytes / (size_of::<u64>() * types.len().max(1))).min(chunk_rows_for(extents));
+        Ok(Self {
+            rule,
+            extents,
+            chunk_limit_bytes,
+            rows: 0,
+            pages: Pages::new(extents, chunk_rows),
+            clustering: Clustering::default(),
+        })
     }
 
-    /// The key column and its partitioner, if the partition of a block tells something about its keys.
+    /// See [`Hashing::invertible_key`].
     pub fn invertible_key(&self) -> Option<(usize, Partitioner)> {
         match &self.rule {
-            Rule::Hash(hashed) => hashed.partitioner.map(|partitioner| (hashed.columns[0], partitioner)),
+            Rule::Hash(hashing) => hashing.invertible_key(),
             _ => None,
         }
     }
@@ -95,61 +105,61 @@ impl Router {
         self.extents
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.rows == 0
+    /// The rows in the chunk.
+    pub fn rows(&self) -> usize {
+        self.rows
     }
 
-    pub fn has_full_chunk(&self) -> bool {
+    /// A chunk ends at the batch that takes it to this many rows, unless memory ends it sooner.
+    pub fn full_chunk_rows(&self) -> usize {
         match &self.rule {
-            Rule::Hash(_) | Rule::Range(..) => {
-                self.rows >= (self.extents * EFFICIENT_ROWS).min(MAX_CHUNK_ROWS)
-            }
-            Rule::Whole | Rule::Sampled(_) => self.rows >= BATCH_ROWS / 2,
+            Rule::Hash(_) | Rule::Range(_) => chunk_rows_for(self.extents),
+            Rule::Whole | Rule::Sampled(_) => BATCH_ROWS / 2,
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.rows.max(self.order.capacity()) * (size_of::<u32>() + size_of::<u16>() + size_of::<u64>())
+        self.pages.memory_bytes() + self.clustering.memory_bytes(self.rows)
     }
 
-    /// Takes note of rows that are about to join the chunk. There is at least one.
-    pub fn route(&mut self, batch: &RecordBatch) -> Result<()> {
+    /// Adds rows to the chunk. There is at least one, and `batch` has no selection.
+    pub fn route(&mut self, batch: &Batch, chunk: &mut Encoder) -> Result<()> {
+        let mut partitions = vec![0; batch.rows()];
+        let mut hashes = None;
         match &mut self.rule {
             Rule::Whole => {}
-            Rule::Hash(hashed) => hashed.route(batch)?,
-            Rule::Sampled(sampler) => sampler.add(batch)?,
-            Rule::Range(ranges, partitions) => ranges.route(batch, partitions)?,
+            Rule::Hash(hashing) => hashes = hashing.route(batch.stored_columns(), &mut partitions)?,
+            Rule::Sampled(sampler) => sampler.add(&batch.flatten()?)?,
+            Rule::Range(ranges) => partitions = ranges.route(&batch.flatten()?)?,
         }
-        self.rows += batch.num_rows();
-        Ok(())
+        self.rows += batch.rows();
+        chunk.place(batch.stored_columns(), hashes, &self.pages.assign(&partitions))
     }
 
-    /// Ends the chunk, whose rows take `decoded_bytes`, and returns each block's rows and its label. No block is empty.
-    pub fn cut(&mut self, decoded_bytes: usize, chunk: &mut Encoder) -> Result<(Vec<&[u32]>, Vec<Label>)> {
+    /// Encodes and empties the chunk, whose rows take `decoded_bytes`. No block is empty.
+    pub fn cut(&mut self, decoded_bytes: usize, chunk: &mut Encoder) -> Result<Blocks> {
         let rows = std::mem::take(&mut self.rows);
-        // Partitioning overwrites every number, and the other rules leave them in order.
-        self.order.truncate(rows);
-        self.order.extend(self.order.len() as u32..rows as u32);
-        let sizes = match &mut self.rule {
-            Rule::Whole | Rule::Sampled(_) => vec![rows],
-            Rule::Hash(hashed) => {
-                let sizes = sort_by_partition(&mut hashed.partitions, self.extents, &mut self.order);
-                cluster(&mut self.order, &sizes, &hashed.ranks, chunk)?;
-                hashed.ranks.clear();
-                sizes
-            }
-            Rule::Range(_, partitions) => sort_by_partition(partitions, self.extents, &mut self.order),
-        };
-        let most_rows = (MAX_BLOCK_BYTES * rows / decoded_bytes.max(1)).clamp(1, BATCH_ROWS);
-        let (mut blocks, mut labels, mut rest) = (Vec::new(), Vec::new(), self.order.as_slice());
-        for (partition, size) in sizes.into_iter().enumerate() {
-            for block in rest[..size].chunks(most_rows) {
-                blocks.push(block);
-                labels.push(Label { partition: partition as u16, rows: block.len() });
-            }
-            rest = &rest[size..];
+        let block_rows = (MAX_BLOCK_BYTES * rows / decoded_bytes.max(1)).clamp(1, BATCH_ROWS);
+        let chains = self.pages.finish();
+        chunk.prepare()?;
+        let mut blocks = Blocks { bytes: Vec::with_capacity(chunk.staged_bytes()), ..Blocks::default() };
+        if matches!(self.rule, Rule::Hash(_)) {
+            self.clustering.decide(&chains, rows, chunk)?;
         }
-        Ok((blocks, labels))
+        let mut slots = Vec::new();
+        for partition in 0..self.extents {
+            // These rows are read from memory once, and then sorted and encoded within the cache.
+            for window in even_parts(chains.rows(partition), MAX_SORTED_ROWS) {
+                chains.read(partition, window, &mut slots);
+                self.clustering.arrange(&mut slots, chunk);
+                for block in even_parts(slots.len(), block_rows) {
+                    blocks.labels.push(Label { partition: partition as u32, rows: block.len() });
+                    blocks.spans.push(chunk.write_block(&slots[block], &mut blocks.bytes)?);
+                }
+            }
+        }
+        chunk.clear();
+        Ok(blocks)
     }
 
     /// Empty unless the output is sampled.
@@ -161,58 +171,12 @@ impl Router {
     }
 }
 
-impl Hashed {
-    fn route(&mut self, batch: &RecordBatch) -> Result<()> {
-        if self.count == 1 || self.columns.is_empty() {
-            self.partitions.resize(self.partitions.len() + batch.num_rows(), 0);
-            self.ranks.resize(self.partitions.len(), 0);
-            return Ok(());
-        }
-        if let Some(partitioner) = self.partitioner {
-            return self.route_integers(batch, partitioner);
-        }
-        let keys: Vec<_> = self.columns.iter().map(|&column| batch.column(column).clone()).collect();
-        hash_columns(&keys, SEED, &mut self.hashes)?;
-        let count = self.count as u32;
-        let partition_of = |hash: &u64| (((hash >> 32) * u64::from(count)) >> 32) as u16;
-        self.partitions.extend(self.hashes.iter().map(partition_of));
-        self.ranks.extend(self.hashes.iter().map(|&hash| u64::from(hash as u32)));
-        Ok(())
-    }
-
-    fn route_integers(&mut self, batch: &RecordBatch, partitioner: Partitioner) -> Result<()> {
-        let keys = cast(batch.column(self.columns[0]), &DataType::Int64)?;
-        let start = self.partitions.len();
-        self.partitions.resize(start + keys.len(), 0);
-        self.ranks.resize(start + keys.len(), 0);
-        let (partitions, ranks) = (&mut self.partitions[start..], &mut self.ranks[start..]);
-        for ((partition, rank), &key) in
-            partitions.iter_mut().zip(&mut *ranks).zip(keys.as_primitive::<Int64Type>().values())
-        {
-            (*partition, *rank) = partitioner.split(key);
-        }
-        if let Some(nulls) = keys.nulls() {
-            // Nulls go with an arbitrary key.
-            let place = partitioner.split(-1);
-            (!nulls.inner()).set_indices().for_each(|row| (partitions[row], ranks[row]) = place);
-        }
-        Ok(())
-    }
+fn chunk_rows_for(partitions: usize) -> usize {
+    USUAL_CHUNK_ROWS.clamp(partitions * MIN_USEFUL_BLOCK_ROWS, partitions * EFFICIENT_ROWS)
 }
 
-/// A stable counting sort of the row numbers by partition. Returns each partition's size.
-fn sort_by_partition(partitions: &mut Vec<u16>, count: usize, order: &mut [u32]) -> Vec<usize> {
-    let mut sizes = vec![0; count];
-    partitions.iter().for_each(|&partition| sizes[usize::from(partition)] += 1);
-    let start = |total: &mut usize, size: &usize| Some(std::mem::replace(total, *total + size));
-    let mut next: Vec<usize> = sizes.iter().scan(0, start).collect();
-    for (row, &partition) in partitions.iter().enumerate() {
-        let next = &mut next[usize::from(partition)];
-        // The processor cannot follow hundreds of lists by it
-        prefetch(order, *next + ROWS_IN_A_CACHE_LINE);
-        order[*next] = row as u32;
-        *next += 1;
-    }
-    partitions.clear();
-    sizes
+/// Cuts `0..rows` into as few parts of up to `most_rows` as possible, all of about the same size.
+fn even_parts(rows: usize, most_rows: usize) -> impl Iterator<Item = Range<usize>> {
+    let parts = rows.div_ceil(most_rows);
+    (0..parts).map(move |part| part * rows / parts..(part + 1) * rows / parts)
 }

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
+use crossdock_batch::{Batch, Column};
 use crossdock_expression::aggregate::Accumulators;
-use crossdock_plan::{Aggregate, AggregatePhase, batch_of, schema_of};
+use crossdock_plan::{Aggregate, AggregatePhase, schema_of};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
@@ -14,9 +14,13 @@ use super::input::Chunk;
 use super::key_table::KeyTable;
 use super::memo::Memo;
 use crate::batch::{BATCH_BYTES, rows_within};
+use crate::buckets::MAX_KEYS;
 
 /// However little memory is free, this many groups are held, or else the query is refused.
 const MIN_GROUPS: usize = 2;
+
+/// A table with more rows than this in its average group is not expected to grow much further.
+const MOST_ROWS_FOR_EACH_NEW_GROUP: usize = 5;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Form {
@@ -35,6 +39,8 @@ pub(super) struct Groups {
     capacity: usize,
     /// How many it held before it was last emptied. Starting there saves growing step by step.
     last_len: usize,
+    /// How many rows it has taken since then.
+    rows: usize,
     empty_group_bytes: usize,
     memory: Reservation,
     /// The group of each row of the latest chunk.
@@ -69,6 +75,7 @@ impl Groups {
             state_schema,
             capacity: 0,
             last_len: 0,
+            rows: 0,
             empty_group_bytes,
             memory,
             row_groups,
@@ -101,11 +108,14 @@ impl Groups {
         // A quarter is left for states that grow, and for arrays that are copied as they do.
         let affordable =
             self.capacity + (self.memory.available() / 4 * 3).saturating_sub(held) / self.empty_group_bytes;
+        // Each step hashes every key again. So a table that is filling quickly takes longer steps, if memory is plentiful.
+        let is_filling_quickly = len * MOST_ROWS_FOR_EACH_NEW_GROUP > self.rows;
+        let growth = if is_filling_quickly && 8 * self.capacity < affordable { 4 } else { 2 };
         let capacity = (len + rows)
-            .max(2 * self.capacity)
+            .max(growth * self.capacity)
             .max(self.last_len + rows)
             .min(affordable)
-            .clamp(MIN_GROUPS, KeyTable::MAX_GROUPS);
+            .clamp(MIN_GROUPS, MAX_KEYS);
         if capacity > self.capacity + self.capacity / 8 {
             self.memory.resize(held + (capacity - self.capacity) * self.empty_group_bytes)?;
             self.capacity = capacity;
@@ -120,6 +130,7 @@ impl Groups {
     /// Adds the chunk's first rows, and returns how many. Zero means full.
     pub fn add_what_fits(&mut self, chunk: &Chunk) -> Result<usize> {
         let rows = self.make_room(chunk.rows)?;
+        self.rows += rows;
         match rows {
             0 => {}
             _ if rows == chunk.rows => self.add(chunk)?,
@@ -129,40 +140,29 @@ impl Groups {
     }
 
     fn add(&mut self, chunk: &Chunk) -> Result<()> {
-        match (&mut self.table, &chunk.build_rows) {
-            (Some(table), Some(build_rows)) => {
+        match &mut self.table {
+            Some(table) => {
                 let room_bytes = self.memory.available() / 4;
-                self.memo.find_or_add(table, &chunk.keys, build_rows, room_bytes, &mut self.row_groups)?;
+                self.memo.find_or_add(
+                    table,
+                    &chunk.keys,
+                    chunk.build_rows.as_ref(),
+                    room_bytes,
+                    &mut self.row_groups,
+                )?;
             }
-            (Some(table), None) => table.find_or_add(&chunk.keys, &mut self.row_groups)?,
-            (None, _) => self.row_groups.resize(chunk.rows, 0),
+            None => self.row_groups.resize(chunk.rows, 0),
         }
         self.accumulators.grow(self.len());
-        self.accumulate(chunk)
-    }
-
-    fn accumulate(&mut self, chunk: &Chunk) -> Result<()> {
-        self.accumulators.prefetch(&self.row_groups);
-        for (position, call) in chunk.calls.iter().enumerate() {
-            match chunk.holds_states {
-                true => self.accumulators.merge(position, &call.columns, &self.row_groups)?,
-                false => self.accumulators.update(
-                    position,
-                    &call.columns,
-                    &self.row_groups,
-                    call.filter.as_ref(),
-                )?,
-            }
-        }
-        Ok(())
+        self.accumulators.add(&chunk.calls, &self.row_groups)
     }
 
     /// Makes each row a group of its own, without looking at its key. There must be no groups.
-    pub fn states_of_rows(&mut self, chunk: &Chunk, schema: &SchemaRef) -> Result<RecordBatch> {
+    pub fn states_of_rows(&mut self, chunk: &Chunk, schema: &SchemaRef) -> Result<Batch> {
         self.row_groups.clear();
         self.row_groups.extend(0..chunk.rows as u32);
         self.accumulators.grow(chunk.rows);
-        self.accumulate(chunk)?;
+        self.accumulators.add(&chunk.calls, &self.row_groups)?;
         let batch = self.batch(chunk.keys.clone(), 0..chunk.rows, Form::States, schema);
         self.clear();
         batch
@@ -191,12 +191,7 @@ impl Groups {
     }
 
     /// The next batch of groups, from `position` on. After the last it forgets them all.
-    pub fn emit(
-        &mut self,
-        position: &mut usize,
-        form: Form,
-        schema: &SchemaRef,
-    ) -> Result<Option<RecordBatch>> {
+    pub fn emit(&mut self, position: &mut usize, form: Form, schema: &SchemaRef) -> Result<Option<Batch>> {
         let len = self.len();
         if *position == len {
             self.last_len = len;
@@ -217,18 +212,24 @@ impl Groups {
 
     fn batch(
         &mut self,
-        mut columns: Vec<ArrayRef>,
+        mut columns: Vec<Column>,
         groups: Range<usize>,
         form: Form,
         schema: &SchemaRef,
-    ) -> Result<RecordBatch> {
+    ) -> Result<Batch> {
         for call in 0..self.state_widths.len() {
-            match form {
-                Form::States => columns.extend(self.accumulators.states(call, groups.clone())?),
-                Form::Results => columns.push(self.accumulators.results(call, groups.clone())?),
+            let narrow = self.accumulators.narrow_state(call, groups.clone());
+            match (narrow.filter(|state| state.data_type() == schema.field(columns.len()).data_type()), form)
+            {
+                (Some(state), _) => columns.push(state),
+                (None, Form::States) => columns
+                    .extend(self.accumulators.states(call, groups.clone())?.into_iter().map(Column::Flat)),
+                (None, Form::Results) => {
+                    columns.push(self.accumulators.results(call, groups.clone())?.into())
+                }
             }
         }
-        batch_of(schema, columns, groups.len())
+        Ok(Batch::new(schema, columns, groups.len()))
     }
 
     fn clear(&mut self) {
@@ -237,6 +238,7 @@ impl Groups {
         self.accumulators.clear();
         self.accumulators.grow(self.len());
         self.capacity = 0;
+        self.rows = 0;
         self.memory.release();
     }
 

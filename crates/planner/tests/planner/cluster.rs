@@ -161,7 +161,7 @@ impl Tables {
             )
             .unwrap();
             for batch in self.execute(&task.fragment, task.sources, inputs) {
-                writer.write(&batch.unwrap()).unwrap();
+                writer.write(batch.unwrap()).unwrap();
             }
             let mut manifest = writer.finish().unwrap();
             // The planner divides work by producers. The rows are read from the store all the same.
@@ -223,7 +223,7 @@ impl Leaves for TaskLeaves {
             panic!("an exchange reads an output")
         };
         let rows = self.outputs.read(&selection, types);
-        Ok(from_flat(crossdock_exchange::keep_subdivision(rows, subdivision)))
+        Ok(crossdock_exchange::keep_subdivision(from_flat(rows), subdivision))
     }
 
     fn write(&self, _: Batches, _: &WriteTarget) -> Result<Batches> {
