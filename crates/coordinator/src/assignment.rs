@@ -33,7 +33,7 @@ impl Start {
         let Self { worker, attempt, cause, priority, .. } = self;
         let encoded = run.stage_mut(attempt.task.stage).encoded.clone();
         let stage = &encoded.stage;
-        let inline_bytes = run.attempt_started(attempt, stage);
+        let inline_bytes = run.attempt_started(attempt, worker, stage);
         let memory_bytes = run.usable_bytes(attempt, cause, self.memory_bytes);
         run.record.attempt_started(attempt, worker, cause, memory_bytes);
         if cause == AttemptCause::Recomputation {
@@ -42,9 +42,11 @@ impl Start {
 
         let mut news = run.stage_mut(stage.id).plan_for(worker, memory_bytes, self.homes);
         let mut inputs = Vec::new();
+        let mut inline_input_bytes = 0;
         for (input, partitions) in stage.reads(attempt.task.number) {
             let (winners, version) = run.stage_mut(input).log_for(worker);
             news.extend(winners);
+            inline_input_bytes += run.stage_mut(input).inline_bytes;
             let layout = scheduler.layout(input);
             let holdings = scheduler.holdings(input, layout.shards_of(partitions));
             inputs.push(Input { stage: input, version, layout, holdings });
@@ -62,7 +64,7 @@ impl Start {
             reports_sizes: reports_sizes(stage, attempt.task.number),
             priority,
         };
-        Outgoing::Start { news, assignment, stage: encoded }
+        Outgoing::Start { news, assignment, stage: encoded, inline_input_bytes }
     }
 }
 

@@ -12,7 +12,7 @@ use crossdock_link::{Listener, MAX_MESSAGE_BYTES, MAX_PARTS_UNDER_WAY, Receiver,
 use crossdock_protocol::messages::{
     Assignment, LEASE, Registration, Stores, ToCoordinator, ToWorker, Usage, Welcome,
 };
-use crossdock_protocol::{Checkpoint, ClusterId, Error, ErrorKind, Result, Secret, WorkerId};
+use crossdock_protocol::{AttemptId, Checkpoint, ClusterId, Error, ErrorKind, Result, Secret, WorkerId};
 use crossdock_resources::essential;
 use crossdock_scheduler::TICK;
 use futures::channel::mpsc::UnboundedSender;
@@ -54,6 +54,7 @@ pub(crate) enum Outgoing {
         news: Vec<ToWorker>,
         assignment: Assignment,
         stage: Arc<EncodedStage>,
+        inline_input_bytes: u64,
     },
 }
 
@@ -379,8 +380,12 @@ impl Host {
                     Outgoing::Messages(messages) => {
                         messages.into_iter().try_for_each(|message| queue.push(message))
                     }
-                    Outgoing::Start { news, assignment, stage } => {
-                        let start = self.fill_in(worker, assignment, &stage);
+                    Outgoing::Start { news, assignment, stage, inline_input_bytes } => {
+                        let attempt = assignment.attempt;
+                        let filled = stage.fill_in(assignment, inline_input_bytes);
+                        let start = filled
+                            .map(ToWorker::Start)
+                            .map_err(|error| self.fail_unsent(worker, attempt, error));
                         news.into_iter().chain(start).try_for_each(|message| queue.push(message))
                     }
                 };
@@ -397,11 +402,8 @@ impl Host {
     }
 
     /// A task that cannot be sent fails as if it had run.
-    fn fill_in(&self, worker: WorkerId, assignment: Assignment, stage: &EncodedStage) -> Option<ToWorker> {
-        let attempt = assignment.attempt;
-        let fail =
-            |error| self.control.finish(worker, attempt, Err(error), Usage::default(), Vec::new(), None);
-        stage.fill_in(assignment).map(ToWorker::Start).map_err(fail).ok()
+    fn fail_unsent(&self, worker: WorkerId, attempt: AttemptId, error: Error) {
+        self.control.finish(worker, attempt, Err(error), Usage::default(), Vec::new(), None);
     }
 }
 

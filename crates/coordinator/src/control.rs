@@ -155,7 +155,7 @@ impl Control {
             spooled_bytes,
             stalled,
             kept_stages,
-            mut known_stages,
+            known_stages,
         } = heartbeat;
         self.storage.add_suspects(suspect_files);
         let reaches_stores = !self.storage.is_cut_off(&unreachable_stores);
@@ -185,10 +185,7 @@ impl Control {
         if !stages.is_empty() {
             state.send(worker, Outgoing::Message(ToWorker::Discard { stages }));
         }
-        known_stages.retain(|stage| !state.runs.contains_key(&stage.query));
-        if !known_stages.is_empty() {
-            state.send(worker, Outgoing::Message(ToWorker::Forget { stages: known_stages }));
-        }
+        state.send_forgets(worker, known_stages);
         for (attempt, bytes) in spooled_bytes {
             state.change_run(attempt.query(), |run| run.attempt_spooled(attempt, bytes));
             self.enforce_limits(state, attempt.query());
@@ -470,6 +467,23 @@ impl State {
             return;
         };
         self.send(worker, Outgoing::Messages(news.into_iter().chain([message(version)]).collect()));
+    }
+
+    /// Each query gets a message of its own, which keeps its place among that query's other messages.
+    fn send_forgets(&mut self, worker: WorkerId, mut known: Vec<StageId>) {
+        known.retain(|&stage| {
+            let is_idle = |run: &mut Run| !run.is_stopped() && run.stage_mut(stage).take_back_if_idle(worker);
+            self.runs.get_mut(&stage.query).is_none_or(is_idle)
+        });
+        if known.is_empty() {
+            return;
+        }
+        known.sort_unstable();
+        let by_query = known.chunk_by(|stage, next| stage.query == next.query);
+        self.send(
+            worker,
+            Outgoing::Messages(by_query.map(|stages| ToWorker::Forget { stages: stages.to_vec() }).collect()),
+        );
     }
 
     fn announce_saved(&mut self, stage: StageId, winners: &WinnerSet) {

@@ -56,6 +56,7 @@ pub(crate) struct Run {
 /// What a running attempt has spooled, what it may yet send inline, what memory it may use, and its seed.
 #[derive(Clone, Copy, Default)]
 struct Running {
+    worker: Option<WorkerId>,
     memory_bytes: u64,
     spooled_bytes: u64,
     inline_bytes: u64,
@@ -184,7 +185,7 @@ impl Run {
     }
 
     /// Returns how much of the attempt's output may ride in its report.
-    pub(crate) fn attempt_started(&mut self, attempt: AttemptId, stage: &Stage) -> u32 {
+    pub(crate) fn attempt_started(&mut self, attempt: AttemptId, worker: WorkerId, stage: &Stage) -> u32 {
         let tasks = stage.task_count();
         let (least, most) = INLINE_TASK_BYTES;
         let in_stage = match stage.output {
@@ -198,9 +199,21 @@ impl Run {
             in_all if in_all < INLINE_QUERY_BYTES.1 => usual.min(least),
             _ => 0,
         };
-        self.running.insert(attempt, Running { inline_bytes: inline_bytes.into(), ..Running::default() });
+        self.running.insert(
+            attempt,
+            Running { worker: Some(worker), inline_bytes: inline_bytes.into(), ..Running::default() },
+        );
         self.running_inline_bytes += u64::from(inline_bytes);
+        self.count_user(stage.id, worker, |users| *users += 1);
         inline_bytes
+    }
+
+    /// Changes a worker's count of attempts that use a stage, and likewise for each of the stage's inputs.
+    fn count_user(&mut self, id: StageId, worker: WorkerId, change: fn(&mut u32)) {
+        let stage = self.stage_mut(id).encoded.stage.clone();
+        for &used in stage.inputs.iter().chain([&id]) {
+            change(self.stage_mut(used).users_on(worker));
+        }
     }
 
     pub(crate) fn attempt_spooled(&mut self, attempt: AttemptId, bytes: u64) {
@@ -226,6 +239,9 @@ impl Run {
         let ended = self.running.remove(&attempt).unwrap_or_default();
         self.running_spooled_bytes -= ended.spooled_bytes;
         self.running_inline_bytes -= ended.inline_bytes;
+        if let Some(worker) = ended.worker {
+            self.count_user(attempt.task.stage, worker, |users| *users -= 1);
+        }
         let Some(stage) = self.stages.get_mut(&attempt.task.stage.number) else { return };
         let Some(manifest) = winner else { return };
         stage.winning_bytes.insert(attempt.task.number, ended.memory_bytes);

@@ -46,7 +46,6 @@ impl SendQueue {
         }
         let must_follow = |earlier: &Waiting| match message {
             ToWorker::Stop { attempt } => earlier.starts == Some(attempt),
-            ToWorker::Forget { .. } => true,
             _ => query.is_some() && earlier.query == query,
         };
         match self.waiting.iter().rposition(must_follow) {
@@ -79,6 +78,7 @@ fn query_of(message: &ToWorker) -> Option<QueryId> {
         | ToWorker::Winners { stage, .. }
         | ToWorker::Saved { stage, .. } => Some(stage.query),
         ToWorker::Start(assignment) => Some(assignment.attempt.query()),
+        ToWorker::Forget { stages } => stages.first().map(|stage| stage.query),
         ToWorker::Copy(order) => Some(order.input.stage.query),
         _ => None,
     }

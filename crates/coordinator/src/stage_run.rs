@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use crossdock_protocol::messages::ToWorker;
 use crossdock_protocol::{AttemptId, Manifest, Winner, WorkerId};
 
@@ -14,6 +15,10 @@ use crate::stage_plan::EncodedStage;
 
 /// One message has at most this many entries of a log.
 const WINNERS_PER_MESSAGE: usize = 16_384;
+
+/// No grant covers what a worker keeps between attempts, and a thousand queries may be open. So a worker that
+/// is not using a stage drops its plan and its inline outputs, if they take more than this.
+const MAX_IDLE_BYTES: usize = 16 << 10;
 
 pub(crate) struct StageRun {
     pub(crate) encoded: Arc<EncodedStage>,
@@ -50,6 +55,10 @@ struct Told {
     has_plan: bool,
     homes: Arc<[WorkerId]>,
     version: usize,
+    /// The size of the plan and the inline outputs.
+    bytes: usize,
+    /// Its running attempts that belong to the stage or read it.
+    users: u32,
 }
 
 impl StageRun {
@@ -117,6 +126,7 @@ impl StageRun {
             && let Some(plan) = self.encoded.plan_within(grant_bytes)
         {
             told.has_plan = true;
+            told.bytes += plan.len();
             messages.push(ToWorker::Plan { stage, plan });
         }
         if !Arc::ptr_eq(&told.homes, &homes) && told.homes != homes {
@@ -130,7 +140,13 @@ impl StageRun {
     /// Returns the entries of the log that a worker lacks, which the caller must send, and the log's version.
     pub(crate) fn log_for(&mut self, worker: WorkerId) -> (Vec<ToWorker>, u32) {
         let stage = self.encoded.stage.id;
-        let known = std::mem::replace(&mut self.told.entry(worker).or_default().version, self.log.len());
+        let told = self.told.entry(worker).or_default();
+        let known = std::mem::replace(&mut told.version, self.log.len());
+        told.bytes += self.log[known..]
+            .iter()
+            .flat_map(|winner| &winner.location.inline)
+            .map(Bytes::len)
+            .sum::<usize>();
         let firsts = (known as u32..).step_by(WINNERS_PER_MESSAGE);
         let message = |(winners, first): (&[Winner], u32)| ToWorker::Winners {
             stage,
@@ -139,6 +155,20 @@ impl StageRun {
         };
         let news = self.log[known..].chunks(WINNERS_PER_MESSAGE).zip(firsts).map(message).collect();
         (news, self.log.len() as u32)
+    }
+
+    pub(crate) fn users_on(&mut self, worker: WorkerId) -> &mut u32 {
+        &mut self.told.entry(worker).or_default().users
+    }
+
+    /// Returns whether the worker should forget the stage. It is then sent everything afresh if it needs it again.
+    pub(crate) fn take_back_if_idle(&mut self, worker: WorkerId) -> bool {
+        let is_idle =
+            self.told.get(&worker).is_some_and(|told| told.users == 0 && told.bytes > MAX_IDLE_BYTES);
+        if is_idle {
+            self.told.remove(&worker);
+        }
+        is_idle
     }
 }
 

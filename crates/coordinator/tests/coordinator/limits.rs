@@ -1,7 +1,8 @@
 //! Everything that clients and workers can make the coordinator hold is bounded.
 
 use crossdock_coordinator::{Floor, Limits, Pinned, QueryState, Tuning};
-use crossdock_plan::{Query, Relation, Rows, batch_of, schema_of};
+use crossdock_plan::{Expression, Query, Relation, Rows, batch_of, schema_of};
+use crossdock_protocol::messages::{ToCoordinator, ToWorker};
 use crossdock_protocol::{ErrorKind, UserId};
 use crossdock_resources::spawn;
 use futures::StreamExt;
@@ -98,4 +99,33 @@ async fn a_users_floor_goes_with_their_first_query_that_has_none() {
         }
         assert_eq!(served.contains(&clients[2].0), is_reset);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_keeps_a_large_plan_only_while_it_uses_it() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    let number = Expression::column(0, arrow::datatypes::DataType::Int64);
+    let columns = vec![
+        number,
+        Expression::literal(datafusion_common::ScalarValue::Utf8View(Some("x".repeat(100_000)))),
+    ];
+    let (query, client) = rig.run(Relation::Project { input: Box::new(series(3)), columns });
+    let ToCoordinator::Heartbeat(mut knowing) = heartbeat(Vec::new()) else { unreachable!() };
+    knowing.known_stages = vec![query.id().stage(1)];
+
+    // Only the heartbeat that follows a failure finds the plan unused, and the retry may come before it.
+    let mut assignment = worker.assignment().await;
+    worker.send(ToCoordinator::Heartbeat(knowing.clone())).await;
+    loop {
+        worker.report(assignment.attempt, Err(ErrorKind::StoreUnavailable.with("a hiccup"))).await;
+        worker.send(ToCoordinator::Heartbeat(knowing.clone())).await;
+        match worker.order().await {
+            Some(ToWorker::Start(retry)) => assignment = retry,
+            Some(ToWorker::Forget { .. }) => break,
+            other => panic!("unexpected {other:?}"),
+        }
+    }
+    let _serving = worker.serve();
+    assert_eq!(client.await.unwrap().unwrap(), [0, 1, 2]);
 }

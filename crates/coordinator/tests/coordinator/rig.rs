@@ -194,6 +194,11 @@ impl Known {
                 log.extend(winners);
             }
             ToWorker::Homes { .. } => {}
+            ToWorker::Forget { ref stages } => {
+                self.plans.retain(|stage, _| !stages.contains(stage));
+                self.logs.retain(|stage, _| !stages.contains(stage));
+                return Some(message);
+            }
             order => return Some(order),
         }
         None

@@ -23,7 +23,7 @@ impl Ranges {
         })
     }
 
-    /// Appends the partition of each row.
+    /// Returns the partition of each row.
     pub fn route(&self, batch: &RecordBatch) -> Result<Vec<u32>> {
         let keys = self.encoder.encode(batch.columns())?;
         Ok(keys.iter().map(|key| self.bounds_up_to(key.data()) as u32).collect())
