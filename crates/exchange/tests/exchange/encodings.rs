@@ -23,16 +23,26 @@ fn write_encoded(
     partitioning: &Partitioning,
     memory: usize,
     mut encode: impl FnMut(&RecordBatch) -> Batch,
-) -> (Manifest, Storage) {
+) -> (Written, Storage) {
+    let partitions = partitioning.partitions().unwrap_or(1);
     let storage = Storage::in_memory();
     let exchange = Exchange::new(storage.clone());
     let resources = Resources::standalone(memory);
-    let mut writer =
-        Writer::new(attempt(0), &types(rows), partitioning, Destination::store(0, partitions), exchange, resources).unwrap();
+    let mut writer = Writer::new(
+        attempt(0),
+        &types(rows),
+        partitioning,
+        Destination::store(0, partitions),
+        exchange,
+        resources,
+    )
+    .unwrap();
     for start in (0..rows.num_rows()).step_by(PART_ROWS) {
         writer.write(encode(&rows.slice(start, PART_ROWS))).unwrap();
     }
-    (writer.finish().unwrap(), storage)
+    let manifest = writer.finish().unwrap();
+    let winner = Winner::new(attempt(0), manifest.location.clone());
+    (Written { manifest, winner, layout: Layout { partitions, shards: 1 } }, storage)
 }
 
 /// Puts the rows' numbers in front of `columns`.
@@ -125,8 +135,7 @@ fn the_reader_leaves_columns_encoded_and_shares_a_dictionary_among_batches() {
     let rows = numbered(vec![Arc::new(prices), strings(2), strings(0)]);
     let (manifest, storage) = write_encoded(&rows, &Partitioning::Whole, ROOMY, |part| part.into());
     let resources = Resources::standalone(ROOMY);
-    let batches =
-        read_encoded(manifest.whole(), &types(&rows), Exchange::new(storage), resources);
+    let batches = read_encoded(manifest.whole(), &types(&rows), Exchange::new(storage), resources);
     let mut dictionaries = Vec::new();
     let mut flat = Vec::new();
     for batch in batches.map(Result::unwrap) {
