@@ -23,7 +23,8 @@ fn write_encoded(
     partitioning: &Partitioning,
     memory: usize,
     mut encode: impl FnMut(&RecordBatch) -> Batch,
-) -> (Manifest, Storage) {
+) -> (Written, Storage) {
+    let partitions = partitioning.partitions().unwrap_or(1);
     let storage = Storage::in_memory();
     let exchange = Exchange::new(storage.clone());
     let resources = Resources::standalone(memory);
@@ -39,7 +40,9 @@ fn write_encoded(
     for start in (0..rows.num_rows()).step_by(PART_ROWS) {
         writer.write(encode(&rows.slice(start, PART_ROWS))).unwrap();
     }
-    (writer.finish().unwrap(), storage)
+    let manifest = writer.finish().unwrap();
+    let winner = Winner::new(attempt(0), manifest.location.clone());
+    (Written { manifest, winner, layout: Layout { partitions, shards: 1 } }, storage)
 }
 
 /// Puts the rows' numbers in front of `columns`.
