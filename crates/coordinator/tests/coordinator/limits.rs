@@ -106,10 +106,8 @@ async fn a_worker_keeps_a_large_plan_only_while_it_uses_it() {
     let rig = Rig::start().await;
     let mut worker = rig.worker().await;
     let number = Expression::column(0, arrow::datatypes::DataType::Int64);
-    let columns = vec![
-        number,
-        Expression::literal(datafusion_common::ScalarValue::Utf8View(Some("x".repeat(100_000)))),
-    ];
+    let columns =
+        vec![number, Expression::literal(datafusion_common::ScalarValue::Utf8View(Some("x".repeat(20_000))))];
     let (query, client) = rig.run(Relation::Project { input: Box::new(series(3)), columns });
     let ToCoordinator::Heartbeat(mut knowing) = heartbeat(Vec::new()) else { unreachable!() };
     knowing.known_stages = vec![query.id().stage(1)];

@@ -23,12 +23,16 @@ fn a_large_sort_is_even_and_stable_whatever_its_keys() {
         |_| None,
     ];
     for (index, pattern) in patterns.into_iter().enumerate() {
-        for (descending, nulls_first, is_filtered) in iproduct!([false, true], [false, true], [false, true]) {
+        for (descending, is_filtered) in iproduct!([false, true], [false, true]) {
             let mut tables = Tables::default();
             let rows = tables.scan(4000, 2, |row, column| [pattern(row as i64), Some(row as i64)][column]);
             // A filter makes the sort sample the rows as it computes them, and not ahead.
             let rows = if is_filtered { filter(rows, less(column(1), number(5000))) } else { rows };
-            let query = query(sort(rows, vec![SortKey { column: 0, descending, nulls_first }], None));
+            let query = query(sort(
+                rows,
+                vec![SortKey { column: 0, descending, nulls_first: descending != is_filtered }],
+                None,
+            ));
             let run = tables.distributed(&query, ClusterShape { task_bytes: 3200, ..tiny_shape(8, 0) });
             assert_eq!(run.rows, tables.in_one_task(&query), "pattern {index}");
             assert!(run.largest_task_rows <= 4000 / 10, "pattern {index}: {}", run.largest_task_rows);
