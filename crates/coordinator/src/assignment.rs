@@ -46,7 +46,8 @@ impl Start {
             let (winners, version) = run.stage_mut(input).log_for(worker);
             news.extend(winners);
             let layout = scheduler.layout(input);
-            let holdings = scheduler.holdings(input, layout.shards_of(partitions));
+            let producers = || stage.producers_read(attempt.task.number, input);
+            let holdings = scheduler.holdings(input, layout.shards_of(partitions), producers);
             inputs.push(Input { stage: input, version, layout, holdings });
         }
         let assignment = Assignment {

@@ -45,6 +45,17 @@ impl Stage {
         reads
     }
 
+    /// Returns a range that has all the tasks of `input` whose output a task reads.
+    pub fn producers_read(&self, number: u32, input: StageId) -> Range<u32> {
+        let outputs = self.leaves.keys().filter_map(|id| Some((id, self.output_read_by(*id)?)));
+        outputs
+            .filter(|(_, output)| output.stage == input)
+            .flat_map(|(id, output)| selection(output, self.portions[number as usize].get(id)).producers)
+            .map(|producers| producers.tasks)
+            .reduce(|all, more| all.start.min(more.start)..all.end.max(more.end))
+            .unwrap_or_default()
+    }
+
     /// Returns the largest part of a task's input, if that lies on one worker.
     pub fn near(&self, number: u32) -> Option<Near> {
         let slices = self.portions[number as usize].iter();

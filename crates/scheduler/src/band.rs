@@ -11,6 +11,10 @@ use crate::WorkerSpec;
 use crate::pool::Pool;
 use crate::worker::Reach;
 
+/// Every reader is sent its shard's objects. One whose set of winners takes more than this is said to have all that
+/// lie between its first and its last, and its own index says which it really has.
+const MAX_EXACT_BYTES: usize = 512;
+
 /// A run of shards that are all held alike. Every set in it is of positions in the stage's log.
 #[derive(Clone, Default)]
 pub(crate) struct Band {
@@ -119,7 +123,14 @@ impl Band {
     }
 
     pub(crate) fn add_object(&mut self, id: u64, winners: &WinnerSet) {
-        self.objects.push((id, winners.clone()));
+        let mut listed = winners.clone();
+        if let Some((first, last)) = winners.min().zip(winners.max())
+            && winners.serialized_size() > MAX_EXACT_BYTES
+        {
+            listed.insert_range(first..=last);
+            listed.optimize();
+        }
+        self.objects.push((id, listed));
         self.saved |= &**winners;
         self.saved.optimize();
     }
@@ -158,18 +169,28 @@ impl Band {
         cover
     }
 
-    /// Workers come before objects, and sound workers before failing ones.
     pub(crate) fn holdings(&self, pool: &Pool) -> impl Iterator<Item = Holding> {
+        self.workers(pool).chain(self.objects_where(|_| true))
+    }
+
+    /// Sound workers come before failing ones.
+    pub(crate) fn workers(&self, pool: &Pool) -> impl Iterator<Item = Holding> {
         let listed = self.held.iter().filter(|(_, held)| held.is_listed);
         let connected = listed.filter_map(|(&id, held)| Some((pool.get(id)?.reach, id, &held.winners)));
-        let workers = connected
+        connected
             .sorted_by_key(|&(reach, ..)| reach)
-            .map(|(_, id, winners)| (Holder::Worker(id), winners));
-        let objects = self.objects.iter().map(|(id, winners)| (Holder::Object(*id), winners));
-        workers.chain(objects).map(|(holder, winners)| Holding {
-            holder,
-            shards: self.shards.clone(),
-            winners: winners.clone(),
-        })
+            .map(|(_, id, winners)| self.holding(Holder::Worker(id), winners))
+    }
+
+    pub(crate) fn objects_where(
+        &self,
+        is_wanted: impl Fn(&RoaringBitmap) -> bool,
+    ) -> impl Iterator<Item = Holding> {
+        let wanted = self.objects.iter().filter(move |(_, winners)| is_wanted(winners));
+        wanted.map(|(id, winners)| self.holding(Holder::Object(*id), winners))
+    }
+
+    fn holding(&self, holder: Holder, winners: &WinnerSet) -> Holding {
+        Holding { holder, shards: self.shards.clone(), winners: winners.clone() }
     }
 }

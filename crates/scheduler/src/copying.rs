@@ -102,10 +102,7 @@ impl Scheduler {
         let winners = WinnerSet::from(&*job.transfer.winners & &stage.ledger.unstored);
         let target = job.target_for(worker);
         let shards = stage.ledger.shards_of(&job.transfer.span);
-        let mut sources = stage.ledger.holdings(shards.clone(), &self.pool);
-        // An exact test for common winners would take most of the time that a large repair costs.
-        sources
-            .retain(|source| source.winners.min() <= winners.max() && winners.min() <= source.winners.max());
+        let sources = stage.ledger.sources(&job.transfer.span, &winners, &self.pool);
         self.last_copy_number += 1;
         let transfer = Transfer { winners: winners.clone(), target, ..job.transfer.clone() };
         let order = Order { id: self.last_copy_number, job: id, transfer };

@@ -15,6 +15,11 @@ use crate::worker::{Reach, Worker};
 const ORDER_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_DOUBLINGS: usize = 3;
 
+/// Thousands of jobs may need a substitute at once. Each looks at the holders of its first few winners, up to this
+/// many of them, and at as many other workers.
+const SAMPLED_WINNERS: usize = 4;
+const CANDIDATES: usize = 32;
+
 pub(crate) struct Job {
     pub(crate) transfer: Transfer,
     pub(crate) progress: Progress,
@@ -108,7 +113,8 @@ impl Job {
         {
             return Some(usual.spec.id);
         }
-        let holders = ledger.holders_of(&self.transfer.winners, ledger.shards_of(&self.transfer.span));
+        let sample = self.transfer.winners.iter().take(SAMPLED_WINNERS).collect();
+        let holders = ledger.holders_of(&sample, ledger.shards_of(&self.transfer.span));
         // An isolated worker misses whatever it does not hold itself.
         let distance = |worker: &Worker| match (holders.contains(&worker.spec.id), worker.reach) {
             _ if Some(worker.spec.id) == self.transfer.first_choice => 0,
@@ -120,8 +126,20 @@ impl Job {
         let rank = |worker: &&Worker| {
             let tries = self.tried.iter().filter(|&&id| id == worker.spec.id).count();
             let has_missed = self.missed_on == Some(worker.spec.machine);
-            (worker.orders.is_stuck(now), tries, has_missed, distance(worker), worker.orders.load())
+            (
+                worker.orders.is_stuck(now),
+                tries,
+                has_missed,
+                distance(worker),
+                worker.orders.load(),
+                worker.spec.id,
+            )
         };
-        pool.iter().filter(is_able).min_by_key(rank).map(|worker| worker.spec.id)
+        let nearest = holders.iter().filter_map(|&id| pool.get(id)).take(CANDIDATES);
+        let others = pool
+            .iter_from(id.number + self.tried.len() as u64)
+            .filter(|worker| worker.can_upload())
+            .take(CANDIDATES);
+        nearest.chain(others).filter(is_able).min_by_key(rank).map(|worker| worker.spec.id)
     }
 }

@@ -243,9 +243,13 @@ impl Ledger {
     }
 
     /// The bands that have any of `shards`, that of the whole rows among them.
-    pub(crate) fn bands_over(&self, shards: Range<u32>) -> impl Iterator<Item = &Band> {
+    fn bands_over(&self, shards: Range<u32>) -> impl Iterator<Item = &Band> {
+        self.scattered_bands(shards).chain([&self.whole])
+    }
+
+    fn scattered_bands(&self, shards: Range<u32>) -> impl Iterator<Item = &Band> {
         let first = self.bands.range(..=shards.start).next_back().map_or(0, |(&first, _)| first);
-        self.bands.range(first..shards.end).map(|(_, band)| band).chain([&self.whole])
+        self.bands.range(first..shards.end).map(|(_, band)| band)
     }
 
     pub(crate) fn band_count(&self) -> u64 {
@@ -288,8 +292,36 @@ impl Ledger {
         self.unreadable.remove(position);
     }
 
-    pub(crate) fn holdings(&self, shards: Range<u32>, pool: &Pool) -> Vec<Holding> {
-        self.bands_over(shards).flat_map(|band| band.holdings(pool)).collect()
+    pub(crate) fn has_whole_objects(&self) -> bool {
+        !self.whole.objects.is_empty()
+    }
+
+    /// Leaves out the objects of whole rows that have none of `winners`, if those are given.
+    pub(crate) fn holdings(
+        &self,
+        shards: Range<u32>,
+        winners: Option<&RoaringBitmap>,
+        pool: &Pool,
+    ) -> Vec<Holding> {
+        let scattered = self.scattered_bands(shards).flat_map(|band| band.holdings(pool));
+        let is_wanted = |held: &RoaringBitmap| winners.is_none_or(|winners| !winners.is_disjoint(held));
+        scattered.chain(self.whole.objects_where(is_wanted)).collect()
+    }
+
+    /// Where to copy these unstored winners' cells in `span` from, besides where the log says.
+    pub(crate) fn sources(&self, span: &Span, winners: &RoaringBitmap, pool: &Pool) -> Vec<Holding> {
+        match span {
+            Span::Shards(shards) => {
+                self.scattered_bands(shards.clone()).flat_map(|band| band.workers(pool)).collect()
+            }
+            Span::Whole if winners.is_subset(&self.whole_rows) => Vec::new(),
+            Span::Whole => {
+                let holdings = self.bands.values().flat_map(|band| band.holdings(pool));
+                let trimmed =
+                    holdings.map(|held| Holding { winners: (&*held.winners & winners).into(), ..held });
+                trimmed.filter(|held| !held.winners.is_empty()).collect()
+            }
+        }
     }
 
     /// The workers that have a part of any of `winners` in these `shards`.

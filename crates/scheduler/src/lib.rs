@@ -211,8 +211,16 @@ impl Scheduler {
     }
 
     /// Where these shards of a complete stage's output are, besides where its log says.
-    pub fn holdings(&self, stage: StageId, shards: Range<u32>) -> Vec<Holding> {
-        self.find_stage(stage).map_or_else(Vec::new, |stage| stage.ledger.holdings(shards, &self.pool))
+    /// The reader wants only the output of `tasks`, which is asked for only if there is any holding to leave out.
+    pub fn holdings(
+        &self,
+        stage: StageId,
+        shards: Range<u32>,
+        tasks: impl FnOnce() -> Range<u32>,
+    ) -> Vec<Holding> {
+        let Some(stage) = self.find_stage(stage) else { return Vec::new() };
+        let winners = stage.ledger.has_whole_objects().then(|| stage.few_positions(tasks())).flatten();
+        stage.ledger.holdings(shards, winners.as_ref(), &self.pool)
     }
 
     /// Whether anyone may yet read the object that the order with this `id` writes. Once false, it stays so.

@@ -80,6 +80,12 @@ impl Pool {
         self.workers.values().map(|entry| &entry.worker)
     }
 
+    /// Every worker, beginning with one that `seed` picks.
+    pub(crate) fn iter_from(&self, seed: u64) -> impl Iterator<Item = &Worker> {
+        let first = self.ring.range((mix(seed), WorkerId(0))..).next().map_or(WorkerId(0), |&(_, id)| id);
+        self.workers.range(first..).chain(self.workers.range(..first)).map(|(_, entry)| &entry.worker)
+    }
+
     pub(crate) fn has_room(&self, lane: Lane) -> bool {
         !self.open[lane as usize].is_empty()
     }

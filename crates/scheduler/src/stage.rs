@@ -5,6 +5,7 @@
 //! lost or deleted, its task waits again. Whether it then runs depends on whether anyone needs it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::{AttemptId, Fingerprint, Layout, TaskId, WorkerId};
@@ -200,6 +201,12 @@ impl Stage {
     pub(crate) fn stored_tasks(&self) -> Vec<u32> {
         let stored = self.winners.by_task.iter().filter(|(_, winner)| winner.stored_at.is_some());
         stored.map(|(&task, _)| task).collect()
+    }
+
+    /// The positions of these tasks' winners. It is `None` if they are so many that listing them would not pay.
+    pub(crate) fn few_positions(&self, tasks: Range<u32>) -> Option<RoaringBitmap> {
+        let are_few = tasks.len() <= self.spec.tasks as usize / 4;
+        are_few.then(|| self.winners.by_task.range(tasks).map(|(_, winner)| winner.position).collect())
     }
 
     /// Whether this entry of the log is its task's winner, and is in the store or the coordinator.

@@ -1,6 +1,6 @@
 //! Measures the scheduler at the size of a 10 TB shuffle on 2,000 workers, with and without faults.
 //!
-//!     cargo run --release -p crossdock-scheduler --example long_shuffle [WORKERS]
+//!     cargo run --release -p crossdock-scheduler --example long_shuffle [WORKERS [WORD_OF_A_RUNS_NAME]]
 
 mod model;
 mod setup;
@@ -29,7 +29,8 @@ fn main() {
         "| Run | Seconds | Machines lost | Tasks | Saved, GB | Gathered, GB | Orders | GETs \
          | Sent, MB: orders, holdings, homes, logs | Scheduler, s | Longest step, ms |"
     );
-    for (name, setup, faults) in runs {
+    let word = std::env::args().nth(2).unwrap_or_default();
+    for (name, setup, faults) in runs.into_iter().filter(|(name, ..)| name.contains(&word)) {
         let run = Model::run(setup, &faults);
         let sent = [run.order_bytes, run.holdings_bytes, run.homes_bytes, run.log_bytes]
             .map(|bytes| bytes / 1_000_000);

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::{
-    AttemptId, CopyTarget, Epoch, Fingerprint, Holder, Location, QueryId, StageId, Stray, UserId, Winner,
-    WinnerSet, WorkerId,
+    AttemptId, CopyTarget, Epoch, Fingerprint, Holder, Location, QueryId, StageId, Stray, TaskId, UserId,
+    Winner, WinnerSet, WorkerId,
 };
 use crossdock_scheduler::{
     AttemptState, Command, Event, Health, Near, Output, Scheduler, StageSpec, TICK, WorkerSpec,
@@ -62,6 +62,7 @@ pub struct Model {
     producers: HashMap<u32, Vec<WorkerId>>,
     orphans: HashMap<u32, WinnerSet>,
     hosts: HashMap<AttemptId, WorkerId>,
+    positions: HashMap<TaskId, u32>,
     figures: Figures,
 }
 
@@ -83,6 +84,7 @@ impl Model {
             producers: HashMap::new(),
             orphans: HashMap::new(),
             hosts: HashMap::new(),
+            positions: HashMap::new(),
             figures: Figures::default(),
             setup,
         };
@@ -232,7 +234,12 @@ impl Model {
             }
             Command::Ended { state: AttemptState::Committed, attempt } => {
                 self.figures.winners += 1;
-                self.producers.entry(attempt.task.stage.number).or_default().push(self.hosts[&attempt]);
+                let producers = self.producers.entry(attempt.task.stage.number).or_default();
+                self.positions.insert(attempt.task, producers.len() as u32);
+                producers.push(self.hosts[&attempt]);
+            }
+            Command::Withdraw(task) => {
+                self.orphans.entry(task.stage.number).or_default().remove(self.positions[&task]);
             }
             Command::Fail { error, .. } => panic!("the query failed: {error}"),
             _ => {}
@@ -279,26 +286,26 @@ impl Model {
     fn read(&mut self, worker: WorkerId, input: StageId, partition: u32) -> (u64, u64) {
         let layout = self.scheduler.layout(input);
         let began = Instant::now();
-        let holdings = self.scheduler.holdings(input, layout.shards_of(partition..partition + 1));
+        let holdings =
+            self.scheduler.holdings(input, layout.shards_of(partition..partition + 1), || 0..u32::MAX);
         self.figures.scheduler_time += began.elapsed();
         self.figures.holdings_bytes += encoded_bytes(&holdings);
         self.send_log(worker, input.number);
         let mut local = 0;
         // A reader turns to the store only for what no worker has, the producer included.
         let mut missing = self.orphans.get(&input.number).cloned().unwrap_or_default();
-        let mut stored = 0;
         for holding in holdings {
-            let before = missing.len();
-            *missing -= &*holding.winners;
             match holding.holder {
-                Holder::Worker(holder) if holder == worker => local += holding.winners.len(),
-                Holder::Worker(_) => {}
+                Holder::Worker(holder) => {
+                    local += if holder == worker { holding.winners.len() } else { 0 };
+                    *missing -= &*holding.winners;
+                }
                 Holder::Object(_) => {
-                    stored += before - missing.len();
-                    self.figures.gets += u64::from(before > missing.len());
+                    self.figures.gets += u64::from(missing.intersection_len(&holding.winners) > 0)
                 }
             }
         }
+        let stored = missing.len();
         let stage = self.setup.stages[input.number as usize];
         let remote = u64::from(stage.tasks).saturating_sub(local);
         let bytes = |winners: u64| winners * stage.output_bytes / u64::from(layout.partitions);

@@ -17,7 +17,7 @@ use super::{FAULTS_END, Happening, Harm, World};
 use crate::simulation::rows::StageRows;
 
 /// How many of an input's tasks a reader really looks for, which keeps large runs quick.
-const SAMPLED_INPUTS: usize = 12;
+const SAMPLED_INPUTS: u32 = 12;
 
 /// A copy on a worker ends with that worker's registration.
 pub(super) struct Copies {
@@ -26,10 +26,11 @@ pub(super) struct Copies {
     cells: Vec<(Holder, Range<u32>)>,
 }
 
-/// What an attempt has been told of one of its inputs. It reads one shard.
+/// What an attempt has been told of one of its inputs. It reads one shard of some tasks.
 pub(super) struct Input {
     pub(super) rows: Rc<StageRows>,
     shard: u32,
+    tasks: Range<u32>,
     holdings: Vec<Holding>,
 }
 
@@ -96,7 +97,11 @@ impl World {
     pub(super) fn describe_input(&self, attempt: AttemptId, rows: Rc<StageRows>) -> Input {
         let stage = attempt.query().stage(rows.number);
         let shard = attempt.task.number * 7 % self.scheduler.layout(stage).shards;
-        Input { rows, shard, holdings: self.scheduler.holdings(stage, shard..shard + 1) }
+        let count = rows.winners.len() as u32;
+        let first = if count > SAMPLED_INPUTS { attempt.task.number % count } else { 0 };
+        let tasks = first..count.min(first + SAMPLED_INPUTS);
+        let holdings = self.scheduler.holdings(stage, shard..shard + 1, || tasks.clone());
+        Input { rows, shard, tasks, holdings }
     }
 
     fn reaches(&self, from: usize, worker: WorkerId) -> bool {
@@ -141,16 +146,9 @@ impl World {
         Err(error)
     }
 
-    /// An output of `input` whose part for `attempt` cannot be read, and why.
-    pub(super) fn unreadable(
-        &self,
-        reader: usize,
-        attempt: AttemptId,
-        input: &Input,
-    ) -> Option<(AttemptId, ErrorKind)> {
-        let winners = &input.rows.winners;
-        let first = attempt.task.number as usize % winners.len().max(1);
-        let mut sample = winners.iter().cycle().skip(first).take(winners.len().min(SAMPLED_INPUTS));
+    /// An output of `input` that cannot be read, and why.
+    pub(super) fn unreadable(&self, reader: usize, input: &Input) -> Option<(AttemptId, ErrorKind)> {
+        let mut sample = input.tasks.clone().map(|task| &input.rows.winners[task as usize]);
         sample.find_map(|&(output, position)| {
             Some((output, self.fetch(reader, output, position, input.shard, &input.holdings).err()?))
         })

@@ -645,7 +645,7 @@ impl World {
         if self.queries[&attempt.query()].flaw == Some(Flaw::LosesStoredData) {
             self.damage_the_store(&inputs);
         }
-        let unreadable = inputs.iter().find_map(|input| self.unreadable(index, attempt, input));
+        let unreadable = inputs.iter().find_map(|input| self.unreadable(index, input));
         let is_on_lost_store = unreadable.is_some_and(|(_, kind)| kind == ErrorKind::StoreUnavailable);
         let failure = match (flaw, harm) {
             _ if stopped && self.random.random() => Some(ErrorKind::Cancelled),
