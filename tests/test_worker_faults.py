@@ -12,7 +12,7 @@ from subprocess import PIPE
 import psycopg
 import pytest
 
-from harness import Reading, Reference, Relay, Running, harrowgate_query, wait_until
+from harness import Reading, Reference, Relay, Running, exchange, harrowgate_query, wait_until
 
 MAIN_JOB = harrowgate_query("reconciliation")
 # Many more tasks than cores, so that a worker has finished some while it runs others.
@@ -142,6 +142,30 @@ def test_sigterm_drains_a_worker_and_no_work_is_lost(loaded, large_harrowgate):
     Reference(large_harrowgate).check(MAIN_JOB, job.rows())
     states = {state for attempts in attempts_by_task(loaded) for worker, state, _ in attempts if worker == leaver}
     assert "committed" in states and states <= {"committed", "stopped"}
+
+
+def test_no_output_is_lost_when_most_workers_drain_at_once(start_cluster):
+    cluster = start_cluster(workers=5, cores=1)
+    job = exchange.paused_in_the_first_stage(cluster, exchange.JOIN)
+    leavers = cluster.workers[:3]
+    for worker in leavers:
+        worker.terminate()
+    exchange.kill_and_resume(cluster, [])
+    assert [worker.wait() for worker in leavers] == [0, 0, 0]
+    assert job.rows() == exchange.ANSWER
+    last_stage = "SELECT count(DISTINCT worker_id) FROM system.tasks WHERE stage >= 3"
+    assert cluster.value(last_stage) <= 2, "the workers left too late to matter"
+    assert not exchange.tasks(cluster, "cause = 'recomputation'")
+
+
+def test_a_drain_ends_at_its_deadline(start_cluster):
+    cluster = start_cluster(workers=1, cores=1, worker_options=["--drain-seconds", "1"])
+    [worker], query = cluster.workers, Reading(cluster, ONE_ENDLESS_TASK)
+    wait_until(worker.attempt_threads, "an attempt to start")
+    worker.terminate()
+    wait_until(lambda: not worker.is_running(), "the worker to leave before the usual deadline", timeout_s=20)
+    assert worker.wait() == 0
+    query.connection.close()
 
 
 def at_work(cluster):

@@ -22,8 +22,10 @@ impl Scheduler {
         for id in self.live_query_ids() {
             let query = self.queries.get_mut(&id).expect("the query is live");
             query.homes.values_mut().for_each(|homes| homes.is_outdated = true);
-            if let Some(failed) = failed {
-                query.stages.values_mut().for_each(|stage| stage.note_failure(failed));
+            match failed {
+                Some(failed) => query.stages.values_mut().for_each(|stage| stage.note_failure(failed)),
+                None if query.homes.is_empty() => continue,
+                None => {}
             }
             self.update_homes(id);
             if failed.is_some() {
@@ -53,7 +55,7 @@ impl Scheduler {
             for number in Vec::from_iter(gathers.map(|(&number, _)| number)) {
                 stage.drop_job(number);
             }
-            stage.ledger.backlog.everything = true;
+            stage.ledger.backlog.everything |= stage.spec.partitions > 0;
         }
     }
 

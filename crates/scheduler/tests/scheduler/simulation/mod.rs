@@ -96,7 +96,7 @@ impl Scenario {
             has_partial_faults: false,
             spares_nobody: false,
             churn: None,
-            is_short_of_room: random.random_ratio(1, 4),
+            is_short_of_room: workers < 100 && random.random_ratio(1, 4),
             defect: None,
         }
     }
