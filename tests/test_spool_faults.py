@@ -60,7 +60,7 @@ def test_a_partly_sent_result_whose_order_is_random_is_computed_again(start_clus
     lose_the_spool_and_the_copies(cluster)
     numbers, error = numbers_and_error(client)
     assert error is None and sorted(numbers) == list(range(1, ROWS + 1))
-    assert tasks(cluster, "stage = 1 AND cause = 'recomputation'")
+    assert tasks(cluster, "stage = (SELECT max(stage) - 1 FROM system.tasks) AND cause = 'recomputation'")
 
 
 def test_a_partly_sent_task_is_computed_again_by_a_smaller_worker(start_cluster):

@@ -18,6 +18,7 @@ use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use rustix::time::{ClockId, clock_gettime};
 
 use super::setup::{Fault, Figures, Link, Setup};
 
@@ -203,9 +204,9 @@ impl Model {
     }
 
     fn tell(&mut self, event: Event) {
-        let began = Instant::now();
+        let began = cpu_time();
         let commands = self.scheduler.handle(self.origin + self.now, event);
-        let cost = began.elapsed();
+        let cost = cpu_time() - began;
         self.figures.scheduler_time += cost;
         self.figures.longest_step = self.figures.longest_step.max(cost);
         commands.into_iter().for_each(|command| self.carry_out(command));
@@ -285,10 +286,10 @@ impl Model {
     /// Returns the bytes of a partition that come from other workers, and those that come from the store.
     fn read(&mut self, worker: WorkerId, input: StageId, partition: u32) -> (u64, u64) {
         let layout = self.scheduler.layout(input);
-        let began = Instant::now();
+        let began = cpu_time();
         let holdings =
             self.scheduler.holdings(input, layout.shards_of(partition..partition + 1), || 0..u32::MAX);
-        self.figures.scheduler_time += began.elapsed();
+        self.figures.scheduler_time += cpu_time() - began;
         self.figures.holdings_bytes += encoded_bytes(&holdings);
         self.send_log(worker, input.number);
         let mut local = 0;
@@ -332,6 +333,10 @@ impl Model {
         }
         Location { segments: 1, inline: None, is_stored: homes.is_empty(), producer: Some(producer), strays }
     }
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn encoded_bytes(value: &impl serde::Serialize) -> u64 {

@@ -52,7 +52,7 @@ pub struct Figures {
     pub holdings_bytes: u64,
     pub homes_bytes: u64,
     pub log_bytes: u64,
-    /// These two are measured on the real clock.
+    /// These two are real CPU time.
     pub scheduler_time: Duration,
     pub longest_step: Duration,
 }
