@@ -47,6 +47,7 @@ mod preemption;
 mod query;
 mod recovery;
 mod repair;
+mod replicas;
 mod risk;
 mod stage;
 mod starvation;
