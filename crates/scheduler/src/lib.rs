@@ -47,7 +47,6 @@ mod preemption;
 mod query;
 mod recovery;
 mod repair;
-mod replicas;
 mod risk;
 mod stage;
 mod starvation;

@@ -67,16 +67,6 @@ impl<'a> Repair<'a> {
         let due = if may_save { &open & &ledger.due } else { RoaringBitmap::new() };
         let exposed = (open & harmed) - &cover.twice;
         let last_copies = &exposed - &cover.once;
-        if *crate::replicas::IS_ON
-            && when_due != Urgency::Awaited
-            && ledger.doubted.is_disjoint(&ledger.unstored)
-        {
-            let next = crate::replicas::next_replica(ledger, self.span, &(&exposed | due), home, self.pool);
-            if let Some((worker, winners)) = next.filter(|_| !band.is_gathering) {
-                self.gather(worker, winners, &last_copies);
-            }
-            return self.plan;
-        }
         let wants = [
             (&exposed - &last_copies, Urgency::Repair),
             (last_copies.clone(), Urgency::LastCopy),
