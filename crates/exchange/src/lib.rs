@@ -36,7 +36,7 @@ pub use copies::Copies;
 use crossdock_protocol::WorkerId;
 use crossdock_storage::{Priority, Storage};
 pub use peers::Peers;
-pub use reader::read;
+pub use reader::{read, read_encoded};
 pub use regions::RegionStore;
 pub use requests::serve;
 pub use source::{Log, Source};

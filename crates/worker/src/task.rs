@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_batch::{BatchStream, from_flat};
+use crossdock_batch::BatchStream;
 use crossdock_exchange::{Destination, Exchange, Log, Writer};
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Scan, Source, SourceId, Task, WriteTarget};
@@ -53,7 +53,7 @@ pub(crate) fn run(work: Work, clients: Arc<Clients>, resources: &Resources) -> R
     };
     let rows = crossdock_operators::execute(&fragment, Arc::new(leaves), resources)?;
     for batch in crossdock_operators::check_for_writing(rows, resources) {
-        writer.write(&batch?.flatten()?)?;
+        writer.write(batch?)?;
     }
     writer.finish()
 }
@@ -90,8 +90,9 @@ impl Leaves for TaskLeaves {
         let (input, log) =
             inputs.find(|(input, _)| input.stage == selection.stage).ok_or_else(|| missing(source))?;
         let source = crossdock_exchange::Source::new(log, input.clone(), selection)?;
-        let rows = crossdock_exchange::read(source, types, self.exchange.clone(), self.resources.clone());
-        Ok(from_flat(crossdock_exchange::keep_subdivision(rows, subdivision.clone())))
+        let rows =
+            crossdock_exchange::read_encoded(source, types, self.exchange.clone(), self.resources.clone());
+        Ok(crossdock_exchange::keep_subdivision(rows, subdivision.clone()))
     }
 
     fn fingerprint(&self, source: SourceId) -> Option<u128> {

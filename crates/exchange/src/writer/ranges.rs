@@ -24,10 +24,9 @@ impl Ranges {
     }
 
     /// Appends the partition of each row.
-    pub fn route(&self, batch: &RecordBatch, partitions: &mut Vec<u16>) -> Result<()> {
+    pub fn route(&self, batch: &RecordBatch) -> Result<Vec<u32>> {
         let keys = self.encoder.encode(batch.columns())?;
-        partitions.extend(keys.iter().map(|key| self.bounds_up_to(key.data()) as u16));
-        Ok(())
+        Ok(keys.iter().map(|key| self.bounds_up_to(key.data()) as u32).collect())
     }
 
     /// Counts the bounds that are not greater than `key`.

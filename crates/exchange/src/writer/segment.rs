@@ -48,7 +48,7 @@ impl OpenSegment {
         self.bytes += chunk.len();
         for (span, label) in spans.into_iter().zip(labels) {
             self.rows += label.rows;
-            self.blocks.push(Block { chunk: self.chunks.len(), span, partition: label.partition.into() });
+            self.blocks.push(Block { chunk: self.chunks.len(), span, partition: label.partition });
         }
         self.chunks.push(chunk);
     }
