@@ -48,7 +48,8 @@ impl Start {
             news.extend(winners);
             inline_input_bytes += run.stage_mut(input).inline_bytes;
             let layout = scheduler.layout(input);
-            let holdings = scheduler.holdings(input, layout.shards_of(partitions));
+            let producers = || stage.producers_read(attempt.task.number, input);
+            let holdings = scheduler.holdings(input, layout.shards_of(partitions), producers);
             inputs.push(Input { stage: input, version, layout, holdings });
         }
         let assignment = Assignment {
