@@ -74,12 +74,12 @@ def shuffle(options: argparse.Namespace, folder: Path, network: Network) -> dict
     lake = folder / "lake"
     files = round(options.tb * 1e12 / FILE_BYTES)
     link_table(lake, files, options.rows)
-    sql = f"SELECT count(*), sum(peers) FROM (SELECT count(*) OVER (PARTITION BY k) AS peers FROM '{lake}/*.parquet' WHERE k > 0)"
+    sql = f"SELECT count(*), sum(place) FROM (SELECT row_number() OVER (PARTITION BY k) AS place FROM '{lake}/*.parquet' WHERE k > 0)"
     with running(folder, network, options.workers, options.cores, 768) as cluster:
         cluster.query(f"CREATE LOCATION lake 'file://{lake}'")
         with ThreadPoolExecutor() as pool:
             for rows in pool.map(lambda _: answer(cluster, sql), range(options.at_once)):
-                assert rows == [(files * options.rows, files * files * options.rows)], rows
+                assert rows == [(files * options.rows, sum(range(files + 1)) * options.rows)], rows
         received, sent = network.traffic(cluster.coordinator.name)
         return {"tasks": last_stages(cluster, "tasks"), "coordinator_cpu_s": cluster.coordinator.cpu_seconds(),
                 "coordinator_peak_mib": cluster.coordinator.peak_memory() >> 20,

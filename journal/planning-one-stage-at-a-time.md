@@ -31,6 +31,7 @@ moves. If not, its partitions are ready. Two whole tables start together, since 
 
 **A sort needs no sampling pass.** Each task sorts its rows and reports the first key of each extent. Those fences are a
 weighted sample of exactly the winners' rows, so the ranges are even and the same for every retry.
+That did not scale, and [sampled ranges](sorting-by-ranges.md) have replaced it.
 
 **A selective side filters the other before it moves,** by an ordinary semi join placed near the scan (343259c). Its keys come
 from a finished stage, so the filter cannot be incomplete. With cost-based join order, that took TPC-H at scale 10 from 7.7 to

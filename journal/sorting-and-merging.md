@@ -56,6 +56,5 @@ before they are encoded. The first 100 rows take 3.7 ns a row with that cutoff, 
 
 ## Across the cluster
 
-Producers sort, and report evenly spaced keys. Consumers each take one range from every producer, and sort again without using
-the order within the runs. For `sorted_export.sql` that second stage is 2.5 of 10.1 CPU s, and for the main job 0.3 of 55. A merge
-could save part of that, and has not been built.
+See [sorting by sampled ranges](sorting-by-ranges.md). Before that, producers sorted and consumers sorted again without using
+the order within the runs. For `sorted_export.sql` that second stage was 2.5 of 10.1 CPU s, and for the main job 0.3 of 55.
