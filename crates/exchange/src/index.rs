@@ -66,11 +66,15 @@ impl Index {
 
     /// A part that has since come again in another run stays.
     pub(crate) fn remove(&mut self, heads: &[PartHead], run: &Arc<Run>) {
-        for key in heads.iter().map(key_of) {
-            if self.parts.get(&key).is_some_and(|part| Arc::ptr_eq(&part.run, run)) {
-                self.parts.remove(&key);
+        for head in heads {
+            if self.leads_to(head, run) {
+                self.parts.remove(&key_of(head));
             }
         }
+    }
+
+    pub(crate) fn leads_to(&self, head: &PartHead, run: &Arc<Run>) -> bool {
+        self.parts.get(&key_of(head)).is_some_and(|part| Arc::ptr_eq(&part.run, run))
     }
 
     /// `None` unless all of the partitions are here. This reads nothing, so it may be called under a lock.

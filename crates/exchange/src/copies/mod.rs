@@ -2,8 +2,9 @@
 //!
 //! Every part is indexed under its own attempt, so a worker need not know who won. Two things limit what it holds:
 //! the room among the `regions`, and the memory for the index. When either runs out, it evicts what is in the store.
-//! When half of either is taken by what is not, it reports that it is short of room, and the scheduler has some saved.
+//! When two thirds of either are taken by what is not, it reports that it is short of room, and the scheduler has some saved.
 
+mod merge;
 mod stage;
 
 use std::collections::HashMap;
@@ -33,6 +34,7 @@ const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// About what one save holds: a batch, and two parts of its upload.
 const SAVE_BYTES: u64 = 32 << 20;
+const MERGED_RUN_BYTES: (usize, usize) = (1 << 20, 64 << 20);
 const BATCH_BYTES: (usize, usize) = (1 << 20, 16 << 20);
 
 pub struct Copies {
@@ -75,13 +77,13 @@ impl Copies {
         self.stages.try_lock_for(LOCK_PATIENCE).map_or(Vec::new(), |held| held.keys().copied().collect())
     }
 
-    /// Whether what may not be evicted takes over half of the room.
+    /// Whether what may not be evicted takes over two thirds of the room.
     pub fn is_short_of_room(&self) -> bool {
         let Some(stages) = self.stages.try_lock_for(LOCK_PATIENCE) else { return false };
         let Usage { pinned, evictable } = usage_of(&stages);
-        let excess_bytes = pinned.stored_bytes.saturating_sub(evictable.stored_bytes);
+        let excess_bytes = (pinned.stored_bytes / 2).saturating_sub(evictable.stored_bytes);
         let is_short = (excess_bytes > 0 && !self.regions.has_room(excess_bytes))
-            || 2 * pinned.index_bytes > self.index_limit_bytes;
+            || 3 * pinned.index_bytes > 2 * self.index_limit_bytes;
         if !is_short && let Some(mut full_since) = self.full_since.try_lock() {
             *full_since = None;
         }
@@ -127,14 +129,47 @@ impl Copies {
 
     /// Makes a run readable, whose body has been stored.
     pub(crate) fn publish(
-        &self,
+        self: &Arc<Self>,
         stage: StageId,
         heads: Vec<PartHead>,
         body: &Region,
         role: Role,
     ) -> Result<()> {
         let run = Arc::new(Run::local(&heads, body)?);
-        self.with_stage(stage, |copies| copies.add(heads, run, body.len(), role));
+        let merged_bytes = (self.buffer_bytes / 4).clamp(MERGED_RUN_BYTES.0, MERGED_RUN_BYTES.1);
+        let is_merge_due = self.with_stage(stage, |copies| {
+            copies.add(heads, run, body.len(), role);
+            let is_due = copies.unmerged_bytes >= merged_bytes;
+            copies.unmerged_bytes %= merged_bytes;
+            is_due
+        });
+        if is_merge_due {
+            let copies = self.clone();
+            tokio::task::spawn_blocking(move || {
+                if let Err(error) = copies.merge_small_runs(stage, merged_bytes) {
+                    tracing::info!(%stage, %error, "cannot merge exchange data");
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// Merging only saves time, so it is left out when buffers or room are scarce. It blocks on the disk.
+    fn merge_small_runs(&self, stage: StageId, bytes: usize) -> Result<()> {
+        let Ok(_buffer) = self.buffers.try_acquire_many((2 * bytes).min(self.buffer_bytes) as u32) else {
+            return Ok(());
+        };
+        while !self.is_overflowing(stage) {
+            let choose =
+                |copies: &mut StageCopies| Some((copies.choose_to_merge(bytes)?, copies.bytes.clone()));
+            let Some((old, stage_bytes)) = self.stages.lock().get_mut(&stage).and_then(choose) else { break };
+            let NewRun { heads, body, .. } = merge::merge(stage, &old)?;
+            let body = stage_bytes.append(&body)?;
+            let merged = Arc::new(Run::local(&heads, &body)?);
+            if let Some(copies) = self.stages.lock().get_mut(&stage) {
+                copies.replace(&old, heads, &merged, body.len());
+            }
+        }
         Ok(())
     }
 

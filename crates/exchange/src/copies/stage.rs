@@ -1,6 +1,6 @@
 //! What a worker holds of one stage's output, and which of that it may evict.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,6 +9,7 @@ use futures::future::{BoxFuture, Shared};
 use tokio::sync::OnceCell;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::merge::has_small_extents;
 use crate::index::{Index, overlap};
 use crate::regions::StageBytes;
 use crate::run::{PartHead, Run};
@@ -50,6 +51,8 @@ pub(super) struct StageCopies {
     pub(super) saved: Vec<Holding>,
     pub(super) restorations: HashMap<String, Restoration>,
     pub(super) has_evicted: bool,
+    /// What has been added since small runs were last merged.
+    pub(super) unmerged_bytes: usize,
     pub(super) usage: Usage,
     pub(super) discarded: CancellationToken,
     _discard_on_drop: DropGuard,
@@ -60,6 +63,7 @@ struct KeptRun {
     heads: Vec<PartHead>,
     role: Role,
     size: Size,
+    is_mergeable: bool,
     /// Its partitions that are not known to be in the store.
     unsaved: Vec<(AttemptKey, Range<u32>)>,
 }
@@ -114,6 +118,7 @@ impl StageCopies {
             saved: Vec::new(),
             restorations: HashMap::new(),
             has_evicted: false,
+            unmerged_bytes: 0,
             usage: Usage::default(),
             _discard_on_drop: discarded.clone().drop_guard(),
             discarded,
@@ -125,12 +130,75 @@ impl StageCopies {
         let size = Size::of_run(heads.len(), stored_bytes);
         if role == Role::Restored {
             self.usage.evictable.add(size);
-            return self.evictable(role).push(KeptRun { run, heads, role, size, unsaved: Vec::new() });
+            return self.evictable(role).push(KeptRun {
+                run,
+                heads,
+                role,
+                size,
+                is_mergeable: false,
+                unsaved: Vec::new(),
+            });
         }
         self.usage.pinned.add(size);
         let name = |head: &PartHead| ((head.segment.task, head.segment.attempt), head.partitions.clone());
         let unsaved = heads.iter().map(name).collect();
-        self.pinned.push(KeptRun { run, heads, role, size, unsaved });
+        let is_mergeable = role == Role::Cells && has_small_extents(&heads, stored_bytes);
+        self.unmerged_bytes += if is_mergeable { stored_bytes } else { 0 };
+        self.pinned.push(KeptRun { run, heads, role, size, is_mergeable, unsaved });
+    }
+
+    /// Chooses small runs on the disk that add up to `bytes`, or none. No run is chosen twice.
+    pub(super) fn choose_to_merge(&mut self, bytes: usize) -> Option<Vec<(Vec<PartHead>, Arc<Run>)>> {
+        let is_suitable = |kept: &&mut KeptRun| {
+            kept.is_mergeable && 4 * kept.size.stored_bytes < bytes && kept.run.entries.borrow().is_none()
+        };
+        let mut candidates = self.pinned.iter_mut().filter(is_suitable);
+        let mut chosen = Vec::new();
+        let mut chosen_bytes = 0;
+        while chosen_bytes < bytes {
+            let kept = candidates.next()?;
+            chosen_bytes += kept.size.stored_bytes + kept.size.index_bytes;
+            chosen.push(kept);
+        }
+        let take = |kept: &mut KeptRun| {
+            kept.is_mergeable = false;
+            (kept.heads.clone(), kept.run.clone())
+        };
+        Some(chosen.into_iter().map(take).collect())
+    }
+
+    /// Puts a `merged` run in the place of the `old` ones, unless one of those has been saved or superseded meanwhile.
+    pub(super) fn replace(
+        &mut self,
+        old: &[(Vec<PartHead>, Arc<Run>)],
+        heads: Vec<PartHead>,
+        merged: &Arc<Run>,
+        stored_bytes: usize,
+    ) {
+        let addresses: HashSet<_> = old.iter().map(|(_, run)| Arc::as_ptr(run)).collect();
+        let is_old = |kept: &KeptRun| addresses.contains(&Arc::as_ptr(&kept.run));
+        let is_current = |kept: &&KeptRun| {
+            is_old(kept) && kept.heads.iter().all(|head| self.index.leads_to(head, &kept.run))
+        };
+        if self.pinned.iter().filter(is_current).count() < old.len() {
+            return;
+        }
+        let mut unsaved = Vec::new();
+        for kept in self.pinned.extract_if(.., |kept| is_old(kept)) {
+            self.usage.pinned.subtract(kept.size);
+            unsaved.extend(kept.unsaved);
+        }
+        self.index.insert(&heads, merged);
+        let size = Size::of_run(heads.len(), stored_bytes);
+        self.usage.pinned.add(size);
+        self.pinned.push(KeptRun {
+            run: merged.clone(),
+            heads,
+            role: Role::Cells,
+            size,
+            is_mergeable: false,
+            unsaved,
+        });
     }
 
     /// These partitions are in the store, for the attempt that is given for each task. Its earlier attempts have lost.

@@ -168,10 +168,10 @@ impl Exchange {
     }
 }
 
-/// Joins neighbouring ranges into one read. It also reads across gaps, until those add half to what is wanted.
+/// Joins neighbouring ranges into one read. It also reads across gaps, until those add a quarter to what is wanted.
 fn coalesce(mut pieces: Vec<(usize, Range<u64>)>) -> Vec<ObjectRead> {
     pieces.sort_unstable_by_key(|(_, range)| range.start);
-    let mut spare_bytes = pieces.iter().map(|(_, range)| range.end - range.start).sum::<u64>() / 2;
+    let mut spare_bytes = pieces.iter().map(|(_, range)| range.end - range.start).sum::<u64>() / 4;
     let mut reads = Vec::<ObjectRead>::new();
     for (number, range) in pieces {
         match reads.last_mut() {

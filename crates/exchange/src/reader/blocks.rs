@@ -99,7 +99,8 @@ impl Blocks {
 
     fn begin(&mut self, pieces: Vec<Piece>) -> Result<()> {
         self.fetched = Bytes::new();
-        self.prefetch_bytes = self.prefetcher.load(pieces.clone()) + size_of_val(&pieces[..]);
+        let free_bytes = self.reservation.available();
+        self.prefetch_bytes = self.prefetcher.load(pieces.clone(), free_bytes) + size_of_val(&pieces[..]);
         self.pieces = pieces.into_iter();
         self.reservation.resize(self.prefetch_bytes)
     }

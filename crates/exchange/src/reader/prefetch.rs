@@ -3,7 +3,10 @@
 //! What is on this worker is read just when it is needed, so it is decoded while still in the
 //! processor's cache. The rest is fetched a bounded distance ahead. Small pieces share a fetch and large
 //! ones span several, so fetches are of about the same size. The first few are smaller, so that decoding
-//! starts soon, unless they go to the store, which charges for each.
+//! starts soon.
+//!
+//! A fetch costs a request to each object that it touches, and the objects of a shard interleave in the order of
+//! reading. So a reader of objects makes a few very large fetches instead, and only one if its memory allows.
 
 use std::collections::VecDeque;
 
@@ -13,6 +16,7 @@ use crossdock_resources::{AbortOnDropHandle, Resources};
 
 use crate::Exchange;
 use crate::finder::{Origin, Piece};
+use crate::spool::Object;
 
 const FETCHES_AHEAD: usize = 3;
 const MIN_FETCH_BYTES: usize = 64 << 10;
@@ -21,12 +25,16 @@ const FIRST_FETCH_BYTES: usize = 1 << 20;
 const MAX_FETCH_PIECES: usize = 4096;
 const LOCAL_READ_BYTES: usize = 512 << 10;
 
+/// A reader of objects may hold this part of its attempt's memory, up to the second number.
+const OBJECT_MEMORY_DIVISOR: usize = 6;
+const MAX_OBJECT_BUFFER_BYTES: usize = 128 << 20;
+
 pub(super) struct Prefetcher {
     stage: StageId,
     exchange: Exchange,
     resources: Resources,
-    most_fetch_bytes: usize,
-    next_fetch_bytes: usize,
+    usual_pace: Pace,
+    pace: Pace,
     /// The next pieces. Each is here, or is in a fetch that has been started.
     started: VecDeque<Piece>,
     /// The pieces after those.
@@ -35,15 +43,40 @@ pub(super) struct Prefetcher {
     arrived: std::vec::IntoIter<Result<Bytes>>,
 }
 
+#[derive(Clone, Copy)]
+struct Pace {
+    next_bytes: usize,
+    most_bytes: usize,
+    most_pieces: usize,
+    fetches_ahead: usize,
+}
+
+impl Pace {
+    fn buffer_bytes(self) -> usize {
+        (self.fetches_ahead + 1) * self.most_bytes
+    }
+
+    fn for_objects(bytes: usize, buffer_bytes: usize) -> Self {
+        let most_bytes = if bytes <= buffer_bytes { bytes } else { buffer_bytes / 2 };
+        Self { next_bytes: most_bytes, most_bytes, most_pieces: 16 * MAX_FETCH_PIECES, fetches_ahead: 1 }
+    }
+}
+
 impl Prefetcher {
     pub(super) fn new(stage: StageId, exchange: Exchange, resources: Resources) -> Self {
         let fetch_bytes = exchange.fetch_bytes.unwrap_or(resources.memory_bytes() / 48);
+        let pace = Pace {
+            next_bytes: FIRST_FETCH_BYTES,
+            most_bytes: fetch_bytes.clamp(MIN_FETCH_BYTES, MAX_FETCH_BYTES),
+            most_pieces: MAX_FETCH_PIECES,
+            fetches_ahead: FETCHES_AHEAD,
+        };
         Self {
             stage,
             exchange,
             resources,
-            most_fetch_bytes: fetch_bytes.clamp(MIN_FETCH_BYTES, MAX_FETCH_BYTES),
-            next_fetch_bytes: FIRST_FETCH_BYTES,
+            usual_pace: pace,
+            pace,
             started: VecDeque::new(),
             waiting: VecDeque::new(),
             under_way: VecDeque::new(),
@@ -53,11 +86,12 @@ impl Prefetcher {
 
     /// How much data may come along with the answers that locate pieces.
     pub(super) fn eager_bytes(&self) -> usize {
-        self.most_fetch_bytes.min(2 * FIRST_FETCH_BYTES)
+        self.usual_pace.most_bytes.min(2 * FIRST_FETCH_BYTES)
     }
 
     /// Drops what is left of earlier pieces, and begins on these. Returns the most memory that they will need.
-    pub(super) fn load(&mut self, pieces: Vec<Piece>) -> usize {
+    /// The attempt has `free_bytes` to spare.
+    pub(super) fn load(&mut self, pieces: Vec<Piece>, free_bytes: usize) -> usize {
         self.started.clear();
         self.under_way.clear();
         self.arrived = Vec::new().into_iter();
@@ -72,19 +106,25 @@ impl Prefetcher {
             } else {
                 remote_bytes += piece.bytes.len();
             }
-            if matches!(piece.origin, Origin::Object(_)) {
-                self.next_fetch_bytes = self.most_fetch_bytes;
-            }
+        }
+        self.pace = self.usual_pace;
+        let is_saved =
+            |piece: &Piece| matches!(piece.origin, Origin::Object(Object::Copy(_))) && !piece.is_here();
+        if self.exchange.fetch_bytes.is_none() && pieces.iter().any(is_saved) {
+            let wanted_bytes =
+                (self.resources.memory_bytes() / OBJECT_MEMORY_DIVISOR).min(MAX_OBJECT_BUFFER_BYTES);
+            let buffer_bytes = wanted_bytes.min(free_bytes / 2).max(self.usual_pace.buffer_bytes());
+            self.pace = Pace::for_objects(remote_bytes, buffer_bytes);
         }
         let list_bytes = size_of_val(&pieces[..]);
         self.waiting = pieces.into();
-        list_bytes + local_bytes + eager_bytes + remote_bytes.min((FETCHES_AHEAD + 1) * self.most_fetch_bytes)
+        list_bytes + local_bytes + eager_bytes + remote_bytes.min(self.pace.buffer_bytes())
     }
 
     /// The next bytes, which are never empty and never reach into a second piece. The inner error says why their
     /// copy did not give them.
     pub(super) fn next(&mut self) -> Result<Result<Bytes>> {
-        self.start_fetches(FETCHES_AHEAD);
+        self.start_fetches(self.pace.fetches_ahead);
         let mut piece = self.started.pop_front().expect("no more is read than was loaded");
         if piece.is_here()
             && let Some(rest) = piece.split_off(LOCAL_READ_BYTES)
@@ -95,7 +135,7 @@ impl Prefetcher {
             return Ok(bytes);
         }
         if self.arrived.len() == 0 {
-            self.start_fetches(FETCHES_AHEAD + 1);
+            self.start_fetches(self.pace.fetches_ahead + 1);
             let fetch = self.under_way.pop_front().expect("a piece that was started has a fetch");
             self.arrived = self.resources.join(fetch)?.into_iter();
         }
@@ -115,10 +155,10 @@ impl Prefetcher {
     }
 
     fn take_pieces_to_fetch(&mut self) -> Vec<Piece> {
-        let mut room = self.next_fetch_bytes.min(self.most_fetch_bytes);
-        self.next_fetch_bytes = 2 * room;
+        let mut room = self.pace.next_bytes.min(self.pace.most_bytes);
+        self.pace.next_bytes = 2 * room;
         let mut pieces = Vec::new();
-        while room > 0 && pieces.len() < MAX_FETCH_PIECES {
+        while room > 0 && pieces.len() < self.pace.most_pieces {
             let Some(mut piece) = self.waiting.pop_front() else { break };
             if !piece.is_here() {
                 if let Some(rest) = piece.split_off(room) {

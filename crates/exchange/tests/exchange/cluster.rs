@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, Int64Array, RecordBatch};
@@ -32,6 +33,7 @@ pub struct Setup {
     pub machine: Option<u64>,
     pub disk_bytes: u64,
     pub index_bytes: u64,
+    pub buffer_bytes: u64,
     pub secret: &'static str,
     pub reaches_the_store: bool,
 }
@@ -40,6 +42,7 @@ pub const USUAL: Setup = Setup {
     machine: None,
     disk_bytes: 1 << 30,
     index_bytes: 1 << 20,
+    buffer_bytes: 1 << 20,
     secret: "shared",
     reaches_the_store: true,
 };
@@ -96,7 +99,8 @@ impl Cluster {
             let folder = tempfile::tempdir().unwrap();
             let peers = Peers::new(BulkLinks::new(&Secret::new(setup.secret), encrypted), Epoch(3), Some(id));
             let scratch = Scratch::new(folder.path().into(), setup.disk_bytes);
-            let copies = Copies::new(RegionStore::new(scratch.clone()), 1 << 20, setup.index_bytes);
+            let copies =
+                Copies::new(RegionStore::new(scratch.clone()), setup.buffer_bytes, setup.index_bytes);
             let storage = if setup.reaches_the_store { storage.clone() } else { unreachable_store(&io) };
             let exchange = Exchange::new(storage).with_peers(peers.clone()).with_copies(copies.clone());
             let listener = Arc::new(listener);
@@ -238,21 +242,21 @@ impl Cluster {
         objects.into_iter().map(|object| object.path).collect()
     }
 
-    /// Flips a bit in every kilobyte of the worker's files, which have no names.
+    /// The worker's files have no names, so these are paths of their descriptors.
+    pub fn files_of(&self, worker: usize) -> Vec<PathBuf> {
+        let folder = self.nodes[worker].folder.path();
+        let descriptors = std::fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path());
+        descriptors.filter(|path| path.read_link().is_ok_and(|target| target.starts_with(folder))).collect()
+    }
+
+    /// Flips a bit in every kilobyte of the worker's files.
     pub fn damage(&self, worker: usize) {
-        let mut damaged = 0;
-        for entry in std::fs::read_dir("/proc/self/fd").unwrap().flatten() {
-            if entry
-                .path()
-                .read_link()
-                .is_ok_and(|target| target.starts_with(self.nodes[worker].folder.path()))
-            {
-                let mut bytes = std::fs::read(entry.path()).unwrap();
-                bytes.iter_mut().step_by(1024).for_each(|byte| *byte ^= 4);
-                std::fs::write(entry.path(), bytes).unwrap();
-                damaged += 1;
-            }
+        let files = self.files_of(worker);
+        for file in &files {
+            let mut bytes = std::fs::read(file).unwrap();
+            bytes.iter_mut().step_by(1024).for_each(|byte| *byte ^= 4);
+            std::fs::write(file, bytes).unwrap();
         }
-        assert!(damaged > 0, "the worker has no copies");
+        assert!(!files.is_empty(), "the worker has no copies");
     }
 }

@@ -198,3 +198,22 @@ fn overlapping_copies_of_copies_give_the_same_rows_in_the_same_order() {
         }
     }
 }
+
+#[test]
+fn a_home_merges_small_runs_on_its_disk_and_still_keeps_attempts_apart() {
+    let mut cluster = Cluster::new(&[USUAL; 4], false);
+    cluster.rows = random_rows(1_200_000);
+    cluster.attempt(STAGE.task(0).attempt(1), 0, &random_rows(20_000));
+    cluster.write_in(60);
+    // A file only grows, so it is longer than what it holds once some runs have been replaced.
+    let length = |cluster: &Cluster| {
+        cluster.files_of(1).iter().map(|file| file.metadata().unwrap().len()).sum::<u64>()
+    };
+    let began = Instant::now();
+    while length(&cluster) < cluster.nodes[1].scratch.used_bytes() + (900 << 10) {
+        assert!(began.elapsed() < 6 * SOON, "nothing was merged");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    cluster.kill(0);
+    cluster.read(1);
+}
