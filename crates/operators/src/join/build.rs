@@ -1,5 +1,6 @@
 //! Collects the build side within its reservation, and then lays it out and indexes it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crossdock_batch::{Batch, Column};
@@ -9,6 +10,8 @@ use crossdock_resources::{Reservation, Resources};
 
 use super::held::{Addition, HeldColumn, Size};
 use super::index::Index;
+use super::jobs::{Job, JobQueue};
+use super::key_filter::BuildKeys;
 use super::payload::Payload;
 use super::ranges::Ranges;
 use super::records::Records;
@@ -39,6 +42,8 @@ pub(super) struct Build {
     pub payload: Arc<Payload>,
     pub index: Index,
     pub ranges: Option<Ranges>,
+    /// Runtime filters, each with the build column that it was made from.
+    pub filters: Vec<(usize, BuildKeys)>,
     /// What to expect a gathered row to take when it is flat.
     pub gathered_row_bytes: usize,
     pub has_only_short_values: bool,
@@ -137,68 +142,116 @@ impl BuildRows {
         self.batches.into_iter().map(batch).collect()
     }
 
-    /// Also returns the key columns.
-    pub fn finish(mut self, memory: &mut Reservation, resources: &Resources) -> Result<(Build, Vec<Column>)> {
+    /// Makes a runtime filter from each of the `filtering` key columns, if there is room. Offers work to `queue`.
+    pub fn finish(
+        mut self,
+        filtering: &[usize],
+        queue: Option<&JobQueue>,
+        memory: &mut Reservation,
+        resources: &Resources,
+    ) -> Result<Build> {
         let Self { side, rows, .. } = self;
         let shape = self.shape.clone();
         let own = shape.side(side);
         let sizes: Vec<_> = self.columns.iter().map(HeldColumn::size).collect();
-        let (payload, keys) = self.lay_out(memory, resources)?;
-        let mut index = Index::new(&keys, &shape.nulls_match, rows, resources)?;
+        let column_bytes = column_bytes(own, sizes.iter().copied().enumerate());
+        let needed_bytes = self.bytes_needed(column_bytes, rows);
+        let (keys, others): (Vec<_>, Vec<_>) =
+            self.columns.drain(..).enumerate().partition(|(index, _)| own.keys.contains(index));
+        let keys = keys
+            .into_iter()
+            .map(|(index, key)| Ok((index, key.into_column()?)))
+            .collect::<Result<BTreeMap<_, _>>>()?;
+
+        let index = self.index_job(&keys);
+        // A finished index leaves at least this much of its room.
+        let room_bytes = memory.available().saturating_sub(needed_bytes) + rows * size_of::<u32>();
+        let filters: Vec<_> =
+            filtering.iter().map(|column| filter_job(&keys[column], room_bytes / filtering.len())).collect();
+        let all_at_once_bytes = needed_bytes + column_bytes + filtering.len() * BuildKeys::most_bytes(rows);
+        if let Some(queue) = queue.filter(|_| memory.try_resize(all_at_once_bytes)) {
+            filters.iter().for_each(|filter| queue.offer(filter));
+            queue.offer(&index);
+        }
+
+        let mut payload = self.lay_out(others, column_bytes, memory, resources)?;
+        keys.into_iter()
+            .filter(|(index, _)| own.gathered.contains(index))
+            .for_each(|(index, key)| payload.store_whole(index, key));
+        let mut index = index.finish(resources)?;
         let ranges = match &mut index.groups {
             Some(groups) => Ranges::new(&shape.lines, side, &payload, Arc::make_mut(groups), resources)?,
             None => None,
         };
-        let flat_bytes: usize = own.gathered.iter().map(|&index| sizes[index].flat_bytes).sum();
-        let value_bytes = flat_bytes.saturating_sub(self.batches.len() * overhead_bytes(own.gathered.len()));
-        let largest: Vec<_> =
-            own.gathered.iter().map(|&index| (index, payload.largest_value_bytes(index))).collect();
-        // A long string is shared, and the batch can be cut up afterwards. But a long list is copied for each pair.
-        let nested = largest.iter().filter(|(index, _)| own.schema.field(*index).data_type().is_nested());
-        let build = Build {
+        let mut build = Build {
             side,
             rows,
-            payload: Arc::new(payload),
             index,
             ranges,
-            gathered_row_bytes: value_bytes / rows.max(1) + nested.map(|(_, bytes)| bytes).sum::<usize>(),
-            has_only_short_values: largest.iter().all(|&(_, bytes)| bytes <= SHORT_VALUE_BYTES),
-            column_bytes: column_bytes(own, sizes.into_iter().enumerate()),
+            filters: Vec::new(),
+            gathered_row_bytes: self.gathered_row_bytes(&sizes, &payload),
+            has_only_short_values: own
+                .gathered
+                .iter()
+                .all(|&index| payload.largest_value_bytes(index) <= SHORT_VALUE_BYTES),
+            payload: Arc::new(payload),
+            column_bytes,
         };
-        Ok((build, keys))
+        for (&column, filter) in filtering.iter().zip(filters) {
+            build.filters.extend(filter.finish(resources)?.map(|filter| (column, filter)));
+        }
+        Ok(build)
+    }
+
+    fn index_job(&self, keys: &BTreeMap<usize, Column>) -> Arc<Job<Index>> {
+        let keys: Vec<_> = self.shape.side(self.side).keys.iter().map(|index| keys[index].clone()).collect();
+        let nulls_match = self.shape.nulls_match.clone();
+        let rows = self.rows;
+        Job::new(move |resources| Index::new(&keys, &nulls_match, rows, resources))
     }
 
     /// Integers become records only if there is room to hold them twice for a moment. Spilling would cost far more.
-    fn lay_out(&mut self, memory: &mut Reservation, resources: &Resources) -> Result<(Payload, Vec<Column>)> {
+    fn lay_out(
+        &self,
+        columns: Vec<(usize, HeldColumn)>,
+        column_bytes: usize,
+        memory: &mut Reservation,
+        resources: &Resources,
+    ) -> Result<Payload> {
         let own = self.shape.side(self.side);
-        let held_bytes =
-            self.set_aside_bytes + column_bytes(own, self.columns.iter().map(HeldColumn::size).enumerate());
         let mut payload = Payload::new(&own.schema, self.rows);
+        let gathered = columns.into_iter().filter(|(index, _)| own.gathered.contains(index));
         let (mut integers, mut whole): (Vec<_>, Vec<_>) =
-            self.columns.drain(..).enumerate().partition(|(index, column)| {
-                column.bounds().is_some() && own.gathered.contains(index) && !own.keys.contains(index)
-            });
+            gathered.partition(|(_, column)| column.bounds().is_some());
         let bounds: Vec<_> = integers.iter().filter_map(|(_, column)| column.bounds()).collect();
-        let needed_bytes = held_bytes + self.rows * Records::record_bytes(&bounds);
+        let needed_bytes = self.set_aside_bytes + column_bytes + self.rows * Records::record_bytes(&bounds);
         if bounds.len() > 1 && memory.try_resize(needed_bytes.max(memory.bytes())) {
             payload.store_as_records(integers, &bounds, self.rows, resources)?;
         } else {
             whole.append(&mut integers);
         }
-        let mut keys = vec![None; own.keys.len()];
         // Each column's parts are freed before the next is copied.
         for (index, column) in whole {
             resources.check()?;
-            let column = column.into_column()?;
-            for (key, _) in keys.iter_mut().zip(&own.keys).filter(|&(_, &key)| key == index) {
-                *key = Some(column.clone());
-            }
-            if own.gathered.contains(&index) {
-                payload.store_whole(index, column);
-            }
+            payload.store_whole(index, column.into_column()?);
         }
-        Ok((payload, keys.into_iter().flatten().collect()))
+        Ok(payload)
     }
+
+    /// A long string is shared, and the batch can be cut up afterwards. But a long list is copied for each pair.
+    fn gathered_row_bytes(&self, sizes: &[Size], payload: &Payload) -> usize {
+        let own = self.shape.side(self.side);
+        let flat_bytes: usize = own.gathered.iter().map(|&index| sizes[index].flat_bytes).sum();
+        let value_bytes = flat_bytes.saturating_sub(self.batches.len() * overhead_bytes(own.gathered.len()));
+        let nested = own.gathered.iter().filter(|&&index| own.schema.field(index).data_type().is_nested());
+        value_bytes / self.rows.max(1)
+            + nested.map(|&index| payload.largest_value_bytes(index)).sum::<usize>()
+    }
+}
+
+fn filter_job(key: &Column, room_bytes: usize) -> Arc<Job<Option<BuildKeys>>> {
+    let key = key.clone();
+    Job::new(move |resources| BuildKeys::new(&key.flatten()?, room_bytes, resources))
 }
 
 /// A key counts as flat, since the index or a runtime filter may need it so.
@@ -213,6 +266,7 @@ fn column_bytes(side: &SideShape, sizes: impl Iterator<Item = (usize, Size)>) ->
 impl Build {
     pub fn memory_bytes(&self) -> usize {
         let ranges = self.ranges.as_ref().map_or(0, Ranges::memory_bytes);
-        self.column_bytes + self.index.memory_bytes() + ranges + self.rows * size_of::<bool>()
+        let filters: usize = self.filters.iter().map(|(_, filter)| filter.memory_bytes()).sum();
+        self.column_bytes + self.index.memory_bytes() + ranges + filters + self.rows * size_of::<bool>()
     }
 }

@@ -60,12 +60,15 @@ impl Clone for BuildKeys {
 }
 
 impl BuildKeys {
+    pub fn most_bytes(keys: usize) -> usize {
+        SMALL_BITMAP_BITS.max(MAX_BITMAP_BITS_PER_KEY * keys as u64) as usize / 8
+    }
+
     /// `None` if it would take more than `room_bytes`.
     pub fn new(keys: &ArrayRef, room_bytes: usize, resources: &Resources) -> Result<Option<Self>> {
         let tightest = integers(keys).and_then(|values| tightest_bounds(&values, keys.nulls()));
         let range = tightest.map(|bounds| bounds.min..=bounds.max);
-        let most_bits =
-            SMALL_BITMAP_BITS.max(MAX_BITMAP_BITS_PER_KEY * keys.len() as u64).min(8 * room_bytes as u64);
+        let most_bits = 8 * Self::most_bytes(keys.len()).min(room_bytes) as u64;
         let narrow = range.clone().filter(|range| range.end().abs_diff(*range.start()) < most_bits);
         let bits = match &narrow {
             Some(range) => range.end().abs_diff(*range.start()) as usize,

@@ -13,6 +13,7 @@ mod build;
 mod candidates;
 mod held;
 mod index;
+mod jobs;
 mod key_filter;
 mod payload;
 mod places;
@@ -36,10 +37,10 @@ use crossdock_resources::{Reservation, Resources};
 
 use self::build::{Build, BuildRows};
 pub(crate) use self::index::Index;
-use self::key_filter::BuildKeys;
+use self::jobs::JobQueue;
 use self::probe::{Chunk, Probe};
 use self::shape::{Shape, Source, matchable};
-use self::shared::{Built, SharedTable, State, TableKey};
+use self::shared::{SharedTable, State, TableKey};
 use crate::batch;
 use crate::large_rows::LargeRows;
 use crate::pipeline::{Pipeline, PromisedFilter, move_filters, stream};
@@ -154,7 +155,7 @@ struct Inputs {
 
 enum BuildOutcome {
     NothingToJoin,
-    InMemory(Box<Built>),
+    InMemory(Box<Build>),
     /// All the rows of the build side, which must be partitioned to disk.
     TooLarge(BatchStream),
 }
@@ -201,10 +202,12 @@ impl HashJoin {
     }
 
     fn start(&mut self, Inputs { build_side, build, probe, promises, table_key }: Inputs) -> Result<()> {
-        let read = |join: &mut Self| join.read_build_side(build_side, build, &promises);
+        let read = |join: &mut Self, queue: Option<&JobQueue>| {
+            join.read_build_side(build_side, build, &promises, queue)
+        };
         let outcome = match table_key {
             Some(key) => self.find_or_build(key, read)?,
-            None => read(self)?,
+            None => read(self, None)?,
         };
         match outcome {
             BuildOutcome::NothingToJoin => Ok(()),
@@ -220,7 +223,7 @@ impl HashJoin {
     fn find_or_build(
         &mut self,
         key: TableKey,
-        read: impl FnOnce(&mut Self) -> Result<BuildOutcome>,
+        read: impl FnOnce(&mut Self, Option<&JobQueue>) -> Result<BuildOutcome>,
     ) -> Result<BuildOutcome> {
         let table = SharedTable::find_or_add(key);
         let mut state = table.lock(&self.resources)?;
@@ -234,9 +237,9 @@ impl HashJoin {
             // This task must neither hold up the others, nor keep a table alive that it has not reserved.
             drop(state);
             drop(table);
-            return read(self);
+            return read(self, None);
         }
-        let outcome = read(self)?;
+        let outcome = read(self, Some(&table.jobs))?;
         match &outcome {
             BuildOutcome::NothingToJoin => {}
             BuildOutcome::InMemory(built) => {
@@ -253,6 +256,7 @@ impl HashJoin {
         side: Side,
         mut build: BatchStream,
         promises: &[(usize, PromisedFilter)],
+        queue: Option<&JobQueue>,
     ) -> Result<BuildOutcome> {
         let mut rows = BuildRows::new(&self.shape, side);
         rows.keep_spare(self.partition_buffer_bytes());
@@ -265,35 +269,20 @@ impl HashJoin {
         if rows.is_empty() && !self.shape.kind.keeps_unmatched(side.other()) {
             return Ok(BuildOutcome::NothingToJoin);
         }
-        let (build, keys) = rows.finish(&mut self.memory, &self.resources)?;
-        Ok(BuildOutcome::InMemory(Box::new(self.with_filters(build, &keys, promises)?)))
-    }
-
-    /// Makes the runtime filters for which there is room.
-    fn with_filters(
-        &self,
-        build: Build,
-        keys: &[Column],
-        promises: &[(usize, PromisedFilter)],
-    ) -> Result<Built> {
-        let mut built = Built { build, filters: Vec::new() };
         // A promise that nobody else holds did not reach a scan.
-        for &(column, _) in promises.iter().filter(|(_, promise)| Arc::strong_count(&promise.filter) > 1) {
-            let room = self.memory.available().saturating_sub(built.memory_bytes());
-            let key = self.shape.side(built.build.side).keys.iter().position(|&key| key == column);
-            let filter = BuildKeys::new(
-                &keys[key.expect("only keys have filters")].flatten()?,
-                room,
-                &self.resources,
-            )?;
-            built.filters.extend(filter.map(|filter| (column, filter)));
-        }
-        Ok(built)
+        let awaited = promises.iter().filter(|(_, promise)| Arc::strong_count(&promise.filter) > 1);
+        let filtering: Vec<_> = awaited.map(|&(column, _)| column).collect();
+        Ok(BuildOutcome::InMemory(Box::new(rows.finish(
+            &filtering,
+            queue,
+            &mut self.memory,
+            &self.resources,
+        )?)))
     }
 
     fn start_probing(
         &mut self,
-        built: Built,
+        built: Build,
         probe: BatchStream,
         promises: &[(usize, PromisedFilter)],
     ) -> Result<()> {
@@ -304,8 +293,7 @@ impl HashJoin {
         }
         let output_bytes = self.shape.usual_output_bytes().min(batch::batch_bytes(&self.resources));
         self.memory.resize((built.memory_bytes() + output_bytes).min(self.memory.available()))?;
-        self.probe =
-            Some(Probe::new(self.shape.clone(), built.build, probe, Chunk::whole_side(), &self.resources));
+        self.probe = Some(Probe::new(self.shape.clone(), built, probe, Chunk::whole_side(), &self.resources));
         Ok(())
     }
 
@@ -342,7 +330,7 @@ impl HashJoin {
             block += 1;
         }
         chunk.is_last = block == pair.build.blocks();
-        let (build, _) = rows.finish(&mut self.memory, &self.resources)?;
+        let build = rows.finish(&[], None, &mut self.memory, &self.resources)?;
         self.probe =
             Some(Probe::new(self.shape.clone(), build, from_flat(pair.probe.read()), chunk, &self.resources));
         self.pair = Some((pair, block));

@@ -1,12 +1,12 @@
 //! Lets the tasks of a stage that run on one worker share the hash table of a broadcast join.
 //!
-//! The first task to need the table builds it while the others wait, and if that task ends first, the
-//! next takes over. A table lives only as long as some task is using it, and every such task reserves
+//! The first task to need the table reads its rows and lays them out, while the others make its index and its
+//! runtime filters: see `jobs`. If that task ends first, the next takes over.
+//! A table lives only as long as some task is using it, and every such task reserves
 //! all of its memory. So sharing saves time and reads, but the memory accounts know nothing of it.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use crossdock_plan::{Expression, Relation, Side, SourceId};
 use crossdock_protocol::Result;
@@ -14,9 +14,7 @@ use crossdock_resources::Resources;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::build::Build;
-use super::key_filter::BuildKeys;
-
-const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+use super::jobs::{JobQueue, lock_polling};
 
 /// Holds an entry for each table in use, and those that have been dropped since the last was added.
 static TABLES: Mutex<BTreeMap<TableKey, Weak<SharedTable>>> = Mutex::new(BTreeMap::new());
@@ -48,32 +46,20 @@ pub(super) fn only_source(build_side: &Relation) -> Option<SourceId> {
     }
 }
 
-/// A whole build side. A clone shares its memory.
-#[derive(Clone)]
-pub(super) struct Built {
-    pub build: Build,
-    /// Runtime filters, each with the build column that it was made from.
-    pub filters: Vec<(usize, BuildKeys)>,
-}
-
-impl Built {
-    pub fn memory_bytes(&self) -> usize {
-        self.build.memory_bytes()
-            + self.filters.iter().map(|(_, filter)| filter.memory_bytes()).sum::<usize>()
-    }
-}
-
 #[derive(Default)]
 pub(super) enum State {
     #[default]
     Unbuilt,
-    Built(Box<Built>),
+    Built(Box<Build>),
     /// It did not fit in memory, so each task spills its own.
     TooLarge,
 }
 
 #[derive(Default)]
-pub(super) struct SharedTable(Mutex<State>);
+pub(super) struct SharedTable {
+    state: Mutex<State>,
+    pub jobs: JobQueue,
+}
 
 impl SharedTable {
     pub fn find_or_add(key: TableKey) -> Arc<Self> {
@@ -87,13 +73,8 @@ impl SharedTable {
         table
     }
 
-    /// Waits until no other task is building the table.
+    /// Waits until no other task is building the table, and helps it meanwhile.
     pub fn lock(&self, resources: &Resources) -> Result<MutexGuard<'_, State>> {
-        loop {
-            resources.check()?;
-            if let Some(state) = self.0.try_lock_for(STOP_CHECK_INTERVAL) {
-                return Ok(state);
-            }
-        }
+        lock_polling(&self.state, || resources.check().and_then(|()| self.jobs.run_one(resources)))
     }
 }

@@ -6,6 +6,7 @@ mod encodings;
 mod inputs;
 mod join;
 mod recursion;
+mod sharing;
 mod shortlist;
 mod sort;
 mod streaming;
