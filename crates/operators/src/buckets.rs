@@ -186,11 +186,9 @@ impl Buckets {
 pub(crate) fn wrong_guesses(numbers: &[u32], is_right: impl Fn(usize, u32) -> bool) -> Positions {
     let mut positions = Positions::default();
     for (index, (numbers, flags)) in numbers.chunks(FLAG_BITS).zip(&mut positions.0).enumerate() {
-        let wrong = numbers
-            .iter()
-            .enumerate()
-            .map(|(bit, &number)| u64::from(!is_right(index * FLAG_BITS + bit, number)) << bit);
-        *flags = wrong.fold(0, |flags, flag| flags | flag);
+        for (bit, &number) in numbers.iter().enumerate() {
+            *flags |= u64::from(!is_right(index * FLAG_BITS + bit, number)) << bit;
+        }
     }
     positions
 }

@@ -142,7 +142,7 @@ impl Spill {
         self.encoded_block(index)?.flatten()
     }
 
-    fn encoded_block(&self, index: usize) -> Result<Batch> {
+    pub fn encoded_block(&self, index: usize) -> Result<Batch> {
         self.resources.check()?;
         let read = |extent: &Range<u64>| {
             let mut encoded = vec![0; (extent.end - extent.start) as usize];

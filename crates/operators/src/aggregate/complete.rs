@@ -5,7 +5,7 @@
 //! is still too large. That ends with partitions that fit, or with one group that never can.
 
 use arrow::datatypes::SchemaRef;
-use crossdock_batch::{Batch, from_flat};
+use crossdock_batch::Batch;
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
@@ -49,7 +49,7 @@ impl Complete {
             } else if let Some((spill, level)) = self.spilled.pop() {
                 let keys = (0..self.key_count()).collect();
                 self.aggregate(
-                    Input::states(from_flat(spill.read()), keys, self.groups.state_widths(), &self.resources),
+                    Input::states(spill.read_encoded(), keys, self.groups.state_widths(), &self.resources),
                     level,
                 )?;
             } else {
@@ -101,8 +101,7 @@ impl Complete {
         self.groups.insist_on_largest_group()?;
         let (schema, mut position) = (self.groups.state_schema().clone(), 0);
         while let Some(states) = self.groups.emit(&mut position, Form::States, &schema)? {
-            let states = states.flatten()?;
-            partitions.push(&states, &states.columns()[..self.key_count()])?;
+            partitions.push_encoded(&states, &states.columns()?[..self.key_count()])?;
         }
         Ok(())
     }

@@ -107,13 +107,12 @@ impl KeyTable {
         groups.resize(columns[0].len(), 0);
         let words = self.layout.words;
         for (keys, groups) in packed.chunks(PASS_ROWS * words).zip(groups.chunks_mut(PASS_ROWS)) {
-            // Each arm is compiled for its own width.
             match words {
-                1 => self.look_up(1, keys, groups),
-                2 => self.look_up(2, keys, groups),
-                3 => self.look_up(3, keys, groups),
-                4 => self.look_up(4, keys, groups),
-                _ => self.look_up(words, keys, groups),
+                1 => self.look_up::<1>(keys, groups),
+                2 => self.look_up::<2>(keys, groups),
+                3 => self.look_up::<3>(keys, groups),
+                4 => self.look_up::<4>(keys, groups),
+                _ => self.look_up::<0>(keys, groups),
             }
         }
         self.packed = packed;
@@ -122,8 +121,10 @@ impl KeyTable {
             .try_for_each(|(column, firsts)| firsts.add(&columns[*column].flatten()?, groups))
     }
 
-    #[inline(always)]
-    fn look_up(&mut self, words: usize, keys: &[u64], groups: &mut [u32]) {
+    /// This is compiled for each usual width of key. Zero stands for any other.
+    #[inline(never)]
+    fn look_up<const WORDS: usize>(&mut self, keys: &[u64], groups: &mut [u32]) {
+        let words = if WORDS == 0 { self.layout.words } else { WORDS };
         let mut hashes = [0; PASS_ROWS];
         if self.keys.is_empty() {
             self.probe(&keys[..words], hash_words(&keys[..words]));

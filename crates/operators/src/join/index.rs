@@ -232,10 +232,10 @@ impl Table {
                 );
             }
             Self::Columns { keys: held, buckets } => {
+                let nulls = matchable(keys, nulls_match);
                 let keys = flatten_all(keys)?;
                 hash_columns(&keys, SEED, &mut hashes)?;
                 let equality = Equality::new(&keys, held)?;
-                let nulls = matchable(&keys, nulls_match);
                 let may_match = |position| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(position));
                 insert_hashed(buckets, &hashes, rows, firsts, may_match, |position, row| {
                     equality.holds(position, row)

@@ -27,10 +27,8 @@ mod words;
 
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, RecordBatch};
-use arrow::buffer::BooleanBuffer;
-use arrow::compute::filter_record_batch;
-use crossdock_batch::{Batch, BatchStream, Column, flattened, from_flat};
+use arrow::array::RecordBatch;
+use crossdock_batch::{Batch, BatchStream};
 use crossdock_plan::{Join, Side};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
@@ -306,8 +304,8 @@ impl HashJoin {
         let count = (2 * needed / available.max(1)).clamp(2, FAN_OUT);
         self.partition(
             pair.build_side,
-            from_flat(pair.build.read()),
-            from_flat(pair.probe.read()),
+            pair.build.read_encoded(),
+            pair.probe.read_encoded(),
             count,
             pair.level,
             pair.build.bytes(),
@@ -321,7 +319,7 @@ impl HashJoin {
             rows.set_aside(Chunk::memory_bytes(pair.probe.rows()));
         }
         while block < pair.build.blocks() {
-            let batch = pair.build.block(block)?.into();
+            let batch = pair.build.encoded_block(block)?;
             if rows.is_empty() {
                 rows.push(&batch, &mut self.memory)?;
             } else if !rows.try_push(&batch, &mut self.memory)? {
@@ -332,7 +330,7 @@ impl HashJoin {
         chunk.is_last = block == pair.build.blocks();
         let build = rows.finish(&[], None, &mut self.memory, &self.resources)?;
         self.probe =
-            Some(Probe::new(self.shape.clone(), build, from_flat(pair.probe.read()), chunk, &self.resources));
+            Some(Probe::new(self.shape.clone(), build, pair.probe.read_encoded(), chunk, &self.resources));
         self.pair = Some((pair, block));
         Ok(())
     }
@@ -380,17 +378,15 @@ impl HashJoin {
         let mut hopeless = Spill::new(schema.clone(), &self.resources);
         let mut partitions = Partitions::new(schema, count, level, buffer_bytes, &self.resources);
         self.memory.resize(self.memory.available().min(self.memory.bytes() + 2 * buffer_bytes))?;
-        for batch in flattened(rows) {
+        for batch in rows {
             let mut batch = batch?;
-            if let Some(matchable) = matchable(&self.shape.keys(side, &batch), &self.shape.nulls_match) {
-                let rows_where =
-                    |test: BooleanBuffer| filter_record_batch(&batch, &BooleanArray::new(test, None));
+            if let Some(matchable) = matchable(&self.shape.keys(side, &batch)?, &self.shape.nulls_match) {
                 if self.shape.kind.keeps_unmatched(side) {
-                    hopeless.push(&rows_where(!matchable.inner())?)?;
+                    hopeless.push(&batch.filter(&!matchable.inner()).flatten()?)?;
                 }
-                batch = rows_where(matchable.into_inner())?;
+                batch = batch.filter(matchable.inner());
             }
-            partitions.push(&batch, &self.shape.keys(side, &batch))?;
+            partitions.push_encoded(&batch, &self.shape.keys(side, &batch)?)?;
         }
         if hopeless.rows() > 0 {
             let build = Spill::new(self.shape.side(side.other()).schema.clone(), &self.resources);

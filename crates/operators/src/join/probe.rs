@@ -158,8 +158,7 @@ impl Probe {
         let side = self.build.side.other();
         let mut matched = no_matches(&self.shape, side, rows.rows());
         self.chunk.recall(self.probe_rows_done, &mut matched);
-        let keys = self.shape.side(side).keys.iter().map(|&key| rows.column(key));
-        let found = self.build.index.find(&keys.collect::<Result<Vec<_>>>()?, rows.rows())?;
+        let found = self.build.index.find(&self.shape.keys(side, &rows)?, rows.rows())?;
         let repeated = self.build.index.groups.is_some();
         // From one chunk to the next, a probe row is known by its place.
         let may_reorder = self.chunk.is_last && self.chunk.probe_matched.is_empty();

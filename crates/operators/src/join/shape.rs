@@ -1,15 +1,14 @@
 //! What a join's plan says, worked out once, in a form that treats both sides alike.
 
-use arrow::array::{Array, ArrayRef, RecordBatch};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, FieldRef, SchemaRef};
+use crossdock_batch::{Batch, Column};
 use crossdock_expression::Evaluator;
 use crossdock_plan::{BATCH_ROWS, Expression, Join, JoinKind, Side, schema_of};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
 use super::places::Line;
-use crate::batch;
 
 pub(super) struct Shape {
     pub kind: JoinKind,
@@ -118,8 +117,8 @@ impl Shape {
         }
     }
 
-    pub fn keys(&self, side: Side, rows: &RecordBatch) -> Vec<ArrayRef> {
-        batch::pick(rows, &self.side(side).keys)
+    pub fn keys(&self, side: Side, rows: &Batch) -> Result<Vec<Column>> {
+        self.side(side).keys.iter().map(|&key| rows.column(key)).collect()
     }
 
     /// An output batch's size if every string in it were short.
@@ -144,9 +143,8 @@ pub(super) fn emits_pairs(kind: JoinKind) -> bool {
 }
 
 /// Null for the rows that can match nothing because a key is null. `None` if there are none.
-pub(super) fn matchable(keys: &[ArrayRef], nulls_match: &[bool]) -> Option<NullBuffer> {
+pub(super) fn matchable(keys: &[Column], nulls_match: &[bool]) -> Option<NullBuffer> {
     let strict = keys.iter().zip(nulls_match).filter(|(_, nulls_match)| !**nulls_match);
-    let nulls =
-        strict.fold(None, |nulls, (key, _)| NullBuffer::union(nulls.as_ref(), key.logical_nulls().as_ref()));
+    let nulls = strict.fold(None, |nulls, (key, _)| NullBuffer::union(nulls.as_ref(), key.nulls().as_ref()));
     nulls.filter(|nulls| nulls.null_count() > 0)
 }
