@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use crossdock_batch::{Batch, BatchStream, Column, flatten_all, flattened};
 use crossdock_exchange::block;
@@ -198,11 +198,7 @@ impl Partitions {
     }
 
     /// Rows with equal `keys`, nulls included, meet in one partition.
-    pub fn push(&mut self, batch: &RecordBatch, keys: &[ArrayRef]) -> Result<()> {
-        self.push_encoded(&batch.into(), &Vec::from_iter(keys.iter().cloned().map(Column::Flat)))
-    }
-
-    /// Like [`Self::push`]. A row's partition does not depend on the encoding of its `keys`.
+    /// A row's partition does not depend on their encoding.
     pub fn push_encoded(&mut self, batch: &Batch, keys: &[Column]) -> Result<()> {
         hash_encoded(keys, self.seed, &mut self.hashes)?;
         self.hashes.resize(batch.rows(), 0);

@@ -169,9 +169,7 @@ impl BuildRows {
         let filters: Vec<_> =
             filtering.iter().map(|column| filter_job(&keys[column], room_bytes / filtering.len())).collect();
         let all_at_once_bytes = needed_bytes + column_bytes + filtering.len() * BuildKeys::most_bytes(rows);
-        if let Some(queue) = queue
-            .filter(|_| super::experiment("build_alone").is_none() && memory.try_resize(all_at_once_bytes))
-        {
+        if let Some(queue) = queue.filter(|_| memory.try_resize(all_at_once_bytes)) {
             filters.iter().for_each(|filter| queue.offer(filter));
             queue.offer(&index);
         }
@@ -227,9 +225,7 @@ impl BuildRows {
             gathered.partition(|(_, column)| column.bounds().is_some());
         let bounds: Vec<_> = integers.iter().filter_map(|(_, column)| column.bounds()).collect();
         let needed_bytes = self.set_aside_bytes + column_bytes + self.rows * Records::record_bytes(&bounds);
-        if bounds.len() > super::experiment("most_unpacked_fields").unwrap_or(1)
-            && memory.try_resize(needed_bytes.max(memory.bytes()))
-        {
+        if bounds.len() > 1 && memory.try_resize(needed_bytes.max(memory.bytes())) {
             payload.store_as_records(integers, &bounds, self.rows, resources)?;
         } else {
             whole.append(&mut integers);

@@ -11,7 +11,6 @@
 
 mod build;
 mod candidates;
-mod clustering;
 mod held;
 mod index;
 mod jobs;
@@ -44,12 +43,6 @@ use crate::batch;
 use crate::large_rows::LargeRows;
 use crate::pipeline::{Pipeline, PromisedFilter, move_filters, stream};
 use crate::spill::{Partitions, Spill};
-
-/// A number for an experiment, from the file `$CROSSDOCK_EXPERIMENTS/name`. See `journal/the-spilling-hash-join.md`.
-fn experiment(name: &str) -> Option<usize> {
-    let folder = std::env::var("CROSSDOCK_EXPERIMENTS").ok()?;
-    std::fs::read_to_string(format!("{folder}/{name}")).ok()?.trim().parse().ok()
-}
 
 /// The number of partitions when the size of the input is not known, and the most when it is.
 const FAN_OUT: usize = 32;
@@ -99,15 +92,6 @@ pub(crate) fn open(
     let open_side = |side, filters| match side {
         Side::Left => pipeline.first_input().open_filtered(&plan.left, filters),
         Side::Right => pipeline.first_input().after(&plan.left).open_filtered(&plan.right, filters),
-    };
-    let open_side = |side, filters| -> Result<BatchStream> {
-        let rows = open_side(side, filters)?;
-        Ok(match experiment("partition_bits").zip(experiment("window_rows")) {
-            Some((bits, window_rows)) => {
-                clustering::clustered(rows, plan.keys[0].column(side), bits as u32, window_rows)
-            }
-            None => rows,
-        })
     };
     let inputs = Inputs {
         build_side,

@@ -70,7 +70,6 @@ pub(super) struct Probe {
     current: Option<Current>,
     chunk: Chunk,
     probe_rows_done: usize,
-    most_pairs: usize,
     /// The first build row not yet considered for standing alone.
     next_build_row: usize,
 }
@@ -115,7 +114,6 @@ impl Probe {
             current: None,
             chunk,
             probe_rows_done: 0,
-            most_pairs: super::experiment("most_pairs").unwrap_or(usize::MAX),
             next_build_row: 0,
         }
     }
@@ -185,7 +183,7 @@ impl Probe {
             }
             None => Listing::ByKey(Candidates::new(hits, wanted(&self.shape, self.build.side, &[], &[]))),
         };
-        Ok(Current { rows, matched, listing, most_pairs: most_pairs.min(self.most_pairs) })
+        Ok(Current { rows, matched, listing, most_pairs })
     }
 
     /// With no residual, a key that is found is a match, and no pair need be listed.
