@@ -100,8 +100,10 @@ impl Copier {
             let (own, foreign): (Vec<_>, Vec<_>) =
                 parts.into_iter().partition(|part| self.finder.is_own(part.origin));
             for (parts, is_foreign) in [(foreign, true), (own, false)] {
-                for batch in batches(parts, copies.batch_bytes(), weight_of_part) {
+                for mut batch in batches(parts, copies.batch_bytes(), weight_of_part) {
                     let _buffer = copies.borrow_buffer(batch.iter().map(weight_of_part).sum()).await;
+                    let pieces = batch.iter_mut().flat_map(|part| &mut part.pieces).collect();
+                    self.finder.exchange.take_in_hand(self.finder.source.stage, pieces).await;
                     let rejections = self.rejections;
                     let run = self.merge(&batch).await?;
                     if !run.heads.is_empty() && (is_foreign || self.rejections > rejections) {

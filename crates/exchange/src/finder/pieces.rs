@@ -149,6 +149,18 @@ impl Exchange {
             .collect()
     }
 
+    /// Fetches those of `pieces` that are on other workers, so that slices of them cost their holders nothing more.
+    /// A piece that cannot be had stays as it is.
+    pub(crate) async fn take_in_hand(&self, stage: StageId, mut pieces: Vec<&mut Piece>) {
+        pieces.retain(|piece| matches!(piece.at, At::Worker(_)));
+        let wanted: Vec<_> = pieces.iter().map(|piece| Piece::clone(piece)).collect();
+        for (piece, bytes) in pieces.into_iter().zip(self.fetch(stage, &wanted).await) {
+            if let Ok(bytes) = bytes {
+                piece.at = At::Hand(bytes);
+            }
+        }
+    }
+
     async fn read_object(&self, path: &str, pieces: Vec<(usize, Range<u64>)>) -> Vec<(usize, Result<Bytes>)> {
         let reads = coalesce(pieces);
         let ranges: Vec<_> = reads.iter().map(|read| (path.to_owned(), read.range.clone())).collect();
