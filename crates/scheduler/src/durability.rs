@@ -8,7 +8,7 @@ use crossdock_protocol::{CopyTarget, QueryId, StageId, TaskId, WorkerId};
 use roaring::RoaringBitmap;
 
 use crate::job::Progress;
-use crate::repair::Repair;
+use crate::repair::{Repair, join_neighbours};
 use crate::stage::{Demand, Stage};
 use crate::transfer::Urgency;
 use crate::{Command, Scheduler};
@@ -140,7 +140,7 @@ impl Scheduler {
             }
         }
         self.withdraw_all(id, &lost);
-        transfers.into_iter().for_each(|transfer| self.add_job(id, transfer));
+        join_neighbours(transfers, &self.pool).into_iter().for_each(|transfer| self.add_job(id, transfer));
         !lost.is_empty()
     }
 

@@ -70,6 +70,18 @@ pub(crate) struct Backlog {
     pub(crate) effort: usize,
 }
 
+impl Span {
+    /// Both together, if `next` begins where this ends.
+    pub(crate) fn followed_by(&self, next: &Self) -> Option<Self> {
+        match (self, next) {
+            (Self::Shards(own), Self::Shards(next)) if own.end == next.start => {
+                Some(Self::Shards(own.start..next.end))
+            }
+            _ => None,
+        }
+    }
+}
+
 impl Backlog {
     pub(crate) fn has_bands(&self) -> bool {
         self.everything || self.whole || !self.bands.is_empty()

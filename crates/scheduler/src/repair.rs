@@ -137,8 +137,7 @@ impl<'a> Repair<'a> {
     }
 
     fn save(&mut self, saver: Option<&Worker>, mut winners: RoaringBitmap, urgency: Urgency) {
-        let memory_bytes = saver.map_or(self.pool.capacity().share_bytes, |saver| saver.spec.grantable_bytes);
-        let object_bytes = (memory_bytes / OBJECT_MEMORY_DIVISOR).min(MAX_OBJECT_BYTES);
+        let object_bytes = object_bytes(saver, self.pool);
         for _ in 0..OBJECTS_AT_ONCE {
             self.order(CopyTarget::Store, saver, &mut winners, object_bytes, urgency);
         }
@@ -190,4 +189,29 @@ impl<'a> Repair<'a> {
             first_choice: worker.map(|worker| worker.spec.id),
         });
     }
+}
+
+fn object_bytes(saver: Option<&Worker>, pool: &Pool) -> u64 {
+    let memory_bytes = saver.map_or(pool.capacity().share_bytes, |saver| saver.spec.grantable_bytes);
+    (memory_bytes / OBJECT_MEMORY_DIVISOR).min(MAX_OBJECT_BYTES)
+}
+
+/// Faults cut bands ever finer, though neighbours mostly end up at one home again. This joins the transfers that
+/// one worker is to make of the same winners in neighbouring bands.
+pub(crate) fn join_neighbours(mut transfers: Vec<Transfer>, pool: &Pool) -> Vec<Transfer> {
+    let kind = |transfer: &Transfer| {
+        (transfer.first_choice, transfer.urgency, transfer.target == CopyTarget::Keep, transfer.winners.min())
+    };
+    transfers.sort_by_cached_key(kind);
+    let join = |left: Transfer, right: Transfer| {
+        let bytes = left.bytes + right.bytes;
+        let fits = bytes <= object_bytes(left.first_choice.and_then(|id| pool.get(id)), pool);
+        match left.span.followed_by(&right.span) {
+            Some(span) if fits && kind(&left) == kind(&right) && left.winners == right.winners => {
+                Ok(Transfer { span, bytes, ..left })
+            }
+            _ => Err((left, right)),
+        }
+    };
+    transfers.into_iter().coalesce(join).collect()
 }
