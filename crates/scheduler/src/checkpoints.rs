@@ -27,6 +27,9 @@ const MIN_AGE_TO_MAKE_ROOM: Duration = Duration::from_millis(200);
 /// Each checkpoint takes a survey of every band, so even work that is very dear is not saved more often than this.
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 
+/// After a save, workers take this long to hear of it and to say whether they are still short of room.
+const EVICTION_DELAY: Duration = Duration::from_millis(300);
+
 impl Scheduler {
     /// Due every tick.
     pub(crate) fn consider_checkpoints(&mut self, id: QueryId) {
@@ -37,7 +40,10 @@ impl Scheduler {
         }
         let hazard = self.losses.hazard(now);
         let workers = self.pool.capacity().workers;
-        let must_make_room = self.is_short_of_room && now - query.started >= MIN_AGE_TO_MAKE_ROOM;
+        let is_news_under_way = query.stages.values().any(|stage| !stage.newly_saved.is_empty())
+            || query.last_eviction.is_some_and(|then| now - then < EVICTION_DELAY);
+        let must_make_room =
+            self.is_short_of_room && !is_news_under_way && now - query.started >= MIN_AGE_TO_MAKE_ROOM;
         // A query that has run for some time is expected to need its outputs for as long again.
         let time_left = time_in_sight(query, self.pool.capacity().cores).max(now - query.started);
         for (number, loss_per_second) in expected_losses(query, hazard) {

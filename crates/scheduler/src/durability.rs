@@ -70,9 +70,11 @@ impl Scheduler {
         if self.queries[&id].stages.values().any(is_survey_due) {
             self.review(id);
         }
-        for stage in self.queries.get_mut(&id).into_iter().flat_map(|query| query.stages.values_mut()) {
+        let Some(query) = self.queries.get_mut(&id) else { return };
+        for stage in query.stages.values_mut() {
             let winners = std::mem::take(&mut stage.newly_saved);
             if !winners.is_empty() {
+                query.last_eviction = Some(self.now);
                 self.commands.push(Command::Saved { stage: stage.spec.id, winners: winners.into() });
             }
         }

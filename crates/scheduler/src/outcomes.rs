@@ -99,7 +99,10 @@ impl Scheduler {
         if let Some(claim) = worker.claim {
             self.enqueue(claim.task);
         }
-        if !worker.health.draining {
+        // Workers that go while they have nothing are being restarted by an operator, which says nothing of the risk.
+        let mut stages = self.queries.values().flat_map(|query| query.stages.values());
+        let was_in_use = !worker.attempts.is_empty() || stages.any(|stage| stage.ledger.may_rely_on(id));
+        if was_in_use && !worker.health.draining {
             let is_repairing = self.stages_under_repair().next().is_some();
             self.losses.note(worker.spec.machine, self.pool.capacity().workers + 1, is_repairing, self.now);
         }
