@@ -169,7 +169,7 @@ impl Integers {
         if let Some(nulls) = &nulls {
             let filler = nulls.valid_indices().next().map_or_else(T::default, |row| values[row]);
             let mut filled = Vec::from(values);
-            (!nulls.inner()).set_indices().for_each(|row| filled[row] = filler);
+            fill_nulls(&mut filled, nulls, filler);
             values = filled.into();
         }
         Self { bounds: Bounds::of(&values), values: values.into(), nulls }
@@ -290,6 +290,22 @@ impl Integers {
         };
         values.capacity() + self.nulls().map_or(0, |nulls| nulls.buffer().capacity())
     }
+}
+
+/// The loop is vectorised, so many nulls take no longer than a few.
+fn fill_nulls<T: Width>(values: &mut [T], nulls: &NullBuffer, filler: T) {
+    let fill = |values: &mut [T], word: u64| {
+        for (bit, value) in values.iter_mut().enumerate() {
+            let keep = -i64::from(word & 1 << bit != 0);
+            *value = T::truncate(Width::widen(*value) & keep | Width::widen(filler) & !keep);
+        }
+    };
+    let words = nulls.inner().bit_chunks();
+    let (groups, rest) = values.as_chunks_mut::<64>();
+    for (group, word) in groups.iter_mut().zip(words.iter()).filter(|&(_, word)| word != u64::MAX) {
+        fill(group, word);
+    }
+    fill(rest, words.remainder_bits());
 }
 
 /// What lies under a null need not fit.

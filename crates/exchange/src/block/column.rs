@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray, BooleanBufferBuilder, StructArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
-use crossdock_batch::{Column, flags_of, set_rows};
+use crossdock_batch::{Column, flags_of};
 use crossdock_plan::{Extension, Numeric};
 use crossdock_protocol::Result;
 
@@ -65,7 +65,7 @@ impl ColumnEncoder {
         if let Some(validity) = &validity {
             put_bitmap(output, validity);
         }
-        self.values.write(BlockFields { picked, valid_rows: validity.as_ref().map(set_rows), buffer }, output)
+        self.values.write(BlockFields { picked, validity, buffer }, output)
     }
 }
 

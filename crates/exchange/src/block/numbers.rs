@@ -37,13 +37,11 @@ pub fn encoder(data_type: &DataType, hints: Hints) -> Option<Box<dyn ValueEncode
 }
 
 pub fn decoder(data_type: &DataType) -> Option<Box<dyn ValueDecoder>> {
-    fn of<T: ArrowNativeType>(data_type: &DataType) -> Box<dyn ValueDecoder> {
+    fn of<T: ArrowNativeType + bytemuck::Pod>(data_type: &DataType) -> Box<dyn ValueDecoder> {
         Box::new(NarrowDecoder::<T> { data_type: data_type.clone(), values: Growing::default() })
     }
     Some(match width_of(data_type)? {
-        1 => of::<i8>(data_type),
-        2 => of::<i16>(data_type),
-        4 => of::<i32>(data_type),
+        ..=4 => of::<i32>(data_type),
         8 => of::<i64>(data_type),
         _ => {
             Box::new(WideDecoder { data_type: data_type.clone(), low: Growing::default(), high: Vec::new() })
@@ -170,7 +168,7 @@ struct NarrowDecoder<T> {
     values: Growing<T>,
 }
 
-impl<T: ArrowNativeType> ValueDecoder for NarrowDecoder<T> {
+impl<T: ArrowNativeType + bytemuck::Pod> ValueDecoder for NarrowDecoder<T> {
     fn push(&mut self, input: &mut Input, validity: Validity) -> Result<usize> {
         let rows = validity.valid_rows;
         let values = self.values.get();
@@ -190,6 +188,10 @@ impl<T: ArrowNativeType> ValueDecoder for NarrowDecoder<T> {
         let rows = values.len();
         let buffer = match self.data_type {
             DataType::Boolean => flags_of(&values, |value| value != T::default()).into_inner(),
+            DataType::Int8 | DataType::UInt8 => values.iter().map(|value| value.as_usize() as u8).collect(),
+            _ if width_of(&self.data_type) == Some(2) => {
+                values.iter().map(|value| value.as_usize() as u16).collect()
+            }
             _ => Buffer::from_vec(values),
         };
         if !is_narrowable(&self.data_type) {

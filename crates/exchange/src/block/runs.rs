@@ -3,10 +3,10 @@
 //! A byte says whether runs are used. If so, a bitmap follows that marks each value that differs from the next, and
 //! only those values and the last are stored after it.
 
-use crossdock_batch::{flags_of_pairs, set_rows};
+use crossdock_batch::{compress, flags_of_pairs};
 use crossdock_protocol::Result;
 
-use super::wire::{Input, damaged, keep_rows, put_bitmap, words_of};
+use super::wire::{Input, damaged, put_bitmap, words_of};
 
 const MIN_VALUES: usize = 16;
 /// Runs are judged by this many pairs of neighbours, in `PROBE_GROUPS` places.
@@ -17,7 +17,7 @@ const MIN_SAVED_BITS: usize = 3;
 const MIN_VALUE_BITS: usize = 8;
 
 /// Writes the runs of `values`, each of which would take about `value_bits`, and keeps only those still to be written.
-pub fn collapse<T: Copy>(
+pub fn collapse<T: bytemuck::Pod>(
     values: &mut Vec<T>,
     value_bits: usize,
     are_equal: impl Fn(T, T) -> bool,
@@ -34,7 +34,7 @@ pub fn collapse<T: Copy>(
     let last_value = values[last];
     let ends = flags_of_pairs(&values[..last], &values[1..], |value, next| !are_equal(value, next));
     put_bitmap(output, &ends);
-    keep_rows(values, &set_rows(&ends));
+    *values = compress(&values[..last], &ends);
     values.push(last_value);
 }
 

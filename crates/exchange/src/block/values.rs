@@ -1,12 +1,12 @@
 //! What the encodings of the different types have in common. They see only values, and `column` sees to the nulls.
 
-use arrow::buffer::NullBuffer;
-use crossdock_batch::Column;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use crossdock_batch::{Column, compress, expand};
 use crossdock_protocol::Result;
 
 use super::quotients::Partitioner;
 use super::records::{FieldValues, Picked};
-use super::wire::{Input, keep_rows, words_of};
+use super::wire::Input;
 
 /// What a column's encoder is told about its blocks.
 #[derive(Clone, Copy, Default)]
@@ -56,7 +56,7 @@ pub trait ValueEncoder: Send {
 pub struct BlockFields<'a> {
     pub picked: Picked<'a>,
     /// It is `None` if no row is null.
-    pub valid_rows: Option<Vec<u32>>,
+    pub validity: Option<BooleanBuffer>,
     /// All columns share this buffer, so that it stays in the cache.
     pub buffer: &'a mut Vec<i64>,
 }
@@ -64,8 +64,8 @@ pub struct BlockFields<'a> {
 impl BlockFields<'_> {
     pub fn get(&mut self, field: usize) -> &mut Vec<i64> {
         self.picked.read(field, self.buffer);
-        if let Some(rows) = &self.valid_rows {
-            keep_rows(self.buffer, rows);
+        if let Some(validity) = &self.validity {
+            *self.buffer = compress(self.buffer, validity);
         }
         self.buffer
     }
@@ -103,24 +103,11 @@ pub struct Validity<'a> {
 }
 
 impl Validity<'_> {
-    /// Moves the last `valid_rows` of `values` to their rows, and gives the rows between them the default.
-    pub fn spread<T: Copy + Default>(self, values: &mut Vec<T>) {
-        if self.valid_rows == self.rows {
-            return;
-        }
-        let start = values.len() - self.valid_rows;
-        values.resize(start + self.rows, T::default());
-        let block = &mut values[start..];
-        let mut unmoved = self.valid_rows;
-        // From the last row backwards, so that no value is overwritten before it has moved.
-        for (number, word) in words_of(self.bitmap).enumerate().rev() {
-            let mut reversed = word.reverse_bits();
-            while reversed != 0 {
-                unmoved -= 1;
-                block[64 * number + 63 - reversed.trailing_zeros() as usize] =
-                    std::mem::take(&mut block[unmoved]);
-                reversed &= reversed - 1;
-            }
+    /// Moves the last `valid_rows` of `values` to their rows, and puts zeros between them.
+    pub fn spread<T: bytemuck::Pod>(self, values: &mut Vec<T>) {
+        if self.valid_rows < self.rows {
+            let valid = values.split_off(values.len() - self.valid_rows);
+            values.extend_from_slice(&expand(valid, &BooleanBuffer::new(self.bitmap.into(), 0, self.rows)));
         }
     }
 }

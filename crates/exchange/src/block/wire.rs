@@ -25,15 +25,6 @@ pub fn digits_of(flags: &BooleanBuffer) -> Vec<i32> {
     digits
 }
 
-/// Keeps only the given rows, which are in ascending order.
-pub fn keep_rows<T: Copy>(values: &mut Vec<T>, rows: &[u32]) {
-    let all = values.as_mut_slice();
-    for (place, &row) in (0..all.len()).zip(rows) {
-        all[place] = all[row as usize];
-    }
-    values.truncate(rows.len());
-}
-
 /// LEB128.
 pub fn put_number(output: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
