@@ -257,7 +257,7 @@ impl Records {
         }));
     }
 
-    fn prefetch(&self, slots: &[u32]) {
+    pub fn prefetch(&self, slots: &[u32]) {
         slots.iter().for_each(|&slot| prefetch(&self.pool, slot as usize * self.record_words));
     }
 
