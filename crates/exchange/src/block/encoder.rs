@@ -120,11 +120,6 @@ impl Encoder {
         self.records.read(self.rank_field, slots, ranks);
     }
 
-    /// Asks for the given rows to be brought into the cache.
-    pub(crate) fn prefetch(&self, slots: &[u32]) {
-        self.records.prefetch(slots);
-    }
-
     /// Appends a block of the given rows, and says where it lies.
     pub(crate) fn write_block(&mut self, slots: &[u32], output: &mut Vec<u8>) -> Result<Range<usize>> {
         let start = frame::begin(output);

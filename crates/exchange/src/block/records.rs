@@ -257,7 +257,7 @@ impl Records {
         }));
     }
 
-    pub fn prefetch(&self, slots: &[u32]) {
+    fn prefetch(&self, slots: &[u32]) {
         slots.iter().for_each(|&slot| prefetch(&self.pool, slot as usize * self.record_words));
     }
 

@@ -60,7 +60,7 @@ impl Clustering {
         chains.read(median, 0..rows.min(BATCH_ROWS), &mut slots);
         let unsorted_bytes = chunk.write_block(&slots, &mut blocks)?.len();
         blocks.clear();
-        self.sort(&mut slots, &[], chunk);
+        self.sort(&mut slots, chunk);
         let sorted_bytes = chunk.write_block(&slots, &mut blocks)?.len();
         self.is_worthwhile = sorted_bytes * 100 <= unsorted_bytes * (100 - MIN_SAVED_PERCENT);
         self.rows_until_trial = ROWS_FOR_EACH_TRIED * slots.len();
@@ -68,9 +68,9 @@ impl Clustering {
     }
 
     /// Puts up to [`MAX_SORTED_ROWS`] rows in the order in which to write them.
-    pub fn arrange(&mut self, slots: &mut [u32], next: &[u32], chunk: &Encoder) {
+    pub fn arrange(&mut self, slots: &mut [u32], chunk: &Encoder) {
         if self.is_worthwhile && slots.len() >= MIN_ROWS {
-            self.sort(slots, next, chunk);
+            self.sort(slots, chunk);
         }
     }
 
@@ -79,11 +79,10 @@ impl Clustering {
         self.ranks.capacity().max(rows.min(MAX_SORTED_ROWS)) * (size_of::<i64>() + 3 * size_of::<u32>())
     }
 
-    fn sort(&mut self, slots: &mut [u32], next: &[u32], chunk: &Encoder) {
+    fn sort(&mut self, slots: &mut [u32], chunk: &Encoder) {
         chunk.read_ranks(slots, &mut self.ranks);
         slots.clone_into(&mut self.unsorted);
-        let mut next = next.iter();
-        self.sort_by_leading_bits(slots, move || next.next().map_or((), |&slot| chunk.prefetch(&[slot])));
+        self.sort_by_leading_bits(slots);
 
         // Keys in a few dense clusters agree in their leading bits, and need the slower sort.
         let mut checked = Vec::new();
@@ -97,7 +96,7 @@ impl Clustering {
     }
 
     /// There are some hundred prefixes for each row, so keys that share one are few, and close enough.
-    fn sort_by_leading_bits(&mut self, slots: &mut [u32], mut prefetch_next: impl FnMut()) {
+    fn sort_by_leading_bits(&mut self, slots: &mut [u32]) {
         let digit_bits = (slots.len().ilog2() / 2 + 5).min(MAX_DIGIT_BITS);
         let bounds = Bounds::of(&self.ranks);
         let shift = bounds.bits().saturating_sub(2 * digit_bits);
@@ -123,7 +122,6 @@ impl Clustering {
         }
         let unsorted = self.unsorted.as_slice();
         for &entry in &*entries {
-            prefetch_next();
             slots[advance(&mut high_next[(entry >> ROW_BITS) as usize])] =
                 unsorted[entry as usize % MAX_SORTED_ROWS];
         }

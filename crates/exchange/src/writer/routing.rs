@@ -164,14 +164,11 @@ impl Router {
             Rule::Sorted(sorted) => return sorted.cut(rows, block_rows, chunk),
         }
         let mut slots = Vec::new();
-        let mut next = Vec::new();
         for partition in 0..self.extents {
             // These rows are read from memory once, and then sorted and encoded within the cache.
             for window in even_parts(chains.rows(partition), MAX_SORTED_ROWS) {
                 chains.read(partition, window, &mut slots);
-                let following = (partition + 1) % self.extents;
-                chains.read(following, 0..chains.rows(following).min(BATCH_ROWS), &mut next);
-                self.clustering.arrange(&mut slots, &next, chunk);
+                self.clustering.arrange(&mut slots, chunk);
                 for block in even_parts(slots.len(), block_rows) {
                     blocks.labels.push(Label {
                         partition: partition as u32,
