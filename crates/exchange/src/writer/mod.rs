@@ -166,13 +166,14 @@ impl Writer {
         if self.router.rows() >= LARGE_OUTPUT_ROWS && self.reservation.available() >= 3 * limit_bytes {
             // The last batch overshoots, and each partition's last page is partly empty.
             let rows = self.router.full_chunk_rows();
-            self.chunk.reserve(rows + rows / 8, limit_bytes + limit_bytes / 8);
+            self.chunk.reserve(rows + rows / 8, limit_bytes + limit_bytes / 4);
         }
     }
 
     /// One unusual row can widen every record of the chunk, so the rows' decoded size counts too.
     fn has_full_chunk(&self) -> bool {
-        let bytes = self.chunk.staged_bytes().max(self.chunk_bytes * 2 / 5);
+        // Spare bits and the empty ends of pages take about an eighth, and will not be encoded.
+        let bytes = (self.chunk.staged_bytes() * 7 / 8).max(self.chunk_bytes * 2 / 5);
         self.router.rows() >= self.router.full_chunk_rows() || bytes >= self.router.chunk_limit_bytes
     }
 
