@@ -59,7 +59,7 @@ It was also 7% to 40% faster, writing and reading together.
 Scanning and sending 64 million events took 6.3 to 7.5 CPU s before, and 10.5 to 12.1 after, on the same busy machine. For the
 whole job that is a fifth to two fifths more. Behind a capped link, whose cores are mostly idle, it is free. On loopback it is not.
 
-The largest item is picking a block's rows out of a chunk of 40 MB. We guessed that the cause was a whole cache line fetched for each value, and staged
+The largest item was picking a block's rows out of a chunk of 40 MB, until [rows were packed first](packing-rows.md). We guessed that the cause was a whole cache line fetched for each value, and staged
 every batch in the order of its partitions (b28aa96). Picking got 40% faster, and the reordering cost all of that: the chunk goes to memory and back either way.
 77ba7e2 removes it. A smaller chunk would help, and would give back most of the runs.
 
