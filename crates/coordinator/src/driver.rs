@@ -59,6 +59,9 @@ impl Driver {
         &self,
         step: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        if self.record.has_small_plan.load(std::sync::atomic::Ordering::Relaxed) {
+            return step();
+        }
         Ok(planning(&self.backlog.allowance, step).await?.0)
     }
 

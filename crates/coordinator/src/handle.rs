@@ -18,7 +18,7 @@ use crate::delivery::Delivering;
 use crate::record::Record;
 use crate::reuse::results;
 use crate::rows::{Backlog, Rows};
-use crate::scouting::{self, Files};
+use crate::scouting::Files;
 use crate::{
     Allowance, Charge, Coordinator, ExplainFormat, Limits, Pinned, QueryDetail, Tuning, explain, local,
 };
@@ -30,7 +30,9 @@ pub struct QueryHandle {
     pub(crate) record: Arc<Record>,
     pub(crate) tuning: Tuning,
     pub(crate) backlog: Backlog,
-    plan_charge: Arc<OnceLock<Charge>>,
+    pub(crate) plan_charge: Arc<OnceLock<Charge>>,
+    /// See [`Key::of_plan`].
+    pub(crate) plan_key: OnceLock<Key>,
     will_meet_hidden_rows: AtomicBool,
     /// The query's files, if they were listed in order to look for its result.
     pub(crate) listed_files: Arc<Mutex<Option<Files>>>,
@@ -49,6 +51,7 @@ impl QueryHandle {
             backlog,
             plan_charge,
             will_meet_hidden_rows,
+            plan_key: OnceLock::new(),
             listed_files: Arc::default(),
             is_owner: true,
         }
@@ -63,22 +66,23 @@ impl QueryHandle {
             backlog: self.backlog.clone(),
             plan_charge: self.plan_charge.clone(),
             will_meet_hidden_rows: AtomicBool::new(false),
+            // The run's plan may be another, as it is for a page of a ranking.
+            plan_key: OnceLock::new(),
             listed_files: self.listed_files.clone(),
             is_owner: false,
         }
     }
 
-    pub(crate) async fn files_of(&self, query: &Query, tables: &Pinned) -> Result<Files> {
-        let listed = self.listed_files.lock().take();
-        match listed {
-            Some(files) => Ok(files),
-            None => scouting::files(query, tables).await,
+    /// `key` is the [`Key::of_plan`] of the query that will be run.
+    pub fn set_plan_key(&self, key: Option<Key>) {
+        if let Some(key) = key {
+            self.plan_key.get_or_init(|| key);
         }
     }
 
-    /// Lets the query use what others have computed. `plan_key` is its [`Key::of_plan`].
-    pub fn allow_reuse(&self, plan_key: Option<Key>) {
-        self.record.plan_key.get_or_init(|| plan_key);
+    /// Lets the query use what others have computed.
+    pub fn allow_reuse(&self) {
+        self.record.may_reuse.store(true, Relaxed);
     }
 
     pub fn id(&self) -> QueryId {
@@ -228,7 +232,7 @@ enum Source {
 
 impl Source {
     async fn open(handle: &QueryHandle, query: Arc<Query>, tables: Pinned) -> Result<Self> {
-        if let Some(&Some(plan)) = handle.record.plan_key.get() {
+        if let Some(&plan) = handle.plan_key.get().filter(|_| handle.record.may_reuse.load(Relaxed)) {
             return Box::pin(results::open(handle, plan, query, tables)).await.map(Self::Reusable);
         }
         let query = Arc::unwrap_or_clone(query);

@@ -13,9 +13,9 @@ use crossdock_scheduler::{AttemptCause, AttemptState};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::Limits;
 use crate::run::spooled_bytes;
 use crate::{AttemptStatus, QueryDetail, QueryState, QueryStatus, Reuse, StageStatus};
-use crate::{Key, Limits};
 
 /// Later attempts are counted in their stage's totals, but not listed.
 const MAX_LISTED_ATTEMPTS: u32 = 50_000;
@@ -42,8 +42,9 @@ pub(crate) struct Record {
     pub(crate) withholds_error: AtomicBool,
     pub(crate) may_quote_hidden_rows: AtomicBool,
     pub(crate) is_kept: AtomicBool,
-    /// Set if the query may reuse work, to its [`Key::of_plan`].
-    pub(crate) plan_key: OnceLock<Option<Key>>,
+    pub(crate) may_reuse: AtomicBool,
+    /// Whether cutting its plan into stages takes less time than waking another thread for that.
+    pub(crate) has_small_plan: AtomicBool,
     user: Arc<str>,
     sql: Arc<str>,
     submitted: (SystemTime, Instant),
@@ -88,7 +89,8 @@ impl Record {
             withholds_error: AtomicBool::new(false),
             may_quote_hidden_rows: AtomicBool::new(false),
             is_kept: AtomicBool::new(true),
-            plan_key: OnceLock::new(),
+            may_reuse: AtomicBool::new(false),
+            has_small_plan: AtomicBool::new(false),
             sql: shortened(sql, MAX_TEXT_BYTES).into(),
             submitted: (SystemTime::now(), Instant::now()),
             ending: OnceLock::new(),
@@ -176,7 +178,7 @@ impl Record {
 
     /// Reused states could show in the order of a confidential query's rows.
     pub(crate) fn may_reuse_states(&self) -> bool {
-        self.plan_key.get().is_some() && !self.is_confidential.load(Relaxed)
+        self.may_reuse.load(Relaxed) && !self.is_confidential.load(Relaxed)
     }
 
     pub(crate) fn note_reuse(&self, note: impl FnOnce(&mut Reuse)) {

@@ -1,16 +1,17 @@
-//! Keeps the plans of queries, so that a prepared or repeated one is not planned again.
+//! Keeps the syntax trees, descriptions and plans of queries, so that a prepared or repeated one is not planned again.
 //!
 //! A plan is a function of the statement and its [`Context`]. That context is gathered anew for every execution, with
 //! the user's present rights and the tables' present columns, and a kept plan is used only if the two are alike.
 
 use std::sync::Arc;
 
-use crossdock_coordinator::{Key, Pinned, QueryHandle};
+use crossdock_coordinator::{Key, Pinned, QueryHandle, planning};
 use crossdock_plan::{Literal, Origin, Query};
 use crossdock_protocol::Result;
-use crossdock_sql::{Context, StatementKind, Table, ast};
+use crossdock_sql::{Context, Description, StatementKind, Table, ast};
 use datafusion_common::ScalarValue;
 
+use crate::statement::ParsedQuery;
 use crate::{Column, Session, Statement};
 
 /// Longer statements are mostly lists of values, and seldom come twice.
@@ -32,13 +33,43 @@ pub(crate) struct Plan {
     bytes: usize,
 }
 
-struct CachedPlan {
-    plan: Arc<Plan>,
+/// What the binder made of a statement.
+struct Cached<T> {
+    value: T,
     syntax: Arc<ast::Statement>,
     context: Context,
 }
 
 impl Session {
+    pub async fn parse(&self, text: String) -> Result<Vec<Statement>> {
+        let cache = self.database.coordinator().cache();
+        let key = || Key::builder("syntax").with(&self.user.id).with(&text).finish();
+        let Some(key) = (text.len() <= MAX_TEXT_BYTES).then(key).flatten() else {
+            return self.parse_afresh(text).await;
+        };
+        if let Some(query) = cache.get::<ParsedQuery>(&key) {
+            return Ok(vec![query.statement(&self.allowance())?]);
+        }
+        let statements = self.parse_afresh(text).await?;
+        if let Some(query) = ParsedQuery::of(&statements).filter(|query| query.bytes <= MAX_PLAN_BYTES) {
+            let bytes = query.bytes;
+            cache.insert(key, Arc::new(query), bytes);
+        }
+        Ok(statements)
+    }
+
+    pub(crate) async fn describe_in(&self, statement: &Statement, context: Context) -> Result<Description> {
+        let key = key_of("description", statement, &context);
+        if let Some(description) = self.recall(key, statement, &context) {
+            return Ok(description);
+        }
+        let own = statement.clone();
+        let describe = move || Ok((own.planned(&context, crossdock_sql::describe)?, context));
+        let ((description, context), charge) = planning(&self.allowance(), describe).await?;
+        self.remember(key, statement, context, description.clone(), charge.bytes());
+        Ok(description)
+    }
+
     /// Plans a query whose rows go to the client, and lets it reuse other queries' work if `result_cache` is on.
     pub(crate) async fn plan(
         &self,
@@ -48,13 +79,8 @@ impl Session {
     ) -> Result<(Arc<Plan>, Pinned)> {
         let (mut context, pinned, rows_charge) = self.context_for(handle, statement, parameters).await?;
         context.shows_exact_numbers = self.shows_exact_numbers;
-        let cache = self.database.coordinator().cache();
-        let entry = key_of(statement, &context);
-        let cached = entry.as_ref().and_then(|(key, syntax)| {
-            let cached = cache.get::<CachedPlan>(key)?;
-            (cached.syntax == *syntax && cached.context.plans_like(&context)).then(|| cached.plan.clone())
-        });
-        let plan = match cached {
+        let entry = key_of("plan of a statement", statement, &context);
+        let plan = match self.recall::<Arc<Plan>>(entry, statement, &context) {
             Some(plan) => {
                 handle.hold(self.allowance().charge(plan.bytes)?);
                 plan
@@ -71,40 +97,65 @@ impl Session {
                     bytes: charge.bytes(),
                 });
                 handle.hold(charge);
-                let bytes = plan.bytes / 2 + statement.charge.bytes() + bytes_of(&context);
-                if let Some((key, syntax)) =
-                    entry.filter(|_| bytes <= MAX_PLAN_BYTES && !context.was_clock_read())
-                {
-                    cache.insert(key, Arc::new(CachedPlan { plan: plan.clone(), syntax, context }), bytes);
-                }
+                self.remember(entry, statement, context, plan.clone(), plan.bytes);
                 plan
             }
         };
         if handle.is_confidential() && plan.may_quote_hidden_rows {
             handle.withhold_quoted_rows();
         }
+        handle.set_plan_key(plan.key);
         if self.settings.reuses_results() {
-            handle.allow_reuse(plan.key);
+            handle.allow_reuse();
         }
         Ok((plan, pinned))
+    }
+
+    fn recall<T: Clone + Send + Sync + 'static>(
+        &self,
+        key: Option<Key>,
+        statement: &Statement,
+        context: &Context,
+    ) -> Option<T> {
+        let StatementKind::Sql(syntax) = &statement.parsed.kind else { return None };
+        let cached = self.database.coordinator().cache().get::<Cached<T>>(&key?)?;
+        (cached.syntax == *syntax && cached.context.plans_like(context)).then(|| cached.value.clone())
+    }
+
+    /// `charged_bytes` allows for the copies that a run makes of `value`, so it is well over its size.
+    fn remember<T: Send + Sync + 'static>(
+        &self,
+        key: Option<Key>,
+        statement: &Statement,
+        context: Context,
+        value: T,
+        charged_bytes: usize,
+    ) {
+        let bytes = charged_bytes / 2 + statement.charge.bytes() + bytes_of(&context);
+        if let (Some(key), StatementKind::Sql(syntax)) = (key, &statement.parsed.kind)
+            && bytes <= MAX_PLAN_BYTES
+            && !context.was_clock_read()
+        {
+            let cached = Cached { value, syntax: syntax.clone(), context };
+            self.database.coordinator().cache().insert(key, Arc::new(cached), bytes);
+        }
     }
 }
 
 /// Returns `None` if the plan is not to be kept. Plans of other parties' tables hold credentials, which expire.
-fn key_of(statement: &Statement, context: &Context) -> Option<(Key, Arc<ast::Statement>)> {
-    let StatementKind::Sql(syntax) = &statement.parsed.kind else { return None };
+fn key_of(kind: &str, statement: &Statement, context: &Context) -> Option<Key> {
     let text = statement.parsed.text();
     let mut tables = context.tables.iter();
     if text.len() + context.parameters.iter().map(ScalarValue::size).sum::<usize>() > MAX_TEXT_BYTES
+        || context.result_types.is_some()
         || tables.any(|(name, table)| name.origin != Origin::Cluster || matches!(table, Table::Rows(_)))
     {
         return None;
     }
     let parameters: Vec<_> = context.parameters.iter().cloned().map(Literal).collect();
-    let key = Key::builder("plan of a statement").with(text).with(&parameters);
+    let key = Key::builder(kind).with(text).with(&parameters);
     let key = key.with(&(context.statement_time.timestamp() / QUARTER_HOUR_SECONDS));
-    let key = key.with(&(&context.user, &context.search_path, &context.time_zone)).finish()?;
-    Some((key, syntax.clone()))
+    key.with(&(&context.user, &context.search_path, &context.time_zone)).finish()
 }
 
 fn bytes_of(context: &Context) -> usize {

@@ -127,10 +127,7 @@ impl Session {
         let (mut context, _, _rows_charge) = with_outage_patience(OUTAGE_PATIENCE, pin).await?;
         context.result_types = result_types;
         context.shows_exact_numbers = self.shows_exact_numbers;
-        let statement = statement.clone();
-        let (found, _) =
-            planning(&self.allowance(), move || statement.planned(&context, crossdock_sql::describe)).await?;
-        Ok(found)
+        self.describe_in(statement, context).await
     }
 
     pub(crate) async fn select(&self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Rows> {

@@ -157,7 +157,7 @@ impl Session {
         std::mem::take(&mut self.warnings)
     }
 
-    pub async fn parse(&self, text: String) -> Result<Vec<Statement>> {
+    pub(crate) async fn parse_afresh(&self, text: String) -> Result<Vec<Statement>> {
         if text.len() <= INLINE_PARSE_BYTES {
             return Statement::parse_all(&text, &self.allowance());
         }

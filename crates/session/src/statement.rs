@@ -49,7 +49,34 @@ pub enum Purpose {
     Other,
 }
 
+/// A plain query as the cache keeps it, without a charge to any user.
+pub(crate) struct ParsedQuery {
+    parsed: crossdock_sql::Statement,
+    parameter_count: usize,
+    pub bytes: usize,
+}
+
+impl ParsedQuery {
+    pub fn of(statements: &[Statement]) -> Option<Self> {
+        let [statement] = statements else { return None };
+        let is_plain = statement.is_plain_query()
+            && statement.masked_text.is_none()
+            && statement.catalog_query.is_none();
+        is_plain.then(|| Self {
+            parsed: statement.parsed.clone(),
+            parameter_count: statement.parameter_count,
+            bytes: statement.charge.bytes(),
+        })
+    }
+
+    pub fn statement(&self, allowance: &Allowance) -> Result<Statement> {
+        let findings = Findings { parameter_count: self.parameter_count, ..Findings::default() };
+        Ok(Statement::new(self.parsed.clone(), findings, Arc::new(allowance.charge(self.bytes)?)))
+    }
+}
+
 /// What is learnt of a statement while it is prepared.
+#[derive(Default)]
 struct Findings {
     masked_text: Option<Arc<str>>,
     parameter_count: usize,
@@ -94,21 +121,25 @@ impl Statement {
         let findings: Vec<_> = parsed.iter_mut().map(Self::prepare).collect::<Result<_>>()?;
         charge.resize(meter.held_bytes())?;
         let charge = Arc::new(charge);
-        let statement =
-            |(parsed, Findings { masked_text, parameter_count, set_config, catalog_query })| Self {
-                masked_text,
-                set_config,
-                catalog_query,
-                parsed,
-                parameter_count,
-                charge: charge.clone(),
-                private_tables: Vec::new(),
-                defaults: HashMap::new(),
-                parameter_types: Arc::default(),
-                may_omit_last_columns: false,
-                environment: None,
-            };
+        let statement = |(parsed, findings)| Self::new(parsed, findings, charge.clone());
         Ok(parsed.into_iter().zip(findings).map(statement).collect())
+    }
+
+    fn new(parsed: crossdock_sql::Statement, findings: Findings, charge: Arc<Charge>) -> Self {
+        let Findings { masked_text, parameter_count, set_config, catalog_query } = findings;
+        Self {
+            masked_text,
+            set_config,
+            catalog_query,
+            parsed,
+            parameter_count,
+            charge,
+            private_tables: Vec::new(),
+            defaults: HashMap::new(),
+            parameter_types: Arc::default(),
+            may_omit_last_columns: false,
+            environment: None,
+        }
     }
 
     /// Rewrites what the binder does not know.

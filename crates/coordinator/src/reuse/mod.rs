@@ -5,11 +5,13 @@
 //! once it has been bound for its user, as it would be without reuse.
 //!
 //! - `key` derives the keys, and `cache` holds the entries in the coordinator's memory.
+//! - `files` remembers which row groups a plan reads.
 //! - `results` keeps whole results, and `shared_runs` lets identical queries in flight share one run.
 //! - `pages` serves the pages of one ranking from one result.
 //! - `partials` keeps an aggregate's states for each row group. The scout `partial_aggregates` computes the missing ones.
 
 mod cache;
+mod files;
 mod key;
 mod pages;
 pub(crate) mod partials;

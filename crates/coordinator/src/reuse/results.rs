@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use crossdock_operators::{column_bytes, detach_column};
-use crossdock_plan::{Origin, Query, batch_of};
+use crossdock_plan::{Query, batch_of};
 use crossdock_protocol::{QueryId, Result};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use super::files::key_by_versions;
 use super::key::Key;
 use super::pages::Page;
 use crate::admission::FEW_FILES;
@@ -91,12 +92,9 @@ async fn open_whole(handle: &QueryHandle, plan: Key, query: Arc<Query>, tables: 
 async fn result_key(handle: &QueryHandle, plan: Key, query: &Query, tables: &Pinned) -> Result<Option<Key>> {
     let cache = handle.coordinator.cache();
     // Whoever changes the tuning wants to see the query run that way.
-    let begin = |kind| Key::builder(kind).with(&plan).with(&handle.tuning);
-    let versions = query.scans().map(|scan| {
-        tables.get(&scan.table).filter(|_| scan.table.origin == Origin::Cluster)?.version_serial()
-    });
-    let versions: Option<Vec<_>> = versions.collect();
-    let by_versions = versions.and_then(|versions| begin("key of a result").with(&versions).finish());
+    let tuning = &handle.tuning;
+    let by_versions =
+        key_by_versions("key of a result", plan, query, tables).and_then(|key| key.with(tuning).finish());
     if let Some(key) = by_versions.and_then(|by_versions| cache.get::<Key>(&by_versions)) {
         return Ok(Some(*key));
     }
@@ -107,7 +105,10 @@ async fn result_key(handle: &QueryHandle, plan: Key, query: &Query, tables: &Pin
         );
     }
     let files = scouting::files(query, tables).await?;
-    let key = query.scans().fold(begin("result"), |key, scan| key.with(&files[&scan.source])).finish();
+    let key = query
+        .scans()
+        .fold(Key::builder("result").with(&plan).with(tuning), |key, scan| key.with(&files[&scan.source]))
+        .finish();
     *handle.listed_files.lock() = Some(files);
     if let Some((by_versions, key)) = by_versions.zip(key) {
         cache.insert(by_versions, Arc::new(key), size_of::<Key>());
