@@ -89,6 +89,24 @@ def test_partial_aggregates_of_a_join_last_until_its_other_side_changes(analyst)
     assert analyst.ask(sql)[0] == ""
 
 
+def test_a_refresh_aggregates_only_what_was_appended(analyst):
+    totals = "SELECT kind, count(*), sum(n) FROM t GROUP BY kind"
+    analyst.run(f"CREATE MATERIALIZED VIEW m AS {totals}")
+    analyst.append(1000)
+    refresh = f"REFRESH MATERIALIZED VIEW {analyst.schema}.m"
+    analyst.run(refresh + "; SET result_cache = off")
+    assert analyst.cluster.value("SELECT reused FROM system.queries WHERE sql = %s", [refresh]) == "partial aggregates of 10 of 11 row groups"
+    assert analyst.run("TABLE m ORDER BY 1") == analyst.run(totals + " ORDER BY 1")
+
+
+def test_states_are_kept_apart_when_a_join_shuffles_the_row_groups(analyst):
+    analyst.run("CREATE TABLE u AS SELECT n, n % 2 AS family FROM t WHERE n < 900; SET crossdock.broadcast_bytes = 1; SET crossdock.task_bytes = 2000")
+    sql = "SELECT family, sum(n * family + kind), count(*) FROM t LEFT JOIN u USING (n) GROUP BY 1 ORDER BY 1"
+    assert "hash" in str(analyst.run("EXPLAIN ANALYZE " + sql))
+    analyst.run("DELETE FROM t WHERE n < 100")
+    assert analyst.ask(sql) == ("partial aggregates of 9 of 9 row groups", 0)
+
+
 def test_an_aggregate_with_too_many_states_runs_as_usual(analyst):
     for _ in range(3):
         analyst.run("INSERT INTO t SELECT n, 0 FROM generate_series(1, 110000) AS s(n)")

@@ -38,6 +38,7 @@ QUERIES = [
     "SELECT kind, sum(amount) FROM shown GROUP BY 1",
     "SELECT sum(id) FROM facts FOR VERSION AS OF {version}",
     "SELECT * FROM kinds",
+    "SELECT * FROM totals",
     "SELECT sum(amount) FROM facts WHERE kind = %s",
 ]
 ROWS = """SELECT n::int AS id, nullif(n % 5, 4)::int AS kind, (nullif(n * {salt} % 47, 3) * 1.25)::numeric(10, 2) AS amount,
@@ -53,7 +54,7 @@ CHANGES = [APPEND] * 8 + [
     "ALTER TABLE kinds RENAME kind TO x, RENAME family TO kind, RENAME x TO family",
     "ALTER TABLE facts ADD extra int", "ALTER TABLE facts DROP extra", "ALTER TABLE facts DROP rate, ADD rate float8",
     "ALTER TABLE facts ALTER id TYPE bigint", VIEW, VIEW,
-    "CREATE TEMPORARY TABLE kinds AS SELECT {kind} AS kind, 1 AS family", "DISCARD TEMP",
+    "CREATE TEMPORARY TABLE kinds AS SELECT {kind} AS kind, 1 AS family", "DISCARD TEMP", "REFRESH MATERIALIZED VIEW totals",
     "GRANT SELECT ON {relation} TO {user}", "GRANT SELECT ON facts, kinds, shown TO {user}", "REVOKE SELECT ON {relation} FROM {user}",
     "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ", "COMMIT", "COMMIT", "ROLLBACK",
 ]
@@ -95,6 +96,7 @@ class Play:
         self.sessions = [[cluster.connect(*login, options=f"-c search_path={self.user}", prepare_threshold=None) for cluster in clusters]
                          for login in logins]
         for template in ["CREATE SCHEMA {user}", "CREATE SCHEMA {user}_other", "CREATE TABLE facts AS " + ROWS, *[APPEND] * 9, VIEW,
+                         "CREATE MATERIALIZED VIEW totals AS SELECT kind, count(*), sum(amount) FROM facts GROUP BY 1",
                          "CREATE TABLE kinds AS SELECT n::int AS kind, (n % 2)::int AS family FROM generate_series(1, 6) AS s(n)",
                          "CREATE TABLE {user}_other.kinds AS SELECT 2 AS kind, 1 AS family", "GRANT SELECT ON facts, kinds, shown TO {user}"]:
             assert self.run(0, self.fill(template))[0].isalpha()

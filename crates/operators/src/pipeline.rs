@@ -113,6 +113,9 @@ impl Pipeline {
                     }
                     input => below.open_filtered(input, filters)?,
                 };
+                if aggregate::by_split::suits(plan) {
+                    return Ok(aggregate::by_split::open(input, plan, schema, resources, aggregate::open));
+                }
                 aggregate::open(input, plan, schema, resources)
             }
             Relation::Window(plan) => {

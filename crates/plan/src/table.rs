@@ -201,6 +201,8 @@ impl TableColumn {
     /// The ids that Iceberg reserves for two columns that no file stores, and every scan can give.
     pub const FILE_URL_ID: i32 = 2_147_483_646;
     pub const ROW_POSITION_ID: i32 = 2_147_483_645;
+    /// Of a column whose value is among each split's [`FileSplit::constants`]. Iceberg reserves the id, and has not assigned it.
+    pub const SPLIT_TAG_ID: i32 = i32::MAX - 190;
 
     /// The URL of the file that a row is in.
     pub fn file_url() -> Self {

@@ -22,8 +22,7 @@ use crossdock_protocol::Result;
 use super::key::{Key, KeyBuilder};
 use super::results::detached;
 
-/// The field id of a column that no file has. It lies in the range that Iceberg reserves, and has not assigned.
-const TAG_FIELD_ID: i32 = i32::MAX - 190;
+pub(crate) const TAG_NAME: &str = "row group";
 
 /// An aggregate, cut into a phase that keeps the splits of one scan apart, and a phase that merges them.
 pub(crate) struct Decomposition {
@@ -75,7 +74,7 @@ impl Decomposition {
 
 /// Returns `split`, with `number` as the tag of all its rows.
 pub(crate) fn tagged(split: &FileSplit, number: usize) -> FileSplit {
-    let tag = (TAG_FIELD_ID, Literal((number as i32).into()));
+    let tag = (TableColumn::SPLIT_TAG_ID, Literal((number as i32).into()));
     FileSplit { constants: split.constants.iter().cloned().chain([tag]).collect(), ..split.clone() }
 }
 
@@ -86,7 +85,7 @@ fn add_tag(relation: &mut Relation, source: SourceId) -> Option<usize> {
     match relation {
         Relation::Scan(Scan { columns, output, .. }) => {
             output.push(columns.len());
-            let tag = TableColumn::new(TAG_FIELD_ID, "row group", DataType::Int32);
+            let tag = TableColumn::new(TableColumn::SPLIT_TAG_ID, TAG_NAME, DataType::Int32);
             columns.push(TableColumn { stored_names: Vec::new(), ..tag });
         }
         Relation::Filter { input, .. } => return add_tag(input, source),

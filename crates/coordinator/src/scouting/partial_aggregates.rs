@@ -5,14 +5,15 @@
 
 use std::sync::Arc;
 
-use crossdock_plan::{Expression, Query, Relation, Scan};
+use crossdock_plan::cardinality::ColumnEstimate;
+use crossdock_plan::{Expression, JoinKind, Query, Relation, Scan};
 use crossdock_protocol::Result;
 use itertools::Itertools;
 
 use super::values::replace;
 use super::{Files, Scouts, table_of};
 use crate::reuse::Key;
-use crate::reuse::partials::{Decomposition, States, tagged};
+use crate::reuse::partials::{Decomposition, States, TAG_NAME, tagged};
 
 /// With fewer splits there is too little to save, and with more their keys would take the coordinator too long.
 const SPLITS: std::ops::RangeInclusive<usize> = 4..=20_000;
@@ -81,6 +82,11 @@ impl Scouts<'_> {
         let missing: Vec<_> = missing.map(|place| tagged(&self.files[&scan.source][place], place)).collect();
         let reused = splits.len() - missing.len();
         if !missing.is_empty() {
+            if let Some(table) = Arc::make_mut(&mut self.estimates).get_mut(&scan.table) {
+                let tags =
+                    ColumnEstimate { domain: missing.len() as f64, ..ColumnEstimate::unknown(table.rows) };
+                table.columns.insert(TAG_NAME.to_owned(), tags);
+            }
             let mut root = decomposition.partial_phase();
             if missing.iter().map(|split| split.rows).sum::<u64>() > SHORT_SCAN_ROWS {
                 root = Relation::Limit { input: Box::new(root), skip: 0, fetch: Some(MAX_STATE_ROWS as u64) };
@@ -157,7 +163,7 @@ impl Scouts<'_> {
             }
             Relation::Join(join) => match join.output[column].checked_sub(join.left.types().len()) {
                 None => self.distinct_values(&join.left, join.output[column]),
-                Some(_) if join.kind == crossdock_plan::JoinKind::Mark => Some(2.0),
+                Some(_) if join.kind == JoinKind::Mark => Some(2.0),
                 Some(right) => self.distinct_values(&join.right, right),
             },
             _ => None,

@@ -3,6 +3,7 @@
 //! Every phase fills one table of [`Groups`]. They differ in what they do when it is full:
 //! [`partial`] hands the states on to a later phase, and [`complete`] spills them.
 
+pub(crate) mod by_split;
 mod complete;
 mod dictionary;
 mod first_values;

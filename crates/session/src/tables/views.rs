@@ -114,6 +114,9 @@ impl Session {
         let mut source = statement.with_query(parse_query(&query)?)?;
         source.environment = Some(environment.into());
         let (handle, _deadline) = self.begin_query(statement)?;
+        if self.settings.reuses_results() {
+            handle.allow_reuse();
+        }
         let mut widenings = Vec::new();
         let plan = handle.attend(async {
             let owner = self.session_of_owner(name)?;
