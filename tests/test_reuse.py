@@ -100,7 +100,7 @@ def test_a_refresh_aggregates_only_what_was_appended(analyst):
 
 
 def test_states_are_kept_apart_when_a_join_shuffles_the_row_groups(analyst):
-    analyst.run("CREATE TABLE u AS SELECT n, n % 2 AS family FROM t WHERE n < 900; SET crossdock.broadcast_bytes = 1; SET crossdock.task_bytes = 2000")
+    analyst.run("CREATE TABLE u AS SELECT n, n % 2 AS family FROM t WHERE n < 500; SET crossdock.broadcast_bytes = 1; SET crossdock.task_bytes = 2000")
     sql = "SELECT family, sum(n * family + kind), count(*) FROM t LEFT JOIN u USING (n) GROUP BY 1 ORDER BY 1"
     assert "hash" in str(analyst.run("EXPLAIN ANALYZE " + sql))
     analyst.run("DELETE FROM t WHERE n < 100")

@@ -1,0 +1,80 @@
+# Reusing work
+
+## The problem
+
+Dashboards send the same queries again and again, while their tables take appends. A cache of results by text and table version would be emptied by
+every append, and would miss every window that slides. Our files never change, so reuse can go by files instead.
+
+All figures are from 3 million orders on four cores of a busy machine, and are CPU time. Expect a fifth of noise.
+
+## Whole results
+
+The key is a SHA-256 digest of the serialised plan and of the splits that statistics leave of each scan, with their delete files. Settings such as the zone, `now()`
+and `current_user` are literals in the plan by then. Users share entries, so a fast hash would let one of them forge another's answer.
+Keying by splits, and not by version, lets a result outlast the writes that its filters rule out. Over 10,000 files, which may not be listed before admission, it goes by version.
+
+A `timetz` cast reads the clock on the worker, for a zone's present offset, although it is not marked volatile. A search for clocks in the engine found it. Such plans have no key.
+
+## Sharing a run
+
+| Option | Verdict |
+|---|---|
+| Followers wait, and start over if the leader is cancelled | A cancel just before the end doubles the others' time, and can push them past their timeouts. Not built |
+| A hidden query runs on behalf of all | It would need limits, an owner and a profile of its own. Not built |
+| One shared future, which any waiter drives. A cancelled leader's record ends, but its run is stopped only by the last follower | Built |
+
+The first version hung when the run failed. The driver relied on its statement to notice a failure, and the followers had only the driver. A record now signals the end of its run apart
+from its own. Errors are never shared, since they may quote rows or come from the leader's limits. Nobody follows a leader that has ended, or a chain of followers would defeat `max_seconds`.
+Nobody follows another user's query that is still queued, or that user's crowd would be ahead of them.
+
+## Partial aggregates
+
+| Option | Verdict |
+|---|---|
+| A cache on each worker | Scales further, but every task is still scheduled, and hits depend on affinity. Not built |
+| A union with one partial aggregate for each file | A plan as wide as the table. Not built |
+| A scout with one more key, the split's number. The coordinator keeps the states, and they enter the plan as `Values` | Built. Faults, cancels and `EXPLAIN` are those of any scout |
+
+A runtime filter from above the aggregate cannot thin the states, since the scout's plan ends at the aggregate.
+
+I guessed that one more integer key would cost little. The first run of a grouped total took 10 to 20% more CPU, but that of a grand total twice as much (350 ms for 180).
+So the operator aggregates each split's run of batches without the key.
+
+An aggregate with too many groups wastes its scout. So one whose statistics do not promise few groups is tried only when it comes a second time, and a failure is remembered.
+
+`benchmarks/dashboards.py`, CPU of all nodes for each of 50 queries, the first included, with an append before every fifth. Each row is the gain of the named part:
+
+| Tile | Reuses | Off | On |
+|---|---|---|---|
+| Texts with other comments | Results | 90 ms | 2.8 ms |
+| Pages of a ranking | Results, as pages | 73 ms | 6.4 ms |
+| A sliding window | States | 164 ms | 31 ms |
+| Totals of a whole table | Both | 344 ms | 12 ms |
+| A grand total | Both | 111 ms | 9.6 ms |
+| Totals of a join | Both | 292 ms | 11 ms |
+
+The interactive mix gains far less: 13.9 ms became 9.5, over its first 1,880 queries. Its queries read a day or so each, and many come only once.
+Grouping by the column of an equality, so that one scan serves every depot, is the next thing to try.
+
+## The coordinator's own CPU
+
+Its profile was flat: parsing 8%, cutting stages 8%, listing files 6%, waking threads 6%, and no larger part but the check of the epoch.
+A kept plan is checked against the whole context of the binder, which is gathered anew, so nothing needs to be invalidated. With `result_cache` off and 30 clients:
+
+| | A table of one row | The interactive mix |
+|---|---|---|
+| Before | 1.0 to 1.4 ms | 2.3 to 2.6 ms |
+| Plans kept | 1.0 to 1.2 ms | 2.1 to 2.7 ms |
+| Also syntax trees and lists of files, and small plans cut on the client's task | 0.5 to 0.8 ms | 1.3 to 1.7 ms |
+
+I expected binding to be the largest part. By itself, keeping plans was lost in the noise. The three later changes were measured only together.
+
+## The fuzzer
+
+`tests/test_reuse_fuzz.py` caught all nine defects that `scripts/plant-defects reuse states page` plants: seven in the first sequence, one in the second, and a stale view in the sixth.
+They were planted in one build, each behind a variable.
+
+## Not done
+
+`REFRESH` reuses states from memory, so after a restart it reads everything once, and a view without an aggregate is always recomputed.
+Profiles still end with the coordinator.
