@@ -34,12 +34,12 @@ fn write_while_killing(cluster: &mut Cluster, victims: &[usize]) -> Manifest {
         resources,
     );
     let mut writer = writer.unwrap();
-    writer.write(&cluster.rows.slice(0, 400_000)).unwrap();
+    writer.write(cluster.rows.slice(0, 400_000)).unwrap();
     for &victim in victims {
         assert!(cluster.nodes[victim].scratch.used_bytes() > 0, "the victim has nothing to lose");
         cluster.kill(victim);
     }
-    writer.write(&cluster.rows.slice(400_000, 200_000)).unwrap();
+    writer.write(cluster.rows.slice(400_000, 200_000)).unwrap();
     let manifest = writer.finish().unwrap();
     cluster.log.push(Winner::new(attempt, manifest.location.clone()));
     manifest
