@@ -38,7 +38,7 @@ Nobody follows another user's query that is still queued, or that user's crowd w
 A runtime filter from above the aggregate cannot thin the states, since the scout's plan ends at the aggregate.
 
 I guessed that one more integer key would cost little. The first run of a grouped total took 10 to 20% more CPU, but that of a grand total twice as much (350 ms for 180).
-So the operator aggregates each split's run of batches without the key.
+So the operator aggregates each split's run of batches without the key. A first run now costs a grand total no more than without reuse (medians of 90 and 110 ms), and a grouped one up to 13% more.
 
 An aggregate with too many groups wastes its scout. So one whose statistics do not promise few groups is tried only when it comes a second time, and a failure is remembered.
 
