@@ -149,6 +149,18 @@ impl Exchange {
             .collect()
     }
 
+    /// Fetches those of `pieces` that are on other workers, so that slices of them cost their holders nothing more.
+    /// A piece that cannot be had stays as it is.
+    pub(crate) async fn take_in_hand(&self, stage: StageId, mut pieces: Vec<&mut Piece>) {
+        pieces.retain(|piece| matches!(piece.at, At::Worker(_)));
+        let wanted: Vec<_> = pieces.iter().map(|piece| Piece::clone(piece)).collect();
+        for (piece, bytes) in pieces.into_iter().zip(self.fetch(stage, &wanted).await) {
+            if let Ok(bytes) = bytes {
+                piece.at = At::Hand(bytes);
+            }
+        }
+    }
+
     async fn read_object(&self, path: &str, pieces: Vec<(usize, Range<u64>)>) -> Vec<(usize, Result<Bytes>)> {
         let reads = coalesce(pieces);
         let ranges: Vec<_> = reads.iter().map(|read| (path.to_owned(), read.range.clone())).collect();
@@ -168,10 +180,10 @@ impl Exchange {
     }
 }
 
-/// Joins neighbouring ranges into one read. It also reads across gaps, until those add half to what is wanted.
+/// Joins neighbouring ranges into one read. It also reads across gaps, until those add a quarter to what is wanted.
 fn coalesce(mut pieces: Vec<(usize, Range<u64>)>) -> Vec<ObjectRead> {
     pieces.sort_unstable_by_key(|(_, range)| range.start);
-    let mut spare_bytes = pieces.iter().map(|(_, range)| range.end - range.start).sum::<u64>() / 2;
+    let mut spare_bytes = pieces.iter().map(|(_, range)| range.end - range.start).sum::<u64>() / 4;
     let mut reads = Vec::<ObjectRead>::new();
     for (number, range) in pieces {
         match reads.last_mut() {
