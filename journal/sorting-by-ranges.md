@@ -37,6 +37,12 @@ Bytes were worse than CPU. Sorted integers pack well, so their runs took 31 MB, 
 sampled ahead, which drops the first of those. The sample is an ordinary plan: the key columns, a filter on `random()`, and at least eight splits for each range.
 A filtered table is not sampled ahead, since its rows may be few.
 
+With that, and with the new exchange on one side only, sorted runs against ranges took 5,606 and 3,436 ms for the integers, 2,299 and 2,028 for the addresses, and 3,541 and 3,175 for all
+columns. The sample is 1 to 6% of that. Filtered sorts remain about a tenth dearer: 622 and 680 for the export. The integers still move three times the bytes that their runs did, though once instead of twice.
+
+The last stage now gathers rows from all over its input, and misses the cache. With a sixth of the usual `task_bytes` it took up to a third less CPU, but the whole query only 0 to 20% less, or even more,
+and two results took a fifth more bytes. Ranges kept their size.
+
 ## Ties and retries
 
 The bounds are byte strings, chosen once and sent with the plan. A row's range depends only on its key, so the sample decides how even the ranges are, and never the answer.
