@@ -48,9 +48,10 @@ impl Start {
             news.extend(winners);
             inline_input_bytes += run.stage_mut(input).inline_bytes;
             let layout = scheduler.layout(input);
-            let producers = || stage.producers_read(attempt.task.number, input);
+            let tasks = run.stage_mut(input).tasks.expect("a task starts only while its inputs are complete");
+            let producers = || stage.producers_read(attempt.task.number, input, tasks);
             let holdings = scheduler.holdings(input, layout.shards_of(partitions), producers);
-            inputs.push(Input { stage: input, version, layout, holdings });
+            inputs.push(Input { stage: input, version, tasks, layout, holdings });
         }
         let assignment = Assignment {
             attempt,

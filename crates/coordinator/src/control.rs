@@ -395,7 +395,7 @@ impl Control {
                     state.send_excluded_stores(worker, &self.storage);
                     state.send_peer_changes(worker);
                     state.send_after_log(worker, stage, |version| {
-                        let input = Input { stage, version, layout, holdings: sources };
+                        let input = Input { stage, version, tasks: 0, layout, holdings: sources };
                         ToWorker::Copy(CopyOrder { id, input, shards, winners, target })
                     });
                 }

@@ -106,7 +106,7 @@ fn main() -> Result<()> {
         location: manifest.location.clone(),
     }));
     let layout = Layout { partitions: options.partitions, shards: 1 };
-    let input = Input { stage, version: log.version(), layout, holdings: Vec::new() };
+    let input = Input { stage, version: log.version(), tasks: log.version(), layout, holdings: Vec::new() };
     let rows_read = phase("read", options.threads, options.partitions as usize, |number, timer| {
         let partitions = number as u32..number as u32 + 1;
         let selection = Selection { stage, partitions, producers: vec![Producers::whole(0..log.version())] };

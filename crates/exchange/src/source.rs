@@ -83,8 +83,9 @@ impl Source {
         let latest = log.latest_at(input.version)?;
         let mut chosen = Vec::new();
         for producers in &selection.producers {
-            for task in producers.tasks.clone() {
-                let Some(&Some(position)) = latest.by_task.get(task as usize) else {
+            for task in producers.tasks_among(input.tasks) {
+                let Some(&Some(position)) = latest.by_task.get(task as usize).filter(|_| task < input.tasks)
+                else {
                     return Err(
                         ErrorKind::Internal.with(format!("task {} has no winner", input.stage.task(task)))
                     );
@@ -104,7 +105,7 @@ impl Source {
     /// The whole outputs of `winners`, in the order given. The holdings name them by their positions in that list.
     pub fn of_winners(stage: StageId, layout: Layout, winners: Vec<Winner>, holdings: Vec<Holding>) -> Self {
         let log = Log { winners: Arc::new(winners), ..Log::default() };
-        let input = Input { stage, version: log.version(), layout, holdings };
+        let input = Input { stage, version: log.version(), tasks: 0, layout, holdings };
         Self::assemble(&log, input, 0..layout.partitions, every_segment_of(0..log.version()))
     }
 

@@ -103,10 +103,6 @@ impl StageOutput {
         self.units.iter().any(|unit| unit.segments.is_some())
     }
 
-    pub fn every_producer(&self) -> Vec<Producers> {
-        self.units.last().map(|last| Producers::whole(0..last.task + 1)).into_iter().collect()
-    }
-
     /// Names those units in as few runs as it takes.
     pub fn producers_of(&self, units: impl Iterator<Item = usize>) -> Vec<Producers> {
         let named = units.map(|unit| {

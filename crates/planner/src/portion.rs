@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crossdock_plan::{Partitioning, Portion, Relation, Source, SourceId, StagePlan, Subdivision, Task};
-use crossdock_protocol::{Near, Selection, StageId};
+use crossdock_protocol::{Near, Producers, Selection, StageId};
 use itertools::Itertools;
 
 use crate::Stage;
@@ -46,12 +46,12 @@ impl Stage {
     }
 
     /// Returns a range that has all the tasks of `input` whose output a task reads.
-    pub fn producers_read(&self, number: u32, input: StageId) -> Range<u32> {
+    pub fn producers_read(&self, number: u32, input: StageId, input_tasks: u32) -> Range<u32> {
         let outputs = self.leaves.keys().filter_map(|id| Some((id, self.output_read_by(*id)?)));
         outputs
             .filter(|(_, output)| output.stage == input)
             .flat_map(|(id, output)| selection(output, self.portions[number as usize].get(id)).producers)
-            .map(|producers| producers.tasks)
+            .map(|producers| producers.tasks_among(input_tasks))
             .reduce(|all, more| all.start.min(more.start)..all.end.max(more.end))
             .unwrap_or_default()
     }
@@ -135,7 +135,7 @@ fn selection(output: &StageOutput, slice: Option<&Slice>) -> Selection {
         Some(Slice::Partitions { share: Some(share), .. }) => {
             output.producers_of(share.units.iter().copied())
         }
-        _ => output.every_producer(),
+        _ => vec![Producers::EVERY],
     };
     Selection { stage: output.stage, partitions: partitions(output, slice), producers }
 }

@@ -54,6 +54,9 @@ pub struct Input {
     pub stage: StageId,
     /// The worker has been sent at least this many entries of the log.
     pub version: u32,
+    /// The output is that of this many leading tasks. Under a `LIMIT`, the number can change when one of them is
+    /// computed again. An order to copy names its winners itself, and leaves this zero.
+    pub tasks: u32,
     pub layout: Layout,
     /// Best first. They need not repeat what a winner's own [`Location`] says.
     pub holdings: Vec<Holding>,
@@ -71,6 +74,7 @@ pub struct Selection {
 /// Some segments of each of a run of tasks. Every one of those tasks must have a winner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Producers {
+    /// An end of `u32::MAX` stands for the end of the output, wherever that is for the attempt.
     pub tasks: Range<u32>,
     /// It may reach past a winner's last segment.
     pub segments: Range<u32>,
@@ -138,8 +142,15 @@ impl Winner {
 }
 
 impl Producers {
+    pub const EVERY: Self = Self::whole(0..u32::MAX);
+
+    /// The tasks that this names, in an output of `count` tasks.
+    pub fn tasks_among(&self, count: u32) -> Range<u32> {
+        self.tasks.start..if self.tasks.end == u32::MAX { count } else { self.tasks.end }
+    }
+
     /// Every segment of these tasks.
-    pub fn whole(tasks: Range<u32>) -> Self {
+    pub const fn whole(tasks: Range<u32>) -> Self {
         Self { tasks, segments: 0..u32::MAX }
     }
 }

@@ -50,7 +50,7 @@ async fn every_partition_of_a_wide_exchange_is_given_to_one_task_in_few_bytes() 
 
     let (query, seen) = (coordinator.query(id).unwrap(), seen.lock());
     let producers = query.stages[0].tasks;
-    assert!(seen.readers.values().all(|selection| selection.producers == [Producers::whole(0..producers)]));
+    assert!(seen.readers.values().all(|selection| selection.producers == [Producers::EVERY]));
     let partitions = query.stages[0].output_rows / u64::from(producers) / ROWS_IN_A_PARTITION;
     let read = seen.readers.values().flat_map(|selection| selection.partitions.clone());
     assert!(read.sorted().eq(0..partitions as u32));

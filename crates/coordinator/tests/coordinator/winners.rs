@@ -5,7 +5,7 @@ use arrow::datatypes::Int64Type;
 use crossdock_coordinator::{AttemptCause, AttemptState};
 use crossdock_exchange::spool;
 use crossdock_plan::{Aggregate, AggregatePhase, Query, Relation, Task};
-use crossdock_protocol::messages::{Assignment, Registration, ToWorker};
+use crossdock_protocol::messages::{Assignment, Registration, ToCoordinator, ToWorker, Usage};
 use crossdock_protocol::{ErrorKind, Manifest, UserId};
 use crossdock_resources::spawn;
 use futures::{StreamExt, TryStreamExt};
@@ -289,4 +289,37 @@ async fn a_scouts_answer_that_has_gone_from_the_spool_is_computed_again() {
     worker.report(scout.attempt, Ok(manifest)).await;
     let _serving = worker.serve();
     assert_eq!(client.await.unwrap().unwrap(), [7]);
+}
+
+/// A task that filters by chance may have enough rows for the `LIMIT` at first, and too few when it runs again.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_reader_of_a_limit_gets_as_many_tasks_as_the_recomputed_output_needs() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    let (_, client) = rig.run(Relation::Limit { input: Box::new(series(8000)), skip: 0, fetch: Some(2500) });
+    let lucky = worker.assignment().await;
+    let task = Task { fragment: series(2500), ..worker.task(&lucky) };
+    worker.report(lucky.attempt, worker.execute_as(&lucky, task).await).await;
+    loop {
+        let Some(ToWorker::Start(assignment)) = worker.order().await else { continue };
+        if assignment.attempt.task == lucky.attempt.task {
+            worker.defer(assignment);
+            break;
+        }
+        if assignment.inputs.is_empty() {
+            worker.complete(&assignment).await;
+            continue;
+        }
+        assert_eq!(assignment.inputs[0].tasks, 1);
+        let report = ToCoordinator::Finished {
+            attempt: assignment.attempt,
+            outcome: Err(ErrorKind::Corrupt.with("its checksum is wrong")),
+            usage: Usage::default(),
+            profile: Vec::new(),
+            unreadable_input: Some(lucky.attempt),
+        };
+        worker.send(report).await;
+    }
+    let _worker = worker.serve();
+    assert_eq!(client.await.unwrap().unwrap(), counting(2500));
 }

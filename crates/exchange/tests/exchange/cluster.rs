@@ -186,7 +186,8 @@ impl Cluster {
     ) -> Result<Vec<u32>> {
         self.orders += 1;
         let version = self.log.len() as u32;
-        let input = Input { stage: STAGE, version, layout: self.layout, holdings: self.holdings.clone() };
+        let input =
+            Input { stage: STAGE, version, tasks: 0, layout: self.layout, holdings: self.holdings.clone() };
         let mut winners: WinnerSet = (first as u32..version).collect();
         let order =
             CopyOrder { id: self.orders, input, shards: shards.clone(), winners: winners.clone(), target };

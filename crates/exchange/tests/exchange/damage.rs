@@ -136,9 +136,9 @@ fn an_output_must_hold_all_that_the_log_claims() {
 
 #[test]
 fn a_task_without_a_winner_is_never_an_empty_input() {
-    let log = log_of(&[0, 2].map(|task| Winner::new(STAGE.task(task).attempt(0), Location::default())));
+    let log = log_of(&[0, 2, 3].map(|task| Winner::new(STAGE.task(task).attempt(0), Location::default())));
     let select = |version, tasks, partitions| {
-        let input = Input { stage: STAGE, version, layout: Layout::WHOLE, holdings: Vec::new() };
+        let input = Input { stage: STAGE, version, tasks: 3, layout: Layout::WHOLE, holdings: Vec::new() };
         Source::new(
             &log,
             input,
@@ -146,7 +146,9 @@ fn a_task_without_a_winner_is_never_an_empty_input() {
         )
     };
     assert!(select(2, 2..3, 0..1).is_ok());
-    for (version, tasks, partitions) in [(2, 0..3, 0..1), (1, 2..3, 0..1), (3, 0..1, 0..1), (2, 0..1, 1..2)] {
+    for (version, tasks, partitions) in
+        [(2, 0..3, 0..1), (1, 2..3, 0..1), (4, 0..1, 0..1), (3, 2..4, 0..1), (2, 0..1, 1..2)]
+    {
         assert!(select(version, tasks, partitions).is_err());
     }
 }

@@ -63,7 +63,7 @@ fn log_of(winners: &[Winner]) -> Log {
 /// Some partitions of every task from the first winner's to the highest.
 fn source(winners: &[Winner], layout: Layout, partitions: Range<u32>, holdings: Vec<Holding>) -> Source {
     let tasks = winners[0].task..winners.iter().map(|winner| winner.task + 1).max().unwrap();
-    let input = Input { stage: STAGE, version: winners.len() as u32, layout, holdings };
+    let input = Input { stage: STAGE, version: winners.len() as u32, tasks: tasks.end, layout, holdings };
     let selection = Selection { stage: STAGE, partitions, producers: vec![Producers::whole(tasks)] };
     Source::new(&log_of(winners), input, &selection).unwrap()
 }

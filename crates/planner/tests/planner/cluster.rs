@@ -264,7 +264,13 @@ impl Outputs {
         let mut log = Log::default();
         log.extend(Vec::from_iter((0..).zip(manifests).map(winner)));
         let layout = Destination::store(0, partitions_of(stage)).layout;
-        let input = Input { stage: stage.id, version: manifests.len() as u32, layout, holdings: Vec::new() };
+        let input = Input {
+            stage: stage.id,
+            version: log.version(),
+            tasks: log.version(),
+            layout,
+            holdings: Vec::new(),
+        };
         self.logs.insert(stage.id, Arc::new((log, input)));
     }
 
