@@ -10,6 +10,7 @@ use crossdock_protocol::Result;
 use parking_lot::Mutex;
 
 use super::jemalloc::Arena;
+use super::recycling;
 
 /// Last in, first out, so that an attempt finds pages that are already resident. There are never
 /// more than the most attempts that ran at once.
@@ -46,7 +47,7 @@ impl Account {
         self.0.arena.bind_this_thread()?;
         CHARGED.set(Some(self.0));
         let _discharge = Discharge;
-        work()
+        recycling::during(work)
     }
 
     pub(crate) fn wanted_bytes(&self) -> u64 {

@@ -11,6 +11,7 @@ use std::cell::Cell;
 
 use tikv_jemallocator::Jemalloc;
 
+use super::recycling::{self, rounded};
 use super::{ceiling, jemalloc};
 
 const ALLOWANCE_BYTES: usize = 256 << 10;
@@ -40,29 +41,42 @@ fn gated(bytes: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
     allocate()
 }
 
-// SAFETY: every call goes to jemalloc unchanged. The gate only delays it, and does not unwind.
+// SAFETY: every block is jemalloc's, and its layout is rounded up in the same way in every call. A recycled block has
+// exactly that layout. The gate only delays a call, and does not unwind.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let layout = rounded(layout);
+        if let Some(block) = recycling::take(layout) {
+            return block;
+        }
         // SAFETY: the caller keeps the contract, which is the same.
         gated(layout.size(), || unsafe { Jemalloc.alloc(layout) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        let layout = rounded(layout);
+        if let Some(block) = recycling::take(layout) {
+            // SAFETY: the block has this size.
+            unsafe { block.write_bytes(0, layout.size()) };
+            return block;
+        }
         // SAFETY: as for `alloc`.
         gated(layout.size(), || unsafe { Jemalloc.alloc_zeroed(layout) })
     }
 
     #[inline]
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // SAFETY: the caller vouches that this is a valid layout.
+        let new_size = rounded(unsafe { Layout::from_size_align_unchecked(new_size, layout.align()) }).size();
         // SAFETY: as for `alloc`. The whole new size is counted, since the block may be copied.
-        gated(new_size, || unsafe { Jemalloc.realloc(pointer, layout, new_size) })
+        gated(new_size, || unsafe { Jemalloc.realloc(pointer, rounded(layout), new_size) })
     }
 
     #[inline]
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         // SAFETY: as for `alloc`.
-        unsafe { Jemalloc.dealloc(pointer, layout) }
+        unsafe { recycling::free(pointer, rounded(layout)) }
     }
 }

@@ -18,6 +18,7 @@ mod account;
 mod allocator;
 mod ceiling;
 mod jemalloc;
+mod recycling;
 
 pub(crate) use account::Account;
 pub use allocator::Allocator;
