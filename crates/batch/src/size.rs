@@ -46,6 +46,10 @@ pub(crate) fn rows_bytes(array: &dyn Array, rows: &[u32]) -> usize {
     match (fixed_width(array), views_of(array)) {
         (Some(width), _) => width * rows.len(),
         (_, Some(views)) => rows.iter().map(|&row| string_bytes(views[row as usize])).sum(),
+        _ if array.len() < rows.len() => {
+            let sizes: Vec<_> = (0..array.len()).map(|row| nested_bytes(array, row)).collect();
+            rows.iter().map(|&row| sizes[row as usize]).sum()
+        }
         _ => rows.iter().map(|&row| nested_bytes(array, row as usize)).sum(),
     }
 }

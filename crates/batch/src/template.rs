@@ -106,43 +106,31 @@ impl Template {
     #[inline]
     pub fn parse_all<'a>(
         &self,
-        strings: impl ExactSizeIterator<Item = &'a [u8]>,
-        numbers: &mut Vec<i64>,
-    ) -> bool {
-        // Each of these is compiled to a loop of a few vector instructions for a string.
-        match self.length {
-            ..WINDOW_BYTES => self.parse_with(strings, numbers, |string, _| padded(string)),
-            _ => self.parse_with(strings, numbers, |string, start| {
-                string[start..].first_chunk().copied().unwrap_or_default()
-            }),
-        }
-    }
-
-    /// `read` gives 16 bytes of a string.
-    #[inline]
-    fn parse_with<'a>(
-        &self,
         mut strings: impl ExactSizeIterator<Item = &'a [u8]>,
         numbers: &mut Vec<i64>,
-        read: impl Fn(&[u8], usize) -> Window,
     ) -> bool {
         let length = self.length;
         let [head, tail, window] =
             [0, length.saturating_sub(WINDOW_BYTES), window_start(self.digits)].map(|start| self.span(start));
+        let zeros = u128::from_le_bytes([b'0'; WINDOW_BYTES]) & !window.digits;
         let mut windows = [[0; WINDOW_BYTES]; STEP_ROWS];
         numbers.reserve(strings.len());
         while strings.len() > 0 {
             let windows = &mut windows[..strings.len().min(STEP_ROWS)];
+            let mut head_changes = 0;
+            let mut tail_changes = 0;
             for (digits, string) in windows.iter_mut().zip(&mut strings) {
-                if string.len() != length
-                    || !head.fits(read(string, 0))
-                    || !tail.fits(read(string, tail.start))
-                {
+                if string.len() != length {
                     return false;
                 }
-                *digits = window.blend(read(string, window.start), [b'0'; WINDOW_BYTES]);
+                head_changes |= head.read(string) ^ head.zero;
+                tail_changes |= tail.read(string) ^ tail.zero;
+                *digits = (window.read(string) & window.digits | zeros).to_le_bytes();
             }
-            if !self.pack(windows, numbers) {
+            if head_changes & !head.digits != 0
+                || tail_changes & !tail.digits != 0
+                || !self.pack(windows, numbers)
+            {
                 return false;
             }
         }
@@ -204,6 +192,7 @@ impl Template {
     /// The strings, one directly after another.
     pub fn spell_bytes(&self, numbers: &[i64]) -> Vec<u8> {
         let window = self.span(window_start(self.digits));
+        let literals = window.zero & !window.digits;
         let mut windows = [[0; WINDOW_BYTES]; STEP_ROWS];
         // Each string is written with its padding, which the next one overwrites.
         let mut bytes = vec![0; numbers.len() * self.length + MAX_BYTES];
@@ -213,7 +202,8 @@ impl Template {
             for &digits in &windows[..numbers.len()] {
                 let string = &mut bytes[end..end + MAX_BYTES];
                 string.copy_from_slice(&self.zero);
-                string[window.start..][..WINDOW_BYTES].copy_from_slice(&window.blend(digits, window.zero));
+                let filled = u128::from_le_bytes(digits) & window.digits | literals;
+                string[window.start..][..WINDOW_BYTES].copy_from_slice(&filled.to_le_bytes());
                 end += self.length;
             }
         }
@@ -227,9 +217,9 @@ impl Template {
     }
 
     fn span(&self, start: usize) -> Span {
-        let digits = std::array::from_fn(|at| if self.digits >> (start + at) & 1 == 1 { u8::MAX } else { 0 });
+        let mask = std::array::from_fn(|at| if self.digits >> (start + at) & 1 == 1 { u8::MAX } else { 0 });
         let zero = std::array::from_fn(|at| self.zero[start + at]);
-        Span { start, zero, digits }
+        Span { start, zero: u128::from_le_bytes(zero), digits: u128::from_le_bytes(mask) }
     }
 }
 
@@ -244,32 +234,21 @@ fn window_start(digits: u32) -> usize {
 /// Sixteen bytes of a template.
 struct Span {
     start: usize,
-    zero: Window,
+    zero: u128,
     /// All bits are set in the bytes that are digits.
-    digits: Window,
+    digits: u128,
 }
 
 impl Span {
-    /// Whether `bytes` differs from the template only where that has digits.
+    /// The same bytes of a string. A string of under 16 bytes has only the span that starts at zero, and is padded.
     #[inline(always)]
-    fn fits(&self, bytes: Window) -> bool {
-        self.blend(self.zero, bytes) == self.zero
-    }
-
-    #[inline(always)]
-    fn blend(&self, mut digits: Window, others: Window) -> Window {
-        for at in 0..WINDOW_BYTES {
-            digits[at] = digits[at] & self.digits[at] | others[at] & !self.digits[at];
+    fn read(&self, string: &[u8]) -> u128 {
+        if let Some(bytes) = string[self.start..].first_chunk() {
+            return u128::from_le_bytes(*bytes);
         }
-        digits
+        let half = |bytes: Option<&[u8; 8]>| bytes.map_or(0, |&bytes| u128::from(u64::from_le_bytes(bytes)));
+        half(string.first_chunk()) | half(string.last_chunk()) << (8 * (string.len() - 8))
     }
-}
-
-/// A string of 8 to 15 bytes, followed by zero bytes.
-#[inline(always)]
-fn padded(string: &[u8]) -> Window {
-    let half = |bytes: Option<&[u8; 8]>| bytes.map_or(0, |&bytes| u128::from(u64::from_le_bytes(bytes)));
-    (half(string.first_chunk()) | half(string.last_chunk()) << (8 * (string.len() - 8))).to_le_bytes()
 }
 
 /// Strings that all fit one template.

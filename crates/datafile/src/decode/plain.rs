@@ -6,8 +6,8 @@ use arrow::array::{ArrayData, ArrayRef, BinaryViewArray, StringViewArray, make_a
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use bytemuck::Pod;
-use crossdock_batch::{Column, Integers, Width, expand, is_narrowable};
-use crossdock_protocol::{Error, Result};
+use crossdock_batch::{Column, Integers, Width, expand, is_narrowable, set_rows, take_values};
+use crossdock_protocol::Result;
 use parquet::basic::Type as PhysicalType;
 use parquet::schema::types::ColumnDescriptor;
 
@@ -60,6 +60,34 @@ impl Layout {
     fn bytes_of(self, page: &[u8], values: usize) -> Option<usize> {
         let bytes = self.width().map_or_else(|| string_bytes(page, values), |width| Some(values * width));
         bytes.filter(|&bytes| bytes <= page.len())
+    }
+
+    /// The bytes of the wanted values at the start of `page`, and what they take there together with the unwanted.
+    fn pick(self, page: &[u8], wanted: &BooleanBuffer) -> Option<(Vec<u8>, usize)> {
+        /// The page is seldom in the processor's cache, and a loop without calls has many loads under way at once.
+        fn fixed<const WIDTH: usize>(page: &[u8], wanted: &BooleanBuffer) -> Option<(Vec<u8>, usize)> {
+            let values = page.as_chunks::<WIDTH>().0.get(..wanted.len())?;
+            Some((take_values(values, &set_rows(wanted)).into_flattened(), size_of_val(values)))
+        }
+        match self {
+            Self::Four => fixed::<4>(page, wanted),
+            Self::Eight => fixed::<8>(page, wanted),
+            _ => self.pick_runs(page, wanted),
+        }
+    }
+
+    fn pick_runs(self, page: &[u8], wanted: &BooleanBuffer) -> Option<(Vec<u8>, usize)> {
+        let mut rest = page;
+        let mut pass = |values: usize| rest.split_off(..self.bytes_of(rest, values)?);
+        let mut picked = Vec::new();
+        let mut next = 0;
+        for (start, end) in wanted.set_slices() {
+            pass(start - next)?;
+            picked.extend_from_slice(pass(end - start)?);
+            next = end;
+        }
+        pass(wanted.len() - next)?;
+        Some((picked, page.len() - rest.len()))
     }
 }
 
@@ -158,19 +186,8 @@ impl Plain {
     /// nothing consumed, unless the page is in memory.
     pub fn pick(&mut self, pages: &mut Pages, wanted: &BooleanBuffer) -> Result<Option<Column>> {
         let Some(page) = pages.in_memory() else { return Ok(None) };
-        let (mut picked, mut position, mut next) = (Vec::new(), 0, 0);
-        let mut pass = |values: usize| {
-            let length = self.layout.bytes_of(&page[position..], values).ok_or_else(too_short)?;
-            position += length;
-            Ok::<_, Error>(&page[position - length..position])
-        };
-        for (start, end) in wanted.set_slices() {
-            pass(start - next)?;
-            picked.extend_from_slice(pass(end - start)?);
-            next = end;
-        }
-        pass(wanted.len() - next)?;
-        pages.skip(position)?;
+        let (picked, length) = self.layout.pick(page, wanted).ok_or_else(too_short)?;
+        pages.skip(length)?;
         let (left, count) = (self.left - wanted.len(), wanted.count_set_bits());
         self.left = count;
         let column = self.read(&mut Pages::of_bytes(picked.into()), count, None)?;
