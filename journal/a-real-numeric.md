@@ -103,5 +103,5 @@ Ours is the exact sum, rounded once. Retries need that, and a cast to `real` giv
 | `sum(plain)` | 30 to 35 | **50 to 55** |
 | `stddev(a)` | 5 to 10 | **20** |
 
-The last four became dearer. None has been profiled. The main job did not change: on cold S3 it took 8.92, 8.90 and 9.22 s before, and 8.90, 8.83 and 9.05 s after.
+The last four became dearer, and were [mended later](estimated-quotients.md). The main job did not change: on cold S3 it took 8.92, 8.90 and 9.22 s before, and 8.90, 8.83 and 9.05 s after.
 With a worker killed it took 9.61, 10.06 and 9.83 s, and then 9.74, 9.80 and 9.85 s.
