@@ -62,6 +62,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Reading Parquet](parquet-decoder.md): our own decoder for flat columns, and three caches.
 - [Fetching ahead in scans](fetching-ahead.md): few large requests, many row groups at once.
 - [The spilling hash join](the-spilling-hash-join.md): one operator for every kind of join.
+- [Joins and aggregates on encoded columns](encoded-joins-and-aggregates.md): a row-major build side, fused updates, and why the join does not partition itself to the cache.
 - [Joins without equal keys](joins-without-equal-keys.md): ranges are searched in the hash join, and an `OR` is split.
 - [The first rows of each group](first-rows-of-each-group.md): a shortlist before the exchange, and percentiles over counted values.
 - [Hash aggregation](hash-aggregation.md): packed keys, and states side by side.

@@ -38,7 +38,7 @@ large, and are encoded for the exchange. We did not rewrite `sum(x + 1)` as `sum
 
 **A broadcast hash table is built once for each worker.** The tasks find each other by a digest of exactly what the build side reads, so the planner need
 not mark anything, and a recomputed input can never meet a stale table. Each task still reserves the whole table, and it is dropped with the last of them. Charging it to the worker
-instead would allow larger broadcasts, but needs an owner for memory that outlives an attempt. The others wait while one builds, so the first wave is no faster.
+instead would allow larger broadcasts, but needs an owner for memory that outlives an attempt. The others waited while one built, so the first wave was no faster. They now [help](encoded-joins-and-aggregates.md#building-a-shared-table-together).
 
 **A Bloom filter crosses stages as a table** with a row for each word: an aggregation builds it and a semi join tests it. One blob would be half the size and could be tested inside the scan,
 but every producer would send a whole copy of it. It is used only where the exact keys are too large to broadcast. That range is narrow: 100 million keys make a filter

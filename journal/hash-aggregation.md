@@ -1,7 +1,7 @@
 # Hash aggregation
 
 **Decision.** Keys are packed into a few words and found through small buckets. A group's fixed-width states lie
-side by side. Both are prefetched. A full table is handed on, or spilled by hash, as states.
+side by side. Both are prefetched. A full table is handed on, or spilled by hash, as states. How states are updated has since [changed](encoded-joins-and-aggregates.md).
 
 ## How it was measured
 

@@ -2,7 +2,7 @@
 
 **Decision.** One operator does every kind of join. It builds in memory until it is refused, and only then partitions
 both sides to disk. A pair of partitions is joined by the same code, from whichever side is smaller. When
-partitioning stops helping, the build side is taken in chunks.
+partitioning stops helping, the build side is taken in chunks. The build side's layout and its index have since [changed](encoded-joins-and-aggregates.md).
 
 Figures in nanoseconds are CPU time for each probe row, building included, from
 `cargo run --release -p crossdock-operators --example measure_operators`: 2 million probe rows and 300,000 build rows
