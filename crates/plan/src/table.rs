@@ -3,6 +3,7 @@
 use std::{borrow::Cow, collections::BTreeMap, fmt, fmt::Debug, ops::Range, sync::Arc};
 
 use arrow::array::{ArrayRef, BooleanArray};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use crossdock_protocol::{Access, FileId, Result};
 use datafusion_common::ScalarValue;
@@ -374,6 +375,11 @@ pub trait KeyFilter: Debug + Send + Sync {
 
     /// False only for rows that cannot match. Never null.
     fn may_match(&self, keys: &ArrayRef) -> Result<BooleanArray>;
+
+    /// The same for narrow keys of 32 bits. `None` if the filter needs them as an array of their type.
+    fn may_match_narrow(&self, _keys: &[i32], _nulls: Option<&NullBuffer>) -> Option<BooleanBuffer> {
+        None
+    }
 }
 
 /// Where and how new data files are written.

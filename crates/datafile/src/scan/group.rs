@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
-use crossdock_batch::{Batch, Column};
-use crossdock_plan::{BATCH_ROWS, FileSplit, TableColumn};
+use crossdock_batch::{Batch, Column, Values};
+use crossdock_plan::{BATCH_ROWS, FileSplit, KeyFilter, TableColumn};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use parquet::basic::{Encoding, Type as PhysicalType};
 use parquet::file::metadata::ColumnChunkMetaData;
@@ -327,7 +327,7 @@ impl Group {
                 TestKind::Predicate { evaluator, schema, .. } => {
                     evaluator.select_batch(&Batch::new(schema, columns, rows.wanted_count))?
                 }
-                TestKind::Keys(keys) => keys.may_match(&columns[0].flatten()?)?.into_parts().0,
+                TestKind::Keys(keys) => rows_that_may_match(keys.as_ref(), &columns[0])?,
             };
             match passed.count_set_bits() {
                 0 => return Ok(RecordBatch::new_empty(job.schema.clone()).into()),
@@ -437,4 +437,14 @@ fn deposit_bits(mut bits: u64, mut mask: u64) -> u64 {
         bits >>= 1;
     }
     word
+}
+
+fn rows_that_may_match(filter: &dyn KeyFilter, keys: &Column) -> Result<BooleanBuffer> {
+    if let Column::Narrow(narrow) = keys
+        && let Values::I32(values) = narrow.integers().values()
+        && let Some(passed) = filter.may_match_narrow(values, narrow.integers().nulls())
+    {
+        return Ok(passed);
+    }
+    Ok(filter.may_match(&keys.flatten()?)?.into_parts().0)
 }

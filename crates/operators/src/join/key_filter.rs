@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{Array, ArrayRef, BooleanArray};
-use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
+use crossdock_batch::Width;
 use crossdock_expression::trimmed;
 use crossdock_keys::{hash_columns, prefetch};
 use crossdock_plan::{BATCH_ROWS, KeyFilter};
@@ -106,11 +107,44 @@ impl BuildKeys {
     }
 
     fn test(&self, keys: &ArrayRef) -> Result<BooleanBuffer> {
-        let length = self.words.len();
-        Ok(match self.bitmap_start.and_then(|start| Some((start, integers(keys)?))) {
-            Some((start, values)) => test_all(&self.words, &values, |value| bitmap_place(value, start)),
-            None => test_all(&self.words, &hashes(keys)?, |hash| bloom_place(hash, length)),
+        Ok(match integers(keys) {
+            Some(values) => self.test_integers(&values),
+            None => self.test_hashes(&hashes(keys)?),
         })
+    }
+
+    fn test_integers<T: Width>(&self, keys: &[T]) -> BooleanBuffer {
+        match self.bitmap_start {
+            Some(start) => test_all(&self.words, keys, |key| bitmap_place(key.widen(), start)),
+            None => self.test_hashes(&hash_integers(keys)),
+        }
+    }
+
+    fn test_hashes(&self, hashes: &[u64]) -> BooleanBuffer {
+        let length = self.words.len();
+        test_all(&self.words, hashes, |hash| bloom_place(hash, length))
+    }
+
+    /// The rows that pass `test` and are not null, or all of them while the filter rests.
+    fn unless_resting(
+        &self,
+        rows: usize,
+        nulls: Option<&NullBuffer>,
+        test: impl FnOnce() -> Result<BooleanBuffer>,
+    ) -> Result<BooleanBuffer> {
+        let rows_to_rest = self.rows_to_rest.load(Relaxed);
+        if rows_to_rest > 0 {
+            self.rows_to_rest.store(rows_to_rest.saturating_sub(rows), Relaxed);
+            return Ok(BooleanBuffer::new_set(rows));
+        }
+        let mut passed = test()?;
+        if let Some(nulls) = nulls {
+            passed = &passed & nulls.inner();
+        }
+        if 4 * passed.count_set_bits() > 3 * rows {
+            self.rows_to_rest.store(REST_ROWS.min(16 * rows), Relaxed);
+        }
+        Ok(passed)
     }
 }
 
@@ -145,19 +179,14 @@ impl KeyFilter for BuildKeys {
     }
 
     fn may_match(&self, keys: &ArrayRef) -> Result<BooleanArray> {
-        let rows_to_rest = self.rows_to_rest.load(Relaxed);
-        if rows_to_rest > 0 {
-            self.rows_to_rest.store(rows_to_rest.saturating_sub(keys.len()), Relaxed);
-            return Ok(BooleanArray::new(BooleanBuffer::new_set(keys.len()), None));
-        }
-        let mut passed = self.test(keys)?;
-        if let Some(nulls) = keys.logical_nulls() {
-            passed = &passed & nulls.inner();
-        }
-        if 4 * passed.count_set_bits() > 3 * keys.len() {
-            self.rows_to_rest.store(REST_ROWS.min(16 * keys.len()), Relaxed);
-        }
+        let passed = self.unless_resting(keys.len(), keys.logical_nulls().as_ref(), || self.test(keys))?;
         Ok(BooleanArray::new(passed, None))
+    }
+
+    /// Only a filter of integers has bounds. Decimals may be narrow too, but they are hashed in another way.
+    fn may_match_narrow(&self, keys: &[i32], nulls: Option<&NullBuffer>) -> Option<BooleanBuffer> {
+        self.bounds.as_ref()?;
+        self.unless_resting(keys.len(), nulls, || Ok(self.test_integers(keys))).ok()
     }
 }
 
@@ -188,9 +217,13 @@ fn integers(column: &ArrayRef) -> Option<ScalarBuffer<i64>> {
     })
 }
 
+fn hash_integers<T: Width>(keys: &[T]) -> Vec<u64> {
+    keys.iter().map(|&key| hash_words(&[key.widen() as u64])).collect()
+}
+
 fn hashes(keys: &ArrayRef) -> Result<Vec<u64>> {
     if let Some(values) = integers(keys) {
-        return Ok(values.iter().map(|&value| hash_words(&[value as u64])).collect());
+        return Ok(hash_integers(&values));
     }
     // Nested keys are encoded to be hashed, which copies a string for each row that shares it.
     if keys.data_type().is_nested() && keys.len() > 1 && column_bytes(keys) > BATCH_BYTES {
@@ -211,4 +244,30 @@ fn bitmap_place(value: i64, start: i64) -> (usize, u64) {
 fn bloom_place(hash: u64, words: usize) -> (usize, u64) {
     let bit = |shift: u32| 1 << ((hash >> shift) % 64);
     ((((hash >> 32) * words as u64) >> 32) as usize, bit(14) | bit(20) | bit(26))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{Decimal128Array, Int64Array};
+
+    use super::*;
+
+    #[test]
+    fn narrow_integers_pass_as_flat_ones_do_and_narrow_decimals_are_declined() {
+        let filter_of = |keys: ArrayRef| {
+            BuildKeys::new(&keys, 1 << 20, &Resources::standalone(1 << 20)).unwrap().unwrap()
+        };
+        let narrow: Vec<i32> = (-500..500).collect();
+        let flat: ArrayRef = Arc::new(Int64Array::from_iter_values(-500..500));
+        // The first is a bitmap, and the second a Bloom filter.
+        for greatest in [400, i64::MAX] {
+            let filter = filter_of(Arc::new(Int64Array::from(vec![-7, 3, greatest])));
+            let passed = filter.may_match_narrow(&narrow, None).unwrap();
+            assert!(passed.value(493) && passed.value(503) && passed.count_set_bits() < 100);
+            assert_eq!(&passed, filter.may_match(&flat).unwrap().values());
+        }
+        assert!(
+            filter_of(Arc::new(Decimal128Array::from(vec![3]))).may_match_narrow(&narrow, None).is_none()
+        );
+    }
 }
