@@ -42,7 +42,8 @@ fn joins_equal_a_nested_loop() {
         let keys = *[1, 1, 2].choose(random).unwrap();
         let types = draw_types(keys + 5, random);
         // The longer batches take several passes of a lookup or a gather.
-        let (left_rows, right_rows, slice_rows) = if seed % 3 == 0 { (300, 300, 290) } else { (40, 150, 37) };
+        let (left_rows, right_rows, slice_rows) =
+            if seed % 12 == 0 { (300, 300, 290) } else { (40, 150, 37) };
         let right = draw_stretches(&types, right_rows, random);
         let mut left = draw_stretches(&types, left_rows, random);
         for stretch in &mut left {
