@@ -14,6 +14,7 @@ use std::time::Duration;
 use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
 use crossdock_storage::clock;
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -36,6 +37,8 @@ pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(10 * 60);
 /// counted apart from the others, which are far fewer and far more likely to get a late file.
 const MAX_WATCHED: usize = 256;
 const MAX_UNLISTED: usize = 10_000;
+/// One at a time, the sweeper would fall behind some 15 commits a second on S3, and their folders would fill the root.
+const CONCURRENT_SWEEPS: usize = 16;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -301,17 +304,13 @@ impl Sweeper {
         let abandoned = self.abandon_orphans().await;
         let chores = self.shared.ledger.root().chores.clone();
         self.watched.retain(|path, _| chores.contains_key(path));
-        let mut swept = Vec::new();
-        for (path, chore) in &chores {
-            let now = Instant::now();
-            if self.watched.get(path).is_some_and(|watch| watch.due > now) {
-                continue;
-            }
-            if self.sweep_or_warn(path, chore).await {
-                let watch = self.watched.entry(path.clone()).or_insert(Watch { since: now, due: now });
-                watch.due = now + (now - watch.since).clamp(TICK, LONGEST_PAUSE);
-                swept.push(path.as_str());
-            }
+        let now = Instant::now();
+        let due = chores.keys().filter(|path| self.watched.get(*path).is_none_or(|watch| watch.due <= now));
+        let swept = self.sweep_all(due.collect(), &chores).await;
+        let now = Instant::now();
+        for &path in &swept {
+            let watch = self.watched.entry(path.to_owned()).or_insert(Watch { since: now, due: now });
+            watch.due = now + (now - watch.since).clamp(TICK, LONGEST_PAUSE);
         }
         if !swept.is_empty() {
             abort_uploads_in(&self.shared, &swept).await;
@@ -360,9 +359,18 @@ impl Sweeper {
         commit.await
     }
 
-    async fn sweep_or_warn(&self, path: &str, chore: &Chore) -> bool {
-        let outcome = self.sweep(path, chore).await;
-        outcome.inspect_err(|error| tracing::warn!(%error, path, "cannot sweep")).unwrap_or(false)
+    /// Returns those of `paths` that are to be watched.
+    async fn sweep_all<'a>(&self, paths: Vec<&'a String>, chores: &BTreeMap<String, Chore>) -> Vec<&'a str> {
+        let sweeps: Vec<_> = paths.iter().map(|path| self.sweep(path, &chores[*path]).boxed()).collect();
+        let outcomes: Vec<_> = stream::iter(sweeps).buffered(CONCURRENT_SWEEPS).collect().await;
+        let mut swept = Vec::new();
+        for (path, outcome) in paths.into_iter().zip(outcomes) {
+            match outcome {
+                Ok(is_watched) => swept.extend(is_watched.then_some(path.as_str())),
+                Err(error) => tracing::warn!(%error, path, "cannot sweep"),
+            }
+        }
+        swept
     }
 
     /// Whether to start watching the folder.
@@ -419,14 +427,10 @@ impl Sweeper {
     async fn retire(&self, chores: &BTreeMap<String, Chore>) -> Result<()> {
         let (committed, others) =
             chores.keys().partition(|path| matches!(chores[*path], Chore::Committed { .. }));
-        let mut retired = Vec::new();
-        for path in self.due_to_retire(committed).chain(self.due_to_retire(others)) {
-            if self.sweep_or_warn(path, &chores[path]).await {
-                retired.push(path.as_str());
-                if self.watched[path].since.elapsed() < WATCH {
-                    self.shared.crowded_out.watch(path, &chores[path]);
-                }
-            }
+        let due = self.due_to_retire(committed).chain(self.due_to_retire(others));
+        let retired = self.sweep_all(due.collect(), chores).await;
+        for &path in retired.iter().filter(|path| self.watched[**path].since.elapsed() < WATCH) {
+            self.shared.crowded_out.watch(path, &chores[path]);
         }
         if retired.is_empty() {
             return Ok(());
