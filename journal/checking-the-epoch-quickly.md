@@ -39,8 +39,11 @@ A statement whose parameters' types must be inferred still waits for its check f
 The commit that fills the root writes the whole base. Users, workers and the sweeper's list stay in the root. Creating 10,000 tables
 left 1 MB of that list there, because the sweeper looked at one folder at a time.
 
+At first nothing read a base again. A review flipped a bit in one, committed twenty writes and replaced the other store's disk, which left no sound catalog.
+The coordinator now reads each base on a store of ours at 1 MiB a second, and writes a damaged one again from its memory.
+
 ## The simulation
 
 Each seed now also runs with overlapping checks. Of 12,000 seeds in six variants, one run failed, in a variant without them: seed 3289 with withdrawals.
-There the first store goes back to before a withdrawal, the second is emptied, and the operator runs `recover`, so the withdrawn write shows. The checker excuses that
+There both stores go back to before a withdrawal. The second is given it again and is then emptied, and the operator runs `recover`, so the withdrawn write shows. The checker excuses that
 after a restore, but not after `recover`, which vouches for an old disk in the same way. No acknowledged write is lost.

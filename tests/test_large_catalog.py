@@ -73,6 +73,17 @@ def test_a_store_gets_its_base_back_from_the_other(large, position, harm):
     assert state_of(large.restore()) == expected
 
 
+@pytest.mark.parametrize("large, position", [(1, 0), (2, 0), (2, 1)], indirect=["large"])
+def test_a_running_coordinator_mends_a_base(large, position):
+    [base], expected = bases_of(large.stores[position]), state_of(large)
+    sound = base.read_bytes()
+    for harm in lambda: flip(base, 80_000), base.unlink:
+        harm()
+        wait_until(lambda: base.exists() and base.read_bytes() == sound, "the base to be written again")
+    large.coordinator.kill()
+    assert state_of(large.restore()) == expected
+
+
 def test_a_damaged_base_without_a_copy_stops_the_coordinator_and_is_left_as_it_is(large):
     expected = state_of(large)
     large.coordinator.kill()

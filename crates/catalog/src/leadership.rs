@@ -174,7 +174,7 @@ impl Leadership {
 
     /// Runs for as long as the catalog is open.
     pub(crate) async fn run(&self) {
-        tokio::join!(self.serve_requests(), self.watch_for_recovery());
+        tokio::join!(self.serve_requests(), self.watch_for_recovery(), self.roots.keep_scrubbing());
     }
 
     async fn serve_requests(&self) {

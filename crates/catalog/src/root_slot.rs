@@ -4,6 +4,7 @@
 //! never has a root without its base, whichever disk it comes back with, and a base that was given up is never named again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -19,6 +20,7 @@ use crate::{checksum, reused_names};
 /// A root that would be larger than this gets a new base. S3 takes a tenth longer to write this much than to write nothing.
 const LARGE_ROOT_BYTES: usize = 256 << 10;
 const BASES_FOLDER: &str = "catalog/bases";
+const SCRUBBED_BYTES_PER_SECOND: usize = 1 << 20;
 
 pub(crate) struct RootSlot {
     pub store: Storage,
@@ -102,6 +104,38 @@ impl RootSlot {
         }
         *self.known.lock() = Some(Arc::new(Known { object: (bytes, version.clone()), root, base }));
         Ok(version)
+    }
+
+    /// Reads the base again and again, and writes it anew if it is damaged. Checks and commits never touch it.
+    pub async fn keep_scrubbing(&self) {
+        // A service mends its own disks.
+        while !self.store.is_service() {
+            let bytes = self.scrub().await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot check the catalog's base");
+                0
+            });
+            tokio::time::sleep(Duration::from_secs(1 + (bytes / SCRUBBED_BYTES_PER_SECOND) as u64)).await;
+        }
+    }
+
+    /// Returns how many bytes it has read.
+    async fn scrub(&self) -> Result<usize> {
+        let known_base = || self.known.lock().as_ref()?.base.clone();
+        let Some(base) = known_base() else { return Ok(0) };
+        let stored = self.store.get_versioned(&base.path).await?.map(|(bytes, _)| bytes).unwrap_or_default();
+        if checksum::proves_whole(stored.clone()) {
+            return Ok(stored.len());
+        }
+        // The base may have been given up meanwhile, or the store may have another disk.
+        let has_root = matches!(self.read().await?, Some((Ok(_), _)));
+        if has_root && known_base().is_some_and(|current| Arc::ptr_eq(&current, &base)) {
+            tracing::warn!(
+                path = base.path,
+                "the catalog's base is damaged or missing, and is written again"
+            );
+            self.store.put(&base.path, base.encode()?).await?;
+        }
+        Ok(stored.len())
     }
 
     fn known_as(&self, version: &Version) -> Option<Arc<Known>> {

@@ -80,6 +80,10 @@ impl RootStore {
         self.slots[slot as usize].write(root, incarnation, expected).await
     }
 
+    pub async fn keep_scrubbing(&self) {
+        futures::future::join_all(self.slots.iter().map(RootSlot::keep_scrubbing)).await;
+    }
+
     /// Returns once the second store answers. A commit that found it away only after writing to the first
     /// would be left in doubt, and would hold up every read.
     pub async fn wait_for_second_store(&self) -> Result<()> {
