@@ -84,3 +84,5 @@ still done by one task. Dividing it would multiply the requests for every small 
 These are whole queries, with the encoded scan and exchange. TPC-H at scale 2 went from 7.8 to 6.8 CPU s. The job with free text in place of serial numbers went from 9.2 to 6.9,
 a join on that text from 3.9 to 3.1, and 2.7 million groups of text from 9.1 to 8.5. On a worker of 256 MiB the job went from 10.6 to 6.5.
 Sums of doubles, and extremes of decimals, still take a pass of their own for each call.
+TPC-H 17, which is mostly a scan under a runtime filter, ranged from 16% faster to 14% slower in four series. We blamed the widening of narrow keys for the filter, and removed it.
+That gave 0.131 s against 0.140 in one series and 0.162 against 0.151 in another, so it has no proven gain.
