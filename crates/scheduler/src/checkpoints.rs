@@ -40,8 +40,7 @@ impl Scheduler {
         }
         let hazard = self.losses.hazard(now);
         let workers = self.pool.capacity().workers;
-        let is_news_under_way = query.stages.values().any(|stage| !stage.newly_saved.is_empty())
-            || query.last_eviction.is_some_and(|then| now - then < EVICTION_DELAY);
+        let is_news_under_way = query.last_saved.is_some_and(|then| now - then < EVICTION_DELAY);
         let must_make_room =
             self.is_short_of_room && !is_news_under_way && now - query.started >= MIN_AGE_TO_MAKE_ROOM;
         // A query that has run for some time is expected to need its outputs for as long again.

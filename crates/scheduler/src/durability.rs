@@ -70,11 +70,11 @@ impl Scheduler {
         if self.queries[&id].stages.values().any(is_survey_due) {
             self.review(id);
         }
-        let Some(query) = self.queries.get_mut(&id) else { return };
+        // Workers evict only to make room, so until one is short of it they need not hear what is in the store.
+        let Some(query) = self.queries.get_mut(&id).filter(|_| self.is_short_of_room) else { return };
         for stage in query.stages.values_mut() {
             let winners = std::mem::take(&mut stage.newly_saved);
             if !winners.is_empty() {
-                query.last_eviction = Some(self.now);
                 self.commands.push(Command::Saved { stage: stage.spec.id, winners: winners.into() });
             }
         }
@@ -108,6 +108,9 @@ impl Scheduler {
         }
         let stored = stage.ledger.wholly_saved();
         stored.iter().for_each(|position| stage.mark_stored(position, now));
+        if !stored.is_empty() {
+            self.live_query(id.query).expect("the query is live").last_saved = Some(now);
+        }
         !stored.is_empty()
     }
 

@@ -142,7 +142,8 @@ pub enum Command {
         sources: Vec<Holding>,
         target: CopyTarget,
     },
-    /// Every shard of these winners has been saved, so workers may evict their copies.
+    /// Every shard of these winners is in the store, so workers may evict their copies. It is issued only while
+    /// some worker is short of room.
     Saved {
         stage: StageId,
         winners: WinnerSet,

@@ -182,7 +182,9 @@ impl Scheduler {
         let has_sound_homes = homes.is_none_or(|homes| Arc::ptr_eq(&homes.by_shard, &attempt.homes));
         let producer = &self.pool.get(worker).expect("it has just reported").spec;
         let position = stage.ledger.append(id.number, producer, output, &attempt.homes);
-        if location.is_unstored() && stage.is_awaited {
+        if location.is_stored {
+            stage.newly_saved.insert(position);
+        } else if location.is_unstored() && stage.is_awaited {
             stage.save_all(self.now);
         } else if location.is_unstored() && !(has_sound_homes && holders.all(is_sound)) {
             stage.ledger.backlog.everything = true;

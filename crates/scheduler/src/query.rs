@@ -44,8 +44,8 @@ pub(crate) struct Query {
     pub(crate) retries: VecDeque<TaskId>,
     /// By the number of partitions, so that both sides of a join send a partition to the same worker.
     pub(crate) homes: BTreeMap<u32, Homes>,
-    /// When workers were last told that they may evict some of its output.
-    pub(crate) last_eviction: Option<Instant>,
+    /// When some of its winners last became wholly saved.
+    pub(crate) last_saved: Option<Instant>,
     /// Its tasks keep failing for want of a store. It begins no new ones until this time.
     pub(crate) parked_until: Option<Instant>,
     /// When it last stopped waiting for a lost store, and had what that held computed again.
@@ -76,7 +76,7 @@ impl Query {
             stages: BTreeMap::new(),
             retries: VecDeque::new(),
             homes: BTreeMap::new(),
-            last_eviction: None,
+            last_saved: None,
             parked_until: None,
             gave_up_store: None,
             waits_for_store: false,

@@ -38,7 +38,7 @@ pub(crate) struct Stage {
     pub(crate) jobs: BTreeMap<u64, Job>,
     /// Its objects with lower ids have been discarded.
     pub(crate) first_object: u64,
-    /// The winners that have been saved since workers were last told.
+    /// The winners that have reached the store since workers were last told.
     pub(crate) newly_saved: RoaringBitmap,
     pub(crate) last_checkpoint: Instant,
     /// A client gets no rows until its output is in the store.
