@@ -166,17 +166,23 @@ def test_a_result_whose_new_rows_contradict_those_sent_waits_for_its_store(start
     assert reading.result() == (list(range(1, ROWS + 1)), None)
 
 
-def test_the_spool_moves_on_from_a_store_that_is_full(start_cluster, tmp_path):
+@pytest.mark.parametrize("machines", [ONE_MACHINE, {}], ids=["stored by producers", "saved by homes"])
+def test_the_spool_moves_on_from_a_store_that_is_full(start_cluster, tmp_path, machines):
     require(subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "none", tmp_path]).returncode == 0, "the right to mount")
     with ExitStack() as stack:
         stack.callback(subprocess.run, ["umount", "--lazy", tmp_path])
-        cluster = start_cluster(workers=2, cores=1, stores=2, start=False, **ONE_MACHINE)
+        cluster = start_cluster(workers=2, cores=1, stores=2, start=False, **machines)
         cluster.stores[1].dir = tmp_path / "store"
         stack.callback(cluster.stop)
         cluster.restore()
         with pytest.raises(OSError, match="No space"):
             (tmp_path / "ballast").write_bytes(bytes(8 << 20))
         assert Running(cluster, JOIN, SMALL_TASKS).rows() == ANSWER
+        # The input of a streaming result is saved. Each object is as likely to meet the full store as the other.
+        for _ in range(3):
+            client = Reading(cluster, "SELECT min(n) FROM generate_series(1, 600000) s(n) GROUP BY md5(n::text)",
+                             {"crossdock.task_bytes": 1 << 18})
+            assert client.read_all().complete and len(client.rows) == 600_000
 
 
 def test_queries_that_wait_for_a_lost_store_hold_up_none_that_does_not_need_it(start_cluster):

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crossdock_protocol::{CopyOrder, CopyTarget, ErrorKind, Holder, Holding, Result, WinnerSet};
-use crossdock_storage::Priority;
+use crossdock_storage::{Priority, Upload};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -131,9 +131,23 @@ impl Copier {
         let front = Bytes::from(run.standalone().concat());
         drop(run);
         let path = spool::copy_path(stage, id);
-        let mut upload = exchange.storage.upload(&path)?;
-        upload.write(front.clone()).await?;
-        for batch in batches(extents, copies.batch_bytes(), weight_of_extent) {
+        let write = async |mut upload: Upload| {
+            upload.write(front.clone()).await?;
+            self.write_extents(&parts, &extents, &mut upload).await?;
+            upload.finish().await.map(drop)
+        };
+        exchange.storage.upload_with_failover(&path, write).await?;
+        exchange.remember_object(stage, &path, front).await
+    }
+
+    async fn write_extents(
+        &mut self,
+        parts: &[Located],
+        extents: &[Extent],
+        upload: &mut Upload,
+    ) -> Result<()> {
+        let copies = self.copies.clone();
+        for batch in batches(extents.iter().cloned(), copies.batch_bytes(), weight_of_extent) {
             let buffer = copies.borrow_buffer(batch.iter().map(weight_of_extent).sum()).await;
             let pieces = batch.iter().map(|extent| piece_of(&parts[extent.part as usize], extent)).collect();
             let mut data = Vec::with_capacity(batch.iter().map(|extent| extent.bytes.len()).sum());
@@ -148,8 +162,7 @@ impl Copier {
             drop(buffer);
             upload.write(data.into()).await?;
         }
-        upload.finish().await?;
-        exchange.remember_object(stage, &path, front).await
+        Ok(())
     }
 
     /// Running readers must learn of the object before the copies that they expect can be evicted.

@@ -46,6 +46,7 @@ pub(crate) struct Entry {
     pub(crate) position: u64,
 }
 
+#[derive(Clone)]
 pub(crate) struct Extent {
     /// The position of its part among those that were laid out.
     pub(crate) part: u32,

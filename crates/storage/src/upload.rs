@@ -68,12 +68,45 @@ struct Multipart {
 
 impl Storage {
     pub fn upload(&self, path: &str) -> Result<Upload> {
-        let location = crate::parse(path)?;
         let places: Vec<_> = match may_be_reused(path) {
             true => self.holders_of(path).collect(),
             false => self.places_to_try(path, Direction::Write),
         };
-        let transfers = places.into_iter().take(self.copies_of(path)).map(|position| Transfer {
+        self.upload_to(path, places.into_iter().take(self.copies_of(path)))
+    }
+
+    /// Has `write` fill and finish an upload to the spool. If the store is full or away, it begins again on the next.
+    pub async fn upload_with_failover(
+        &self,
+        path: &str,
+        mut write: impl AsyncFnMut(Upload) -> Result<()>,
+    ) -> Result<()> {
+        assert_eq!(self.copies_of(path), 1, "an upload of two copies moves on by itself");
+        let mut places = self.places_to_try(path, Direction::Write);
+        let mut passed_over = Vec::new();
+        loop {
+            let position = places.remove(0);
+            let may_pass_over = !places.is_empty() && !passed_over.contains(&position);
+            tokio::select! {
+                biased;
+                outcome = write(self.upload_to(path, [position].into_iter())?) => {
+                    let kind = outcome.as_ref().err().map(|error| error.kind);
+                    if places.is_empty() || !matches!(kind, Some(ErrorKind::DiskFull | ErrorKind::StoreUnavailable)) {
+                        return outcome;
+                    }
+                }
+                // The store gets another turn, in case all the others are full.
+                () = self.shards[position].until_away(Direction::Write), if may_pass_over => {
+                    passed_over.push(position);
+                    places.push(position);
+                }
+            }
+        }
+    }
+
+    fn upload_to(&self, path: &str, places: impl Iterator<Item = usize>) -> Result<Upload> {
+        let location = crate::parse(path)?;
+        let transfers = places.map(|position| Transfer {
             position,
             shard: self.shards[position].clone(),
             location: location.clone(),
