@@ -1,5 +1,7 @@
 # Pushing outputs to workers
 
+The index and the uploads described here have since been replaced: see [indexing at the homes](indexing-at-the-homes.md).
+
 **Decision.** A producer keeps its output and pushes each partition to that partition's home, on another machine. Those two
 copies commit it. The consumer runs at the home and reads from its own disk. The store gets an output only when it loses a copy, is
 still needed after 8 s, or feeds a result that is streaming. This replaces [the first exchange](the-exchange.md) and

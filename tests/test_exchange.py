@@ -143,3 +143,21 @@ def test_tasks_that_carry_their_input_keep_a_worker_within_its_memory(start_clus
     for job in [Running(cluster, sql, {"crossdock.task_bytes": 1 << 40}) for _ in range(8)]:
         assert job.rows() == [(60_000 * len(parts), 36)]
     assert cluster.workers[0].peak_memory() >> 20 <= 192
+
+
+def test_a_long_reader_goes_on_while_the_other_workers_are_replaced_one_by_one(start_cluster):
+    cluster, rows = start_cluster(workers=4, cores=1, memory_mib=384), 1_500_000
+    job = Running(cluster, f"""SELECT count(*) FILTER (WHERE md5(repeat(digests || place, 25)) >= ''), sum(place) FROM (
+                                 SELECT digests, row_number() OVER () AS place FROM (
+                                   SELECT md5(n::text) || md5((-n)::text) || md5(n || 'x') AS digests
+                                   FROM generate_series(1, {rows}) s(n)) made) numbered""", SMALL_TASKS)
+    job.wait_until(lambda: tasks(cluster, "stage = 2 AND state = 'running'"), "the reader started")
+    job.wait_until(lambda: sum(bool(worker.attempt_threads()) for worker in cluster.workers) == 1, "only the reader ran")
+    for worker in [worker for worker in cluster.workers if not worker.attempt_threads()]:
+        worker.terminate()
+        assert worker.wait() == 0
+        worker.start()
+        cluster.wait_for_workers(4)
+    assert not job.is_done()
+    assert job.rows() == [(rows, rows * (rows + 1) // 2)]
+    assert tasks(cluster, "cause = 'input lost'") == 0

@@ -344,6 +344,9 @@ impl Host {
                 Ok(ToCoordinator::Copied { id, outcome, .. }) => {
                     self.control.finish_copy(worker, id, outcome)
                 }
+                Ok(ToCoordinator::AskHoldings { number, stage, shards, tasks }) => {
+                    self.control.send_holdings(worker, number, stage, shards, tasks)
+                }
                 Ok(ToCoordinator::PartReceived) => _ = receipts.try_send(()),
                 Ok(ToCoordinator::Register(_) | ToCoordinator::Inquire(_) | ToCoordinator::Announce(_)) => {
                     return ErrorKind::Protocol.with("it registered twice");

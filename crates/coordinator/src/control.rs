@@ -5,6 +5,7 @@
 //! it, and a stop is always queued before any later lease.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -225,6 +226,19 @@ impl Control {
 
     pub(crate) fn needs_object(&self, stage: StageId, id: u64) -> bool {
         self.state.lock().scheduler.needs_object(stage, id)
+    }
+
+    pub(crate) fn send_holdings(
+        &self,
+        worker: WorkerId,
+        number: u64,
+        stage: StageId,
+        shards: Range<u32>,
+        tasks: Range<u32>,
+    ) {
+        let state = self.state.lock();
+        let holdings = state.scheduler.holdings(stage, shards, || tasks);
+        state.send(worker, Outgoing::Messages(vec![ToWorker::Holdings { number, holdings }]));
     }
 
     pub(crate) fn workers(&self) -> Vec<WorkerStatus> {

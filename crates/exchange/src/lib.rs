@@ -18,6 +18,7 @@ mod copies;
 mod copying;
 mod finder;
 mod index;
+mod inquiry;
 mod peers;
 mod reader;
 mod regions;
@@ -35,12 +36,14 @@ use std::time::Duration;
 pub use copies::Copies;
 use crossdock_protocol::WorkerId;
 use crossdock_storage::{Priority, Storage};
+pub use inquiry::Inquiry;
 pub use peers::Peers;
 pub use reader::{read, read_encoded};
 pub use regions::RegionStore;
 pub use requests::serve;
 pub use source::{Log, Source};
 pub use subdivision::keep_subdivision;
+use tokio::sync::mpsc::UnboundedSender;
 pub use writer::{Destination, Writer};
 
 /// One node's access to exchange data. It is a cheap handle.
@@ -51,6 +54,8 @@ pub struct Exchange {
     peers: Option<Arc<Peers>>,
     /// Only a worker holds any.
     copies: Option<Arc<Copies>>,
+    /// Each reader has at most one inquiry under way, which bounds them.
+    inquiries: Option<UnboundedSender<Inquiry>>,
     /// The most that a reader asks for at once. `None` if that follows from its memory.
     fetch_bytes: Option<usize>,
 }
@@ -58,7 +63,14 @@ pub struct Exchange {
 impl Exchange {
     /// Writes to the store and reads from it, and nothing else.
     pub fn new(storage: Storage) -> Self {
-        Self { storage, priority: Priority::default(), peers: None, copies: None, fetch_bytes: None }
+        Self {
+            storage,
+            priority: Priority::default(),
+            peers: None,
+            copies: None,
+            inquiries: None,
+            fetch_bytes: None,
+        }
     }
 
     pub fn with_peers(self, peers: Arc<Peers>) -> Self {
@@ -67,6 +79,10 @@ impl Exchange {
 
     pub fn with_copies(self, copies: Arc<Copies>) -> Self {
         Self { copies: Some(copies), ..self }
+    }
+
+    pub fn with_inquiries(self, inquiries: UnboundedSender<Inquiry>) -> Self {
+        Self { inquiries: Some(inquiries), ..self }
     }
 
     /// For a reader that may take much memory for one huge row, and must take little otherwise.

@@ -8,6 +8,7 @@
 //! of one query must keep their order, except that a `Stop` may pass anything but its own `Start`.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +16,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttemptId, Checkpoint, CopyOrder, Error, Input, Layout, Manifest, Profile, StageId, Winner, WinnerSet,
-    WorkerId,
+    AttemptId, Checkpoint, CopyOrder, Error, Holding, Input, Layout, Manifest, Profile, StageId, Winner,
+    WinnerSet, WorkerId,
 };
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -54,6 +55,13 @@ pub enum ToCoordinator {
         id: u64,
         /// The winners of which some part was missing or damaged everywhere. All the others have been copied.
         outcome: Result<WinnerSet, Error>,
+    },
+    /// A reader has tried every copy that it knew of these shards of these tasks. The answer is `Holdings`.
+    AskHoldings {
+        number: u64,
+        stage: StageId,
+        shards: Range<u32>,
+        tasks: Range<u32>,
     },
     /// The next bytes of a large message, which is sent in parts so that heartbeats can pass it.
     Part {
@@ -110,6 +118,11 @@ pub enum ToWorker {
         attempt: AttemptId,
     },
     Copy(CopyOrder),
+    /// Answers the `AskHoldings` with this number.
+    Holdings {
+        number: u64,
+        holdings: Vec<Holding>,
+    },
     /// Every shard of these winners is in the store, so their copies may be evicted. The worker has their entries.
     Saved {
         stage: StageId,

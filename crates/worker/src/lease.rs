@@ -4,14 +4,15 @@
 //! checked before anything is read. So a worker that is cut off stops by itself, and one that wakes
 //! from a pause stops before it obeys any order that waited in its socket.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use crossdock_exchange::Inquiry;
 use crossdock_link::{MAX_PARTS_UNDER_WAY, Receiver, Sender};
 use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker, Vitals};
-use crossdock_protocol::{CopyOrder, ErrorKind, Result, StageId, WinnerSet};
-use tokio::sync::mpsc;
+use crossdock_protocol::{CopyOrder, ErrorKind, Holding, Result, StageId, WinnerSet};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
@@ -41,6 +42,8 @@ pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Store
         unanswered: VecDeque::new(),
         draining_since: None,
         copy_orders: JoinSet::new(),
+        next_inquiry: 0,
+        inquirers: HashMap::new(),
         parts: Vec::new(),
         stages: Stages::default(),
         stalls: Stalls::default(),
@@ -87,6 +90,9 @@ struct Lease<'a> {
     draining_since: Option<Instant>,
     /// Each gives its report. The coordinator orders only a few at a time.
     copy_orders: JoinSet<ToCoordinator>,
+    next_inquiry: u64,
+    /// The readers that wait for holdings, by the numbers of their inquiries.
+    inquirers: HashMap<u64, oneshot::Sender<Vec<Holding>>>,
     /// What has come of a large message.
     parts: Vec<u8>,
     stages: Stages,
@@ -105,6 +111,7 @@ impl Lease<'_> {
     async fn run(mut self, mut receiver: Receiver<ToWorker>) -> Result<()> {
         let mut ticks = interval(HEARTBEAT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut inquiries = self.stores.membership.inquiries.lock().await;
         loop {
             let message = tokio::select! {
                 biased;
@@ -113,6 +120,10 @@ impl Lease<'_> {
                 () = self.worker.drain.cancelled(), if self.draining_since.is_none() => None,
                 Some(report) = self.copy_orders.join_next() => {
                     self.send(report.map_err(|error| ErrorKind::Internal.with(error.to_string()))?)?;
+                    continue;
+                }
+                Some(inquiry) = inquiries.recv() => {
+                    self.ask_for_holdings(inquiry)?;
                     continue;
                 }
                 message = receiver.receive() => Some(message?),
@@ -198,6 +209,10 @@ impl Lease<'_> {
                 self.worker.attempts.start(work, self.stores.clients(), self.outbox.clone())?;
             }
             ToWorker::Stop { attempt } => self.worker.attempts.stop(attempt),
+            ToWorker::Holdings { number, holdings } => {
+                // The reader may have been stopped meanwhile.
+                _ = self.inquirers.remove(&number).map(|inquirer| inquirer.send(holdings));
+            }
             ToWorker::Copy(order) => self.start_copy(order),
             ToWorker::Saved { stage, winners } => self.mark_saved(stage, winners),
             ToWorker::Remember { checkpoint, round } => {
@@ -211,6 +226,13 @@ impl Lease<'_> {
             ToWorker::Welcome(_) => return Err(ErrorKind::Protocol.with("a second welcome")),
         }
         Ok(false)
+    }
+
+    fn ask_for_holdings(&mut self, Inquiry { stage, shards, tasks, answer }: Inquiry) -> Result<()> {
+        let number = self.next_inquiry;
+        self.next_inquiry += 1;
+        self.inquirers.insert(number, answer);
+        self.send(ToCoordinator::AskHoldings { number, stage, shards, tasks })
     }
 
     fn start_copy(&mut self, order: CopyOrder) {

@@ -7,7 +7,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use crossdock_exchange::{Copies, Exchange, Peers};
+use crossdock_exchange::{Copies, Exchange, Inquiry, Peers};
 use crossdock_link::bulk::{BulkLinks, send_unpaced};
 use crossdock_protocol::StageId;
 use crossdock_protocol::messages::Welcome;
@@ -15,6 +15,7 @@ use crossdock_resources::{AbortOnDropHandle, essential};
 use crossdock_storage::{Priority, Storage};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
+use tokio::sync::{Mutex, mpsc};
 
 use crate::Worker;
 
@@ -52,6 +53,8 @@ pub(crate) struct Membership {
     pub(crate) exchange: Exchange,
     pub(crate) peers: Arc<Peers>,
     pub(crate) copies: Arc<Copies>,
+    /// The lease takes these, and passes them to the coordinator.
+    pub(crate) inquiries: Mutex<mpsc::UnboundedReceiver<Inquiry>>,
     io: Handle,
     _watching: AbortOnDropHandle<()>,
     _serving: Option<AbortOnDropHandle<()>>,
@@ -63,7 +66,11 @@ impl Membership {
         let peers = Peers::new(links, welcome.checkpoint.epoch, Some(welcome.worker));
         let copies =
             Copies::new(worker.regions.clone(), worker.budget.transfer_bytes, worker.budget.index_bytes);
-        let exchange = Exchange::new(storage).with_peers(peers.clone()).with_copies(copies.clone());
+        let (inquirer, inquiries) = mpsc::unbounded_channel();
+        let exchange = Exchange::new(storage)
+            .with_peers(peers.clone())
+            .with_copies(copies.clone())
+            .with_inquiries(inquirer);
         let serve = |port: &Port| {
             let serving =
                 crossdock_exchange::serve(port.listener.clone(), exchange.with_priority(Priority::Bulk));
@@ -73,6 +80,7 @@ impl Membership {
             _serving: worker.port.as_ref().map(serve),
             _watching: AbortOnDropHandle::new(worker.io.spawn(essential(peers.clone().watch()))),
             io: worker.io.clone(),
+            inquiries: Mutex::new(inquiries),
             exchange,
             peers,
             copies,

@@ -105,6 +105,40 @@ impl Finder {
         detail: Detail,
         eager_bytes: usize,
     ) -> Vec<Result<Vec<Located>, Failure>> {
+        let mut outcomes = self.search(wants.clone(), detail, eager_bytes).await;
+        let failed = outcomes.iter().positions(Result::is_err).collect_vec();
+        let unfound = failed.iter().map(|&number| wants[number].clone()).collect_vec();
+        if self.learn_new_holdings(&unfound).await {
+            for (number, outcome) in failed.into_iter().zip(self.search(unfound, detail, 0).await) {
+                outcomes[number] = outcome;
+            }
+        }
+        outcomes
+    }
+
+    /// Returns whether the coordinator knows of any holding that this finder did not.
+    async fn learn_new_holdings(&mut self, unfound: &[Want]) -> bool {
+        let Some((first, last)) = unfound.iter().map(|want| want.segment.task).minmax().into_option() else {
+            return false;
+        };
+        let shards = self.source.layout.shards_of(self.source.partitions.clone());
+        let current = self.exchange.current_holdings(self.source.stage, shards, first..last + 1).await;
+        let mut new = current.unwrap_or_default();
+        new.retain(|holding| !self.source.holdings.contains(holding));
+        if new.is_empty() {
+            return false;
+        }
+        self.source.holdings.splice(..0, new);
+        self.origins = Origins::new(&self.source, &self.exchange);
+        true
+    }
+
+    async fn search(
+        &mut self,
+        wants: Vec<Want>,
+        detail: Detail,
+        eager_bytes: usize,
+    ) -> Vec<Result<Vec<Located>, Failure>> {
         let mut outcomes: Vec<Result<Vec<Located>, Failure>> = wants.iter().map(|_| Ok(Vec::new())).collect();
         let partitions: usize = wants.iter().map(|want| want.partitions.len()).sum();
         let eager_share = eager_bytes as f64 / partitions.max(1) as f64;

@@ -217,3 +217,21 @@ fn a_home_merges_small_runs_on_its_disk_and_still_keeps_attempts_apart() {
     cluster.kill(0);
     cluster.read(1);
 }
+
+#[test]
+fn a_reader_whose_holders_have_all_left_asks_for_the_copies_that_were_made_since() {
+    let mut cluster = Cluster::new(&[USUAL; 5], false);
+    cluster.write_in(4);
+    let stale = cluster.source(0..8);
+    assert_eq!(cluster.copy(1, 0..4, 0, Store), Ok(vec![]));
+    (0..4).for_each(|worker| cluster.kill(worker));
+    let read = |exchange| read_from(&cluster.rows, stale.clone(), &exchange, Resources::standalone(ROOMY));
+    let exchange = cluster.nodes[4].exchange.clone();
+    assert_eq!(read(exchange.clone()).unwrap_err().kind, ErrorKind::Corrupt);
+
+    let (inquirer, mut inquiries) = tokio::sync::mpsc::unbounded_channel();
+    let exchange = exchange.with_inquiries(inquirer);
+    let holdings = cluster.holdings.clone();
+    let _coordinator = cluster.io.spawn(async move { inquiries.recv().await.unwrap().answer.send(holdings) });
+    assert!(read(exchange).unwrap() == cluster.read(4));
+}
