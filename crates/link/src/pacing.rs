@@ -28,8 +28,8 @@ const QUEUE_BYTES: f64 = (256 << 10) as f64;
 const QUEUE_TIME: Duration = Duration::from_millis(10);
 /// A connection keeps its last window while it is idle, so none may have more than this share of the queue.
 const MAX_SHARE_OF_QUEUE: f64 = 0.5;
-/// More is allowed in transit than the measured rate needs, so that a distant sender can speed up.
-const TRANSIT_GAIN: f64 = 1.5;
+/// A sender that is further away is left to TCP. The budget would take seconds to grow to what it needs.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(10);
 
 /// The rate and the number of connections are measured over this long.
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -118,8 +118,11 @@ impl Budget {
 
     fn window_bytes(&mut self, sender: IpAddr, round_trip: Duration) -> u32 {
         let round_trip = self.shortest_round_trip(sender, round_trip);
+        if round_trip > MAX_ROUND_TRIP {
+            return u32::MAX;
+        }
         let share = 1.0 / f64::from(self.current.connections.max(self.previous_connections).max(1));
-        let in_transit = TRANSIT_GAIN * self.rate * round_trip.as_secs_f64();
+        let in_transit = self.rate * round_trip.as_secs_f64();
         let queued = self.slack * (QUEUE_BYTES + self.rate * QUEUE_TIME.as_secs_f64());
         (in_transit * share + queued * share.min(MAX_SHARE_OF_QUEUE)) as u32
     }
@@ -291,8 +294,9 @@ mod tests {
     #[test]
     fn a_link_that_is_far_lossy_or_uneven_is_not_throttled() {
         let far = Link { shortest_round_trip: 0.1, usual_round_trip: 0.1, ..NEAR };
+        let lossy = Link { shortest_round_trip: 0.008, usual_round_trip: 0.01, is_lossy: true, ..NEAR };
         let uneven = Link { usual_round_trip: 0.04, ..NEAR };
-        for (link, least) in [(far, 0.99), (Link { is_lossy: true, ..far }, 0.99), (uneven, 0.9)] {
+        for (link, least) in [(far, 0.99), (lossy, 0.99), (uneven, 0.9)] {
             let (fullness, _) = simulate(link);
             assert!(fullness > least, "{fullness}");
         }

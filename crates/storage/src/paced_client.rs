@@ -1,4 +1,4 @@
-//! An HTTP client for large queries' downloads, whose connections draw on the node's [budget](crossdock_link::pacing).
+//! An HTTP client for large downloads, whose connections draw on the node's [budget](crossdock_link::pacing).
 //!
 //! `reqwest` does not give access to its sockets, so this uses the libraries beneath it. It sends only direct GETs.
 //! Proxies and redirects are left to `reqwest`.

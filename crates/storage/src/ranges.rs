@@ -17,10 +17,11 @@ use crate::hedge::PROGRESS_INTERVAL;
 use crate::paced_client::BulkDownload;
 use crate::placement::is_spooled;
 use crate::progress::Direction;
+use crate::retry::SMALL_REQUEST_BYTES;
 use crate::shard::Shard;
 use crate::transport::SILENCE_LIMIT;
 use crate::wire::{MAX_READ_BYTES, MAX_READ_RANGES};
-use crate::{Priority, Storage, missing, parse};
+use crate::{Storage, missing, parse};
 
 /// How many requests one call may have under way.
 const CONCURRENT_REQUESTS: usize = 16;
@@ -185,7 +186,7 @@ impl Storage {
     ) -> Result<Bytes> {
         let location = parse(path)?;
         let demand = self.read(range.end - range.start);
-        let download = Mutex::new(Download { range, received: Vec::new(), e_tag, priority: self.priority });
+        let download = Mutex::new(Download { range, received: Vec::new(), e_tag });
         shard.persist(demand, || async { download.lock().await.resume(shard, &location).await }).await?;
         Ok(download.into_inner().received.into())
     }
@@ -213,7 +214,6 @@ struct Download {
     received: Vec<u8>,
     /// That of the first answer. The rest must come from the same version of the object.
     e_tag: Option<String>,
-    priority: Priority,
 }
 
 impl Download {
@@ -228,7 +228,7 @@ impl Download {
             return Ok(());
         }
         let mut options = GetOptions::new().with_range(Some(rest.clone())).with_if_match(self.e_tag.clone());
-        if self.priority != Priority::Interactive {
+        if rest.end - rest.start >= SMALL_REQUEST_BYTES {
             options.extensions.insert(BulkDownload);
         }
         let answer = shard.objects.get_opts(location, options).await.map_err(explain)?;

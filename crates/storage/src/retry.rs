@@ -24,7 +24,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 const LONGEST_THROTTLED_PAUSE: Duration = Duration::from_secs(2);
 
-const SMALL_REQUEST_BYTES: u64 = 256 << 10;
+pub(crate) const SMALL_REQUEST_BYTES: u64 = 256 << 10;
 
 /// What a request asks of the store and the link.
 #[derive(Clone, Copy)]
