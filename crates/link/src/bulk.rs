@@ -1,9 +1,10 @@
 //! Byte streams between nodes, for bulk data.
 //!
-//! A stream begins as every link does, so both ends prove the secret and compare builds. Still under
-//! TLS, the caller then names the node that it wants, and only that node accepts. So a stranger who
-//! listens at a dead node's address cannot pass the call on to a live one. After that the two may drop
-//! the encryption, which costs about as much CPU as moving the bytes does.
+//! Both ends prove the secret and compare builds. The caller also names the node that it wants, and only that node
+//! accepts. So a stranger who listens at a dead node's address cannot pass the call on to a live one.
+//!
+//! An encrypted stream begins as every link does. Encryption costs about as much CPU as moving the bytes, so a cluster
+//! may do without. Its streams begin with a [challenge](crate::challenge) instead.
 
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -12,13 +13,12 @@ use std::time::Duration;
 use crossdock_protocol::{ErrorKind, Result, Secret};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::either::Either;
 
+use crate::challenge::Challenger;
 use crate::pacing::Paced;
 use crate::{Stream, handshake, tls};
-
-const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The kernel takes no more than this from a writer before it has sent it. So a write that makes no
 /// progress shows that the peer is not reading, and a slow peer ties up little memory.
@@ -51,69 +51,80 @@ fn socket_of(stream: &Either<TcpStream, Box<Stream>>) -> &TcpStream {
 /// Opens and accepts streams. Every node of a cluster must agree on `encrypted`.
 #[derive(Clone)]
 pub struct BulkLinks {
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
-    encrypted: bool,
+    security: Security,
+}
+
+#[derive(Clone)]
+enum Security {
+    Plain(Box<Challenger>),
+    Encrypted { connector: TlsConnector, acceptor: TlsAcceptor },
 }
 
 impl BulkLinks {
     pub fn new(secret: &Secret, encrypted: bool) -> Self {
+        if !encrypted {
+            return Self { security: Security::Plain(Box::new(Challenger::new(secret))) };
+        }
         let connector = TlsConnector::from(tls::client_config(secret));
         let acceptor = TlsAcceptor::from(tls::server_config(secret));
-        Self { connector, acceptor, encrypted }
+        Self { security: Security::Encrypted { connector, acceptor } }
+    }
+
+    pub fn are_encrypted(&self) -> bool {
+        matches!(self.security, Security::Encrypted { .. })
     }
 
     /// Connects to the node called `name`, which should be at `address`.
     pub async fn open(&self, address: SocketAddr, name: u128) -> Result<BulkStream> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         send_unpaced(&socket);
-        let (mut stream, _) = handshake::introduce(socket.connect(address), &self.connector).await?;
-        let greet = async {
-            stream.write_all(&self.greeting(name)).await?;
-            stream.flush().await?;
-            Ok(stream.read_u8().await? == ACCEPTED)
-        };
-        expect_in_time(greet).await?;
-        self.settle(stream)
+        let mut socket = handshake::connect_in_time(socket.connect(address)).await?;
+        tune(&socket)?;
+        match &self.security {
+            Security::Plain(challenger) => {
+                handshake::in_time(challenger.call(&mut socket, name)).await?;
+                Ok(BulkStream::plain(socket))
+            }
+            Security::Encrypted { connector, .. } => {
+                let mut stream = handshake::introduce(socket, connector).await?;
+                handshake::in_time(ask_for(&mut stream, name)).await?;
+                Ok(BulkStream::encrypted(stream))
+            }
+        }
     }
 
     /// Answers a caller, provided that it wants the node called `name`.
-    pub async fn accept(&self, socket: TcpStream, name: u128) -> Result<BulkStream> {
-        let mut stream = handshake::answer(socket, &self.acceptor).await?;
-        let greet = async {
-            let mut greeting = self.greeting(0);
-            stream.read_exact(&mut greeting).await?;
-            let is_for_us = greeting == self.greeting(name);
-            stream.write_u8(if is_for_us { ACCEPTED } else { 0 }).await?;
-            stream.flush().await?;
-            Ok(is_for_us)
-        };
-        expect_in_time(greet).await?;
-        self.settle(stream)
-    }
-
-    fn greeting(&self, name: u128) -> Vec<u8> {
-        [&name.to_le_bytes()[..], &[u8::from(self.encrypted)]].concat()
-    }
-
-    /// The caller speaks next, and only after our last record, so TLS has read nothing ahead.
-    fn settle(&self, stream: Stream) -> Result<BulkStream> {
-        tune(stream.get_ref().0)?;
-        Ok(match stream {
-            stream if self.encrypted => BulkStream::encrypted(stream),
-            TlsStream::Client(stream) => BulkStream::plain(stream.into_inner().0),
-            TlsStream::Server(stream) => BulkStream::plain(stream.into_inner().0),
-        })
+    pub async fn accept(&self, mut socket: TcpStream, name: u128) -> Result<BulkStream> {
+        tune(&socket)?;
+        match &self.security {
+            Security::Plain(challenger) => {
+                handshake::in_time(challenger.answer(&mut socket, name)).await?;
+                Ok(BulkStream::plain(socket))
+            }
+            Security::Encrypted { acceptor, .. } => {
+                let mut stream = handshake::answer(socket, acceptor).await?;
+                handshake::in_time(answer_to(&mut stream, name)).await?;
+                Ok(BulkStream::encrypted(stream))
+            }
+        }
     }
 }
 
-async fn expect_in_time(greet: impl Future<Output = std::io::Result<bool>>) -> Result<()> {
-    match tokio::time::timeout(GREETING_TIMEOUT, greet).await {
-        Ok(Ok(true)) => Ok(()),
-        Ok(Ok(false)) => Err(ErrorKind::Io.with("the call was meant for another node")),
-        Ok(Err(error)) => Err(error.into()),
-        Err(_) => Err(ErrorKind::Io.with("no answer in time")),
-    }
+async fn ask_for(stream: &mut Stream, name: u128) -> Result<()> {
+    stream.write_u128(name).await?;
+    stream.flush().await?;
+    expect_right_node(stream.read_u8().await? == ACCEPTED)
+}
+
+async fn answer_to(stream: &mut Stream, name: u128) -> Result<()> {
+    let is_for_us = stream.read_u128().await? == name;
+    stream.write_u8(if is_for_us { ACCEPTED } else { 0 }).await?;
+    stream.flush().await?;
+    expect_right_node(is_for_us)
+}
+
+fn expect_right_node(is_right: bool) -> Result<()> {
+    if is_right { Ok(()) } else { Err(ErrorKind::Io.with("the call was meant for another node")) }
 }
 
 /// Asks for Linux's usual congestion control, on a socket that is yet to connect or accept. Where BBR
@@ -124,6 +135,7 @@ pub fn send_unpaced(socket: &impl AsFd) {
 }
 
 fn tune(socket: &TcpStream) -> std::io::Result<()> {
+    socket.set_nodelay(true)?;
     let socket = socket2::SockRef::from(socket);
     socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
     socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE_AFTER))

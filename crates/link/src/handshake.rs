@@ -17,27 +17,31 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) async fn open(address: &str, connector: &TlsConnector) -> Result<(Stream, SocketAddr)> {
-    introduce(TcpStream::connect(address), connector).await
+    let socket = connect_in_time(TcpStream::connect(address)).await?;
+    let peer = socket.peer_addr()?;
+    Ok((introduce(socket, connector).await?, peer))
 }
 
-/// The caller's side, over the socket that `connecting` gives.
-pub(crate) async fn introduce(
+pub(crate) async fn connect_in_time(
     connecting: impl Future<Output = std::io::Result<TcpStream>>,
-    connector: &TlsConnector,
-) -> Result<(Stream, SocketAddr)> {
-    let socket = timeout(CONNECT_TIMEOUT, connecting).await.map_err(|_| silence())??;
-    let peer = socket.peer_addr()?;
+) -> Result<TcpStream> {
+    Ok(timeout(CONNECT_TIMEOUT, connecting).await.map_err(|_| silence())??)
+}
+
+/// The caller's side.
+pub(crate) async fn introduce(socket: TcpStream, connector: &TlsConnector) -> Result<Stream> {
+    let name = ServerName::from(socket.peer_addr()?.ip());
     socket.set_nodelay(true)?;
-    let handshake = async {
-        let stream = connector.connect(ServerName::from(peer.ip()), socket).await.map_err(explain)?;
-        compare_builds(stream.into()).await
-    };
-    Ok((timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| silence())??, peer))
+    in_time(async { compare_builds(connector.connect(name, socket).await.map_err(explain)?.into()).await })
+        .await
 }
 
 pub(crate) async fn answer(socket: TcpStream, acceptor: &TlsAcceptor) -> Result<Stream> {
     socket.set_nodelay(true)?;
-    let handshake = async { compare_builds(acceptor.accept(socket).await.map_err(explain)?.into()).await };
+    in_time(async { compare_builds(acceptor.accept(socket).await.map_err(explain)?.into()).await }).await
+}
+
+pub(crate) async fn in_time<T>(handshake: impl Future<Output = Result<T>>) -> Result<T> {
     timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| silence())?
 }
 

@@ -1,10 +1,11 @@
 //! Ordered, typed connections between nodes that share a secret.
 //!
-//! Every connection is TLS with a key derived from the secret (see [`tls`]). The two ends then
+//! Every such connection is TLS with a key derived from the secret (see [`tls`]). The two ends then
 //! compare builds, and only after that does either decode a message. This crate does not know
 //! what the messages mean, and never reconnects: a closed connection is news that its owner needs.
 
 pub mod bulk;
+mod challenge;
 mod fingerprint;
 mod frames;
 mod handshake;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use crossdock_link::bulk::BulkLinks;
 use crossdock_link::{Connection, Listener, MAX_MESSAGE_BYTES, connect, tls};
 use crossdock_protocol::{ErrorKind, Result, Secret};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -125,4 +126,42 @@ async fn a_port_in_use_is_explained() {
     let first = listener().await;
     let error = Listener::<Bytes, Bytes>::bind(first.address(), secret()).await.err().unwrap();
     assert!(error.message.contains(&first.address().to_string()) && error.hint.is_some(), "{error}");
+}
+
+/// Whether the caller and the callee, whose name is 7, each accept the other.
+async fn bulk_call(caller: &BulkLinks, name: u128, callee: &BulkLinks) -> (bool, bool) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let opening = caller.open(listener.local_addr().unwrap(), name);
+    let accepting = async { callee.accept(listener.accept().await.unwrap().0, 7).await };
+    let (opened, accepted) = tokio::join!(opening, accepting);
+    (opened.is_ok(), accepted.is_ok())
+}
+
+#[tokio::test]
+async fn a_bulk_stream_needs_the_same_secret_name_and_encryption_at_both_ends() {
+    for encrypted in [false, true] {
+        let ours = BulkLinks::new(&secret(), encrypted);
+        assert_eq!(bulk_call(&ours, 7, &ours).await, (true, true));
+        assert_eq!(bulk_call(&ours, 8, &ours).await, (false, false));
+        for other in
+            [BulkLinks::new(&Secret::new("another"), encrypted), BulkLinks::new(&secret(), !encrypted)]
+        {
+            assert_eq!(bulk_call(&other, 7, &ours).await, (false, false));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_callees_own_proof_does_not_let_a_caller_in() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut stranger = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let reflect = async {
+        let mut nonce_and_proof = [0; 64];
+        stranger.write_all(&[0; 32]).await.unwrap();
+        stranger.read_exact(&mut nonce_and_proof).await.unwrap();
+        stranger.write_all(&nonce_and_proof[32..]).await.unwrap();
+    };
+    let callee = BulkLinks::new(&secret(), false);
+    let ((), accepted) = tokio::join!(reflect, callee.accept(listener.accept().await.unwrap().0, 7));
+    assert_eq!(accepted.err().unwrap().kind, ErrorKind::Authentication);
 }

@@ -45,6 +45,8 @@ use crate::regions::Region;
 /// Beyond this, a call opens a connection of its own. Those that are open stay so, since calls go round all the workers
 /// in turn, and closing the least recently used would close each just before it is needed.
 const MAX_IDLE_STREAMS: usize = 1024;
+/// Opening an encrypted connection costs six times as much CPU, so more of those are kept.
+const MAX_IDLE_ENCRYPTED_STREAMS: usize = 3072;
 /// When few places are left, a connection that has been idle for this long gives its place up.
 const STALE_AFTER: Duration = Duration::from_secs(20);
 
@@ -105,7 +107,8 @@ pub(crate) struct Call<'a, R> {
 impl Peers {
     /// It knows no worker until it is told of some.
     pub fn new(links: BulkLinks, epoch: Epoch, own_id: Option<WorkerId>) -> Arc<Self> {
-        Self::with_idle_limit(links, epoch, own_id, MAX_IDLE_STREAMS)
+        let limit = if links.are_encrypted() { MAX_IDLE_ENCRYPTED_STREAMS } else { MAX_IDLE_STREAMS };
+        Self::with_idle_limit(links, epoch, own_id, limit)
     }
 
     fn with_idle_limit(
