@@ -25,3 +25,5 @@ We guessed that more attempts than cores would hide S3's latency. It only length
 two row groups in some tasks and one in others, the stage waited for the former with most links idle.
 
 With 96 workers on 32 cores the job is also short of CPU. The threads that move bytes took 55% as much as the tasks themselves.
+
+[Receive windows](receive-windows.md) have since been built.
