@@ -261,6 +261,7 @@ async fn receive_bytes(
     while buffer.has_remaining_mut() {
         progress(socket.read_buf(&mut buffer)).await?;
         reads.note();
+        crate::window::note_progress();
     }
     Ok(buffer.into_inner().into())
 }

@@ -260,6 +260,7 @@ impl Download {
                     let Some(chunk) = chunk.map_err(explain)? else { break };
                     shard.contact.hear();
                     last_heard = Instant::now();
+                    crate::window::note_progress();
                     progress.add(chunk.len());
                     self.received.extend_from_slice(&chunk);
                 }

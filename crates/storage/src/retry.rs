@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::progress::Direction;
 use crate::shard::Shard;
-use crate::window::{Place, Window};
+use crate::window::{self, Place, Window};
 use crate::{Priority, Storage};
 
 /// Enough for a restart. After that a worker had better give its task back.
@@ -149,11 +149,12 @@ impl Shard {
         loop {
             let place =
                 OptionFuture::from(self.window_for(demand).map(|window| window.admit(demand.bytes))).await;
+            place.iter().for_each(Place::note_waiting);
             let permit = limiter.admit(demand.priority, demand.bytes).await;
             // A store is rightly silent during a long upload, and nobody is waiting for one in the background.
             let expects_answer = demand.priority != Priority::Background || self.bulk.is_some();
             let waiting = expects_answer.then(|| self.contact.wait());
-            let outcome = request().await;
+            let outcome = window::follow(place.as_ref(), request()).await;
             drop(waiting);
             match outcome {
                 Ok(answer) => {

@@ -26,7 +26,7 @@ use crate::wire::{BUCKET, secret_key};
 
 /// A large request takes about a third of this on an idle link, so the link stays full while some wait for their first byte.
 const TRANSFER_LATENCY: Duration = Duration::from_millis(300);
-const MIN_WINDOW_BYTES: u64 = 4 << 20;
+const FIRST_WINDOW_BYTES: u64 = 4 << 20;
 
 pub(crate) trait Objects: ObjectStore + MultipartStore {}
 
@@ -61,7 +61,7 @@ pub(crate) struct Shard {
 }
 
 pub fn transfer_window() -> Window {
-    Window::new(TRANSFER_LATENCY, MIN_WINDOW_BYTES)
+    Window::new(TRANSFER_LATENCY, FIRST_WINDOW_BYTES)
 }
 
 impl Shard {

@@ -7,6 +7,7 @@
 //! The window is the measured rate times a target latency. While requests end sooner than the target,
 //! it therefore grows by that factor in each round trip, and it stops growing when the link is full.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -19,12 +20,20 @@ const RATE_HALF_LIFE: Duration = Duration::from_secs(1);
 /// If each connection is slow by itself, the window allows this many times the connections that the rate needs.
 const PROBING_FACTOR: f64 = 1.3;
 
-/// A request that takes this many times as long as the window should stops counting, since it is probably stuck.
+/// A request that shows no progress for this many times as long as the window should take stops counting, since it is
+/// probably stuck.
 const OVERDUE_FACTOR: f64 = 4.0;
+
+tokio::task_local! {
+    static FOLLOWED: Progress;
+}
+
+/// When a request last made progress. `None` while it waits for its turn elsewhere.
+type Progress = Arc<Mutex<Option<Instant>>>;
 
 pub struct Window {
     target_latency: Duration,
-    min_bytes: u64,
+    first_bytes: u64,
     state: Mutex<State>,
     /// Requests queue for this lock, which is fair. The first in line holds it.
     queue: tokio::sync::Mutex<()>,
@@ -41,11 +50,12 @@ struct State {
     measured: Instant,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Flight {
     number: u64,
     bytes: u64,
     began: Instant,
+    progress: Progress,
     delivered_bytes_before: u64,
 }
 
@@ -56,8 +66,8 @@ pub struct Place<'a> {
 }
 
 impl Window {
-    /// A request may always start while less than `min_bytes` are in flight.
-    pub fn new(target_latency: Duration, min_bytes: u64) -> Self {
+    /// The window begins at `first_bytes`, and never falls below half of that.
+    pub fn new(target_latency: Duration, first_bytes: u64) -> Self {
         let state = State {
             in_flight: Vec::new(),
             admitted: 0,
@@ -68,7 +78,7 @@ impl Window {
         };
         Self {
             target_latency,
-            min_bytes,
+            first_bytes,
             state: Mutex::new(state),
             queue: Default::default(),
             released: Notify::new(),
@@ -92,13 +102,14 @@ impl Window {
         let state = &mut *self.state.lock();
         let target = self.target_latency.as_secs_f64();
         let connections = PROBING_FACTOR * state.total_rate / state.single_rate.max(1.0);
+        let least_bytes = if state.total_rate > 0.0 { self.first_bytes / 2 } else { self.first_bytes };
         let window_bytes =
-            (state.total_rate * target).max(connections * bytes as f64).max(self.min_bytes as f64);
-        // Until something is known, the link is taken to carry the least window in the target time.
+            (state.total_rate * target).max(connections * bytes as f64).max(least_bytes as f64);
+        // Until something is known, the link is taken to carry the first window in the target time.
         let rate = if state.total_rate > 0.0 { state.total_rate } else { window_bytes / target };
         let counts = |flight: &&Flight| {
             let expected = target.max(window_bytes.max(flight.bytes as f64) / rate);
-            (now - flight.began).as_secs_f64() < OVERDUE_FACTOR * expected
+            flight.progress.lock().is_none_or(|last| (now - last).as_secs_f64() < OVERDUE_FACTOR * expected)
         };
         let in_flight_bytes: u64 = state.in_flight.iter().filter(counts).map(|flight| flight.bytes).sum();
         if in_flight_bytes as f64 >= window_bytes {
@@ -109,14 +120,35 @@ impl Window {
             number: state.admitted,
             bytes,
             began: now,
+            progress: Arc::new(Mutex::new(Some(now))),
             delivered_bytes_before: state.delivered_bytes,
         };
-        state.in_flight.push(flight);
+        state.in_flight.push(flight.clone());
         Some(flight)
     }
 }
 
+/// Runs a request that may have a `place`. It is not taken to be stuck while it calls [`note_progress`].
+pub(crate) fn follow<F: Future>(
+    place: Option<&Place<'_>>,
+    request: F,
+) -> impl Future<Output = F::Output> + use<F> {
+    let progress = place.map_or_else(Progress::default, |place| place.flight.progress.clone());
+    *progress.lock() = Some(Instant::now());
+    FOLLOWED.scope(progress, request)
+}
+
+/// Some bytes of the request that is being [followed](follow) have arrived.
+pub(crate) fn note_progress() {
+    let _ = FOLLOWED.try_with(|progress| *progress.lock() = Some(Instant::now()));
+}
+
 impl Place<'_> {
+    /// The request is not sent yet, so it cannot be stuck until it is [followed](follow).
+    pub(crate) fn note_waiting(&self) {
+        *self.flight.progress.lock() = None;
+    }
+
     /// The request's bytes have all arrived.
     pub fn delivered(self) {
         self.delivered_at(Instant::now());
@@ -195,5 +227,21 @@ mod tests {
         assert!(window.try_start(REQUEST_BYTES, now).is_some());
         assert!(window.try_start(REQUEST_BYTES, now + TARGET).is_none());
         assert!(window.try_start(REQUEST_BYTES, now + 5 * TARGET).is_some());
+    }
+
+    #[tokio::test]
+    async fn a_request_that_waits_for_its_turn_or_is_merely_slow_keeps_its_place() {
+        let window = Window::new(TARGET, REQUEST_BYTES);
+        let place = window.admit(REQUEST_BYTES).await;
+        place.note_waiting();
+        assert!(window.try_start(REQUEST_BYTES, Instant::now() + 100 * TARGET).is_none());
+        let request = async {
+            let now = Instant::now();
+            *place.flight.progress.lock() = Some(now - 5 * TARGET);
+            note_progress();
+            assert!(window.try_start(REQUEST_BYTES, now).is_none());
+            assert!(window.try_start(REQUEST_BYTES, Instant::now() + 5 * TARGET).is_some());
+        };
+        follow(Some(&place), request).await;
     }
 }

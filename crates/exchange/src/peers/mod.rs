@@ -63,7 +63,7 @@ const BACKGROUND_FETCHES: usize = 4;
 
 /// Every worker pushes to every other, so what each has in flight is about what queues in front of each.
 const PUSH_LATENCY: Duration = Duration::from_millis(80);
-const MIN_PUSH_WINDOW_BYTES: u64 = 768 << 10;
+const FIRST_PUSH_WINDOW_BYTES: u64 = 768 << 10;
 
 /// A worker that moves bytes more slowly than this is treated as one that has failed.
 const MIN_BYTES_PER_SECOND: f64 = 64e3;
@@ -124,7 +124,7 @@ impl Peers {
             directory: watch::Sender::default(),
             max_idle_streams,
             idle_streams: Arc::new(Semaphore::new(max_idle_streams)),
-            push_window: Window::new(PUSH_LATENCY, MIN_PUSH_WINDOW_BYTES),
+            push_window: Window::new(PUSH_LATENCY, FIRST_PUSH_WINDOW_BYTES),
             bulk_pushes: Semaphore::new(BULK_PUSHES),
             bulk_fetches: Semaphore::new(BULK_FETCHES),
             interactive_requests: Semaphore::new(INTERACTIVE_REQUESTS),
