@@ -1,65 +1,55 @@
 //! Numbers, printed straight into the output as PostgreSQL prints them. Large results are mostly made
 //! of these and of dates, for which a cast to text would be a copy too many.
 //!
-//! The processor cannot predict how many digits a number has, and a wrong guess costs more than the digits. So eight
-//! are always computed and written, and the output is then cut back.
+//! The processor cannot predict how many digits a number has, and a wrong guess costs more than the digits. So up to
+//! eight are computed and written at once, and the output is then cut back.
 
 const GROUP: u64 = 100_000_000;
 const GROUP_DIGITS: usize = 8;
 
 #[inline]
 pub fn integer(value: i64, out: &mut Vec<u8>) {
-    sign(value < 0, out);
-    digits(value.unsigned_abs().into(), 1, out);
+    numeric(value.into(), 0, out);
 }
 
-#[inline]
-pub fn numeric(value: i128, scale: usize, out: &mut Vec<u8>) {
-    sign(value < 0, out);
-    let magnitude = value.unsigned_abs();
-    if scale == 0 {
-        return digits(magnitude, 1, out);
-    }
-    // Nearly every value fits 64 bits, whose division is several times faster.
-    let (whole, fraction) = match (u64::try_from(magnitude), 10_u64.checked_pow(scale as u32)) {
-        (Ok(small), Some(unit)) => ((small / unit).into(), (small % unit).into()),
-        _ => {
-            let unit = 10_u128.saturating_pow(scale as u32);
-            (magnitude / unit, magnitude % unit)
-        }
-    };
-    digits(whole, 1, out);
-    out.push(b'.');
-    digits(fraction, scale, out);
-}
-
-#[inline]
-fn sign(is_negative: bool, out: &mut Vec<u8>) {
-    let end = out.len() + usize::from(is_negative);
-    out.push(b'-');
-    out.truncate(end);
-}
-
-/// Pads `value` with zeros to at least `width` digits, which must not be zero.
 #[inline(always)]
-fn digits(value: u128, width: usize, out: &mut Vec<u8>) {
-    if value >= GROUP.into() || width > GROUP_DIGITS {
-        return many_digits(value, width, out);
+pub fn numeric(value: i128, scale: usize, out: &mut Vec<u8>) {
+    if value.unsigned_abs() >= GROUP.into() || scale >= GROUP_DIGITS {
+        return long_numeric(value, scale, out);
     }
-    let group = spread(value as u64);
-    let count = width.max(GROUP_DIGITS - group.trailing_zeros() as usize / 8);
-    let text = (group | u64::from_le_bytes([b'0'; GROUP_DIGITS])) >> (8 * (GROUP_DIGITS - count));
-    let end = out.len() + count;
-    out.extend_from_slice(&text.to_le_bytes());
-    out.truncate(end);
+    let digits = spread(value.unsigned_abs() as u64);
+    let count = (scale + 1).max(GROUP_DIGITS - digits.trailing_zeros() as usize / 8);
+    let text = digits | u64::from_le_bytes([b'0'; GROUP_DIGITS]);
+    let last = |count: usize| (text >> (8 * (GROUP_DIGITS - count))).to_le_bytes();
+    let start = out.len() + usize::from(value < 0);
+    out.extend_from_slice(&[b'-'; 3 * GROUP_DIGITS]);
+    let room = &mut out[start..];
+    room[..GROUP_DIGITS].copy_from_slice(&last(count));
+    if scale > 0 {
+        room[count - scale] = b'.';
+        room[count - scale + 1..][..GROUP_DIGITS].copy_from_slice(&last(scale));
+    }
+    out.truncate(start + count + usize::from(scale > 0));
 }
 
 #[inline(never)]
-fn many_digits(value: u128, width: usize, out: &mut Vec<u8>) {
-    let leading =
-        u64::try_from(value).map_or_else(|_| value / u128::from(GROUP), |small| (small / GROUP).into());
-    digits(leading, width.saturating_sub(GROUP_DIGITS).max(1), out);
-    digits(value - leading * u128::from(GROUP), GROUP_DIGITS, out);
+fn long_numeric(value: i128, scale: usize, out: &mut Vec<u8>) {
+    if value < 0 {
+        out.push(b'-');
+    }
+    let mut buffer = itoa::Buffer::new();
+    // Nearly every value fits 64 bits, whose division is several times faster.
+    let digits = match u64::try_from(value.unsigned_abs()) {
+        Ok(small) => buffer.format(small).as_bytes(),
+        Err(_) => buffer.format(value.unsigned_abs()).as_bytes(),
+    };
+    let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale));
+    out.extend_from_slice(if whole.is_empty() { b"0" } else { whole });
+    if scale > 0 {
+        out.push(b'.');
+        out.resize(out.len() + scale - fraction.len(), b'0');
+        out.extend_from_slice(fraction);
+    }
 }
 
 /// Puts each of the eight digits of `value` in a byte, the first in the lowest. Each step halves all of the parts at
