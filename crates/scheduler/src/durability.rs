@@ -8,7 +8,7 @@ use crossdock_protocol::{CopyTarget, QueryId, StageId, TaskId, WorkerId};
 use roaring::RoaringBitmap;
 
 use crate::job::Progress;
-use crate::repair::Repair;
+use crate::repair::{Repair, join_neighbours};
 use crate::stage::{Demand, Stage};
 use crate::transfer::Urgency;
 use crate::{Command, Scheduler};
@@ -70,9 +70,11 @@ impl Scheduler {
         if self.queries[&id].stages.values().any(is_survey_due) {
             self.review(id);
         }
-        for stage in self.queries.get_mut(&id).into_iter().flat_map(|query| query.stages.values_mut()) {
+        let Some(query) = self.queries.get_mut(&id) else { return };
+        for stage in query.stages.values_mut() {
             let winners = std::mem::take(&mut stage.newly_saved);
             if !winners.is_empty() {
+                query.last_eviction = Some(self.now);
                 self.commands.push(Command::Saved { stage: stage.spec.id, winners: winners.into() });
             }
         }
@@ -140,7 +142,7 @@ impl Scheduler {
             }
         }
         self.withdraw_all(id, &lost);
-        transfers.into_iter().for_each(|transfer| self.add_job(id, transfer));
+        join_neighbours(transfers, &self.pool).into_iter().for_each(|transfer| self.add_job(id, transfer));
         !lost.is_empty()
     }
 
