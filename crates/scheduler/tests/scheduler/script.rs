@@ -75,6 +75,7 @@ scripts! {
     unrepeatable_output_goes_first
     two_workers_get_notice
     grown_cluster
+    home_lost_before_the_report
     stored_output_may_be_evicted
     input_outlasts_unstored_output
     first_row_waits_for_the_store
