@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::progress::Direction;
 use crate::shard::Shard;
-use crate::window::{Place, Window};
+use crate::window::{self, Place, Window};
 use crate::{Priority, Storage};
 
 /// Enough for a restart. After that a worker had better give its task back.
@@ -24,7 +24,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 const LONGEST_THROTTLED_PAUSE: Duration = Duration::from_secs(2);
 
-const SMALL_REQUEST_BYTES: u64 = 256 << 10;
+pub(crate) const SMALL_REQUEST_BYTES: u64 = 256 << 10;
 
 /// What a request asks of the store and the link.
 #[derive(Clone, Copy)]
@@ -149,11 +149,12 @@ impl Shard {
         loop {
             let place =
                 OptionFuture::from(self.window_for(demand).map(|window| window.admit(demand.bytes))).await;
+            place.iter().for_each(Place::note_waiting);
             let permit = limiter.admit(demand.priority, demand.bytes).await;
             // A store is rightly silent during a long upload, and nobody is waiting for one in the background.
             let expects_answer = demand.priority != Priority::Background || self.bulk.is_some();
             let waiting = expects_answer.then(|| self.contact.wait());
-            let outcome = request().await;
+            let outcome = window::follow(place.as_ref(), request()).await;
             drop(waiting);
             match outcome {
                 Ok(answer) => {
