@@ -26,7 +26,7 @@ impl Exchange {
         tasks: Range<u32>,
     ) -> Option<Vec<Holding>> {
         let (answer, answered) = oneshot::channel();
-        self.inquiries.as_ref()?.send(Inquiry { stage, shards, tasks, answer }).ok()?;
+        self.inquiries.as_ref()?.send(Inquiry { stage, shards, tasks, answer }).await.ok()?;
         answered.await.ok()
     }
 }

@@ -43,7 +43,7 @@ pub use regions::RegionStore;
 pub use requests::serve;
 pub use source::{Log, Source};
 pub use subdivision::keep_subdivision;
-use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::mpsc::Sender;
 pub use writer::{Destination, Writer};
 
 /// One node's access to exchange data. It is a cheap handle.
@@ -54,8 +54,7 @@ pub struct Exchange {
     peers: Option<Arc<Peers>>,
     /// Only a worker holds any.
     copies: Option<Arc<Copies>>,
-    /// Each reader has at most one inquiry under way, which bounds them.
-    inquiries: Option<UnboundedSender<Inquiry>>,
+    inquiries: Option<Sender<Inquiry>>,
     /// The most that a reader asks for at once. `None` if that follows from its memory.
     fetch_bytes: Option<usize>,
 }
@@ -81,7 +80,7 @@ impl Exchange {
         Self { copies: Some(copies), ..self }
     }
 
-    pub fn with_inquiries(self, inquiries: UnboundedSender<Inquiry>) -> Self {
+    pub fn with_inquiries(self, inquiries: Sender<Inquiry>) -> Self {
         Self { inquiries: Some(inquiries), ..self }
     }
 

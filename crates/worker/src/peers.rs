@@ -54,7 +54,7 @@ pub(crate) struct Membership {
     pub(crate) peers: Arc<Peers>,
     pub(crate) copies: Arc<Copies>,
     /// The lease takes these, and passes them to the coordinator.
-    pub(crate) inquiries: Mutex<mpsc::UnboundedReceiver<Inquiry>>,
+    pub(crate) inquiries: Mutex<mpsc::Receiver<Inquiry>>,
     io: Handle,
     _watching: AbortOnDropHandle<()>,
     _serving: Option<AbortOnDropHandle<()>>,
@@ -66,7 +66,7 @@ impl Membership {
         let peers = Peers::new(links, welcome.checkpoint.epoch, Some(welcome.worker));
         let copies =
             Copies::new(worker.regions.clone(), worker.budget.transfer_bytes, worker.budget.index_bytes);
-        let (inquirer, inquiries) = mpsc::unbounded_channel();
+        let (inquirer, inquiries) = mpsc::channel(1);
         let exchange = Exchange::new(storage)
             .with_peers(peers.clone())
             .with_copies(copies.clone())

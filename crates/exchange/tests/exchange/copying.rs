@@ -229,7 +229,7 @@ fn a_reader_whose_holders_have_all_left_asks_for_the_copies_that_were_made_since
     let exchange = cluster.nodes[4].exchange.clone();
     assert_eq!(read(exchange.clone()).unwrap_err().kind, ErrorKind::Corrupt);
 
-    let (inquirer, mut inquiries) = tokio::sync::mpsc::unbounded_channel();
+    let (inquirer, mut inquiries) = tokio::sync::mpsc::channel(1);
     let exchange = exchange.with_inquiries(inquirer);
     let holdings = cluster.holdings.clone();
     let _coordinator = cluster.io.spawn(async move { inquiries.recv().await.unwrap().answer.send(holdings) });
