@@ -62,6 +62,7 @@ instead of 600. That is calculated, and tested on 16 workers. It has not been ti
 - **We told a task its holdings only once.** An object's name used to follow from its segment, so a reader could always look in the store. Now a long reader failed when
   the other workers drained one by one, though everything had been saved. It now asks the coordinator again before it gives up.
 - **We streamed saves through an upload that had no failover,** so one full store of three failed queries. A save now begins again on the next store.
+- **We let a copy wait for a restorer,** which could wait for the buffer that the copy held. Copies now read the store themselves.
 
 ## What is left
 

@@ -89,6 +89,8 @@ struct Copier {
 impl Copier {
     fn new(source: Source, exchange: Exchange) -> Self {
         let copies = exchange.copies.clone().expect("only a worker copies");
+        // A restorer would wait for a buffer, perhaps for the very one that this copy holds.
+        let exchange = Exchange { uses_restorers: false, ..exchange };
         Self { finder: Finder::new(source, exchange), copies, failed: WinnerSet::default(), rejections: 0 }
     }
 

@@ -55,6 +55,8 @@ pub struct Exchange {
     /// Only a worker holds any.
     copies: Option<Arc<Copies>>,
     inquiries: Option<Sender<Inquiry>>,
+    /// Whether a reader may wait for a worker to restore an object.
+    uses_restorers: bool,
     /// The most that a reader asks for at once. `None` if that follows from its memory.
     fetch_bytes: Option<usize>,
 }
@@ -68,6 +70,7 @@ impl Exchange {
             peers: None,
             copies: None,
             inquiries: None,
+            uses_restorers: true,
             fetch_bytes: None,
         }
     }

@@ -61,7 +61,10 @@ impl Origins {
             || homes.unique_by(|holding| holding.holder).count() > FEW_HOMES;
         let is_one_of_many = 4 * source.partitions.len() < source.layout.partitions as usize;
         let pays_for_each_range = !exchange.storage.reads_many_ranges_at_once();
-        let restoring_peers = exchange.peers.clone().filter(|_| is_one_of_many && pays_for_each_range);
+        let restoring_peers = exchange
+            .peers
+            .clone()
+            .filter(|_| exchange.uses_restorers && is_one_of_many && pays_for_each_range);
         Self {
             own,
             own_holdings,

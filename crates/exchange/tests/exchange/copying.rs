@@ -64,6 +64,29 @@ fn a_reader_does_not_wait_for_a_restorer_that_has_lost_the_store() {
 }
 
 #[test]
+fn a_copy_that_lacks_a_part_does_not_wait_for_the_buffer_that_it_holds_itself() {
+    for target in [Store, Keep] {
+        let mut cluster = Cluster::new(&[Setup { buffer_bytes: 512 << 10, ..USUAL }; 5], false);
+        // Whoever wants less than a quarter of an object may ask a restorer for it.
+        cluster.layout = Layout { partitions: 10, shards: 5 };
+        cluster.write();
+        assert_eq!(cluster.copy(0, 0..5, 0, Store), Ok(vec![]));
+        // The one worker that is left would restore the object, which takes its whole buffer.
+        [0, 2, 3, 4].into_iter().for_each(|worker| cluster.kill(worker));
+        // The boundaries stay whole, so the damage shows only once the buffer has been borrowed.
+        let [file] = &cluster.files_of(1)[..] else { panic!("the shard is in one file") };
+        let mut bytes = std::fs::read(file).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 4;
+        std::fs::write(file, bytes).unwrap();
+
+        let (sender, outcome) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(cluster.copy(1, 1..2, 0, target)));
+        assert_eq!(outcome.recv_timeout(3 * SOON), Ok(Ok(vec![])), "{target:?}");
+    }
+}
+
+#[test]
 fn a_lost_homes_shard_is_copied_alone_and_saves_the_output_when_a_producer_goes_too() {
     for target in [Keep, Store] {
         let mut cluster = Cluster::new(&[USUAL; 5], false);
