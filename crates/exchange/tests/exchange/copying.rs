@@ -80,7 +80,7 @@ fn a_copy_that_lacks_a_part_does_not_wait_for_the_buffer_that_it_holds_itself() 
         bytes[middle] ^= 4;
         std::fs::write(file, bytes).unwrap();
 
-        let (sender, outcome) = std::sync::mpsc::channel();
+        let (sender, outcome) = std::sync::mpsc::sync_channel(1);
         std::thread::spawn(move || sender.send(cluster.copy(1, 1..2, 0, target)));
         assert_eq!(outcome.recv_timeout(3 * SOON), Ok(Ok(vec![])), "{target:?}");
     }
