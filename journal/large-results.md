@@ -36,6 +36,20 @@ messages are now always joined to 4 MiB. One capped link cannot show what severa
 
 PostgreSQL's batches were already encoded eight at a time. Its 7.0 s are the query's 1.0, and 5.5 on the link, so we left it alone.
 
+## Cheaper digits
+
+Printing fields was about 40% of the coordinator's CPU for PostgreSQL's text format. We guessed that mispredicted branches on their lengths were most of that.
+
+| Eight numbers of a row, alone, on a busy machine | ns |
+|---|---|
+| The library's digits, then a copy | 96 to 144 |
+| Eight digits at once without branches, for the whole part and the fraction apart | 99 to 129 |
+| The same once for both, and the library for longer numbers (chosen) | 70 to 111 |
+
+That is less than we hoped, and does not show in a whole query. 22 million rows (2.38 GB) behind 1.5 Gbit/s need 12.7 s of the link. They took 14.5 and 15.5 s through
+PostgreSQL's protocol, and 14.3 and 14.6 s through Flight SQL. Before, they took 15.0 to 16.6 s. Faster links were not measured. One thread decodes a result
+and another hashes and sends it, so those are the next limits.
+
 ## A cancel that seemed to take ten seconds
 
 In a storm of 300 clients that cancel, one once waited 10 s for its error. We suspected the queue of connections, and then a wait for the store. But a client in a

@@ -6,7 +6,7 @@
 
 [The windows on requests](bytes-in-flight.md) bound what a worker has asked for, but not what is in the network. One 4 MiB download alone overflows
 the queue in front of a slow link, and pushes arrive unasked. Each packet that is dropped there has already crossed the store's link. On ten workers
-of 0.12 Gbit/s the store sent 1.12 times the job's columns, where a scan alone takes 1.05.
+of 0.13 Gbit/s the store sent 1.12 times the job's columns, where a scan alone takes 1.05.
 
 ## The design
 
@@ -44,6 +44,7 @@ The store sent the same bytes either way.
 - **Short queries were exempt.** But a large query's first stage may begin as a short one. Their large downloads are now paced too.
 - **The window on requests let everything in.** A download that waited behind a short query, or was merely slow, was taken to be stuck and no longer counted. A worker's five tasks
   then shared its link, ended together, and pushed while the store's link stood idle. Now only a download that receives nothing is stuck, and the window may fall to half of its first size.
+  By itself, on the links of 30 Mbit/s, that cut the drops from about 2,300 to 430 to 640, and tasks now end one after another. The job took 1.32 to 1.36, against 1.31 in one run before, so it gained no time.
 
 ## Fetching ahead across tasks
 
@@ -52,3 +53,8 @@ One more slot shows roughly what a hint could gain. With 10 workers of 1 core th
 so that tasks end one after another, gave 1.24 to 1.34 with no more memory. A hint would also waste the store's link whenever another worker took the task.
 
 Fewer offers at a time, offers from 64 KiB, and a smaller window on pushes made no difference that we could measure.
+
+## Where the time goes
+
+On those slow links, of the 1.33, the store's bytes take 1.06 and planning 0.03. The store's link is not full for 0.10, mostly while the last row groups
+cross a few workers' links. The stages after the scans take 0.14, short of CPU. Neither the full link speeds nor 96 workers have been measured with pacing.
