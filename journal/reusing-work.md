@@ -78,3 +78,8 @@ They were planted in one build, each behind a variable.
 
 `REFRESH` reuses states from memory, so after a restart it reads everything once, and a view without an aggregate is always recomputed.
 Profiles still end with the coordinator.
+
+## What a shared run must not hold
+
+A review found two things of the leader's that held up others. The run kept its leader's place among a group's `max_queries` after a cancel, so each query now passes its own gates before it leads or follows.
+And a run that waited for its leader's share of the clients' memory kept other users waiting, so it is no longer shared from then on.

@@ -1,5 +1,6 @@
 """Queries use each other's results, runs and partial aggregates. test_reuse_fuzz.py looks for wrong answers."""
 import secrets
+import select
 
 import psycopg
 import pytest
@@ -215,3 +216,40 @@ def test_the_limits_on_sessions_and_queries_are_options(start_cluster):
     connections = [cluster.connect() for _ in range(3)]
     with pytest.raises(psycopg.OperationalError, match="too many clients"):
         connections.append(cluster.connect())
+
+
+def as_user(cluster, user, sql):
+    """Sends `sql`, and reads nothing."""
+    session = cluster.connect(user, "a-long-phrase")
+    session.pgconn.send_query(sql.encode())
+    return session
+
+
+def test_a_cancelled_leader_gives_up_its_seat_though_its_run_goes_on(start_cluster):
+    cluster = start_cluster(workers=1, reuse=True)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n; CREATE USER ana PASSWORD 'a-long-phrase'; ALTER ROLE ana SET max_queries = 1")
+    sql = "SELECT max(md5((n + m)::text)) FROM t, generate_series(1, 10000000000) AS s(m)"
+    leader = as_user(cluster, "ana", sql)
+    wait_until(lambda: cluster.query("SELECT 1 FROM system.queries WHERE sql = %s AND attempts > 0", [sql]), "the run to start")
+    follower = Running(cluster, sql)
+    states = "SELECT state, attempts > 0 FROM system.queries WHERE sql = %s ORDER BY submitted_at"
+    wait_until(lambda: cluster.query(states, [sql]) == [("running", True), ("running", False)], "the run to be shared")
+    leader.cancel_safe()
+    session = cluster.connect("ana", "a-long-phrase", options="-c statement_timeout=60s")
+    assert session.execute("SELECT n FROM t").fetchall() == [(1,)]
+    assert cluster.query(states, [sql]) == [("cancelled", True), ("running", False)]
+    follower.cancel()
+
+
+def test_a_user_who_reads_no_rows_holds_up_nobody_who_asks_the_same(start_cluster):
+    cluster = start_cluster(workers=1, reuse=True, coordinator_options=["--client-memory", "256MiB"])
+    cluster.query("CREATE USER cy PASSWORD 'a-long-phrase'")
+    cluster.query("CREATE TABLE t AS SELECT n, md5(n::text) AS digest FROM generate_series(1, 500000) AS s(n)")
+    sessions = []
+    for number in range(150):
+        sql = f"SELECT n + {number}, digest FROM t"
+        sessions.append(as_user(cluster, "cy", f"BEGIN; DECLARE c CURSOR FOR {sql}; FETCH 1 FROM c"))
+        if not select.select(sessions[-1:], [], [], 10)[0]:
+            break
+    assert len(cluster.connect(options="-c statement_timeout=60s").execute(sql).fetchall()) == 500_000
+    assert not select.select(sessions[-1:], [], [], 0)[0], "the last cursor should still be waiting for room"

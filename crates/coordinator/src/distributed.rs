@@ -32,8 +32,17 @@ pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned)
 
 /// Returns once the last stage has been planned.
 pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> Result<Delivering> {
+    run_holding(pass_gates(handle).await, handle, query, tables).await
+}
+
+/// Does the same for a query that has passed its gates.
+pub(crate) async fn run_holding(
+    permits: Option<Permits>,
+    handle: &QueryHandle,
+    query: Query,
+    tables: Pinned,
+) -> Result<Delivering> {
     handle.coordinator.0.tenure.note_use();
-    let permits = pass_gates(handle).await;
     let turn = wait_for_turn(handle, &query, &tables).await?;
     let files = handle.files_of(&query, &tables).await?;
     let plan_bytes = files.values().map(|splits| size_of_val(splits.as_slice()) as u64).sum();

@@ -35,6 +35,8 @@ const MIN_AWAITED_BYTES: usize = 1 << 20;
 pub(crate) struct Backlog {
     pub(crate) allowance: Allowance,
     account: Arc<Mutex<Account>>,
+    /// It is set once the result has had to wait for room.
+    pub(crate) has_waited: Arc<tokio::sync::SetOnce<()>>,
 }
 
 struct Account {
@@ -49,7 +51,7 @@ struct Account {
 impl Backlog {
     pub(crate) fn new(allowance: Allowance) -> Self {
         let account = Account { room: None, excess: allowance.nothing(), fetched_bytes: 0, batches_bytes: 0 };
-        Self { allowance, account: Arc::new(Mutex::new(account)) }
+        Self { allowance, account: Arc::new(Mutex::new(account)), has_waited: Arc::default() }
     }
 
     /// Waits for room for a result of about this size, unless it is small or already has some.
@@ -59,7 +61,15 @@ impl Backlog {
         let needed = FETCHED_BYTES.min(rows.saturating_mul(row_bytes))
             + bytes_on_the_way(rows_ahead * row_bytes, rows_ahead * columns);
         if needed >= MIN_AWAITED_BYTES && self.account.lock().room.is_none() {
-            let room = self.allowance.room_in_turn(needed.min(self.allowance.most_in_turn())).await?;
+            let mut turn =
+                std::pin::pin!(self.allowance.room_in_turn(needed.min(self.allowance.most_in_turn())));
+            let room = match futures::poll!(&mut turn) {
+                std::task::Poll::Ready(room) => room,
+                std::task::Poll::Pending => {
+                    self.has_waited.set(()).ok();
+                    turn.await
+                }
+            }?;
             self.account.lock().room = Some(room);
         }
         Ok(())

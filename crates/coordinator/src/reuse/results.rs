@@ -61,27 +61,36 @@ pub(crate) async fn open(
 }
 
 async fn open_whole(handle: &QueryHandle, plan: Key, query: Arc<Query>, tables: Pinned) -> Result<Batches> {
-    let Some(key) = result_key(handle, plan, &query, &tables).await? else {
-        return Ok(computed(handle.for_its_run(), query, tables));
-    };
-    if let Some(result) = find(handle, &key).await {
+    let key = result_key(handle, plan, &query, &tables).await?;
+    if let Some(result) = key.and_then(|key| handle.coordinator.cache().get(&key)) {
         return replay(handle, &result).await;
     }
-    // A leader must not wait at a gate, which one of its followers may hold.
+    // Each query holds its own permits, and the run none, since any of them may outlast the others.
     let permits = distributed::pass_gates(handle).await;
-    if permits.is_some()
-        && let Some(result) = find(handle, &key).await
-    {
-        return replay(handle, &result).await;
-    }
-    let batches = computed(handle.for_its_run(), query, tables);
+    let batches = match key {
+        Some(key) => follow_or_lead(handle, key, query, tables).await?,
+        None => computed(handle.for_its_run(), query, tables),
+    };
     let batches = batches.inspect(move |_| {
         let _held_until_the_last_row = &permits;
     });
-    if handle.coordinator.cache().get::<TooLarge>(&key).is_some() {
-        return Ok(batches.boxed());
+    Ok(batches.boxed())
+}
+
+async fn follow_or_lead(
+    handle: &QueryHandle,
+    key: Key,
+    query: Arc<Query>,
+    tables: Pinned,
+) -> Result<Batches> {
+    if let Some(result) = find(handle, &key).await {
+        return replay(handle, &result).await;
     }
-    let run = Recorder::new(handle, key, batches.boxed()).run().boxed();
+    let batches = computed(handle.for_its_run(), query, tables);
+    if handle.coordinator.cache().get::<TooLarge>(&key).is_some() {
+        return Ok(batches);
+    }
+    let run = Recorder::new(handle, key, batches).run().boxed();
     Ok(match handle.coordinator.0.shared_runs.lead(key, handle.record.clone(), run).await {
         Outcome::Complete(result) => stream_of(result.batches.clone()),
         Outcome::Unshared(batches) => batches.lock().take().expect("only the leader takes the rows"),
@@ -142,7 +151,7 @@ async fn replay(handle: &QueryHandle, result: &CachedResult) -> Result<Batches> 
 
 fn computed(handle: QueryHandle, query: Arc<Query>, tables: Pinned) -> Batches {
     let open = async move {
-        let delivering = distributed::run(&handle, Arc::unwrap_or_clone(query), tables).await?;
+        let delivering = distributed::run_holding(None, &handle, Arc::unwrap_or_clone(query), tables).await?;
         Result::Ok(stream::try_unfold(delivering, async |mut delivering| {
             Result::Ok(delivering.next().await?.map(|batch| (batch, delivering)))
         }))
@@ -182,9 +191,15 @@ impl Recorder {
     async fn run(mut self) -> Outcome {
         let mut held = Vec::new();
         let mut first_rows: Option<Instant> = None;
+        let has_waited = self.handle.backlog.has_waited.clone();
         let rest = loop {
             let next = match first_rows {
-                None => self.next().await,
+                None => tokio::select! {
+                    biased;
+                    next = self.next() => next,
+                    // Followers must not wait until the leader's user has read other results.
+                    _ = has_waited.wait() => break self.into_stream(),
+                },
                 Some(since) if self.recorded.is_none() || since.elapsed() >= self.hold() => {
                     break self.into_stream();
                 }
