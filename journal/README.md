@@ -14,6 +14,12 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 
 - [The first exchange](the-exchange.md): every attempt's output was in the stores before it counted.
 - [Pushing outputs to workers](pushing-to-workers.md): two copies on two machines, and the store only when needed.
+- [Indexing at the homes](indexing-at-the-homes.md): the coordinator knows winners, and never pieces.
+- [Saving by risk](saving-by-risk.md): repairs by shard, and checkpoints only when they pay.
+- [Copies in memory](copies-in-memory.md): they give way to tasks.
+- [Bounded connections](bounded-connections.md): a worker's sockets do not grow with the cluster.
+- [Receive windows](receive-windows.md): one budget for pushes and downloads.
+- [Packing rows](packing-rows.md): records first, then partitions.
 - [Bytes in flight](bytes-in-flight.md): a window keeps a link full and its queue short.
 - [The block format](the-block-format.md): cheap encodings in place of a general compressor.
 - [Fewer bytes in the exchange](fewer-bytes.md): sorted keys, and nothing that a partition implies.
@@ -41,6 +47,8 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [The memory ceiling](the-memory-ceiling.md): a gate on every allocation in a worker.
 - [Fair sharing and admission](fair-sharing.md): two lanes, by the CPU that a query turns out to need.
 - [The short path](the-short-path.md): short queries have no mode of their own, and read less.
+- [Reusing work](reusing-work.md): results, runs, partial aggregates and plans.
+- [Checking the epoch quickly](checking-the-epoch-quickly.md): beside the query, with a small root.
 - [The table cache, and affinity](the-table-cache.md): what a worker keeps on disk, and how tasks find it.
 
 **From SQL to stages**
@@ -55,10 +63,13 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Join order](join-order.md): dynamic programming over estimates, before the query starts.
 - [One cardinality estimator](one-cardinality-estimator.md): the stage planner uses the optimiser's formulas and statistics.
 - [Planning one stage at a time](planning-one-stage-at-a-time.md): real sizes decide each next stage.
+- [Tasks without pieces](tasks-without-pieces.md): no caps, and partitions that fit their grant.
+- [Sorting by ranges](sorting-by-ranges.md): sampled keys, and each row read once.
 - [Hot keys](skew.md): a partition that turns out too large is split afterwards.
 
 **Inside a task**
 
+- [Encoded batches](encoded-batches.md): narrow columns from the scan to the aggregate.
 - [Reading Parquet](parquet-decoder.md): our own decoder for flat columns, and three caches.
 - [Fetching ahead in scans](fetching-ahead.md): few large requests, many row groups at once.
 - [The spilling hash join](the-spilling-hash-join.md): one operator for every kind of join.
@@ -67,6 +78,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [The first rows of each group](first-rows-of-each-group.md): a shortlist before the exchange, and percentiles over counted values.
 - [Hash aggregation](hash-aggregation.md): packed keys, and states side by side.
 - [Exact arithmetic](exact-arithmetic.md): sums that do not depend on the order of rows, and what they cost.
+- [Estimating quotients](estimated-quotients.md): most comparisons and roundings need no long division.
 - [One meaning for a query](one-meaning.md): what is computed once, and how copies are made to agree.
 - [Sorting and merging](sorting-and-merging.md): a radix sort that also merges spilled runs.
 - [Bounded windows](bounded-windows.md): partitions on a tape that overflows to disk.

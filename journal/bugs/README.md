@@ -9,7 +9,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 | Wrong answers | 183 | 4 | 1 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
 | Hangs | 51 | 0 | 2 | 0 |
-| Other broken promises | 199 | 0 | 5 | 8 |
+| Other broken promises | 199 | 1 | 5 | 8 |
 
 ## Open, or only partly fixed
 
@@ -39,6 +39,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A few values have a neighbouring type, and so another text](some-types-of-postgresql-are-missing.md): wrong answer
 - [A product or a sum that is stored differs in its 16th place](stored-product-is-rounded.md): wrong answer
 - [A stored quotient minus the same quotient is not zero](stored-quotient-differs-from-the-same-quotient.md): wrong answer
+- [A recomputed `LIMIT` lost rows](a-recomputed-limit-lost-rows.md): **what happened
 
 ## Fixed: lost data
 
