@@ -7,7 +7,6 @@ import time
 from functools import partial
 from pathlib import Path
 
-from harness.exchange import COPIES_ON_DISK
 from harness.network import enter_namespaces
 
 from . import exports, faults, losses, standby
@@ -31,7 +30,7 @@ def local(options):
 
 def exchange(options):
     """The same, with faults that take exchange data away, and queries whose reruns differ. No --stores means real S3."""
-    return harm_and_judge(options, Rerunner, losses.play, losses.NEEDED, worker_options=COPIES_ON_DISK)
+    return harm_and_judge(options, Rerunner, losses.play, losses.NEEDED, has_half_on_disk=True)
 
 
 def handover(options):
@@ -39,10 +38,10 @@ def handover(options):
     return harm_and_judge(options, Workload, partial(faults.play, core_faults=standby.Successions), standby.NEEDED, has_standby=True)
 
 
-def harm_and_judge(options, chooser, play, needed=None, has_standby=False, worker_options=()):
+def harm_and_judge(options, chooser, play, needed=None, has_standby=False, has_half_on_disk=False):
     enter_namespaces()
     testbed = Testbed(options.record / "nodes", options.workers, options.stores, options.cores, options.memory_mib,
-                      options.workers_a_machine, has_standby, worker_options)
+                      options.workers_a_machine, has_standby, has_half_on_disk)
     client = Client([node.host for node in testbed.coordinators], testbed.password, options.record, 0)
     has_stopped = threading.Event()
     watcher = threading.Thread(target=watch, args=(testbed.folder, client.recorder, has_stopped, testbed.bucket), daemon=True)

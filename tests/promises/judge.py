@@ -348,6 +348,8 @@ def tally(history):
     counts["threads seen"], counts["spools seen"] = (sum(bool(seen.queries) for seen in history.seen(role)) for role in ("worker", "store"))
     for damage in history.events["damaged"]:
         counts[f"damaged {damage.what}"] += damage.files
+    for kill in history.events["killed"]:
+        counts.update("killed with copies in memory" if had_some else "killed with no copies in memory" for had_some in kill.in_memory)
     counts.update(survivals(history))
     counts.update("complete after a handover began" for statement, _ in running_at_a_handover(history) if statement.complete)
     counts.update("loaded in a handover" for load, _ in loads_in_a_handover(history) if load.complete)

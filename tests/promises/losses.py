@@ -10,18 +10,23 @@ from contextlib import ExitStack, suppress
 from functools import partial
 
 from harness import wait_until
+from harness.exchange import COPIES_ON_DISK
 
 from .faults import WAYS, CoreFaults, Faults, wait_for_workers
-from .protocols import PATIENCE_S
+from .protocols import PATIENCE_S, Manner, over_postgres
 
 # What the record must show, or else the faults have missed.
 NEEDED = ["read: complete", "append: complete", "ledger: complete", "audits", "threads seen", "spools seen",
           "retried: worker lost", "retried: worker silent", "retried: peers unreachable", "retried: input lost",
           "complete after recomputation", "complete after recomputation in several stages",
-          "complete after a fault while it was read", "damaged copies", "damaged cache files"]
+          "complete after a fault while it was read", "damaged copies", "damaged cache files",
+          "killed with copies in memory", "killed with no copies in memory"]
 
 
 class Losses(Faults):
+    # These are the workers that had copies in memory when victims were last chosen.
+    holders_in_memory = ()
+
     def all(self):
         cuts = [partial(self.cut_off, peers) for peers in ("other half", "every worker", "workers and stores")]
         return [self.lose_machine, *[self.lose_half] * 8, *[self.lose_one_by_one] * 6, self.lose_all, self.pause_half, self.drain_half,
@@ -34,10 +39,22 @@ class Losses(Faults):
             assert worker.is_running(), f"{worker.name} exited by itself, with {worker.process.returncode}"
         wait_for_workers(self.client, len(workers))
         victims = self.rng.sample(workers, count or len(workers) // 2)
-        wait_until(lambda: all(victim.nameless_files() for victim in victims), "the victims to hold copies", PATIENCE_S)
+
+        def hold_copies():
+            self.holders_in_memory = self.workers_with_copies_in_memory()
+            # A copy in memory reserves its place in a file too.
+            return all(victim.nameless_files() for victim in victims)
+
+        wait_until(hold_copies, "the victims to hold copies", PATIENCE_S)
         return victims
 
+    def workers_with_copies_in_memory(self):
+        sql = "SELECT host FROM system.workers WHERE state = 'active' AND copy_memory_bytes > 0"
+        rows = over_postgres(self.testbed.coordinator.host, self.client.password, sql, Manner("drop", 2)).rows
+        return [worker for worker in self.testbed.workers if [worker.host] in rows]
+
     def kill(self, victims, gap_s=0):
+        self.client.recorder.note("killed", in_memory=[victim in self.holders_in_memory for victim in victims])
         with self.noted("kill", victims):
             for victim in victims:
                 victim.kill(wipe_disk=self.rng.random() < 0.5)
@@ -103,8 +120,20 @@ class Losses(Faults):
 
     def damage_copies(self):
         """On every worker, so that many parts lose both copies. Spill files are hit too."""
+        self.keep_all_copies_on_disk()
         victims = self.holders(len(self.testbed.workers))
         self.damage("copies", [file for victim in victims for file in victim.nameless_files()])
+
+    def keep_all_copies_on_disk(self):
+        """Copies in memory are out of our reach. Each worker has its usual options again at its next start."""
+        victims = [worker for worker in self.testbed.workers if COPIES_ON_DISK[0] not in worker.options]
+        with self.noted("kill", victims):
+            for victim in victims:
+                victim.kill()
+                usual_options = victim.options
+                victim.options = [*usual_options, *COPIES_ON_DISK]
+                victim.start()
+                victim.options = usual_options
 
     def damage_caches(self):
         """The workers restart, since they would otherwise answer from memory."""
@@ -123,7 +152,7 @@ class Losses(Faults):
         for path in paths:
             # The file may be gone by now, and its descriptor may even be another file's.
             with suppress(OSError), open(path, "r+b", buffering=0) as file:
-                if self.testbed.is_on_a_workers_disk(file):
+                if self.testbed.is_on_a_workers_disk(file) and file.seek(0, 2) > 8:
                     for offset in range(0, file.seek(0, 2) - 8, 64 << 10):
                         file.seek(rng.randrange(offset, min(offset + (64 << 10), file.seek(0, 2) - 8)))
                         file.write(rng.randbytes(8))

@@ -13,6 +13,7 @@ from pathlib import Path
 from harness import Bucket, Node, SeaweedFS
 from harness.clock import ShiftedClock
 from harness.cluster import base_environment
+from harness.exchange import COPIES_ON_DISK
 
 # Workers know the coordinator by this name, and so follow it when it moves.
 COORDINATOR_NAME = "coordinator.test"
@@ -25,12 +26,13 @@ def shell(script, node=None):
 class Testbed:
     """There are two places for a coordinator. `coordinator` is the one that ought to be serving.
     With `has_standby` both run and settle that among themselves, and each node has a `clock` that can be moved.
+    With `has_half_on_disk`, every other worker keeps no copies of exchange data in memory.
 
     With no `stores` of ours it uses real S3. Its one store is then only a host, on which the `bucket`'s proxy runs."""
 
     USUAL_S3 = {"median_ms": 10, "p99_ms": 100, "fail": 0.01, "fail_after": 0.01, "cut": 0.01, "reads_per_s": 5500, "writes_per_s": 3500}
 
-    def __init__(self, folder, workers, stores, cores, memory_mib, workers_a_machine=1, has_standby=False, worker_options=()):
+    def __init__(self, folder, workers, stores, cores, memory_mib, workers_a_machine=1, has_standby=False, has_half_on_disk=False):
         self.folder, self.nodes, self.password, self._cuts = folder, [], secrets.token_hex(12), count()
         self._environment = base_environment() | {"CROSSDOCK_SECRET": secrets.token_hex(24), "CROSSDOCK_PASSWORD": self.password}
         self.exports, self.has_standby = folder.with_name("exports"), has_standby
@@ -50,7 +52,9 @@ class Testbed:
         self.workers = [self._add("worker", number, options) for number in range(workers)]
         for number, worker in enumerate(self.workers):
             worker.machine = f"machine{number // workers_a_machine}"
-            worker.options = [*options, *worker_options, "--machine", worker.machine]
+            worker.options = [*options, "--machine", worker.machine]
+            if has_half_on_disk and number % 2:
+                worker.options += COPIES_ON_DISK
         self.appoint(self.coordinators[0])
 
     def _start_s3(self):
