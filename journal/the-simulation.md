@@ -86,6 +86,44 @@ then found nothing more. New kinds of fault are worth more than new seeds.
 It did not find the [wrong convictions](stragglers-and-poison-tasks.md#tasks-that-kill-their-workers) that real runs did,
 because its victims are drawn at random and it never harms more than half of them.
 
+## Pinned seeds go stale
+
+When the world began to simulate copies cell by cell, it drew differently, and the pinned seeds became other runs. They all still
+passed. We took the fixes out again as 25 defects, in one build that chose among them by an environment variable. The pinned seeds noticed
+two, by chance and in another fix's test. The scripts noticed seven.
+
+We then tried some 68,000 runs with two to four workers and the fault in question. None failed without a defect. That gave new seeds for
+nine defects. Some of the others had shown once in a million seeds, so they got scripts, which do not depend on any draw. Each seed and script
+below fails with its defect and passes without it.
+
+| Defect | Seeds that spare nobody | Script |
+|---|---|---|
+| A machine that keeps hanging never sits out | 1013265, 1033584 | `machine_that_keeps_hanging_sits_out` |
+| No query becomes overdue | 1006682, 1026623, 10538760 | `overdue_on_a_slow_worker` |
+| Slow wins do not count against a worker | 3346274, 4019717 | The same |
+| An overdue query gets no duplicate, or its turn ends with one task | None found | The same |
+| Failures do not count against a worker | None found | `overdue_on_a_failing_worker` |
+| A new worker is sound at once | 20070962, 20136127 | `overdue_on_a_restarting_worker` |
+| An overdue query spares protected turns | 1019524, 1037067 | `overdue_query_cuts_a_protected_turn_short` |
+| It waits through every long turn of the senior task | 1019524, 1022840 | None |
+| Overdue queries take each other's turns | 1001403, 1009674 | None |
+| The only large worker gives no turn if it lags | None found | `overdue_on_the_only_large_worker` |
+| One worker proves a task long | None found | `overdue_after_one_long_run` |
+| A second outage causes no recomputation | None found | `lost_store_with_reads_far_apart` |
+| The probes of a store do not join two outages | None found | `one_outage_with_tries_far_apart` |
+| A preempted attempt's missing store does not count | None found | `preempted_attempt_misses_a_store` |
+| A task waits anew for every try | None found | `failed_task_keeps_its_place` |
+| A claim is dropped when its worker is in doubt | None found | `claim_outlasts_a_silence` |
+| A claim spares its own query's attempts, or the checker demands that | 2038527, and 2130179 for the checker | None |
+| Deaths never end a task | None found | `a_task_whose_workers_die_without_a_word_is_given_up_soon_unless_others_die_too` |
+| A task that is preempted while it hangs returns there | None found | `preempted_while_it_hangs` |
+| A damaged stage gives up its inputs | None found | `damaged_result_keeps_its_input` |
+| A lost store's outputs are found singly | None found | `spool_on_a_lost_store` |
+| An attempt of exactly two seconds is long | None found | `attempt_of_exactly_two_seconds` |
+
+One defect is **missed** by these: counting a long run on a worker that is not sound as proof that the task is long. And none of
+14,000 runs with a flapping worker and a harmed large one needed the world's excuse for a query whose only large worker keeps dying.
+
 ## What the scheduler costs
 
 The time inside the scheduler, on one core, for three seeds with 600 workers and 300 queries. It leaves out decoding messages

@@ -110,6 +110,17 @@ scripts! {
     machine_that_keeps_hanging_sits_out
     damaged_result_keeps_its_input
     partly_sent_task_gets_the_same_memory
+    attempt_of_exactly_two_seconds
+    claim_outlasts_a_silence
+    failed_task_keeps_its_place
+    lost_store_with_reads_far_apart
+    overdue_after_one_long_run
+    overdue_on_a_failing_worker
+    overdue_on_a_restarting_worker
+    overdue_on_a_slow_worker
+    overdue_on_the_only_large_worker
+    preempted_attempt_misses_a_store
+    preempted_while_it_hangs
 }
 
 fn run(path: &str) {
