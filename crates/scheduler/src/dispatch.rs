@@ -87,9 +87,13 @@ impl Scheduler {
 
     /// Whether the caller must now see to it that the task is enqueued.
     pub(crate) fn want(&mut self, id: TaskId, cause: AttemptCause) -> bool {
-        let Some(task) = self.task(id).filter(|task| task.wanted.is_none()) else { return false };
-        task.wanted = Some(cause);
-        self.still_wanted(id)
+        let Some(task) = self.task(id) else { return false };
+        let is_on_its_way = task.wanted.is_some();
+        // Silence is only a suspicion, so whatever is learned before the attempt starts replaces it as the cause.
+        if matches!(task.wanted, None | Some(AttemptCause::WorkerSilent)) {
+            task.wanted = Some(cause);
+        }
+        !is_on_its_way && self.still_wanted(id)
     }
 
     pub(crate) fn enqueue(&mut self, id: TaskId) {

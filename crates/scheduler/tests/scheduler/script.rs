@@ -37,6 +37,7 @@ scripts! {
     original_wakes_before_its_duplicate_starts
     original_wakes_while_its_duplicate_runs
     original_wakes_after_its_duplicate_won
+    worker_silent_and_then_lost
     worker_silent_past_its_lease
     own_stall_is_not_silence
     own_stall_is_no_tasks_fault
