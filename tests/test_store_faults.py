@@ -70,13 +70,18 @@ def test_losing_one_store_of_several_holds_up_only_the_queries_that_need_its_fil
             (other.dir / file.relative_to(cluster.stores[2].dir)).unlink(missing_ok=True)
     cluster.stores[2].kill(wipe_disk=True)
     needs_it = Running(cluster, "SELECT count(DISTINCT consignee_address) FROM orders")
-    for worker in cluster.workers:
-        needs_it.wait_until(lambda: "cannot reach a store" in worker.log(), "the store was missed")
-    assert Running(cluster, SHUFFLE, SMALL_TASKS).rows() == ANSWER
-    assert cluster.query("SELECT DISTINCT state FROM system.workers") == [("active",)]
     # The query itself would wait for two minutes, and then fail with the error that its attempts are failing with.
     failed = "SELECT count(*) FROM system.tasks WHERE error LIKE %s"
     needs_it.wait_until(lambda: cluster.value(failed, [f"%{cluster.store_urls[2]}%"]), "an error named the store")
+    assert any("cannot reach a store" in worker.log() for worker in cluster.workers)
+    for worker in cluster.workers:
+        # The query has one task. A worker that has no use for a store checks it only when it starts.
+        if "cannot reach a store" not in worker.log():
+            worker.restart()
+        needs_it.wait_until(lambda: "cannot reach a store" in worker.log(), "the store was missed")
+    assert Running(cluster, SHUFFLE, SMALL_TASKS).rows() == ANSWER
+    assert cluster.query("SELECT DISTINCT state FROM system.workers") == [("active",)]
+    assert not needs_it.is_done()
 
 
 def test_a_long_outage_in_the_middle_of_a_result_repeats_no_row(start_cluster):
