@@ -8,6 +8,7 @@ use crossdock_plan::Relation;
 use crossdock_planner::Stage;
 use crossdock_protocol::messages::Assignment;
 use crossdock_protocol::{ErrorKind, Result};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A worker receives a task, decodes it, and copies its constants into operators and expressions.
 const COPIES_OF_A_TASK: u64 = 4;
@@ -21,12 +22,15 @@ const MAX_ENCODED_BYTES: usize = MAX_MESSAGE_BYTES - (1 << 20);
 pub(crate) struct EncodedStage {
     pub(crate) stage: Arc<Stage>,
     plan: Bytes,
+    /// What [`Self::credentials`] was when the plan was encoded.
+    encoded_credentials: u64,
     /// About what the plan takes on a worker before any row flows.
     decoded_bytes: u64,
 }
 
 impl EncodedStage {
     pub(crate) fn new(stage: Arc<Stage>) -> Result<Self> {
+        let encoded_credentials = credentials_of(&stage);
         let plan = sendable(stage.plan().encode()?, &stage)?;
         let columns = stage.fragment.nodes().map(|node| match node {
             Relation::Scan(scan) => scan.columns.len(),
@@ -37,12 +41,26 @@ impl EncodedStage {
             _ => 0,
         });
         let operator_bytes = OPERATOR_COLUMN_BYTES * columns.sum::<usize>() as u64;
-        Ok(Self { decoded_bytes: COPIES_OF_A_TASK * plan.len() as u64 + operator_bytes, stage, plan })
+        Ok(Self {
+            decoded_bytes: COPIES_OF_A_TASK * plan.len() as u64 + operator_bytes,
+            stage,
+            plan,
+            encoded_credentials,
+        })
     }
 
     /// Returns `None` if the plan is too large for that grant, in which case [`Self::fill_in`] fails.
     pub(crate) fn plan_within(&self, grant_bytes: u64) -> Option<Bytes> {
-        share_beside(self.decoded_bytes, grant_bytes).is_ok().then(|| self.plan.clone())
+        share_beside(self.decoded_bytes, grant_bytes).ok()?;
+        if self.credentials() == self.encoded_credentials {
+            return Some(self.plan.clone());
+        }
+        self.stage.plan().encode().ok()
+    }
+
+    /// Returns a hash of the plan's credentials. A catalog renews them in place, and workers then need the plan again.
+    pub(crate) fn credentials(&self) -> u64 {
+        credentials_of(&self.stage)
     }
 
     /// Adds the task's portion. It may list very many files, so this is called outside the scheduler's lock.
@@ -52,6 +70,15 @@ impl EncodedStage {
         let memory_bytes = share_beside(plan_bytes, assignment.memory_bytes)?;
         Ok(Assignment { portion, memory_bytes, ..assignment })
     }
+}
+
+fn credentials_of(stage: &Stage) -> u64 {
+    let accesses = stage.fragment.nodes().filter_map(|node| match node {
+        Relation::Scan(scan) => Some(&scan.files.access),
+        Relation::Write { target, .. } => Some(&target.files.access),
+        _ => None,
+    });
+    xxh3_64(&postcard::to_stdvec(&Vec::from_iter(accesses)).unwrap_or_default())
 }
 
 fn sendable(encoded: Bytes, stage: &Stage) -> Result<Bytes> {

@@ -52,7 +52,8 @@ pub(crate) struct Committed {
 /// What one worker has been sent.
 #[derive(Default)]
 struct Told {
-    has_plan: bool,
+    /// The credentials of the plan that the worker has, if it has one.
+    plan: Option<u64>,
     homes: Arc<[WorkerId]>,
     version: usize,
     /// The size of the plan and the inline outputs.
@@ -122,10 +123,11 @@ impl StageRun {
         let stage = self.encoded.stage.id;
         let told = self.told.entry(worker).or_default();
         let mut messages = Vec::new();
-        if !told.has_plan
+        let credentials = Some(self.encoded.credentials());
+        if told.plan != credentials
             && let Some(plan) = self.encoded.plan_within(grant_bytes)
         {
-            told.has_plan = true;
+            told.plan = credentials;
             told.bytes += plan.len();
             messages.push(ToWorker::Plan { stage, plan });
         }
