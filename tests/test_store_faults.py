@@ -3,6 +3,7 @@ import json
 import os
 import shutil
 import socket
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -357,3 +358,26 @@ def test_late_files_are_deleted_after_many_other_writes(start_cluster):
         path.write_bytes(b"late")
     wait_until(lambda: not any(path.exists() for path in late), "the late files to go")
     assert cluster.query("SELECT * FROM kept, replaced") == [(1, 2)]
+
+
+def test_a_write_does_not_fail_for_an_outline_that_an_outage_kept_from_being_saved(start_cluster):
+    cluster = start_cluster(workers=1, stores=2)
+    sessions, is_done = [cluster.connect() for _ in range(16)], threading.Event()
+
+    def insert(number):
+        sessions[number].execute(f"CREATE TABLE t{number} (n int)")
+        inserted = 0
+        while not is_done.is_set():
+            inserted += sessions[number].execute(f"INSERT INTO t{number} VALUES (1)").rowcount
+        return inserted
+
+    with ThreadPoolExecutor(len(sessions)) as pool:
+        counts = pool.map(insert, range(len(sessions)))
+        for store in cluster.stores * 3:
+            time.sleep(1.5)
+            store.kill()
+            time.sleep(4)
+            store.start()
+        is_done.set()
+    assert list(counts) == [cluster.value(f"SELECT count(*) FROM t{number}") for number in range(len(sessions))]
+    assert "cannot save a snapshot's outline" in cluster.coordinator.log()

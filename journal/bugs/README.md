@@ -9,7 +9,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 | Wrong answers | 183 | 4 | 1 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
 | Hangs | 51 | 0 | 2 | 0 |
-| Other broken promises | 199 | 1 | 5 | 8 |
+| Other broken promises | 200 | 1 | 5 | 8 |
 
 ## Open, or only partly fixed
 
@@ -724,6 +724,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [Another tool can delete the metadata that an open transaction needs](tool-deletes-metadata-of-an-open-transaction.md)
 - [Two S3 servers of the tests can share their data](two-s3-servers-of-the-tests-can-share-their-data.md)
 - [Two tests use one name in the shared cluster](two-tests-use-one-name-in-the-shared-cluster.md)
+- [A store's short outage fails a write, for a file that it does not need](unsaved-outline-fails-a-write.md)
 - [After `ALTER USER admin PASSWORD`, `up` never starts again](up-cannot-start-after-a-new-password.md)
 - [`up` cannot start on a full disk](up-cannot-start-on-a-full-disk.md)
 - [An upgrade of stores that are over half full leaves a cluster that no version can start](upgrade-without-room-leaves-no-way-back.md)

@@ -181,6 +181,8 @@ impl Catalog {
         let data = draft.batches.iter().flat_map(|batch| &batch.files);
         let mut new_files = files.written_paths();
         let metadata_urls = new_files.iter().map(|path| files.storage.url_of(path)).collect();
+        // An outline is only a cache, and its write may have been given up.
+        new_files.retain(|path| !path.ends_with(crate::outline::SUFFIX));
         new_files.extend(data.filter_map(|file| files.own_path(file.file_path())).map(str::to_owned));
         match applied {
             Ok(applied) => Ok(Prepared { name, folder, base, applied, writers, new_files, metadata_urls }),
