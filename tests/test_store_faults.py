@@ -80,6 +80,7 @@ def test_losing_one_store_of_several_holds_up_only_the_queries_that_need_its_fil
         if "cannot reach a store" not in worker.log():
             worker.restart()
         needs_it.wait_until(lambda: "cannot reach a store" in worker.log(), "the store was missed")
+    cluster.wait_for_workers(len(cluster.workers))
     assert Running(cluster, SHUFFLE, SMALL_TASKS).rows() == ANSWER
     assert cluster.query("SELECT DISTINCT state FROM system.workers") == [("active",)]
     assert not needs_it.is_done()

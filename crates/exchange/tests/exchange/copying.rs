@@ -82,7 +82,7 @@ fn a_copy_that_lacks_a_part_does_not_wait_for_the_buffer_that_it_holds_itself() 
 
         let (sender, outcome) = std::sync::mpsc::sync_channel(1);
         std::thread::spawn(move || sender.send(cluster.copy(1, 1..2, 0, target)));
-        assert_eq!(outcome.recv_timeout(3 * SOON), Ok(Ok(vec![])), "{target:?}");
+        assert_eq!(outcome.recv_timeout(SOON), Ok(Ok(vec![])), "{target:?}");
     }
 }
 
@@ -124,7 +124,7 @@ fn damage_is_never_reported_as_copied() {
         cluster.write();
         cluster.damage(0);
         assert_eq!(cluster.copy(0, 0..4, 0, target), Ok(vec![]));
-        (1..4).for_each(|worker| cluster.kill(worker));
+        (usize::from(target == Keep)..4).for_each(|worker| cluster.kill(worker));
         cluster.read(4);
 
         let mut cluster = Cluster::new(&[USUAL; 5], false);
