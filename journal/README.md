@@ -20,6 +20,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Bounded connections](bounded-connections.md): a worker's sockets do not grow with the cluster.
 - [Receive windows](receive-windows.md): one budget for pushes and downloads.
 - [Packing rows](packing-rows.md): records first, then partitions.
+- [Timing the third exchange](timing-the-third-exchange.md): what those changes gained together.
 - [Bytes in flight](bytes-in-flight.md): a window keeps a link full and its queue short.
 - [The block format](the-block-format.md): cheap encodings in place of a general compressor.
 - [Fewer bytes in the exchange](fewer-bytes.md): sorted keys, and nothing that a partition implies.

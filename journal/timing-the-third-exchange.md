@@ -1,0 +1,32 @@
+# Timing the third exchange
+
+a7173281 and b2be16ac took turns on a machine of 32 cores, on data of a new seed. Three rounds were planned, and time ran out in the third, so the new build has two.
+The host was noisy: DuckDB took 5.1 to 6.8 s, and the old build waited longer for its CPUs. A job's time is the median of three, but for single runs on 256 MiB.
+
+| | a7173281 | b2be16ac |
+|---|---|---|
+| No caps: no faults, s | 5.22, 4.12, 4.98 | 3.38, 3.84 |
+| … a worker killed | 5.44, 4.49, 5.02 | 3.55, 4.46 |
+| … CPU s | 128, 106, 129 | 81, 92 |
+| … a worker's peak, MiB of 2,048 | 736, 745, 733 | 1,443, 1,445 |
+| Cold S3: no faults, s | 8.85, 8.99, 9.19 | 8.40, 8.42 |
+| … a worker killed | 9.76, 9.73, 10.19 | 8.76, 8.91 |
+| Short queries beside it: median, ms | 161, 134 | 56, 56 |
+| … p99 | 682, 633 | 637, 807 |
+| Workers of 256 MiB: no faults, s | 5.91, 7.10 | 4.70, 5.41 |
+
+The CPU fell by about a quarter, where we aimed at a half. The short queries' tail did not improve. Workers use more of their budget, since copies now lie in spare memory.
+
+## The second exchange, at fb5709f
+
+| | 8 workers, 1.5 Gbit/s each | 96 workers of 1 core, 125 Mbit/s each | 8 workers, our own store, no caps |
+|---|---|---|---|
+| No faults, s | 9.15, 9.34, 8.76, 8.93, 8.83 | 13.28, 12.71, 13.50, 12.80, 13.20 | 4.39, 4.59, 4.42, 4.69, 4.44 |
+| A worker killed, s | 9.69, 8.83, 9.18, 9.50, 9.54 | 13.92, 13.97, 14.15, 13.95, 13.30 | 4.23, 5.30, 4.59, 4.87, 4.79 |
+| … over the link's time | 1.72 | 2.52 | |
+| … over DuckDB's | 1.64 | 2.37 | 0.82 |
+| … the same ratio with [the first exchange](the-exchange.md) | 2.86 over the link's | 14.5 over the link's | 0.72 over DuckDB's |
+| GETs from S3 | 1,990 | 2,452 | |
+| CPU s, all nodes | 111 | 158 | 116 |
+
+Without caps the job has become slower. Sending [fewer bytes](fewer-bytes.md) costs CPU, and is done whether or not the network needs it.
