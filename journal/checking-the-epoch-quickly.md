@@ -42,6 +42,18 @@ left 1 MB of that list there, because the sweeper looked at one folder at a time
 At first nothing read a base again. A review flipped a bit in one, committed twenty writes and replaced the other store's disk, which left no sound catalog.
 The coordinator now reads each base on a store of ours at 1 MiB a second, and writes a damaged one again from its memory.
 
+## What it gained
+
+These are single runs with 16 clients on a busy machine. The changes were not measured one by one.
+
+| Tables | Median read, ms | Inserts a second, into 16 tables | Root, MB |
+|---|---|---|---|
+| 18 | 33 | 19 | 0.01 |
+| 10,000 | 37 | 13 | 1.2 |
+| 30,000 | 33 | 11 | 0.5 |
+
+Sweeping 16 folders at once did not keep the root small while 260 tables were created each second. Every change still copies the catalog in memory, so the last 20,000 tables took 336 s.
+
 ## The simulation
 
 Each seed now also runs with overlapping checks. Of 12,000 seeds in six variants, one run failed, in a variant without them: seed 3289 with withdrawals.
