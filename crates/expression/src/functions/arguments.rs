@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, PrimitiveArray, StringViewBuilder};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Field};
-use crossdock_plan::number::{Number, Numbers};
+use crossdock_plan::number::{Number, Numbers, Small};
 use crossdock_protocol::{ErrorKind, Result};
 
 use crate::cast;
@@ -38,6 +38,13 @@ impl Arguments {
         let value = &self.values[index];
         let numbers = Numbers::of(&value.array)?;
         Ok(move |row| numbers.get(value.index(row)))
+    }
+
+    /// The same for the rows whose digits fit 128 bits.
+    pub fn small_numbers(&self, index: usize) -> Result<impl Fn(usize) -> Option<Small>> {
+        let value = &self.values[index];
+        let numbers = Numbers::of(&value.array)?;
+        Ok(move |row| numbers.small(value.index(row)))
     }
 
     /// The first argument, with a value for each row.

@@ -5,16 +5,16 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, PrimitiveArray, downcast_integer_array};
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type};
-use crossdock_plan::number::{Number, Rounding, checked_product, power_of_ten};
+use crossdock_plan::number::{Number, Rounding, Small, checked_product, power_of_ten};
 use crossdock_plan::{BinaryOperator, Exactness};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use super::arguments::Arguments;
 use super::numeric::{self, INEXACT, WHOLE, apply, invalid_buckets};
-use super::powers;
 use super::signature::Parameter::{Decimal, Exact, Float, Integer, Numeric, Real, SizedInteger};
 use super::signature::{Function, Returns, builtin, overload};
+use super::{powers, small_powers};
 use crate::kernels::decimal::{Shape, rounded_quotient};
 use crate::kernels::{self, Room, division_by_zero, out_of_range};
 
@@ -76,7 +76,9 @@ fn quotients() -> Vec<Function> {
         builtin("mod", modulo),
         builtin(
             "div",
-            [overload(&[Exact, Exact], WHOLE, |arguments| apply(arguments, Number::whole_quotient))],
+            [overload(&[Exact, Exact], WHOLE, |arguments| {
+                apply(arguments, Small::whole_quotient, Number::whole_quotient)
+            })],
         ),
         builtin("width_bucket", bucket),
     ]
@@ -85,24 +87,35 @@ fn quotients() -> Vec<Function> {
 fn powers() -> Vec<Function> {
     let log = [
         overload(&[Decimal], INEXACT, |arguments| {
-            apply(arguments, |value, _| powers::log(&Number::whole(10), value))
+            const TEN: Small = Small { units: 10, scale: 0 };
+            apply(
+                arguments,
+                |value, _| small_powers::log(TEN, value),
+                |value, _| powers::log(&TEN.into(), value),
+            )
         }),
         overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(positive(value)?.log10()))),
-        overload(&[Exact, Exact], INEXACT, |arguments| apply(arguments, powers::log)),
+        overload(&[Exact, Exact], INEXACT, |arguments| apply(arguments, small_powers::log, powers::log)),
         overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, logarithm)),
     ];
     let ln = [
-        overload(&[Decimal], INEXACT, |arguments| apply(arguments, |value, _| powers::ln(value))),
+        overload(&[Decimal], INEXACT, |arguments| {
+            apply(arguments, |value, _| small_powers::ln(value), |value, _| powers::ln(value))
+        }),
         overload(&[Float], DOUBLE, |arguments| doubles(arguments, |value, _| Ok(positive(value)?.ln()))),
     ];
     let exp = [
-        overload(&[Decimal], INEXACT, |arguments| apply(arguments, |value, _| powers::exp(value))),
+        overload(&[Decimal], INEXACT, |arguments| {
+            apply(arguments, |value, _| small_powers::exp(value), |value, _| powers::exp(value))
+        }),
         overload(&[Float], DOUBLE, |arguments| {
             doubles(arguments, |value, _| not_underflowed(value.exp(), &[value]))
         }),
     ];
     let sqrt = [
-        overload(&[Decimal], INEXACT, |arguments| apply(arguments, |value, _| powers::sqrt(value))),
+        overload(&[Decimal], INEXACT, |arguments| {
+            apply(arguments, |value, _| small_powers::sqrt(value), |value, _| powers::sqrt(value))
+        }),
         overload(&[Float], DOUBLE, |arguments| {
             doubles(arguments, |value, _| match value < 0.0 {
                 true => Err(ErrorKind::InvalidPower.with("cannot take square root of a negative number")),
@@ -111,8 +124,12 @@ fn powers() -> Vec<Function> {
         }),
     ];
     let powers = [
-        overload(&[Decimal, Exact], INEXACT, |arguments| apply(arguments, powers::power)),
-        overload(&[Exact, Decimal], INEXACT, |arguments| apply(arguments, powers::power)),
+        overload(&[Decimal, Exact], INEXACT, |arguments| {
+            apply(arguments, small_powers::power, powers::power)
+        }),
+        overload(&[Exact, Decimal], INEXACT, |arguments| {
+            apply(arguments, small_powers::power, powers::power)
+        }),
         overload(&[Float, Float], DOUBLE, |arguments| doubles(arguments, power)),
     ];
     vec![

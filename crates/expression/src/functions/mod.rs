@@ -28,6 +28,7 @@ mod pattern;
 mod powers;
 mod series;
 mod signature;
+mod small_powers;
 mod strings;
 mod structs;
 mod time_tz;

@@ -17,15 +17,18 @@ use crate::stop;
 pub(super) const INEXACT: Returns = Returns::Computed(|types, _| Numeric::inexact(types).data_type());
 pub(super) const WHOLE: Returns = Returns::Computed(|_, _| Numeric::of_operand(&DataType::Int64).data_type());
 
-/// A function of one argument is given it twice.
+/// A row has what `quick` gives, or else what `general` does. A function of one argument is given it twice.
 pub(super) fn apply(
     arguments: &Arguments,
-    kernel: fn(&Number, &Number) -> Result<Number>,
+    quick: impl Fn(Small, Small) -> Option<Small>,
+    general: fn(&Number, &Number) -> Result<Number>,
 ) -> Result<ArrayRef> {
-    let first = arguments.numbers(0)?;
-    let last = arguments.numbers(arguments.values.len() - 1)?;
-    let general = |row| stop::check().and_then(|()| kernel(&first(row), &last(row)));
-    map_rows(arguments.rows, arguments.nulls.clone(), &arguments.result, |_| None, general)
+    let last = arguments.values.len() - 1;
+    let small = [arguments.small_numbers(0)?, arguments.small_numbers(last)?];
+    let any = [arguments.numbers(0)?, arguments.numbers(last)?];
+    let quick = |row| quick(small[0](row)?, small[1](row)?);
+    let general = |row| stop::check().and_then(|()| general(&any[0](row), &any[1](row)));
+    map_rows(arguments.rows, arguments.nulls.clone(), &arguments.result, quick, general)
 }
 
 pub(super) fn abs(arguments: &Arguments) -> Result<ArrayRef> {
@@ -65,9 +68,23 @@ pub(super) fn factorial(arguments: &Arguments) -> Result<ArrayRef> {
 pub(super) fn width_bucket(arguments: &Arguments) -> Result<ArrayRef> {
     let [value, low, high] = [arguments.numbers(0)?, arguments.numbers(1)?, arguments.numbers(2)?];
     let count = arguments.read::<Int64Type>(3);
+    let small = [arguments.small_numbers(0)?, arguments.small_numbers(1)?, arguments.small_numbers(2)?];
+    let quick = |row| {
+        let distance = small[0](row)?.minus(small[1](row)?)?;
+        let width = small[2](row)?.minus(small[1](row)?)?;
+        let earlier = distance.times(Small { units: count(row).into(), scale: 0 })?.whole_quotient(width)?;
+        let is_before = distance.units.signum() == -width.units.signum();
+        Some(if is_before { 0 } else { earlier.units.min(count(row).into()) as i32 + 1 })
+    };
     arguments.map::<Int32Type>(|row| {
+        if !(1..i64::from(i32::MAX)).contains(&count(row)) {
+            return Err(invalid_buckets());
+        }
+        if let Some(bucket) = quick(row) {
+            return Ok(bucket);
+        }
         let [distance, width] = [value(row), high(row)].map(|bound| bound.minus(&low(row)));
-        if !(1..i64::from(i32::MAX)).contains(&count(row)) || width.is_zero() {
+        if width.is_zero() {
             return Err(invalid_buckets());
         }
         if distance.sign() == -width.sign() {

@@ -120,8 +120,12 @@ fn size_of_logarithm(value: &Number) -> i64 {
     }
     let power = 4 * (value.first_digit().0 - 1);
     let leading = shifted(&value.units, 8) / shifted(&1.into(), (i64::from(value.scale) + power + 8) as u32);
-    let logarithm =
-        f64::from(u32::try_from(leading).unwrap_or(1)).ln() + power as f64 * std::f64::consts::LN_10;
+    size_of_far_logarithm(u32::try_from(leading).unwrap_or(1), power)
+}
+
+/// The same for a value away from one, which is about `leading` times ten to the `power`.
+pub(super) fn size_of_far_logarithm(leading: u32, power: i64) -> i64 {
+    let logarithm = f64::from(leading).ln() + power as f64 * std::f64::consts::LN_10;
     logarithm.abs().log10() as i64
 }
 
@@ -132,8 +136,8 @@ fn length_bits(number: &Number) -> u32 {
 
 /// Arithmetic on integers that stand for binary fractions with this many bits after the point.
 #[derive(Clone, Copy)]
-struct Precision {
-    bits: u32,
+pub(super) struct Precision {
+    pub bits: u32,
 }
 
 impl Precision {
@@ -167,7 +171,7 @@ impl Precision {
     }
 
     /// Takes out powers of ten and of two, which leaves a value between 2/3 and 4/3.
-    fn ln(self, value: &Number) -> Result<BigInt> {
+    pub fn ln(self, value: &Number) -> Result<BigInt> {
         if value.sign() <= 0 {
             let what = if value.is_zero() { "zero" } else { "a negative number" };
             return Err(ErrorKind::InvalidLogarithm.with(format!("cannot take logarithm of {what}")));
@@ -178,7 +182,7 @@ impl Precision {
     }
 
     /// The series 2 (z + z³/3 + z⁵/5 + ...), where z = (value - 1) / (value + 1).
-    fn ln_near_one(self, value: BigInt) -> BigInt {
+    pub fn ln_near_one(self, value: BigInt) -> BigInt {
         let mut power = ((&value - self.one()) << self.bits) / (value + self.one());
         let square = (&power * &power) >> self.bits;
         let mut sum = BigInt::ZERO;
@@ -193,7 +197,7 @@ impl Precision {
     }
 
     /// Takes out a multiple of ln 2, and sums Taylor's series for the rest.
-    fn exp(self, value: BigInt) -> BigInt {
+    pub fn exp(self, value: BigInt) -> BigInt {
         let ln_2 = self.constant(&LN_2);
         let doublings = i64::try_from(&value / &ln_2).unwrap_or_default();
         let rest = value - ln_2 * doublings;

@@ -101,6 +101,12 @@ impl Small {
         Some(Self { units: left.checked_rem(right)?, scale })
     }
 
+    #[inline]
+    pub fn whole_quotient(self, divisor: Self) -> Option<Self> {
+        let (left, right, _) = self.aligned(divisor)?;
+        Some(Self { units: left.checked_div(right)?, scale: 0 })
+    }
+
     #[inline(always)]
     pub fn quotient(self, divisor: Self) -> Option<Self> {
         let scale = quotient_scale(self.first_digit(), divisor.first_digit(), self.scale.max(divisor.scale));
