@@ -243,3 +243,17 @@ def test_a_strangers_requests_do_not_make_a_store_give_up_on_an_upload(start_clu
             stranger.head_bucket(Bucket="crossdock")
         time.sleep(1)
     assert any((store.dir / "uploads").iterdir())
+
+
+def test_an_interrupted_copy_is_aborted_in_a_folder_that_is_no_longer_watched(start_cluster):
+    cluster = start_cluster(workers=0, stores=2)
+    client = client_of(cluster)
+    anothers = "tables/t/data/of-another-tool.parquet"
+    for key in anothers, f"tables/t/{'5' * 32}/0.parquet":
+        client.create_multipart_upload(Bucket="crossdock", Key=key)
+
+    def unfinished():
+        return [upload["Key"] for upload in client.list_multipart_uploads(Bucket="crossdock").get("Uploads", [])]
+
+    wait_until(lambda: len(unfinished()) < 2, "an upload to be aborted")
+    assert unfinished() == [anothers]

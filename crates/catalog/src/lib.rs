@@ -72,6 +72,7 @@ mod top;
 mod transaction;
 mod types;
 mod upgrade;
+mod uploads;
 mod version;
 mod view;
 
@@ -188,12 +189,13 @@ impl Catalog {
         let writer = shared.clone();
         let commits = crossdock_resources::spawn(essential(async move { writer.ledger.run().await }));
         // No write that an earlier coordinator began can commit any more.
-        sweep::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;
+        uploads::abort_uploads_in(&shared, &[TABLES_FOLDER]).await;
         let background = join(sweep::run(shared.clone()), sources::staging::keep_cleaning(shared.clone()));
         let background = join(background, late_files::keep_deleting(shared.clone()));
         let background = join(background, catch_up::keep_history_copied(shared.clone()));
         let background = join(background, readmission::keep_readmitting(shared.clone()));
         let background = join(background, anti_entropy::keep_comparing(shared.clone()));
+        let background = join(background, uploads::keep_aborting_copies(shared.clone()));
         let background = join(background, repair::keep_repairing(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
         let catalog = Self {

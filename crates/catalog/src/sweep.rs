@@ -21,12 +21,13 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use uuid::Uuid;
 
+use crate::Shared;
 use crate::expiry::{Expired, unless_gone};
 use crate::files::Files;
 use crate::foreign_snapshots::is_in;
 use crate::history::milliseconds_of;
 use crate::root::{Pointer, Root};
-use crate::{Shared, TABLES_FOLDER};
+use crate::uploads::abort_uploads_in;
 
 pub(crate) const TICK: Duration = Duration::from_secs(1);
 /// A stalled attempt may finish a file long after its write has ended, so a folder is looked at
@@ -149,7 +150,7 @@ pub(crate) struct Writers {
 
 impl Writers {
     /// Whether `folder`, or one inside it, has a writer.
-    fn is_using(&self, folder: &str) -> bool {
+    pub fn is_using(&self, folder: &str) -> bool {
         self.folders.lock().keys().any(|held| held == folder || is_in(held, folder))
     }
 
@@ -239,28 +240,6 @@ pub(crate) async fn run(shared: Arc<Shared>) {
             }
         };
         let _ = tokio::time::timeout(pause, sweeper.shared.writers.ended.notified()).await;
-    }
-}
-
-/// Aborts the multipart uploads in `folders`, where no write that could still commit is under way. A killed process
-/// leaves them behind. A failure is only logged, since the credentials may lack the right to list uploads.
-pub(crate) async fn abort_uploads_in(shared: &Shared, folders: &[&str]) {
-    let storage = &shared.files.storage;
-    let abort = async {
-        // Our own copies of committed files are uploads in these folders too, and must not be aborted.
-        let _turn = storage.begin_deletion().await;
-        let mut uploads = storage.unfinished_uploads(TABLES_FOLDER).await?;
-        uploads.retain(|upload| folders.iter().any(|folder| upload.path.starts_with(&format!("{folder}/"))));
-        if !uploads.is_empty() {
-            shared.ledger.confirm_current().await?;
-        }
-        for upload in &uploads {
-            storage.abort_upload(upload).await?;
-        }
-        Result::<()>::Ok(())
-    };
-    if let Err(error) = abort.await {
-        tracing::warn!(%error, "cannot abort unfinished uploads");
     }
 }
 
